@@ -1,0 +1,73 @@
+// Package event describes what a node did, for people and for reports.
+package event
+
+import "time"
+
+// A Kind names what happened.
+type Kind string
+
+const (
+	Placed  Kind = "placed"  // a planner chose a node for an image; Why holds the reasons
+	Refused Kind = "refused" // a node or a parent turned a decision down; see Reason
+
+	FetchStarted Kind = "fetch-started" // Mode, Parent
+	FetchDone    Kind = "fetch-done"    // Mode, Parent (which sent the most), Took
+	Orphaned     Kind = "orphaned"      // Parent died, froze or crawled
+	Rescued      Kind = "rescued"       // Parent is the new source; Took counts from the old one's last sign of life
+	ImageLost    Kind = "image-lost"    // no holder was reachable; its clones are killed
+	Evicted      Kind = "evicted"
+
+	InstanceStarted Kind = "instance-started" // Instance, Mode, Parent
+	InstanceReady   Kind = "instance-ready"   // Took
+	InstanceGone    Kind = "instance-gone"    // Reason
+
+	ScaleOutBegan  Kind = "scale-out-began"  // automatic ones: ScaleOut, Wanted
+	ScaleOutReady  Kind = "scale-out-ready"  // Ready, Took
+	ScaleOutFailed Kind = "scale-out-failed" // Ready, Took, Reason
+
+	CopyRepaired Kind = "copy-repaired" // a stored copy was rebuilt
+)
+
+// An Event is one thing that happened. Each kind fills only the fields that
+// its comment names, beside Function or Snapshot.
+type Event struct {
+	Seq  uint64    `json:"seq"`  // set by the log; starts again when the node does
+	Time time.Time `json:"time"` // set by the log
+	Kind Kind      `json:"kind"`
+
+	Function string        `json:"function,omitempty"`
+	Snapshot string        `json:"snapshot,omitempty"`
+	Instance string        `json:"instance,omitempty"`
+	Node     string        `json:"node,omitempty"` // the node it is about, when not the one that logs it
+	Parent   string        `json:"parent,omitempty"`
+	Mode     string        `json:"mode,omitempty"` // local, lazy or full
+	ScaleOut string        `json:"scale_out,omitempty"`
+	Wanted   int           `json:"wanted,omitempty"`
+	Ready    int           `json:"ready,omitempty"`
+	Took     time.Duration `json:"took_ns,omitempty"`
+	Reason   string        `json:"reason,omitempty"`
+	Why      *Why          `json:"why,omitempty"`
+}
+
+// Why explains a placement: where, from whom and how.
+type Why struct {
+	Planner    string   `json:"planner"`
+	Need       string   `json:"need"`       // why the site wanted one more holder
+	Candidates []Rating `json:"candidates"` // the chosen node first
+	Parents    []string `json:"parents"`    // one for each stripe
+	LazyParent string   `json:"lazy_parent,omitempty"`
+	Mode       string   `json:"mode"` // why this mode
+}
+
+// A Rating is a node's heat score, which is the sum of its terms.
+type Rating struct {
+	Node  string  `json:"node"`
+	Score float64 `json:"score"`
+	Terms []Term  `json:"terms"`
+}
+
+// A Term is one weighted part of a rating.
+type Term struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+}
