@@ -1,0 +1,170 @@
+package manifest
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// FileName is the manifest's name inside a function's folder.
+const FileName = "forktree.yaml"
+
+// Load reads and validates the manifest in dir.
+func Load(dir string) (Function, error) {
+	path := filepath.Join(dir, FileName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Function{}, fmt.Errorf("%s does not exist; create it with at least the line \"name: my-function\"", path)
+	}
+	if err != nil {
+		return Function{}, err
+	}
+	return Parse(path, text)
+}
+
+var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
+
+// Parse reads and validates a manifest. Errors start with "path:line:".
+func Parse(path string, text []byte) (Function, error) {
+	var document yaml.Node
+	if err := yaml.Unmarshal(text, &document); err != nil {
+		if m := syntaxErrorPattern.FindStringSubmatch(err.Error()); m != nil {
+			return Function{}, fmt.Errorf("%s:%s: not valid YAML: %s", path, m[1], m[2])
+		}
+		return Function{}, fmt.Errorf("%s:1: not valid YAML: %w", path, err)
+	}
+	f := New("")
+	lines := keyLines{}
+	var err error
+	if len(document.Content) > 0 {
+		err = lines.decode("", document.Content[0], settingsOf(&f))
+	}
+	if err == nil {
+		err = f.Validate()
+	}
+	if bad, ok := errors.AsType[*settingError](err); ok {
+		return Function{}, fmt.Errorf("%s:%d: %w", path, max(lines[bad.key], 1), err)
+	}
+	return f, err
+}
+
+// settings maps each key of a YAML mapping to where its value goes.
+type settings map[string]any
+
+// A size is written in the file as a whole number of units.
+type size struct {
+	bytes *int64
+	unit  int64
+}
+
+func settingsOf(f *Function) settings {
+	return settings{
+		"name":            &f.Name,
+		"runtime":         &f.Runtime,
+		"module":          &f.Module,
+		"env":             &f.Env,
+		"quota":           &f.Quota,
+		"min":             &f.Min,
+		"deadline":        &f.Deadline,
+		"timeout":         &f.Timeout,
+		"idle":            &f.Idle,
+		"warmup_timeout":  &f.WarmupTimeout,
+		"idempotent":      &f.Idempotent,
+		"allow_hosts":     &f.AllowHosts,
+		"max_body_kb":     size{&f.MaxBodyBytes, 1 << 10},
+		"dirty_budget_mb": size{&f.DirtyBudgetBytes, 1 << 20},
+		"memory_limit_mb": size{&f.MemoryLimitBytes, 1 << 20},
+		"sample": settings{
+			"method": &f.Sample.Method,
+			"path":   &f.Sample.Path,
+			"header": &f.Sample.Header,
+			"body":   &f.Sample.Body,
+		},
+	}
+}
+
+// keyLines remembers the line of each key seen, such as "sample.path".
+type keyLines map[string]int
+
+// decode stores node, the value of key, in target.
+func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
+	expect := func(ok bool, what string) error {
+		if ok {
+			return nil
+		}
+		return &settingError{key, "must be " + what}
+	}
+	switch target := target.(type) {
+	case settings:
+		return lines.eachPair(key, node, func(name, key string, value *yaml.Node) error {
+			if target[name] == nil {
+				return &settingError{key, "unknown key; use one of " + strings.Join(slices.Sorted(maps.Keys(target)), ", ")}
+			}
+			return lines.decode(key, value, target[name])
+		})
+	case *map[string]string:
+		*target = map[string]string{}
+		return lines.eachPair(key, node, func(name, key string, value *yaml.Node) error {
+			var text string
+			err := lines.decode(key, value, &text)
+			(*target)[name] = text
+			return err
+		})
+	case *http.Header:
+		var fields map[string]string
+		err := lines.decode(key, node, &fields)
+		*target = http.Header{}
+		for name, value := range fields {
+			target.Set(name, value)
+		}
+		return err
+	case size:
+		var units int
+		err := lines.decode(key, node, &units)
+		*target.bytes = min(max(int64(units), -1), math.MaxInt32) * target.unit // cannot overflow into range
+		return err
+	case *int:
+		return expect(node.ShortTag() == "!!int" && node.Decode(target) == nil, "a whole number")
+	case *bool:
+		return expect(node.Decode(target) == nil, "true or false")
+	case *time.Duration:
+		return expect(node.Decode(target) == nil, "a time with its unit, such as 250ms or 30s")
+	case *[]string:
+		return expect(node.Decode(target) == nil, "a list, such as [a, b]")
+	default:
+		return expect(node.Decode(target) == nil, "text; put it in quotes")
+	}
+}
+
+func (lines keyLines) eachPair(parent string, node *yaml.Node, visit func(name, key string, value *yaml.Node) error) error {
+	if node.Kind != yaml.MappingNode {
+		if parent == "" {
+			parent = "the manifest"
+		}
+		return &settingError{parent, `must be made of "key: value" lines`}
+	}
+	for pair := range slices.Chunk(node.Content, 2) {
+		name := pair[0].Value
+		key := strings.TrimPrefix(parent+"."+name, ".")
+		earlier := lines[key]
+		lines[key] = pair[0].Line
+		if earlier != 0 {
+			return &settingError{key, fmt.Sprintf("already set on line %d; remove one", earlier)}
+		}
+		if err := visit(name, key, pair[1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}

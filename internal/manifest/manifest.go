@@ -1,0 +1,128 @@
+// Package manifest describes a function: the forktree.yaml that its author
+// writes, and the same settings as the cluster stores them.
+package manifest
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+)
+
+// RuntimeWasm names the WebAssembly runtime.
+const RuntimeWasm = "wasm"
+
+// A Function is everything the cluster knows about a function but its code.
+type Function struct {
+	Name    string            `json:"name"`
+	Runtime string            `json:"runtime"`
+	Module  string            `json:"module,omitempty"` // a ready-made module; empty means build the folder's Go package
+	Env     map[string]string `json:"env,omitempty"`
+
+	Quota int `json:"quota"` // most instances in the whole fleet
+	Min   int `json:"min"`   // instances kept when there is no traffic
+
+	Deadline      time.Duration `json:"deadline"` // what admission aims at
+	Timeout       time.Duration `json:"timeout"`  // a longer run is killed
+	Idle          time.Duration `json:"idle"`     // time without traffic before scaling to Min
+	WarmupTimeout time.Duration `json:"warmup_timeout"`
+
+	Idempotent bool     `json:"idempotent,omitempty"` // a request that may have started can be run again
+	AllowHosts []string `json:"allow_hosts,omitempty"`
+
+	MaxBodyBytes     int64 `json:"max_body_bytes"`     // of any request or response, outbound ones too
+	DirtyBudgetBytes int64 `json:"dirty_budget_bytes"` // private memory a clone may gather before it is reborn
+	MemoryLimitBytes int64 `json:"memory_limit_bytes"` // linear memory, the snapshot's included
+
+	Sample Request `json:"sample"`
+}
+
+// A Request is the manifest's sample. It shows that a clone is ready, and which
+// memory a first request needs.
+type Request struct {
+	Method string      `json:"method"`
+	Path   string      `json:"path"`
+	Header http.Header `json:"header,omitempty"`
+	Body   string      `json:"body,omitempty"`
+}
+
+// New returns a function with every setting at its default.
+func New(name string) Function {
+	return Function{
+		Name:             name,
+		Runtime:          RuntimeWasm,
+		Quota:            16,
+		Deadline:         time.Second,
+		Timeout:          10 * time.Second,
+		Idle:             30 * time.Second,
+		WarmupTimeout:    2 * time.Minute,
+		MaxBodyBytes:     1 << 20,
+		DirtyBudgetBytes: 40 << 20,
+		MemoryLimitBytes: 2 << 30,
+		Sample:           Request{Method: http.MethodGet, Path: "/"},
+	}
+}
+
+// SampleRequest returns the sample in package abi's format, marked with
+// abi.SampleHeader.
+func (f Function) SampleRequest() []byte {
+	header := http.Header{abi.SampleHeader: {"1"}}
+	maps.Copy(header, f.Sample.Header)
+	return abi.AppendRequest(nil, f.Sample.Method, f.Sample.Path, f.Name, header, []byte(f.Sample.Body))
+}
+
+// MaxMessageBytes bounds an encoded request or response: a body and its header.
+func (f Function) MaxMessageBytes() int {
+	const headerRoom = 128 << 10
+	return int(f.MaxBodyBytes) + headerRoom
+}
+
+// A settingError blames one key of forktree.yaml, so that Load can find its line.
+type settingError struct{ key, advice string }
+
+func (e *settingError) Error() string { return e.key + ": " + e.advice }
+
+var (
+	namePattern   = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+	methodPattern = regexp.MustCompile(`^[A-Z]+$`)
+	hostPattern   = regexp.MustCompile(`^((\*\.)?[a-z0-9-]+(\.[a-z0-9-]+)*|\[[0-9a-f:]+\])(:[0-9]{1,5})?$`)
+)
+
+// Validate reports the first setting that cannot work.
+func (f Function) Validate() error {
+	var first error
+	require := func(ok bool, key, advice string, args ...any) {
+		if !ok && first == nil {
+			first = &settingError{key, fmt.Sprintf(advice, args...)}
+		}
+	}
+	require(namePattern.MatchString(f.Name), "name", "%q will not do; use up to 63 lower-case letters, digits and hyphens, starting with a letter", f.Name)
+	require(f.Runtime == RuntimeWasm, "runtime", "%q is unknown; use %q", f.Runtime, RuntimeWasm)
+	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
+	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
+	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")
+	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)
+	require(f.Idle > 0, "idle", "must be more than 0s")
+	require(f.WarmupTimeout > 0, "warmup_timeout", "must be more than 0s")
+	require(f.MaxBodyBytes >= 1<<10 && f.MaxBodyBytes <= 64<<20, "max_body_kb", "must be from 1 to 65536")
+	require(f.MemoryLimitBytes >= 16<<20 && f.MemoryLimitBytes <= 4<<30, "memory_limit_mb", "must be from 16 to 4096")
+	require(f.DirtyBudgetBytes >= 1<<20 && f.DirtyBudgetBytes <= 4<<30, "dirty_budget_mb", "must be from 1 to 4096")
+	for _, name := range slices.Sorted(maps.Keys(f.Env)) {
+		ok := name != "" && !strings.ContainsAny(name, "=\x00") && !strings.Contains(f.Env[name], "\x00")
+		require(ok, "env."+name, "a name may not be empty or hold '=', and neither name nor value may hold a zero byte")
+	}
+	for _, host := range f.AllowHosts {
+		require(hostPattern.MatchString(host), "allow_hosts", "%q is not a host; write api.example.com, *.example.com or 10.0.0.7:8080, in lower case", host)
+	}
+	require(methodPattern.MatchString(f.Sample.Method), "sample.method", "%q is not a method such as GET or POST", f.Sample.Method)
+	_, err := url.ParseRequestURI(f.Sample.Path)
+	require(err == nil && strings.HasPrefix(f.Sample.Path, "/"), "sample.path", "%q is not a path that starts with /", f.Sample.Path)
+	require(int64(len(f.Sample.Body)) <= f.MaxBodyBytes, "sample.body", "is longer than max_body_kb allows")
+	return first
+}
