@@ -1,0 +1,68 @@
+package linkmodel
+
+import "sync"
+
+const blockBytes = 64 << 10
+
+type block [blockBytes]byte
+
+var blockPool = sync.Pool{New: func() any { return new(block) }}
+
+// buffer is a queue of bytes in pooled blocks. An empty one holds no block.
+type buffer struct {
+	blocks fifo[*block]
+	start  int // offset of the first byte in the first block
+	size   int
+}
+
+func (b *buffer) append(p []byte) {
+	for len(p) > 0 {
+		end := b.start + b.size
+		if end == b.blocks.len()*blockBytes {
+			b.blocks.push(blockPool.Get().(*block))
+		}
+		n := copy(b.blocks.at(end / blockBytes)[end%blockBytes:], p)
+		b.size += n
+		p = p[n:]
+	}
+}
+
+// peek appends the first n bytes to dst. They stay valid until discarded.
+func (b *buffer) peek(dst [][]byte, n int) [][]byte {
+	for i, from := 0, b.start; n > 0; i, from = i+1, 0 {
+		part := b.blocks.at(i)[from:min(blockBytes, from+n)]
+		dst = append(dst, part)
+		n -= len(part)
+	}
+	return dst
+}
+
+func (b *buffer) discard(n int) {
+	b.start += n
+	b.size -= n
+	for b.blocks.len() > 0 && (b.start >= blockBytes || b.size == 0) {
+		blockPool.Put(b.blocks.pop())
+		b.start = max(0, b.start-blockBytes)
+	}
+}
+
+// fifo is a queue that stops allocating once it has reached its working size.
+type fifo[T any] struct {
+	items []T
+	head  int
+}
+
+func (q *fifo[T]) len() int   { return len(q.items) - q.head }
+func (q *fifo[T]) at(i int) T { return q.items[q.head+i] }
+func (q *fifo[T]) push(v T)   { q.items = append(q.items, v) }
+
+func (q *fifo[T]) pop() T {
+	v := q.items[q.head]
+	clear(q.items[q.head:][:1])
+	if q.head++; q.head >= q.len() {
+		n := copy(q.items, q.items[q.head:])
+		clear(q.items[n:])
+		q.items, q.head = q.items[:n], 0
+	}
+	return v
+}
