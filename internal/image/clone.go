@@ -1,0 +1,136 @@
+package image
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// MapPrivate runs in a clone. It maps an image's memory copy-on-write at addr,
+// in place of whatever was there. Unless the image is known to be whole, lazy
+// must be set, and the returned userfaultfd passed to the node's Watch.
+//
+// The clone must keep its own copy of that userfaultfd open for as long as the
+// mapping lives. Once the last copy closes, as it would if the node held the
+// only one and died, the kernel answers every fault with zeros.
+//
+// A system call that is handed an absent page fails with EFAULT instead of
+// waiting, so touch or copy the bytes first.
+func MapPrivate(memory *os.File, addr uintptr, size int64, lazy bool) (uffd *os.File, err error) {
+	size = roundToPages(size)
+	const flags = unix.MAP_PRIVATE | unix.MAP_FIXED | unix.MAP_NORESERVE
+	_, _, errno := unix.Syscall6(unix.SYS_MMAP, addr, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, flags, memory.Fd(), 0)
+	if errno != 0 {
+		return nil, fmt.Errorf("mapping the image: %w", errno)
+	}
+	if !lazy {
+		return nil, nil
+	}
+	// A core dump would read the holes. Failing to say so is harmless, as the
+	// kernel then skips them for being registered.
+	unix.Syscall(unix.SYS_MADVISE, addr, uintptr(size), unix.MADV_DONTDUMP)
+	fd, err := registerMissing(addr, size)
+	if err != nil {
+		// Unregistered, a stray touch would put zeros into the shared image.
+		unix.Syscall(unix.SYS_MPROTECT, addr, uintptr(size), unix.PROT_NONE)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "userfaultfd"), nil
+}
+
+// A watch serves the faults of one mapping in one clone.
+type watch struct {
+	img  *Image
+	uffd *os.File
+	raw  syscall.RawConn
+	base uintptr
+}
+
+// Watch runs in the node. It serves the faults of a mapping that a clone made
+// at base with MapPrivate, until stop is called. It works on a duplicate of
+// uffd, so the caller still has to close that, and may do so at once.
+func (img *Image) Watch(uffd *os.File, base uintptr) (stop func(), err error) {
+	if err := img.Err(); err != nil {
+		return nil, err
+	}
+	w := &watch{img: img, base: base}
+	if w.uffd, err = duplicateForPolling(uffd); err != nil {
+		return nil, fmt.Errorf("taking over a clone's userfaultfd: %w", err)
+	}
+	if w.raw, err = w.uffd.SyscallConn(); err != nil {
+		w.uffd.Close()
+		return nil, err
+	}
+	go w.serve()
+	return w.stop, nil
+}
+
+func duplicateForPolling(f *os.File) (*os.File, error) {
+	fd, err := unix.FcntlInt(f.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.SetNonblock(fd, true); err != nil {
+		unix.Close(fd)
+		return nil, err
+	}
+	return os.NewFile(uintptr(fd), "userfaultfd"), nil
+}
+
+func (w *watch) serve() {
+	var buf [16 * uffdMessageSize]byte
+	for {
+		n, err := w.uffd.Read(buf[:])
+		if err != nil {
+			return
+		}
+		for message := range slices.Chunk(buf[:n], uffdMessageSize) {
+			if len(message) == uffdMessageSize && message[0] == uffdEventPageFault {
+				w.fault(uintptr(binary.NativeEndian.Uint64(message[uffdAddressOffset:])))
+			}
+		}
+	}
+}
+
+// fault has the clone woken once the chunk at addr is in the shared file. The
+// clone then retries, and finds the page there.
+func (w *watch) fault(addr uintptr) {
+	img := w.img
+	offset := uint64(addr - w.base)
+	if offset >= uint64(len(img.memory.mem)) {
+		return // the descriptor came from a clone, and is not trusted
+	}
+	i := img.manifest.CodeChunks() + int(offset/snapshot.ChunkSize)
+	img.mu.Lock()
+	present := img.wantLocked(i)
+	if !present && !slices.Contains(img.sleepers[i], w) {
+		img.sleepers[i] = append(img.sleepers[i], w)
+	}
+	img.mu.Unlock()
+	if present {
+		w.wake(i)
+	}
+}
+
+func (w *watch) wake(i int) {
+	_, offset, size := w.img.manifest.Extent(i)
+	// Both calls fail only when the clone is gone.
+	_ = w.raw.Control(func(fd uintptr) {
+		_ = wakeRange(int(fd), w.base+uintptr(offset), int(roundToPages(int64(size))))
+	})
+}
+
+func (w *watch) stop() {
+	w.uffd.Close()
+	w.img.mu.Lock()
+	defer w.img.mu.Unlock()
+	for i, sleepers := range w.img.sleepers {
+		w.img.sleepers[i] = slices.DeleteFunc(sleepers, func(other *watch) bool { return other == w })
+	}
+}

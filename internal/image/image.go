@@ -1,0 +1,304 @@
+// Package image keeps a node's one copy of a snapshot in memory, which all its
+// clones map privately while it is still arriving. It is the only package that
+// knows userfaultfd.
+//
+// The rule that everything here serves: a page of the image is either absent or
+// holds verified bytes. A clone that touches an absent page waits, and if the
+// page never comes it goes on waiting until it is killed.
+package image
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+var (
+	// ErrPoisoned means that a page appeared which the node never wrote.
+	ErrPoisoned = errors.New("the image is poisoned: a process touched a missing page without a userfaultfd")
+
+	// ErrClosed means that the node has dropped the image.
+	ErrClosed = errors.New("the image was dropped")
+)
+
+// An Image is a snapshot in memory. It is safe for concurrent use.
+type Image struct {
+	manifest     snapshot.Manifest
+	id           snapshot.ID
+	code, memory *region
+	arena        []byte // seals and compressed payloads, kept to pass them on
+
+	codeReady, whole, lost chan struct{}
+
+	mu          sync.Mutex // guards the fields below, and the logs' cursors
+	err         error
+	holds       int // users of the mappings; the image itself is one until Close
+	closed      bool
+	arenaUsed   int
+	claimed     snapshot.Bitmap // being filled, or present
+	present     snapshot.Bitmap
+	wanted      snapshot.Bitmap
+	kept        []kept // by chunk index
+	codeMissing int
+	arrivals    chunkLog
+	wants       chunkLog
+	sleepers    map[int][]*watch // the clones that wait for each chunk
+}
+
+// kept locates what the arena holds of one chunk: its seal, and then its
+// payload unless that is raw and so can be read from the image itself.
+type kept struct{ offset, size int }
+
+// Footprint returns the memory that a snapshot's image takes once it is whole.
+func Footprint(m snapshot.Manifest) int64 { return m.CodeBytes + m.MemoryBytes + arenaSize(m) }
+
+func arenaSize(m snapshot.Manifest) int64 { return m.PackedBytes + int64(m.Chunks()*m.SealSize()) }
+
+// New returns an empty image. Memory is taken only as chunks arrive.
+func New(m snapshot.Manifest) (*Image, error) {
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	n := m.Chunks()
+	img := &Image{
+		manifest: m, id: m.ID(), holds: 1, codeMissing: m.CodeChunks(),
+		codeReady: make(chan struct{}), whole: make(chan struct{}), lost: make(chan struct{}),
+		claimed: snapshot.NewBitmap(n), present: snapshot.NewBitmap(n), wanted: snapshot.NewBitmap(n),
+		kept: make([]kept, n), sleepers: make(map[int][]*watch),
+	}
+	useUffd := LazySupported() == nil
+	var err error
+	if img.code, err = newRegion("forktree-code:"+img.id.String(), m.CodeBytes, useUffd); err != nil {
+		return nil, err
+	}
+	if img.memory, err = newRegion("forktree:"+img.id.String(), m.MemoryBytes, useUffd); err != nil {
+		img.code.close()
+		return nil, err
+	}
+	if img.arena, err = newArena(arenaSize(m)); err != nil {
+		img.code.close()
+		img.memory.close()
+		return nil, err
+	}
+	if img.codeMissing == 0 {
+		close(img.codeReady)
+	}
+	if n == 0 {
+		close(img.whole)
+	}
+	return img, nil
+}
+
+// Manifest returns the snapshot's manifest.
+func (img *Image) Manifest() snapshot.Manifest { return img.manifest }
+
+// ID returns the snapshot's name.
+func (img *Image) ID() snapshot.ID { return img.id }
+
+// CodeFile returns a read-only descriptor of the code, which the image owns.
+// Nobody may read it before CodeReady.
+func (img *Image) CodeFile() *os.File { return img.code.file }
+
+// MemoryFile returns a read-only descriptor of the memory, which the image
+// owns. Until the image is whole it may only be used through a lazy MapPrivate.
+func (img *Image) MemoryFile() *os.File { return img.memory.file }
+
+// CodeReady is closed once all of the code is here.
+func (img *Image) CodeReady() <-chan struct{} { return img.codeReady }
+
+// Whole is closed once every chunk is here.
+func (img *Image) Whole() <-chan struct{} { return img.whole }
+
+// Lost is closed when the image can no longer be relied on. Its clones must be
+// killed.
+func (img *Image) Lost() <-chan struct{} { return img.lost }
+
+// Err says why the image is lost, or is nil.
+func (img *Image) Err() error {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	return img.err
+}
+
+// Has reports whether chunk i is here.
+func (img *Image) Has(i int) bool {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	return img.present.Has(i)
+}
+
+// Count returns the number of chunks that are here.
+func (img *Image) Count() int {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	return len(img.arrivals.chunks)
+}
+
+// Bitmap returns the set of chunks that are here.
+func (img *Image) Bitmap() snapshot.Bitmap {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	return slices.Clone(img.present)
+}
+
+// Put verifies a sealed chunk and adds it. An error that wraps
+// snapshot.ErrBadChunk leaves the image as it was; after any other it is lost.
+func (img *Image) Put(sealed []byte) error {
+	c, err := img.manifest.Open(sealed)
+	if err != nil {
+		return err
+	}
+	return img.Add(c)
+}
+
+var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
+
+// Add is Put for a chunk that this image's manifest has already opened. It
+// wakes whoever waits for the chunk, and ignores one that it has.
+func (img *Image) Add(c snapshot.Chunk) error {
+	scratch := scratches.Get().(*[snapshot.ChunkSize]byte)
+	defer scratches.Put(scratch)
+	plain, err := c.Plain(scratch)
+	if err != nil {
+		return err
+	}
+	if err := img.hold(); err != nil {
+		return err
+	}
+	defer img.release()
+
+	aside, err := img.claim(c)
+	if aside != nil {
+		copy(aside[copy(aside, c.Seal):], c.Payload)
+		region, offset, _ := img.locate(c.Index)
+		if err = region.fill(offset, plain); err == nil {
+			img.announce(c.Index)
+		}
+	}
+	if err != nil {
+		err = fmt.Errorf("filling chunk %d: %w", c.Index, err)
+		img.Lose(err)
+	}
+	return err
+}
+
+// claim gives the caller the sole right to fill a chunk, and its place in the
+// arena. It returns nil if another caller was first.
+func (img *Image) claim(c snapshot.Chunk) ([]byte, error) {
+	k := kept{size: len(c.Seal)}
+	if !c.Raw() {
+		k.size += len(c.Payload)
+	}
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	if img.claimed.Has(c.Index) {
+		return nil, nil
+	}
+	if k.offset = img.arenaUsed; k.size > len(img.arena)-k.offset {
+		return nil, errors.New("the snapshot has more compressed bytes than its manifest says")
+	}
+	img.claimed.Set(c.Index)
+	img.kept[c.Index] = k
+	img.arenaUsed += k.size
+	return img.arena[k.offset:][:k.size], nil
+}
+
+func (img *Image) announce(i int) {
+	img.mu.Lock()
+	img.present.Set(i)
+	if i < img.manifest.CodeChunks() {
+		if img.codeMissing--; img.codeMissing == 0 {
+			close(img.codeReady)
+		}
+	}
+	img.arrivals.append(i)
+	if len(img.arrivals.chunks) == len(img.kept) {
+		close(img.whole)
+	}
+	sleepers := img.sleepers[i]
+	delete(img.sleepers, i)
+	img.mu.Unlock()
+
+	for _, w := range sleepers {
+		w.wake(i)
+	}
+}
+
+// WithChunk lends chunk i, sealed and in two parts, to use. Nothing is copied,
+// and the bytes stay mapped until use returns.
+func (img *Image) WithChunk(i int, use func(seal, payload []byte) error) error {
+	if err := img.hold(); err != nil {
+		return err
+	}
+	defer img.release()
+	if !img.Has(i) {
+		return fmt.Errorf("chunk %d has not arrived", i)
+	}
+	aside := img.arena[img.kept[i].offset:][:img.kept[i].size] // fixed once the chunk is present
+	seal, payload := aside[:img.manifest.SealSize()], aside[img.manifest.SealSize():]
+	if len(payload) == 0 {
+		region, offset, size := img.locate(i)
+		payload = region.mem[offset:][:size]
+	}
+	return use(seal, payload)
+}
+
+func (img *Image) locate(i int) (r *region, offset int64, size int) {
+	code, offset, size := img.manifest.Extent(i)
+	if code {
+		return img.code, offset, size
+	}
+	return img.memory, offset, size
+}
+
+// Lose gives the image up. Clones that wait for a page are left waiting, never
+// woken onto a hole. Only the first reason is kept.
+func (img *Image) Lose(reason error) {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	if img.err == nil {
+		img.err = reason
+		close(img.lost)
+	}
+}
+
+// Close loses the image and lets go of its memory, which the kernel frees once
+// the last clone is gone.
+func (img *Image) Close() {
+	img.Lose(ErrClosed)
+	img.mu.Lock()
+	first := !img.closed
+	img.closed = true
+	img.mu.Unlock()
+	if first {
+		img.release()
+	}
+}
+
+// hold keeps the mappings in place until release.
+func (img *Image) hold() error {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	if img.err == nil {
+		img.holds++
+	}
+	return img.err
+}
+
+func (img *Image) release() {
+	img.mu.Lock()
+	img.holds--
+	last := img.holds == 0
+	img.mu.Unlock()
+	if last {
+		img.code.close()
+		img.memory.close()
+		unix.Munmap(img.arena)
+	}
+}

@@ -1,0 +1,71 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+)
+
+// A sealed chunk is
+//
+//	index (4 bytes) | codec (1 byte) | proof (32 bytes a level) | payload
+//
+// Its length is carried by whatever contains it.
+const sealPrefix = 5
+
+// MaxSealedSize bounds the length of any sealed chunk.
+const MaxSealedSize = sealPrefix + maxDepth*hashSize + ChunkSize
+
+// ErrBadChunk is wrapped by every error about a chunk that is corrupt,
+// truncated or part of another snapshot.
+var ErrBadChunk = errors.New("bad chunk")
+
+// A Chunk is a sealed chunk that has been verified. It shares the bytes that
+// it was opened from.
+type Chunk struct {
+	Index   int
+	Seal    []byte // everything before the payload
+	Payload []byte
+
+	size int // once unpacked
+}
+
+// SealSize returns the length of the seal of each of the snapshot's chunks.
+func (m Manifest) SealSize() int { return sealPrefix + m.depth()*hashSize }
+
+// Open verifies that a sealed chunk belongs to the snapshot.
+func (m Manifest) Open(sealed []byte) (Chunk, error) {
+	if len(sealed) <= m.SealSize() {
+		return Chunk{}, fmt.Errorf("%w: cut off after %d bytes", ErrBadChunk, len(sealed))
+	}
+	index := binary.BigEndian.Uint32(sealed)
+	if index >= uint32(m.Chunks()) {
+		return Chunk{}, fmt.Errorf("%w: number %d of %d", ErrBadChunk, index, m.Chunks())
+	}
+	c := Chunk{Index: int(index), Seal: sealed[:m.SealSize()], Payload: sealed[m.SealSize():]}
+	_, _, c.size = m.Extent(c.Index)
+	if len(c.Payload) > c.size || c.Raw() && len(c.Payload) != c.size {
+		return Chunk{}, fmt.Errorf("%w: number %d has the wrong length", ErrBadChunk, index)
+	}
+	if rootOf(leafHash(c.Index, c.codec(), c.Payload), c.Index, c.Seal[sealPrefix:]) != m.Root {
+		return Chunk{}, fmt.Errorf("%w: number %d does not match the manifest", ErrBadChunk, index)
+	}
+	return c, nil
+}
+
+func (c Chunk) codec() codec { return codec(c.Seal[sealPrefix-1]) }
+
+// Raw reports whether the payload is the chunk's bytes as they are.
+func (c Chunk) Raw() bool { return c.codec() == codecRaw }
+
+// Plain returns the chunk's bytes: the payload itself if it is raw, and
+// otherwise the start of scratch, which they are unpacked into.
+func (c Chunk) Plain(scratch *[ChunkSize]byte) ([]byte, error) {
+	if c.Raw() {
+		return c.Payload, nil
+	}
+	if err := unpack(c.codec(), c.Payload, scratch[:c.size]); err != nil {
+		return nil, fmt.Errorf("%w: number %d: %v", ErrBadChunk, c.Index, err)
+	}
+	return scratch[:c.size], nil
+}

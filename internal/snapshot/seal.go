@@ -1,0 +1,182 @@
+package snapshot
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Contents is what a runtime captured of a warm function.
+type Contents struct {
+	Runtime      string
+	Code, Memory *io.SectionReader // nil means empty
+	State        []byte
+	Hot          []int64 // offsets into Memory that a clone will need soon, hottest first
+}
+
+// Sealed is contents with their manifest. It keeps only hashes, and reads the
+// contents again for each chunk, so they must stay readable and unchanged.
+type Sealed struct {
+	contents Contents
+	manifest Manifest
+	codecs   []codec
+	tree     tree
+}
+
+// A workspace holds the buffers for making one chunk's payload.
+type workspace struct {
+	packer
+	plain [ChunkSize]byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+// Seal hashes the contents on all cores and makes their manifest.
+func Seal(ctx context.Context, c Contents) (*Sealed, error) {
+	m := Manifest{Runtime: c.Runtime, CodeBytes: sizeOf(c.Code), MemoryBytes: sizeOf(c.Memory)}
+	if len(c.State) > 0 {
+		m.State = bytes.Clone(c.State)
+	}
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	s := &Sealed{contents: c, manifest: m, codecs: make([]codec, m.Chunks())}
+	leaves := make([]digest, m.Chunks())
+	var wire, packed atomic.Int64
+	err := inParallel(ctx, m.Chunks(), func(i int) error {
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		plain, err := s.read(w, i)
+		if err != nil {
+			return err
+		}
+		codec, payload := w.pack(plain)
+		s.codecs[i], leaves[i] = codec, leafHash(i, codec, payload)
+		wire.Add(int64(m.SealSize() + len(payload)))
+		if codec != codecRaw {
+			packed.Add(int64(len(payload)))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.tree = newTree(leaves, m.depth())
+	s.manifest.Root, s.manifest.WireBytes, s.manifest.PackedBytes = s.tree.root(), wire.Load(), packed.Load()
+	return s, nil
+}
+
+// Manifest returns the snapshot's manifest.
+func (s *Sealed) Manifest() Manifest { return s.manifest }
+
+// Order returns every chunk's index in the order for sending: the code, which
+// a clone cannot start without, then the hot memory, then the rest.
+func (s *Sealed) Order() []int {
+	m := s.manifest
+	order, listed := make([]int, 0, m.Chunks()), NewBitmap(m.Chunks())
+	add := func(i int) {
+		if !listed.Has(i) {
+			listed.Set(i)
+			order = append(order, i)
+		}
+	}
+	for i := range m.CodeChunks() {
+		add(i)
+	}
+	for _, offset := range s.contents.Hot {
+		if offset >= 0 && offset < m.MemoryBytes {
+			add(m.CodeChunks() + int(offset/ChunkSize))
+		}
+	}
+	for i := range m.Chunks() {
+		add(i)
+	}
+	return order
+}
+
+// AppendChunk appends chunk i, sealed. It is safe for concurrent use.
+func (s *Sealed) AppendChunk(dst []byte, i int) ([]byte, error) {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	payload, err := s.read(w, i)
+	if err != nil {
+		return nil, err
+	}
+	if s.codecs[i] != codecRaw {
+		_, payload = w.pack(payload)
+	}
+	dst = append(binary.BigEndian.AppendUint32(dst, uint32(i)), byte(s.codecs[i]))
+	return append(s.tree.appendProof(dst, i), payload...), nil
+}
+
+// Each passes every sealed chunk to put, in the order for sending. The bytes
+// are valid only during the call.
+func (s *Sealed) Each(ctx context.Context, put func(sealed []byte) error) error {
+	batch := make([][]byte, 128) // compressed in parallel, then put in order
+	for order := s.Order(); len(order) > 0; {
+		n := min(len(batch), len(order))
+		err := inParallel(ctx, n, func(k int) (err error) {
+			batch[k], err = s.AppendChunk(batch[k][:0], order[k])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for _, sealed := range batch[:n] {
+			if err := put(sealed); err != nil {
+				return err
+			}
+		}
+		order = order[n:]
+	}
+	return nil
+}
+
+func (s *Sealed) read(w *workspace, i int) ([]byte, error) {
+	code, offset, size := s.manifest.Extent(i)
+	from := s.contents.Memory
+	if code {
+		from = s.contents.Code
+	}
+	if n, err := from.ReadAt(w.plain[:size], offset); n < size {
+		return nil, fmt.Errorf("reading chunk %d of the warm function: %w", i, err)
+	}
+	return w.plain[:size], nil
+}
+
+func sizeOf(r *io.SectionReader) int64 {
+	if r == nil {
+		return 0
+	}
+	return r.Size()
+}
+
+// inParallel calls do for 0 to n-1, and stops at the first error.
+func inParallel(ctx context.Context, n int, do func(i int) error) error {
+	// More workers than this gain little, and take cores from a serving node.
+	const maxWorkers = 8
+	g, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(n, maxWorkers, runtime.GOMAXPROCS(0)) {
+		g.Go(func() error {
+			for ctx.Err() == nil {
+				i := int(next.Add(1) - 1)
+				if i >= n {
+					return nil
+				}
+				if err := do(i); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	return g.Wait()
+}

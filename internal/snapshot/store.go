@@ -1,0 +1,214 @@
+package snapshot
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// The steps of storing a copy, in order. Each is reported when it is done, so
+// that a test can crash between any two.
+const (
+	StepCreated   = "store-created"
+	StepWritten   = "store-written"
+	StepSynced    = "store-synced"
+	StepRenamed   = "store-renamed"
+	StepDirSynced = "store-dir-synced"
+)
+
+const partialSuffix = ".partial"
+
+// ErrDiskFull is wrapped by the error for a copy that the disk has no room for.
+var ErrDiskFull = errors.New("the disk is full")
+
+// A Store is a folder of stored copies, private to the node's user. A copy
+// gets its name only once all of it is on the disk.
+type Store struct {
+	dir    string
+	atStep func(label string)
+}
+
+// OpenStore creates the folder if need be, and clears away what a crash left
+// half written. atStep may be nil.
+func OpenStore(dir string, atStep func(label string)) (*Store, error) {
+	if atStep == nil {
+		atStep = func(string) {}
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("making the folder for snapshots: %w", err)
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, e := range entries {
+		if strings.HasSuffix(e.Name(), partialSuffix) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
+		}
+	}
+	// The folder and its parent may be new, and a copy renamed just before a
+	// crash may not have reached the disk yet.
+	parent := filepath.Dir(dir)
+	if err := errors.Join(err, syncDir(dir), syncDir(parent)); err != nil {
+		return nil, err
+	}
+	_ = syncDir(filepath.Dir(parent)) // if the node may not read it, the node did not make it
+	return &Store{dir: dir, atStep: atStep}, nil
+}
+
+// Path returns the name of a snapshot's stored copy.
+func (s *Store) Path(id ID) string { return filepath.Join(s.dir, id.String()+fileSuffix) }
+
+// List returns the snapshots that have a file, without verifying them.
+func (s *Store) List() ([]ID, error) {
+	entries, err := os.ReadDir(s.dir)
+	var ids []ID
+	for _, e := range entries {
+		if id, ok := idOfFile(e.Name()); ok {
+			ids = append(ids, id)
+		}
+	}
+	return ids, err
+}
+
+// Remove deletes a snapshot's stored copy, if there is one.
+func (s *Store) Remove(id ID) error {
+	if err := os.Remove(s.Path(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// A Writer makes one stored copy. Call Put for every chunk, from any number of
+// goroutines, then Commit. Always call Close.
+type Writer struct {
+	store    *Store
+	manifest Manifest
+	file     *os.File
+
+	mu    sync.Mutex // guards the fields below
+	head  []byte     // up to the end of the table, which grows with each chunk
+	end   int64      // where the next chunk goes
+	have  Bitmap
+	count int
+}
+
+// Create starts a stored copy. It claims the space first, so that a full disk
+// is found before anything is fetched.
+func (s *Store) Create(m Manifest) (*Writer, error) {
+	if err := m.Validate(); err != nil {
+		return nil, err
+	}
+	marshalled := m.Marshal()
+	w := &Writer{store: s, manifest: m, have: NewBitmap(m.Chunks())}
+	w.head = append(binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(len(marshalled))), marshalled...)
+	w.end = int64(len(w.head) + m.Chunks()*tableEntrySize)
+
+	var err error
+	if w.file, err = os.CreateTemp(s.dir, m.ID().Short()+"-*"+partialSuffix); err != nil {
+		return nil, w.explain(err)
+	}
+	err = unix.Fallocate(int(w.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, w.end+m.WireBytes)
+	if isDiskFull(err) { // otherwise the file system just cannot claim space ahead
+		w.Close()
+		return nil, w.explain(err)
+	}
+	s.atStep(StepCreated)
+	return w, nil
+}
+
+// Add appends a verified chunk of this snapshot, unless the copy has it.
+func (w *Writer) Add(c Chunk) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.have.Has(c.Index) {
+		return nil
+	}
+	if _, err := w.file.WriteAt(c.Seal, w.end); err != nil {
+		return w.explain(err)
+	}
+	if _, err := w.file.WriteAt(c.Payload, w.end+int64(len(c.Seal))); err != nil {
+		return w.explain(err)
+	}
+	size := len(c.Seal) + len(c.Payload)
+	w.head = binary.BigEndian.AppendUint32(w.head, uint32(c.Index))
+	w.head = binary.BigEndian.AppendUint32(w.head, uint32(size))
+	w.end += int64(size)
+	w.have.Set(c.Index)
+	w.count++
+	return nil
+}
+
+// Put verifies a sealed chunk and adds it.
+func (w *Writer) Put(sealed []byte) error {
+	c, err := w.manifest.Open(sealed)
+	if err != nil {
+		return err
+	}
+	return w.Add(c)
+}
+
+// Bitmap returns the set of chunks written so far.
+func (w *Writer) Bitmap() Bitmap {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return append(Bitmap(nil), w.have...)
+}
+
+// Commit makes the copy durable under its name, in place of any older one.
+func (w *Writer) Commit() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.count != w.manifest.Chunks() {
+		return fmt.Errorf("the copy has only %d of %d chunks", w.count, w.manifest.Chunks())
+	}
+	s := w.store
+	steps := []struct {
+		label string
+		do    func() error
+	}{
+		{StepWritten, func() error { _, err := w.file.WriteAt(w.head, 0); return err }},
+		{StepSynced, w.file.Sync},
+		{StepRenamed, func() error { return os.Rename(w.file.Name(), s.Path(w.manifest.ID())) }},
+		{StepDirSynced, func() error { return syncDir(s.dir) }},
+	}
+	for _, step := range steps {
+		if err := step.do(); err != nil {
+			return w.explain(err)
+		}
+		s.atStep(step.label)
+	}
+	return nil
+}
+
+// Close discards the copy, unless it was committed.
+func (w *Writer) Close() {
+	w.file.Close()
+	os.Remove(w.file.Name())
+}
+
+func (w *Writer) explain(err error) error {
+	if isDiskFull(err) {
+		return fmt.Errorf("%w: free %d MB for %s, or give the node a larger disk",
+			ErrDiskFull, w.manifest.WireBytes/1e6+1, w.store.dir)
+	}
+	return fmt.Errorf("storing snapshot %s: %w", w.manifest.ID().Short(), err)
+}
+
+func isDiskFull(err error) bool { return errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.EDQUOT) }
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
