@@ -1,0 +1,53 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+)
+
+// A Backend is the running node, as far as the API needs it beyond the
+// catalog, the depot, the runtime and the event log.
+type Backend interface {
+	// Scale starts a scale-out request and returns when it has ended, at its
+	// deadline at the latest. It records the request and the result in the
+	// catalog when it can, but works without it.
+	Scale(ctx context.Context, request catalog.ScaleOut) (catalog.ScaleResult, error)
+
+	// State is cheap enough to poll ten times a second.
+	State() NodeState
+}
+
+// NodeState is what one node knows of itself.
+type NodeState struct {
+	Planner   string // the node that this one takes for its site's planner
+	Leads     bool   // other sites' planners report to this node
+	Instances []Instance
+	Functions map[string]FunctionState
+	// Control-plane messages sent since the node started.
+	ControlMessages, ControlBytes uint64
+}
+
+// An Instance is a process that counts against its function's quota.
+type Instance struct {
+	ID, Function, Snapshot string
+	Mode                   string // local, lazy or full
+	Parent                 string // the node's own name for a local fork
+	PID                    int
+	Ready                  bool
+	Started                time.Time
+}
+
+// FunctionState holds one function's figures on one node. Counters run from
+// the node's start.
+type FunctionState struct {
+	Rights, Queued int
+	// Requests that entered here, and how they ended.
+	Offered, Answered, Refused, Failed uint64
+	Spilled                            uint64 // handed to another node
+	Executed                           uint64 // given to an instance here, wherever they entered
+	// RequestSeconds integrates the requests that entered here and are not yet
+	// answered; its rate is their mean concurrency.
+	RequestSeconds float64
+}
