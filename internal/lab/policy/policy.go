@@ -1,0 +1,80 @@
+// Package policy defines the rivals that forktree is measured against. Each is
+// a set of planner choices plus a few things that a harness must arrange, so
+// the product has no branch for any of them, and real and simulated runs share
+// the definitions.
+package policy
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
+)
+
+// Default names the product as shipped.
+const Default = "forktree"
+
+// A Policy is one way to meet a spike.
+type Policy struct {
+	Name    string
+	Summary string
+	Plan    plan.Policy
+
+	// Staged: every node holds every image before the run, free of charge.
+	Staged bool
+	// Cold: an instance asked for during the run appears exactly the
+	// function's cold-start time later, and counts as an instance meanwhile.
+	Cold bool
+	// Prestarted: the instances that Start lists run from beginning to end.
+	Prestarted bool
+	// Knative: a Decider sets each function's total, as a scale hold.
+	Knative bool
+	// Doubling: a node forwards only a whole image, and to one child at a time,
+	// in the order of ServeFirst.
+	Doubling bool
+}
+
+// All returns every policy, the default first.
+func All() []Policy {
+	shipped := plan.DefaultPolicy()
+	with := func(change func(*plan.Policy)) plan.Policy {
+		p := shipped
+		change(&p)
+		return p
+	}
+	manual := with(func(p *plan.Policy) { p.Automatic = false })
+	return []Policy{
+		{Name: Default, Summary: "the product as shipped", Plan: shipped},
+		{Name: "cold", Summary: "our decisions, with cold starts", Plan: shipped, Staged: true, Cold: true},
+		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual, Staged: true, Cold: true, Knative: true},
+		{Name: "knative-clone", Summary: "Knative's decider, with our forks", Plan: manual, Knative: true},
+		{Name: "star", Summary: "every node copies the whole image from the publishers", Plan: with(star)},
+		{Name: "doubling", Summary: "a tree of whole-image copies", Plan: with(doubling), Doubling: true},
+		{Name: "lazy-only", Summary: "lazy forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(true) })},
+		{Name: "full-only", Summary: "full forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(false) })},
+		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Destination, p.Parent = unrated, unrated })},
+		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
+		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
+	}
+}
+
+// Named finds a policy.
+func Named(name string) (Policy, error) {
+	var known []string
+	for _, p := range All() {
+		if p.Name == name {
+			return p, nil
+		}
+		known = append(known, p.Name)
+	}
+	return Policy{}, fmt.Errorf("there is no policy %q; choose from %s", name, strings.Join(known, ", "))
+}
+
+func always(lazy bool) func(plan.ModeFacts) (bool, string) {
+	return func(plan.ModeFacts) (bool, string) { return lazy, "the policy has no other mode" }
+}
+
+// unrated ties every candidate, and heat.Rank takes ties in random order.
+func unrated(c heat.Candidate) event.Rating { return event.Rating{Node: c.Node} }

@@ -1,0 +1,83 @@
+package policy
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// Start lists the node of each instance that runs before the traffic begins,
+// for one function after another; publishers holds each function's own.
+func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
+	l := layout{nodes: s.Fleet.Nodes(), room: s.Fleet.InstancesPerNode, used: map[string]int{}}
+	starts := make([][]string, len(s.Functions))
+	for i, f := range s.Functions {
+		switch {
+		case p.Prestarted:
+			starts[i] = l.place(p.peak(s, i), s.SiteShares(i), nil)
+		case f.Start.Where == scenario.Publishers:
+			for n := range f.Start.Instances {
+				node := publishers[i][n%len(publishers[i])]
+				l.used[node]++
+				starts[i] = append(starts[i], node)
+			}
+		default:
+			starts[i] = l.place(f.Start.Instances, nil, publishers[i])
+		}
+	}
+	return starts
+}
+
+// peak is what the planners would run at the function's highest rate, with no
+// site relying on another.
+func (p Policy) peak(s *scenario.Scenario, function int) int {
+	f, total := s.Functions[function], 0
+	for _, share := range s.SiteShares(function) {
+		total += int(math.Ceil(p.Plan.Staff(share * f.Traffic.PeakRate() * f.Service.Seconds())))
+	}
+	return min(f.Quota, max(total, f.Start.Instances))
+}
+
+// A layout hands out the fleet's room.
+type layout struct {
+	nodes []scenario.Node
+	room  int
+	used  map[string]int // by all functions
+}
+
+// place puts the first instances on the nodes named. With shares, the rest go
+// to the sites in proportion; without, one a node and evenly over the sites.
+// It places fewer if the room runs out.
+func (l layout) place(count int, shares []float64, first []string) []string {
+	var placed []string
+	onNode, inSite := map[string]int{}, map[int]int{}
+	crowding := func(n scenario.Node) float64 {
+		if shares == nil {
+			return float64(onNode[n.Name]*count + inSite[n.SiteIndex])
+		}
+		return (float64(inSite[n.SiteIndex]) + 0.5) / shares[n.SiteIndex]
+	}
+	for len(placed) < count {
+		free := slices.DeleteFunc(slices.Clone(l.nodes), func(n scenario.Node) bool {
+			return l.used[n.Name] >= l.room || len(first) > 0 && n.Name != first[0]
+		})
+		if len(first) > 0 {
+			first = first[1:]
+		} else if len(free) == 0 {
+			break
+		}
+		if len(free) == 0 {
+			continue
+		}
+		best := slices.MinFunc(free, func(a, b scenario.Node) int {
+			return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(l.used[a.Name], l.used[b.Name]))
+		})
+		placed = append(placed, best.Name)
+		l.used[best.Name]++
+		onNode[best.Name]++
+		inSite[best.SiteIndex]++
+	}
+	return placed
+}

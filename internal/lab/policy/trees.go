@@ -1,0 +1,89 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/tree"
+)
+
+// star has every node draw evenly on all publishers, which keeps each of their
+// uplinks full to the end. It gets as many connections as the product uses.
+func star(p *plan.Policy) {
+	streams := p.Stripes
+	p.Mode = always(false)
+	p.Amend = func(_ string, feed source.Feed, publishers []string) source.Feed {
+		if len(publishers) == 0 {
+			return feed
+		}
+		var fromPublishers source.Feed
+		for stripe := range max(streams, len(publishers)) {
+			first := stripe % len(publishers)
+			fromPublishers.Stripes = append(fromPublishers.Stripes, slices.Concat(publishers[first:], publishers[:first]))
+		}
+		return fromPublishers
+	}
+}
+
+// doubling plans one tree for the whole image. The copy along each edge still
+// gets as many connections as the product uses, so that neither one core nor
+// one connection's ramp holds it back.
+func doubling(p *plan.Policy) {
+	streams := p.Stripes
+	p.Stripes, p.Sites, p.Nodes, p.Mode = 1, binomial, binomial, always(false)
+	p.Amend = func(_ string, feed source.Feed, _ []string) source.Feed {
+		return source.Feed{Stripes: slices.Repeat(feed.Stripes, streams)}
+	}
+}
+
+// binomial gives each joiner the holder that could finish a copy soonest, so
+// the number of holders doubles in every transfer time. Joiners are taken by
+// name, which is what ServeFirst relies on.
+func binomial(r tree.Request) tree.Tree {
+	type holder struct {
+		name string
+		free time.Duration // when it can begin its next copy
+	}
+	var holders []*holder
+	for _, s := range r.Sources {
+		holders = append(holders, &holder{s.Name, time.Duration(s.Streams) * r.Transfer})
+	}
+	byName := func(a, b tree.Member) int { return strings.Compare(a.Name, b.Name) }
+	var edges []tree.Edge
+	for _, j := range slices.SortedFunc(slices.Values(r.Joiners), byName) {
+		if len(holders) == 0 {
+			edges = append(edges, tree.Edge{Parent: tree.Outside, Child: j.Name})
+			holders = append(holders, &holder{name: j.Name})
+			continue
+		}
+		parent := slices.MinFunc(holders, func(a, b *holder) int {
+			return cmp.Compare(a.free+r.Hop(a.name, j.Name), b.free+r.Hop(b.name, j.Name))
+		})
+		parent.free += r.Transfer
+		edges = append(edges, tree.Edge{Parent: parent.name, Child: j.Name})
+		holders = append(holders, &holder{j.Name, parent.free + r.Hop(parent.name, j.Name)})
+	}
+	return slices.Repeat(tree.Tree{edges}, r.Stripes)
+}
+
+// A Child is a node that waits for its turn at a doubling parent.
+type Child struct {
+	Name     string
+	SameSite bool // as the parent
+}
+
+// ServeFirst orders a doubling parent's children by the size of the subtree
+// that waits behind each: other sites first, then by name.
+func ServeFirst(a, b Child) int {
+	switch {
+	case a.SameSite == b.SameSite:
+		return strings.Compare(a.Name, b.Name)
+	case a.SameSite:
+		return 1
+	}
+	return -1
+}
