@@ -1,0 +1,185 @@
+// Package check decides whether a run kept forktree's promises, without
+// trusting the system. It works from what clients sent and got back, from the
+// stored files and from the operating system's list of processes.
+//
+// A Checker watches one machine and is told what the harness did and saw.
+// Finish turns that into a History, which is plain data. Judge takes the
+// histories of one or many machines and returns the Verdict.
+package check
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+)
+
+// Config is what the harness set up.
+type Config struct {
+	Nodes     []Node // all of the fleet's
+	Functions []Function
+	LinkSlots int
+}
+
+// Node is one node of the fleet. Dir and PID are left out for a node on
+// another machine.
+type Node struct {
+	Name, Site string
+	Dir        string // its data folder
+	// PID returns the id of the node's latest process, which leads the process
+	// group of its instances. It is called about 70 times a second.
+	PID func() int `json:"-"`
+}
+
+// Function is one function of the run.
+type Function struct {
+	Name       string
+	Quota      int
+	Idempotent bool
+}
+
+const (
+	processScanInterval = 15 * time.Millisecond
+	diskScanInterval    = 50 * time.Millisecond
+)
+
+// A Checker records one machine's share of a run. Its methods are safe for
+// concurrent use, and may be called in any order before Finish.
+type Checker struct {
+	processes *processWatch
+	disks     *diskWatch
+	stop      func()
+
+	mu       sync.Mutex // guards the fields below
+	history  History
+	traffic  *traffic
+	lastRead map[[2]string]string // by node and function
+}
+
+// Start begins to watch processes and disks. Call it before the first deploy.
+func Start(cfg Config) *Checker {
+	c := &Checker{
+		processes: newProcessWatch(cfg.Nodes),
+		disks:     newDiskWatch(cfg.Nodes),
+		history:   History{Config: cfg, Executions: map[string]int64{}},
+		traffic:   newTraffic(),
+		lastRead:  map[[2]string]string{},
+	}
+	done := make(chan struct{})
+	var watchers sync.WaitGroup
+	watchers.Go(func() { repeat(done, processScanInterval, c.processes.scan) })
+	watchers.Go(func() { repeat(done, diskScanInterval, c.disks.scan) })
+	c.stop = sync.OnceFunc(func() { close(done); watchers.Wait() })
+	return c
+}
+
+// repeat calls scan at once, at every interval, and once more when done.
+func repeat(done <-chan struct{}, interval time.Duration, scan func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for scan(); ; scan() {
+		select {
+		case <-ticker.C:
+		case <-done:
+			scan()
+			return
+		}
+	}
+}
+
+func (c *Checker) record(change func(h *History)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	change(&c.history)
+}
+
+// Attempt records one request, a retry being another. Memory does not grow
+// with the number of attempts, beyond a one-in-256 sample of their ids.
+func (c *Checker) Attempt(a Attempt) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.traffic.add(a)
+}
+
+// Deploy records a deploy that has returned, in failure too.
+func (c *Checker) Deploy(d Deploy) {
+	c.disks.scan()
+	c.record(func(h *History) { h.Deploys = append(h.Deploys, d) })
+}
+
+// Read records a node's word on a function's current snapshot. Cached reads
+// that repeat the node's last one are dropped, so it is fine to poll.
+func (c *Checker) Read(r Read) {
+	c.record(func(h *History) {
+		key := [2]string{r.Node, r.Function}
+		if last, ok := c.lastRead[key]; !r.Cached || !ok || last != r.Snapshot {
+			h.Reads = append(h.Reads, r)
+		}
+		c.lastRead[key] = r.Snapshot
+	})
+}
+
+// Fault records one fault, once: when it has ended or is known never to.
+func (c *Checker) Fault(f Fault) {
+	c.record(func(h *History) { h.Faults = append(h.Faults, f) })
+}
+
+// ScaleOut records an explicit request when it has returned or was given up on.
+func (c *Checker) ScaleOut(s ScaleOut) {
+	c.record(func(h *History) { h.ScaleOuts = append(h.ScaleOuts, s) })
+}
+
+// Events takes a node's events, of which it keeps those about automatic
+// scale-outs. Repeats do no harm.
+func (c *Checker) Events(node string, events []event.Event) {
+	c.record(func(h *History) {
+		for _, e := range events {
+			if e.Kind == event.ScaleOutBegan || e.Kind == event.ScaleOutReady || e.Kind == event.ScaleOutFailed {
+				h.Events = append(h.Events, NodeEvent{Node: node, Event: e})
+			}
+		}
+	})
+}
+
+// PeakLinks records the most lazy links that a node has had at once, according
+// to witness: "the node" or "the link model", say. It is fine to poll.
+func (c *Checker) PeakLinks(node string, links int, witness string) {
+	c.record(func(h *History) {
+		i := slices.IndexFunc(h.Links, func(p LinkPeak) bool { return p.Node == node && p.Witness == witness })
+		if i < 0 {
+			h.Links = append(h.Links, LinkPeak{Node: node, Links: links, Witness: witness})
+			return
+		}
+		h.Links[i].Links = max(h.Links[i].Links, links)
+	})
+}
+
+// Executions adds n to the times that instances ran a function for a client.
+// Runs of the manifest's sample request must be left out.
+func (c *Checker) Executions(function string, n int64) {
+	c.record(func(h *History) { h.Executions[function] += n })
+}
+
+// StoredTwice reports whether two of this machine's nodes hold an intact copy
+// of a snapshot now, for a harness that waits for repairs. It reads every copy
+// that it has not read before, so it is not for use under load.
+func (c *Checker) StoredTwice(snapshot string) bool {
+	c.disks.scan()
+	return c.disks.intactNow(snapshot) >= 2
+}
+
+// Finish stops watching, verifies the stored copies and returns the record.
+// Call it once, before the nodes are stopped, also after a failed run: it
+// releases the files that the Checker holds open.
+func (c *Checker) Finish() History {
+	c.stop()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h := c.history
+	h.Ended = time.Now()
+	c.processes.finish(&h)
+	c.disks.finish(&h)
+	c.traffic.finish(&h)
+	return h
+}

@@ -1,0 +1,147 @@
+package check
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// maxHeldBytes bounds the disk space of deleted files that are held open.
+const maxHeldBytes = 4 << 30
+
+// diskWatch follows the stored copies in the nodes' data folders. Verifying one
+// takes a core for a while, which would disturb the run, so each is held open
+// and verified at the end.
+type diskWatch struct {
+	nodes []Node
+
+	mu      sync.Mutex // guards the fields below
+	all     []*storedFile
+	present map[string]*storedFile // by path
+	err     error
+}
+
+type storedFile struct {
+	Copy
+	file *os.File // nil once verified
+	info fs.FileInfo
+}
+
+func newDiskWatch(nodes []Node) *diskWatch {
+	return &diskWatch{nodes: nodes, present: map[string]*storedFile{}}
+}
+
+func (w *diskWatch) scan() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for path, f := range w.present {
+		if info, err := os.Stat(path); err != nil || !unchanged(f.info, info) {
+			f.Until = time.Now()
+			delete(w.present, path)
+		}
+	}
+	for _, n := range w.nodes {
+		if n.Dir == "" {
+			continue
+		}
+		dir := filepath.Join(n.Dir, "snapshots")
+		entries, err := os.ReadDir(dir)
+		w.blind(err)
+		for _, entry := range entries {
+			path := filepath.Join(dir, entry.Name())
+			if id, ok := strings.CutSuffix(entry.Name(), ".snap"); ok && w.present[path] == nil {
+				w.blind(w.hold(n.Name, id, path))
+			}
+		}
+	}
+	var held int64
+	for _, f := range w.all {
+		if f.file != nil && !f.Until.IsZero() {
+			if held += f.info.Size(); held > maxHeldBytes {
+				f.verify()
+			}
+		}
+	}
+}
+
+func (w *diskWatch) hold(node, id, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		file.Close()
+		return err
+	}
+	// The change time is that of the rename or the last write, whichever came
+	// later. It dates the copy far better than this scan does.
+	from := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+	f := &storedFile{Copy: Copy{Node: node, Snapshot: id, From: from}, file: file, info: info}
+	w.all, w.present[path] = append(w.all, f), f
+	return nil
+}
+
+// blind notes an error, unless it is about something that is not there.
+func (w *diskWatch) blind(err error) {
+	if w.err == nil && !errors.Is(err, fs.ErrNotExist) {
+		w.err = err
+	}
+}
+
+func unchanged(a, b fs.FileInfo) bool {
+	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+}
+
+// verify sets Defect and lets go of the file.
+func (f *storedFile) verify() {
+	if f.file == nil {
+		return
+	}
+	path := fmt.Sprintf("/proc/self/fd/%d", f.file.Fd())
+	manifest, err := snapshot.VerifyFile(path)
+	switch info, statErr := f.file.Stat(); {
+	case statErr != nil || !unchanged(f.info, info):
+		f.Defect = "it was written to afterwards"
+	case err != nil:
+		f.Defect = strings.ReplaceAll(err.Error(), path, "file")
+	case manifest.ID().String() != f.Snapshot:
+		f.Defect = "it holds snapshot " + short(manifest.ID().String())
+	}
+	f.file.Close()
+	f.file = nil
+}
+
+func (w *diskWatch) intactNow(snapshot string) (n int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.present {
+		if f.Snapshot != snapshot {
+			continue
+		}
+		if f.verify(); f.Defect == "" {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *diskWatch) finish(h *History) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range w.all {
+		f.verify()
+		h.Copies = append(h.Copies, f.Copy)
+	}
+	if w.err != nil {
+		h.Unchecked = append(h.Unchecked, "some stored copies: "+w.err.Error())
+	}
+}

@@ -1,0 +1,252 @@
+package check
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// imageMark precedes the snapshot's id in the memory map of an instance.
+const imageMark = "memfd:forktree:"
+
+// processWatch follows the processes in the nodes' process groups. One
+// goroutine at a time may use it.
+type processWatch struct {
+	nodes    []Node
+	leaders  map[string]int // each node's latest PID
+	groups   map[int]string // process groups that still have members, and their nodes
+	members  map[int]*member
+	lastScan time.Time // when it began
+	ended    []Process
+	found    Findings
+	err      error // the first that left the watch blind to something
+}
+
+// member is a process in a node's group. Snapshot is empty while it is blank.
+type member struct {
+	Process
+	pidfd int           // tells of this process's end even if its PID is used again
+	cpu   time.Duration // what it had used when its map was last read
+}
+
+func newProcessWatch(nodes []Node) *processWatch {
+	return &processWatch{nodes: nodes, leaders: map[string]int{}, groups: map[int]string{}, members: map[int]*member{}, lastScan: time.Now()}
+}
+
+// scan is not atomic, so it notes times on the safe side of each look.
+func (w *processWatch) scan() {
+	began := time.Now()
+	w.discover()
+	for _, m := range w.members {
+		if m.Snapshot == "" {
+			w.classify(m, began)
+		}
+	}
+	w.reap()
+	w.lastScan = began
+}
+
+func (w *processWatch) discover() {
+	for _, n := range w.nodes {
+		if n.PID == nil {
+			continue
+		}
+		if pid := n.PID(); pid > 0 && pid != w.leaders[n.Name] {
+			w.leaders[n.Name], w.groups[pid] = pid, n.Name
+		}
+	}
+	if len(w.groups) == 0 {
+		return
+	}
+	pids, err := listProcesses()
+	if err != nil {
+		w.blind(err)
+		return
+	}
+	inhabited := map[int]bool{}
+	for _, pid := range pids {
+		group, err := unix.Getpgid(pid)
+		node, ours := w.groups[group]
+		if err != nil || !ours {
+			continue
+		}
+		inhabited[group] = true
+		if pid == group || w.members[pid] != nil {
+			continue
+		}
+		pidfd, err := unix.PidfdOpen(pid, 0)
+		if err != nil {
+			w.blind(fmt.Errorf("pidfd_open: %w", err))
+			continue
+		}
+		w.members[pid] = &member{Process: Process{Node: node, PID: pid, After: w.lastScan}, pidfd: pidfd, cpu: -1}
+	}
+	// An empty group's number may go to a stranger.
+	for group := range w.groups {
+		if !inhabited[group] {
+			delete(w.groups, group)
+		}
+	}
+}
+
+// classify finds out whether a blank process has been given a snapshot. Reading
+// a map is dear and takes the process's own lock, so it is skipped for one that
+// has not run since the last time.
+func (w *processWatch) classify(m *member, began time.Time) {
+	cpu, err := cpuTime(m.PID)
+	if err == nil && cpu == m.cpu {
+		m.After = began
+		return
+	}
+	snapshots, err := mappedSnapshots(m.PID)
+	if err != nil {
+		w.blind(err)
+		return
+	}
+	if m.cpu = cpu; len(snapshots) == 0 {
+		m.After = began
+		return
+	}
+	m.Snapshot, m.FirstSeen = snapshots[0], time.Now()
+	if len(snapshots) > 1 {
+		w.found.add(OneSnapshot, 1, "process %d on %s mapped snapshots %s and %s at %s", m.PID, m.Node, short(snapshots[0]), short(snapshots[1]), clock(m.FirstSeen))
+	}
+}
+
+// reap asks after every member in one call. A pidfd is readable once its
+// process is a zombie, and not while it is merely stopped.
+func (w *processWatch) reap() {
+	members := make([]*member, 0, len(w.members))
+	polls := make([]unix.PollFd, 0, len(w.members))
+	for _, m := range w.members {
+		members = append(members, m)
+		polls = append(polls, unix.PollFd{Fd: int32(m.pidfd), Events: unix.POLLIN})
+	}
+	before := time.Now()
+	if _, err := unix.Poll(polls, 0); err != nil {
+		return // interrupted: the next scan will do
+	}
+	after := time.Now()
+	for i, m := range members {
+		if polls[i].Revents == 0 {
+			m.LastSeen = before
+			continue
+		}
+		w.end(m, after)
+	}
+}
+
+func (w *processWatch) end(m *member, before time.Time) {
+	unix.Close(m.pidfd)
+	delete(w.members, m.PID)
+	if m.Snapshot != "" {
+		m.Before = before
+		w.ended = append(w.ended, m.Process)
+	}
+}
+
+// blind notes an error, unless it only means that the process has just gone.
+func (w *processWatch) blind(err error) {
+	gone := errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) || errors.Is(err, unix.EINVAL)
+	if !gone && w.err == nil {
+		w.err = err
+	}
+}
+
+func (w *processWatch) finish(h *History) {
+	for _, m := range w.members {
+		w.end(m, h.Ended)
+	}
+	slices.SortFunc(w.ended, func(a, b Process) int { return a.FirstSeen.Compare(b.FirstSeen) })
+	h.Processes = w.ended
+	h.Found.merge(w.found)
+	if w.err != nil {
+		h.Unchecked = append(h.Unchecked, "some instance processes: "+w.err.Error())
+	}
+}
+
+func listProcesses() ([]int, error) {
+	proc, err := os.Open("/proc")
+	if err != nil {
+		return nil, err
+	}
+	defer proc.Close()
+	names, err := proc.Readdirnames(-1)
+	pids := make([]int, 0, len(names))
+	for _, name := range names {
+		if name[0] > '9' {
+			continue
+		}
+		if pid, err := strconv.Atoi(name); err == nil {
+			pids = append(pids, pid)
+		}
+	}
+	return pids, err
+}
+
+// cpuTime reads the clock that clock_getcpuclockid(3) would name.
+func cpuTime(pid int) (time.Duration, error) {
+	const schedulerClock = 2
+	var ts unix.Timespec
+	err := unix.ClockGettime(^int32(pid)<<3|schedulerClock, &ts)
+	return time.Duration(ts.Nano()), err
+}
+
+// mappedSnapshots returns the snapshots in a process's memory map.
+func mappedSnapshots(pid int) ([]string, error) {
+	dir := "/proc/" + strconv.Itoa(pid)
+	stat, err := os.ReadFile(dir + "/stat")
+	// Between fork and exec a child shows its node's map, images and all.
+	if err != nil || !hasExeced(stat) {
+		return nil, err
+	}
+	memoryMap, err := os.ReadFile(dir + "/maps")
+	if errors.Is(err, fs.ErrPermission) && exiting(dir) {
+		return nil, nil
+	}
+	return snapshotsIn(memoryMap), err
+}
+
+// The kernel's flags for a task, in the ninth field of its stat file.
+const (
+	flagExiting    = 0x04
+	flagForkNoExec = 0x40
+)
+
+func taskFlags(stat []byte) uint64 {
+	// The second field is the name, which may hold spaces and brackets.
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	if len(fields) < 7 {
+		return 0
+	}
+	flags, _ := strconv.ParseUint(string(fields[6]), 10, 64)
+	return flags
+}
+
+func hasExeced(stat []byte) bool { return taskFlags(stat)&flagForkNoExec == 0 }
+
+// exiting reports whether a process is on its way out, when its files pass to root.
+func exiting(dir string) bool {
+	stat, err := os.ReadFile(dir + "/stat")
+	return err != nil || taskFlags(stat)&flagExiting != 0
+}
+
+func snapshotsIn(memoryMap []byte) (snapshots []string) {
+	for {
+		_, rest, found := bytes.Cut(memoryMap, []byte(imageMark))
+		if !found {
+			return snapshots
+		}
+		memoryMap = bytes.TrimLeft(rest, "0123456789abcdef")
+		if id := string(rest[:len(rest)-len(memoryMap)]); id != "" && !slices.Contains(snapshots, id) {
+			snapshots = append(snapshots, id)
+		}
+	}
+}
