@@ -1,0 +1,209 @@
+package load
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"net/netip"
+	"net/url"
+	"time"
+)
+
+const (
+	// maxSilence is how long a node may owe an answer and send nothing.
+	maxSilence = 100 * time.Millisecond
+	// probeEvery paces the health checks of an avoided node.
+	probeEvery = 20 * time.Millisecond
+	// probePatience bounds a health check, and the opening of a connection.
+	probePatience = 2 * time.Second
+	// backlog is how long a node can sit on its peak load before a request
+	// has to wait for a new connection.
+	backlog = 250 * time.Millisecond
+)
+
+// A health is how willingly a node is used, best first.
+type health int
+
+const (
+	healthy  health = iota
+	silent          // used only when its whole site is avoided
+	refusing        // never used
+)
+
+// A node is one gateway, as a load balancer sees it.
+type node struct {
+	name, host string
+	addr       netip.AddrPort
+	health     health
+	lastError  error // why it is refusing
+
+	owed       int           // connections that are opening or await a response
+	quietSince time.Duration // when it last sent anything, or began to owe
+	probes     int           // health checks under way, and connections opened for one
+	nextProbe  time.Duration
+
+	want, open, opening int      // connections
+	idle                []*conn  // the last used on top, since it is the warmest
+	queue               []*buyer // unsent, waiting for a connection; bounded by the job's patience
+}
+
+// A ring hands out a group of nodes in turn.
+type ring struct {
+	nodes []*node
+	next  int
+}
+
+// pick returns the next node of the given health, or nil.
+func (r *ring) pick(h health) *node {
+	for range r.nodes {
+		n := r.nodes[r.next]
+		if r.next = (r.next + 1) % len(r.nodes); n.health == h {
+			return n
+		}
+	}
+	return nil
+}
+
+// layOut resolves the job's gateways and sizes their pools of connections.
+func (g *generator) layOut() error {
+	s := g.job.Scenario
+	g.sites = make([]ring, len(s.Fleet.Sites))
+	known := map[string]bool{}
+	for _, member := range s.Fleet.Nodes() {
+		known[member.Name] = true
+		n := &node{name: member.Name, health: refusing, lastError: errors.New("the job names no gateway for it")}
+		g.nodes = append(g.nodes, n)
+		gateway, ok := g.job.Gateways[n.name]
+		if !ok {
+			continue
+		}
+		if err := n.resolve(gateway); err != nil {
+			return fmt.Errorf("gateway of %s: %w", n.name, err)
+		}
+		n.health, n.lastError = healthy, nil
+		g.fleet.nodes = append(g.fleet.nodes, n)
+		g.sites[member.SiteIndex].nodes = append(g.sites[member.SiteIndex].nodes, n)
+	}
+	for name := range g.job.Gateways {
+		if !known[name] {
+			return fmt.Errorf("the job has a gateway for %q, but the scenario's nodes are s0-n0 to %s", name, g.nodes[len(g.nodes)-1].name)
+		}
+	}
+	g.sizePools()
+	return nil
+}
+
+func (n *node) resolve(gateway string) error {
+	u, err := url.Parse(gateway)
+	if err != nil || u.Scheme != "http" || u.Port() == "" {
+		return fmt.Errorf("%q must have the form http://host:port", gateway)
+	}
+	addr, err := net.ResolveTCPAddr("tcp", u.Host)
+	if err != nil {
+		return err
+	}
+	n.host, n.addr = u.Host, netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), uint16(addr.Port))
+	return nil
+}
+
+func (g *generator) sizePools() {
+	s := g.job.Scenario
+	need := make([]float64, len(g.sites))
+	var total float64
+	for function, f := range s.Functions {
+		for site, share := range s.SiteShares(function) {
+			conns := f.Traffic.PeakRate() * share * g.job.Share.Fraction(site) * backlog.Seconds()
+			need[site] += conns
+			total += conns
+		}
+	}
+	// A quarter of the descriptors is left for wherever a fault moves the load.
+	scale := min(1, 0.75*float64(g.job.MaxConnections)/max(total, 1))
+	for site, r := range g.sites {
+		for _, n := range r.nodes {
+			n.want = int(math.Ceil(need[site] * scale / float64(len(r.nodes))))
+		}
+	}
+}
+
+// route sends an unsent request, or queues it for a connection. It goes to its
+// own node if that is healthy, and leaves its site only if no node there takes
+// connections.
+func (g *generator) route(b *buyer) {
+	n := g.nodes[b.Node]
+	if n.health != healthy {
+		n = g.standIn(b.Site)
+	}
+	if n == nil {
+		home := g.nodes[b.Node]
+		g.fail(b, home, NoConnection, fmt.Sprintf("no node takes connections; %s: %v", home.name, home.lastError))
+		return
+	}
+	if last := len(n.idle) - 1; last >= 0 {
+		c := n.idle[last]
+		n.idle = n.idle[:last]
+		g.send(c, b)
+		return
+	}
+	n.queue = append(n.queue, b)
+	if n.opening < min(len(n.queue), maxOpening) && !g.dial(n, false) {
+		b.starved = true
+	}
+}
+
+func (g *generator) standIn(site int) *node {
+	for _, r := range [...]*ring{&g.sites[site], &g.fleet} {
+		for _, h := range [...]health{healthy, silent} {
+			if n := r.pick(h); n != nil {
+				return n
+			}
+		}
+	}
+	return nil
+}
+
+// avoid marks a node down and finds others for the requests queued at it.
+func (g *generator) avoid(n *node, h health) {
+	if n.health >= h {
+		return
+	}
+	n.health = h
+	queue := n.queue
+	n.queue = nil
+	for _, b := range queue {
+		g.route(b)
+	}
+}
+
+func (g *generator) noticeSilence(n *node, now time.Duration) {
+	if n.owed > 0 && now-n.quietSince >= maxSilence {
+		g.avoid(n, silent)
+	}
+}
+
+// maxOpening bounds the connections being opened to one node, well within a
+// listener's backlog: a dropped SYN costs a second.
+const maxOpening = 128
+
+// tend probes a node if it is avoided, and otherwise tops up its pool by at
+// most refill connections.
+func (g *generator) tend(n *node, now time.Duration, refill int) {
+	g.noticeSilence(n, now)
+	for n.opening < min(len(n.queue), maxOpening) && g.dial(n, false) {
+	}
+	switch {
+	case n.health == healthy:
+		for n.probes < refill && n.open < n.want && n.health == healthy && g.open < g.job.MaxConnections && g.dial(n, true) {
+		}
+	case n.probes == 0 && now >= n.nextProbe:
+		n.nextProbe = now + probeEvery
+		if last := len(n.idle) - 1; last >= 0 {
+			c := n.idle[last]
+			n.idle = n.idle[:last]
+			g.send(c, nil)
+		} else {
+			g.dial(n, true)
+		}
+	}
+}

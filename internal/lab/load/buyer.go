@@ -1,0 +1,177 @@
+package load
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/oracle"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// A buyer is one arrival, from when it is due until it is scored.
+type buyer struct {
+	scenario.Arrival
+	number  uint64
+	attempt int
+	due     time.Duration // of this attempt, on the generator's clock
+	sent    time.Duration // likewise, or NotSent
+	lag     time.Duration // how much of the delay in sending was the generator's own
+	starved bool          // it waited because the generator was out of descriptors
+}
+
+// request varies the quantity, so that an answer meant for another buyer is
+// seen to be wrong even when both asked for the same hot key.
+func (b *buyer) request() oracle.Request {
+	return oracle.Request{Key: b.Key, Quantity: int(1 + b.number%100)}
+}
+
+// A function is what the generator keeps for each of the scenario's.
+type function struct {
+	scenario.Function
+	oracle  *oracle.Oracle
+	retries []*buyer // refused buyers by due time; at most the rate times Retry.After
+}
+
+func newFunctions(s *scenario.Scenario) (functions []*function, records []uint64) {
+	for _, f := range s.Functions {
+		o := oracle.New(oracle.Settings{
+			HeapMB: f.HeapMB, Incompressible: f.Incompressible, Lookups: f.Lookups, DataSeed: s.DataSeed(f.Name),
+		})
+		functions, records = append(functions, &function{Function: f, oracle: o}), append(records, o.Offers())
+	}
+	return functions, records
+}
+
+// encode returns a buyer's request, which is valid until the next call.
+func (g *generator) encode(b *buyer, n *node) []byte {
+	f := g.functions[b.Function]
+	g.body = b.request().AppendBody(g.body[:0], int(f.RequestKB*1024))
+	out := append(append(g.out[:0], "POST /function/"...), f.Name...)
+	out = append(append(out, "/ HTTP/1.1\r\nHost: "...), n.host...)
+	out = append(out, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+	out = strconv.AppendInt(out, int64(len(g.body)), 10)
+	g.out = append(append(out, "\r\n\r\n"...), g.body...)
+	return g.out
+}
+
+// newRecord begins the record of an attempt that ends now.
+func (g *generator) newRecord(b *buyer, n *node) Record {
+	r := Record{
+		Buyer: b.number, Attempt: b.attempt, Due: b.due - g.zero, Sent: NotSent, Done: g.now() - g.zero,
+		Function: g.functions[b.Function].Name, Node: n.name, Key: b.Key,
+	}
+	if b.sent != NotSent {
+		r.Sent = b.sent - g.zero
+	}
+	return r
+}
+
+// fail ends an attempt that has no response.
+func (g *generator) fail(b *buyer, n *node, how Transport, why string) {
+	r := g.newRecord(b, n)
+	r.Transport, r.Why = how, why
+	g.score(b, &r)
+	g.recorder.add(&r)
+}
+
+// judge fills in what a response says and what the oracle makes of it.
+func (f *function) judge(b *buyer, resp *response, r *Record) {
+	r.Status, r.RepeatedHeader = resp.status, resp.repeatedHeader
+	r.RequestID, r.Instance, r.Snapshot = clip(resp.requestID), clip(resp.instance), clip(resp.snapshot)
+	_, r.RetryAfter = parseCount(resp.retryAfter, 10)
+	if resp.status == http.StatusOK {
+		answer, err := f.oracle.Check(b.request(), resp.body)
+		r.OrderID, r.MinVersion, r.MaxVersion = answer.OrderID, answer.MinVersion, answer.MaxVersion
+		if r.Verdict = Correct; err != nil {
+			r.Verdict, r.Why = Incorrect, err.Error()
+		}
+		return
+	}
+	if readProblem(resp, r); !r.Problem {
+		r.Why = fmt.Sprintf("status %d with %.120q", resp.status, resp.body)
+		if r.Instance != "" {
+			r.Verdict = Incorrect
+		}
+	}
+}
+
+func readProblem(resp *response, r *Record) {
+	var problem struct {
+		Status     int    `json:"status"`
+		Code       string `json:"code"`
+		MayHaveRun *bool  `json:"may_have_run"`
+	}
+	mediaType, _, _ := bytes.Cut(resp.contentType, []byte(";"))
+	if string(mediaType) != "application/problem+json" || json.Unmarshal(resp.body, &problem) != nil {
+		return
+	}
+	r.Code = clip(problem.Code)
+	r.MayHaveRun = problem.MayHaveRun != nil && *problem.MayHaveRun
+	r.Problem = problem.Status == resp.status && resp.status >= 400 && r.Code != "" && problem.MayHaveRun != nil
+}
+
+// clip bounds what a node can put in a record.
+func clip[T string | []byte](text T) string { return string(text[:min(len(text), 200)]) }
+
+// Outcome is how the attempt would be scored if it were its buyer's last,
+// without regard to the deadline.
+func (r *Record) Outcome() report.Outcome {
+	switch {
+	case r.Verdict == Correct:
+		return report.Good
+	case r.Verdict == Incorrect:
+		return report.Wrong
+	case r.Transport == TimedOut:
+		return report.Unanswered
+	case r.Status == http.StatusTooManyRequests:
+		return report.Refused
+	}
+	return report.Failed
+}
+
+// maxErrorKinds keeps a summary small whatever codes the nodes invent.
+const maxErrorKinds = 40
+
+func (g *generator) countError(r *Record) {
+	kind := r.Code
+	switch {
+	case r.Transport != Answered:
+		kind = r.Transport.String()
+	case r.Verdict == Incorrect:
+		kind = "wrong answer"
+	case !r.Problem:
+		kind = "status " + strconv.Itoa(r.Status)
+	}
+	if len(g.summary.Errors) >= maxErrorKinds && g.summary.Errors[kind] == 0 {
+		kind = "other"
+	}
+	g.summary.Errors[kind]++
+}
+
+// score takes an attempt's end: the buyer tries again, or is counted.
+func (g *generator) score(b *buyer, r *Record) {
+	g.summary.Attempts++
+	g.summary.Tally.Lag.Add(b.lag)
+	outcome := r.Outcome()
+	if outcome != report.Good {
+		g.countError(r)
+	}
+	f := g.functions[b.Function]
+	if again := g.zero + r.Done + f.Traffic.Retry.After; outcome == report.Refused && b.attempt < f.Traffic.Retry.Max && again < g.end {
+		b.attempt, b.due = b.attempt+1, again
+		f.retries = append(f.retries, b)
+		return
+	}
+	latency := r.Done - b.Due
+	g.summary.Tally.Add(b.Function, b.Site, b.Due, latency, outcome)
+	if g.progress.Waiting--; outcome == report.Good && latency <= g.job.Scenario.Deadline {
+		g.progress.Good++
+	} else {
+		g.progress.Lost++
+	}
+}

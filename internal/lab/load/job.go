@@ -1,0 +1,64 @@
+// Package load offers a scenario's traffic to real gateways over HTTP/1.1, in
+// an open loop, and records what every request got back.
+//
+// It behaves like a site's load balancer: it avoids a node that refuses
+// connections or has been silent for 100 ms, and it never resends a request of
+// which it has written a byte. Time counts from when a request was due, so a
+// slow system cannot slow the load that judges it.
+//
+// A generator shares its machine with the system it measures, so it is one
+// thread around epoll, with its own small HTTP client. A test bed on one
+// machine starts it as a process with Launch; on a fleet, each machine calls
+// Run with its share and a common start time.
+package load
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// A Job is one generator's work.
+type Job struct {
+	Scenario *scenario.Scenario `json:"scenario"`
+	Share    scenario.Share     `json:"share"`
+	// Gateways maps the scenario's node names to URLs, as in
+	// "s0-n0": "http://127.0.0.1:8080". A node that is left out is never used,
+	// and its buyers go to the rest of its site.
+	Gateways map[string]string `json:"gateways"`
+	// Start is the scenario's second 0. Leave it zero for Launch.
+	Start time.Time `json:"start,omitzero"`
+	// RecordPath is where every attempt's Record goes; empty for nowhere.
+	RecordPath string `json:"record_path,omitempty"`
+	// Patience is how long a request may stay unanswered. It is
+	// scenario.Settle if zero.
+	Patience time.Duration `json:"patience_ns,omitempty"`
+	// MaxConnections is what the descriptor limit allows if zero.
+	MaxConnections int `json:"max_connections,omitempty"`
+}
+
+// Progress is the state of a run, reported four times a second.
+type Progress struct {
+	At         time.Duration `json:"at_ns"`
+	OfferedRPS float64       `json:"offered_rps"` // since the last report
+	GoodRPS    float64       `json:"good_rps"`
+	Offered    int64         `json:"offered"` // buyers since the start
+	Good       int64         `json:"good"`
+	Lost       int64         `json:"lost"`
+	Waiting    int64         `json:"waiting"`
+	Avoided    int           `json:"avoided"` // nodes
+}
+
+// A Summary is the result of a job. As JSON it stays under 50 KB.
+type Summary struct {
+	Share    scenario.Share `json:"share"`
+	Start    time.Time      `json:"start"`
+	Tally    *report.Tally  `json:"tally"`
+	Attempts int64          `json:"attempts"` // the number of records
+	// Errors counts the attempts that got no correct answer, by the
+	// platform's code or by what else went wrong.
+	Errors          map[string]int64 `json:"errors,omitempty"`
+	PeakConnections int              `json:"peak_connections"`
+	CPU             time.Duration    `json:"cpu_ns"` // the process's, from the start on
+}

@@ -1,0 +1,135 @@
+package load
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+// A message is one line of a generator's standard output.
+type message struct {
+	Ready    bool      `json:"ready,omitempty"`
+	Progress *Progress `json:"progress,omitempty"`
+	Summary  *Summary  `json:"summary,omitempty"`
+	Error    string    `json:"error,omitempty"`
+}
+
+// Main is the whole of a generator's process. It reads a Job as JSON from
+// stdin, and writes lines of JSON to stdout: {"ready":true} once its
+// connections are open, {"progress":...} as it runs, and last {"summary":...}
+// or {"error":...}. If the job has no start time, Main reads one from stdin
+// after it is ready, and stops early if stdin then closes.
+func Main(ctx context.Context, stdin io.Reader, stdout io.Writer) error {
+	// With more threads or a tighter heap, the collector of this small, busy
+	// process would cost more than its requests do.
+	runtime.GOMAXPROCS(2)
+	debug.SetGCPercent(400)
+	out := json.NewEncoder(stdout)
+	summary, err := serve(ctx, json.NewDecoder(stdin), out)
+	if err != nil {
+		out.Encode(message{Error: err.Error()})
+		return err
+	}
+	return out.Encode(message{Summary: summary})
+}
+
+func serve(ctx context.Context, in *json.Decoder, out *json.Encoder) (*Summary, error) {
+	var job Job
+	if err := in.Decode(&job); err != nil {
+		return nil, fmt.Errorf("read the job, as JSON, from standard input: %w", err)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	start := func() (time.Time, error) {
+		if err := out.Encode(message{Ready: true}); err != nil || !job.Start.IsZero() {
+			return job.Start, err
+		}
+		var at time.Time
+		if err := in.Decode(&at); err != nil {
+			return at, fmt.Errorf("read the start time from standard input: %w", err)
+		}
+		go func() {
+			in.Token()
+			cancel(errors.New("the process that started the load generator has gone"))
+		}()
+		return at, nil
+	}
+	return run(ctx, job, start, func(p Progress) { out.Encode(message{Progress: &p}) })
+}
+
+// A Process is a generator in a process of its own. Call Begin and then Wait,
+// or Kill.
+type Process struct {
+	cmd    *exec.Cmd
+	stdin  io.WriteCloser
+	stdout *json.Decoder
+}
+
+// Launch starts cmd, which must call Main, gives it the job, and returns once
+// its connections are open. Use exec.CommandContext to bound its life.
+func Launch(cmd *exec.Cmd, job Job) (*Process, error) {
+	stdin, err := cmd.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	stdout, err := cmd.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start the load generator: %w", err)
+	}
+	p := &Process{cmd: cmd, stdin: stdin, stdout: json.NewDecoder(stdout)}
+	job.Start = time.Time{}
+	if err = json.NewEncoder(stdin).Encode(job); err == nil {
+		_, err = p.next()
+	}
+	if err != nil {
+		p.Kill()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Begin sets the scenario's second 0, which should lie a little ahead.
+func (p *Process) Begin(start time.Time) error { return json.NewEncoder(p.stdin).Encode(start) }
+
+// Wait passes on the generator's progress until it has ended. progress may be nil.
+func (p *Process) Wait(progress func(Progress)) (*Summary, error) {
+	for {
+		switch m, err := p.next(); {
+		case err != nil:
+			p.Kill()
+			return nil, err
+		case m.Summary != nil:
+			p.stdin.Close()
+			return m.Summary, p.cmd.Wait()
+		case m.Progress != nil && progress != nil:
+			progress(*m.Progress)
+		}
+	}
+}
+
+// Kill ends the generator. It is harmless after Wait, but must not be called
+// while Wait runs; cancel the command's context for that.
+func (p *Process) Kill() {
+	p.cmd.Process.Kill()
+	p.cmd.Wait()
+}
+
+func (p *Process) next() (message, error) {
+	var m message
+	if err := p.stdout.Decode(&m); err != nil {
+		return m, fmt.Errorf("the load generator ended without a result: %w", err)
+	}
+	if m.Error != "" {
+		return m, fmt.Errorf("load generator: %s", m.Error)
+	}
+	return m, nil
+}

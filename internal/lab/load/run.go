@@ -1,0 +1,324 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+const (
+	tick          = 10 * time.Millisecond // for probes, pools and the record
+	expireEvery   = 250 * time.Millisecond
+	progressEvery = 250 * time.Millisecond
+	// maxPreparation bounds the opening of connections before the start.
+	maxPreparation = 10 * time.Second
+	// linger is how long the generator listens for stray bytes at the end.
+	linger = 50 * time.Millisecond
+	// maxBurst is how many overdue requests go out between looks at the
+	// responses, which free connections and show that nodes are alive.
+	maxBurst = 64
+	// Connections opened at once for each node's pool, before and in the run.
+	refillBefore, refillDuring = 64, 4
+	// spareDescriptors are left to the rest of the process.
+	spareDescriptors = 100
+
+	never = time.Duration(math.MaxInt64 / 2)
+)
+
+// A generator is one run of a job. One goroutine owns all of it. Its clock
+// counts from its creation, since it works before the start time is known.
+type generator struct {
+	job       Job
+	created   time.Time
+	zero, end time.Duration // the scenario's second 0, and when patience runs out
+
+	functions []*function
+	arrivals  *scenario.Arrivals
+	next      *buyer // nil once the traffic has ended
+
+	nodes []*node // by the scenario's index
+	sites []ring  // nodes that have a gateway
+	fleet ring
+	heard bool // some node has answered
+
+	poller        *poller
+	conns         map[int32]*conn
+	open          int
+	in, out, body []byte // scratch space
+	refill        int
+
+	nextTick, nextExpiry, nextProgress time.Duration
+
+	recorder           *recorder
+	summary            Summary
+	progress, reported Progress
+	reports            chan Progress
+}
+
+// Run carries out a job in this process. It opens its connections and then
+// waits for the job's start time, or starts at once if there is none. progress
+// may be nil; it is called from another goroutine, and misses reports if slow.
+func Run(ctx context.Context, job Job, progress func(Progress)) (*Summary, error) {
+	return run(ctx, job, func() (time.Time, error) { return job.Start, nil }, progress)
+}
+
+// run calls start once it is ready, and keeps its connections up meanwhile.
+func run(ctx context.Context, job Job, start func() (time.Time, error), progress func(Progress)) (_ *Summary, err error) {
+	g, err := newGenerator(job)
+	if err != nil {
+		return nil, err
+	}
+	reported := make(chan struct{})
+	go func() {
+		defer close(reported)
+		for p := range g.reports {
+			if progress != nil {
+				progress(p)
+			}
+		}
+	}()
+	defer func() {
+		err = errors.Join(err, g.shutDown())
+		<-reported
+	}()
+
+	if err := g.prepare(ctx); err != nil {
+		return nil, err
+	}
+	if err := g.awaitStart(ctx, start); err != nil {
+		return nil, err
+	}
+	if err := g.until(ctx, func() bool { return g.now() >= g.zero-tick }); err != nil {
+		return nil, err
+	}
+	g.refill = refillDuring
+	cpuBefore, lastPoint := cpuTime(), g.zero+job.Scenario.Duration()
+	if err := g.until(ctx, func() bool { return g.next == nil && g.progress.Waiting == 0 && g.now() >= lastPoint }); err != nil {
+		return nil, err
+	}
+	g.summary.CPU = cpuTime() - cpuBefore
+	quiet := g.now() + linger
+	if err := g.until(ctx, func() bool { return g.now() >= quiet }); err != nil {
+		return nil, err
+	}
+	return &g.summary, nil
+}
+
+func newGenerator(job Job) (*generator, error) {
+	if job.Scenario == nil || job.Scenario.Duration() <= 0 || len(job.Gateways) == 0 {
+		return nil, errors.New("a job needs a scenario with traffic, and gateways")
+	}
+	if err := job.Share.Validate(job.Scenario.Fleet); err != nil {
+		return nil, err
+	}
+	var limit unix.Rlimit // the Go runtime has already raised it as far as it goes
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return nil, err
+	}
+	allowed := max(int(min(limit.Cur, 1<<17))-spareDescriptors, 1)
+	job.MaxConnections = min(cmp.Or(job.MaxConnections, allowed), allowed)
+	job.Patience = cmp.Or(job.Patience, scenario.Settle)
+
+	g := &generator{
+		job: job, created: time.Now(), zero: never, end: never, nextProgress: never,
+		conns: map[int32]*conn{}, in: make([]byte, 64<<10), refill: refillBefore,
+		summary: Summary{Share: job.Share, Tally: report.NewTally(job.Scenario), Errors: map[string]int64{}},
+		reports: make(chan Progress, 16),
+	}
+	var records []uint64
+	g.functions, records = newFunctions(job.Scenario)
+	g.arrivals = job.Scenario.Arrivals(job.Share, records)
+	err := g.layOut()
+	if err != nil {
+		return nil, err
+	}
+	if g.poller, err = newPoller(); err != nil {
+		return nil, err
+	}
+	if g.recorder, err = newRecorder(job.RecordPath); err != nil {
+		g.poller.close()
+		return nil, err
+	}
+	return g, nil
+}
+
+func (g *generator) now() time.Duration { return time.Since(g.created) }
+
+// prepare opens the pools, to all nodes that take connections.
+func (g *generator) prepare(ctx context.Context) error {
+	err := g.until(ctx, func() bool {
+		for _, n := range g.fleet.nodes {
+			filled := n.probes == 0 && (n.open >= n.want || g.open >= g.job.MaxConnections)
+			if n.health != refusing && !filled {
+				return g.now() > maxPreparation
+			}
+		}
+		return true
+	})
+	if err != nil || g.heard {
+		return err
+	}
+	for _, n := range g.fleet.nodes {
+		if n.want > 0 {
+			return fmt.Errorf("no gateway answers; is the cluster up? %s at %s: %w", n.name, n.host, cmp.Or(n.lastError, errNoAnswer))
+		}
+	}
+	return nil
+}
+
+func (g *generator) awaitStart(ctx context.Context, start func() (time.Time, error)) error {
+	type result struct {
+		at  time.Time
+		err error
+	}
+	told := make(chan result, 1)
+	go func() {
+		at, err := start()
+		told <- result{at, err}
+	}()
+	// The start may lie only a moment ahead, so look for it often.
+	if err := g.until(ctx, func() bool {
+		g.nextTick = min(g.nextTick, g.now()+time.Millisecond)
+		return len(told) > 0
+	}); err != nil {
+		return err
+	}
+	r := <-told
+	if r.at.IsZero() {
+		r.at = time.Now()
+	}
+	g.summary.Start = r.at
+	g.zero = g.now() + time.Until(r.at)
+	g.end = g.zero + g.job.Scenario.Duration() + g.job.Patience
+	g.nextProgress = g.zero + progressEvery
+	g.drawBuyer()
+	return r.err
+}
+
+// until runs the generator's loop until done. Each turn reads before it
+// judges silence, so a stall of the generator's own is not blamed on a node.
+func (g *generator) until(ctx context.Context, done func() bool) error {
+	for !done() {
+		g.poller.wait(g.nextWake() - g.now())
+		now := g.now()
+		for more, left := true, len(g.conns); more && left >= 0; left -= len(g.poller.events) {
+			var events []unix.EpollEvent
+			events, more = g.poller.ready()
+			for _, e := range events {
+				if c := g.conns[e.Fd]; c != nil {
+					g.handle(c, e.Events)
+				}
+			}
+		}
+		g.dispatch(now)
+		if now >= g.nextTick {
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			g.keepHouse(now)
+		}
+	}
+	return nil
+}
+
+func (g *generator) nextWake() time.Duration {
+	wake := g.nextTick
+	if g.next != nil {
+		wake = min(wake, g.next.due)
+	}
+	for _, f := range g.functions {
+		if len(f.retries) > 0 {
+			wake = min(wake, f.retries[0].due)
+		}
+	}
+	return wake
+}
+
+func (g *generator) drawBuyer() {
+	g.next = nil
+	if a, ok := g.arrivals.Next(); ok {
+		g.next = &buyer{Arrival: a, number: uint64(g.progress.Offered), due: g.zero + a.Due}
+	}
+}
+
+// dispatch starts the attempts that were due by now.
+func (g *generator) dispatch(now time.Duration) {
+	begin := func(b *buyer) {
+		b.sent, b.lag, b.starved = NotSent, g.now()-b.due, false
+		g.noticeSilence(g.nodes[b.Node], now)
+		g.route(b)
+	}
+	for i := 0; i < maxBurst && g.next != nil && g.next.due <= now; i++ {
+		g.progress.Offered++
+		g.progress.Waiting++
+		begin(g.next)
+		g.drawBuyer()
+	}
+	for _, f := range g.functions {
+		for i := 0; i < maxBurst && len(f.retries) > 0 && f.retries[0].due <= now; i++ {
+			b := f.retries[0]
+			f.retries = f.retries[1:]
+			begin(b)
+		}
+	}
+}
+
+func (g *generator) keepHouse(now time.Duration) {
+	g.nextTick = now + tick
+	for _, n := range g.fleet.nodes {
+		g.tend(n, now, g.refill)
+	}
+	g.recorder.flush()
+	if now >= g.nextExpiry {
+		g.nextExpiry = now + expireEvery
+		g.expire(now)
+	}
+	if now >= g.nextProgress {
+		g.nextProgress = now + progressEvery - (now-g.zero)%progressEvery
+		g.reportProgress(now)
+	}
+}
+
+func (g *generator) reportProgress(now time.Duration) {
+	p := g.progress
+	p.At = now - g.zero
+	seconds := (p.At - g.reported.At).Seconds()
+	p.OfferedRPS = math.Round(float64(p.Offered-g.reported.Offered) / seconds)
+	p.GoodRPS = math.Round(float64(p.Good-g.reported.Good) / seconds)
+	for _, n := range g.fleet.nodes {
+		if n.health != healthy {
+			p.Avoided++
+		}
+	}
+	g.reported = p
+	select {
+	case g.reports <- p:
+	default:
+	}
+}
+
+// shutDown records whatever an interrupted run still had in flight.
+func (g *generator) shutDown() error {
+	for _, c := range g.conns {
+		if g.close(c); c.buyer != nil {
+			g.fail(c.buyer, c.node, TimedOut, "the run was interrupted")
+		}
+	}
+	g.poller.close()
+	close(g.reports)
+	return g.recorder.close()
+}
+
+func cpuTime() time.Duration {
+	var usage unix.Rusage
+	unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

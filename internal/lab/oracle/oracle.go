@@ -1,0 +1,181 @@
+// Package oracle checks the checkout example's answers.
+//
+// It is written from examples/checkout/README.md alone and shares no code and
+// no memory with the function, so a clone that serves zeros, stale pages or a
+// mix of two snapshots cannot agree with it by sharing a mistake. It holds no
+// heap: it works out each offer from the settings when a lookup needs it.
+package oracle
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+)
+
+// Settings are those of the function's that an answer depends on. The data
+// version is not among them: an answer says which it read.
+type Settings struct {
+	HeapMB         int
+	Incompressible float64
+	Lookups        int
+	DataSeed       uint64
+}
+
+// An Oracle checks the answers of one deployment. It is safe for concurrent use.
+type Oracle struct {
+	offers, words uint64
+	lookups       int
+	seed          uint64
+}
+
+// New returns the oracle for a function deployed with the given settings.
+func New(s Settings) *Oracle {
+	// The conversion forbids a fused multiply-add, which would round differently.
+	words := math.Floor(float64(s.Incompressible*275) + 0.5)
+	return &Oracle{
+		offers:  470 * uint64(max(s.HeapMB-6, 1)),
+		words:   uint64(min(max(words, 1), 256)),
+		lookups: s.Lookups,
+		seed:    s.DataSeed,
+	}
+}
+
+// Offers is the number of records that keys range over.
+func (o *Oracle) Offers() uint64 { return o.offers }
+
+// A Request is one checkout.
+type Request struct {
+	Key      uint64
+	Quantity int // from 1 to 100
+}
+
+// AppendBody appends the request's JSON, padded to size bytes if that is more.
+func (r Request) AppendBody(dst []byte, size int) []byte {
+	const opening, closing = `,"padding":"`, `"}`
+	end := len(dst) + size - len(closing)
+	dst = strconv.AppendUint(append(dst, `{"key":`...), r.Key, 10)
+	dst = strconv.AppendInt(append(dst, `,"quantity":`...), int64(r.Quantity), 10)
+	if len(dst)+len(opening) > end {
+		return append(dst, '}')
+	}
+	for dst = append(dst, opening...); len(dst) < end; {
+		dst = append(dst, 'x')
+	}
+	return append(dst, closing...)
+}
+
+// An Answer is what a response says of itself, right or wrong.
+type Answer struct {
+	OrderID string
+	// MinVersion and MaxVersion span the data versions that the lookups read.
+	MinVersion, MaxVersion uint64
+}
+
+// The ways in which an answer can be wrong.
+var (
+	ErrMalformed = errors.New("not a checkout's answer")
+	ErrMixed     = errors.New("the lookups read more than one data version")
+	ErrIncorrect = errors.New("incorrect answer")
+)
+
+// Check judges the body of a 200 response to r, byte for byte. It returns as
+// much of the Answer as it could read, also with an error.
+func (o *Oracle) Check(r Request, body []byte) (Answer, error) {
+	var a Answer
+	rest, ok := bytes.CutPrefix(body, []byte(`{"order":"`))
+	if !ok || len(rest) < orderDigits || len(bytes.TrimLeft(rest[:orderDigits], hexDigits)) > 0 {
+		return a, fmt.Errorf("%w: no order id in %.60q", ErrMalformed, body)
+	}
+	a.OrderID = string(rest[:orderDigits])
+	if a.MinVersion, a.MaxVersion, ok = versionSpan(rest); !ok {
+		return a, fmt.Errorf("%w: no list of versions in %.200q", ErrMalformed, body)
+	}
+	if a.MinVersion != a.MaxVersion {
+		return a, fmt.Errorf("%w: %d and %d", ErrMixed, a.MinVersion, a.MaxVersion)
+	}
+	var space [512]byte
+	want := o.AppendAnswer(space[:0], r, a.OrderID, a.MinVersion)
+	if body = bytes.TrimSuffix(body, []byte("\n")); bytes.Equal(body, want) {
+		return a, nil
+	}
+	at := 0
+	for at < len(body) && at < len(want) && body[at] == want[at] {
+		at++
+	}
+	from := max(at-24, 0)
+	return a, fmt.Errorf("%w: from byte %d it has %.48q for %.48q", ErrIncorrect, from, body[from:], string(want[from:]))
+}
+
+const (
+	orderDigits = 32
+	hexDigits   = "0123456789abcdef"
+)
+
+// versionSpan returns the least and greatest number in an answer's versions,
+// or zeros if the list is empty.
+func versionSpan(answer []byte) (least, most uint64, ok bool) {
+	_, list, opened := bytes.Cut(answer, []byte(`"versions":[`))
+	list, _, closed := bytes.Cut(list, []byte("]"))
+	if !opened || !closed || len(list) == 0 {
+		return 0, 0, opened && closed
+	}
+	least = math.MaxUint64
+	for digits := range bytes.SplitSeq(list, []byte(",")) {
+		version, err := strconv.ParseUint(string(digits), 10, 64)
+		if err != nil {
+			return 0, 0, false
+		}
+		least, most = min(least, version), max(most, version)
+	}
+	return least, most, true
+}
+
+// AppendAnswer appends the one correct answer to r that has the given order id
+// and comes from the given version of the data.
+func (o *Oracle) AppendAnswer(dst []byte, r Request, orderID string, version uint64) []byte {
+	data := mix(mix(o.seed) ^ version)
+	state, offer, cents := mix(r.Key), r.Key%o.offers, uint64(0)
+	hall := venue(mix(data ^ offer))
+	for range o.lookups {
+		base := mix(data ^ offer)
+		cents += 1500 + base%18500 + 100 + 25*venue(base)
+		state = mix(state ^ mix(base+state%o.words))
+		offer = state % o.offers
+	}
+	quantity := uint64(r.Quantity)
+	cents *= quantity
+
+	dst = append(append(dst, `{"order":"`...), orderID...)
+	dst = appendNumber(dst, `","key":`, r.Key)
+	dst = appendNumber(dst, `,"quantity":`, quantity)
+	dst = appendNumber(dst, `,"total_cents":`, cents)
+	dst = append(dst, `,"digest":"`...)
+	for shift := 60; shift >= 0; shift -= 4 {
+		dst = append(dst, hexDigits[state>>shift&15])
+	}
+	dst = append(dst, `","versions":[`...)
+	separator := ""
+	for range o.lookups {
+		dst, separator = appendNumber(dst, separator, version), ","
+	}
+	dst = append(append(dst, `],"receipt":"Order `...), orderID...)
+	dst = appendNumber(dst, ": ", quantity)
+	dst = appendNumber(dst, " x Hall ", hall)
+	dst = appendNumber(dst, ", ", cents)
+	return append(dst, ` cents"}`...)
+}
+
+func appendNumber(dst []byte, before string, n uint64) []byte {
+	return strconv.AppendUint(append(dst, before...), n, 10)
+}
+
+func venue(base uint64) uint64 { return (base >> 32) % 64 }
+
+func mix(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

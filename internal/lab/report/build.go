@@ -1,0 +1,185 @@
+package report
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// MaxLag is how far the load generator may fall behind, at the 99th
+// percentile, before the run is invalid.
+const MaxLag = 25 * time.Millisecond
+
+// Observations are what a test bed saw of the fleet, beside the buyers' tally.
+type Observations struct {
+	Policy   string
+	Testbed  Testbed
+	Hardware string // in words
+	// InvalidBecause gives the test bed's own reasons. Build adds a lagging
+	// generator, and each fault in Events that hit nothing.
+	InvalidBecause []string
+
+	Functions          map[string]FunctionObservations
+	ScaleOuts          []ScaleOut
+	AutomaticScaleOuts AutomaticScaleOuts
+	Network            Network
+	CPUPct             float64
+	Promises           Promises
+	Violations         []string // examples, in words
+	Events             []Event
+	Notes              []string
+}
+
+// FunctionObservations are what a test bed saw of one function's instances.
+type FunctionObservations struct {
+	// Instances is their number over the whole run, starting ones included,
+	// in rising time. Each sample holds until the next.
+	Instances    []InstanceSample
+	Executions   int64 // runs of the function in the scored window
+	StagedImages int   // whole images held in the fleet at the window's start
+	Forks        Forks
+	Orphans      Orphans
+	Tree         []Holder
+	TreeDepth    int // in hops between nodes; Build raises it to that of Tree
+}
+
+// An InstanceSample is the number of instances from a moment on.
+type InstanceSample struct {
+	At    time.Duration
+	Count int
+}
+
+// Build scores a run of s.
+func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
+	lag := t.Lag.Quantile(0.99)
+	r := &Report{
+		Scenario: s.Name, Policy: o.Policy, Seed: s.Seed, Testbed: o.Testbed, Hardware: o.Hardware,
+		InvalidBecause:     invalidBecause(o, lag),
+		Sites:              s.Fleet.Sites,
+		DurationS:          s.Duration().Seconds(),
+		ScoreS:             [2]float64{s.Score.From.Seconds(), s.Score.To.Seconds()},
+		DeadlineMS:         millis(s.Deadline),
+		Functions:          map[string]*Function{},
+		ScaleOuts:          append([]ScaleOut{}, o.ScaleOuts...),
+		AutomaticScaleOuts: o.AutomaticScaleOuts,
+		Network:            o.Network,
+		Host:               Host{CPUPct: o.CPUPct, GeneratorLagP99MS: millis(lag)},
+		Promises:           o.Promises, Violations: o.Violations, Events: o.Events, Notes: o.Notes,
+	}
+	r.Valid = len(r.InvalidBecause) == 0
+	if r.Network.SiteLinkMbit == 0 {
+		r.Network.SiteLinkMbit = s.Fleet.SiteLinkMbit
+	}
+	var all Counts
+	for i, f := range s.Functions {
+		r.Functions[f.Name] = buildFunction(s, i, t, o.Functions[f.Name])
+		all.add(sum(t.Functions[i].Scored))
+	}
+	r.LostPct = all.LostPct()
+	return r
+}
+
+func invalidBecause(o Observations, lag time.Duration) []string {
+	reasons := append([]string{}, o.InvalidBecause...)
+	if lag > MaxLag {
+		reasons = append(reasons, fmt.Sprintf("the load generator fell %.0f ms behind at p99, and may fall %v", millis(lag), MaxLag))
+	}
+	for _, e := range o.Events {
+		if scenario.Action(e.Do).IsFault() && len(e.Hit) == 0 {
+			reasons = append(reasons, fmt.Sprintf("%s of %s at %.4g s hit nothing", e.Do, e.Target, e.AtS))
+		}
+	}
+	return reasons
+}
+
+func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservations) *Function {
+	spec, tally := s.Functions[index], &t.Functions[index]
+	total := sum(tally.Scored)
+	instanceSeconds, peak := instancesIn(o.Instances, s.Score)
+	f := &Function{
+		Offered: total.Offered(), Good: total[Good], Late: total[Late], Refused: total[Refused],
+		Failed: total[Failed], Wrong: total[Wrong], Unanswered: total[Unanswered],
+		LostPct:              total.LostPct(),
+		P50MS:                millis(tally.Latency.Quantile(0.5)),
+		P99MS:                millis(tally.Latency.Quantile(0.99)),
+		P999MS:               millis(tally.Latency.Quantile(0.999)),
+		CapacityS:            capacity(tally.Scored),
+		CostRatio:            ratio(instanceSeconds, float64(total[Good])*spec.Service.Seconds()),
+		PeakInstances:        peak,
+		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered())),
+		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans,
+		TreeDepth:  max(o.TreeDepth, newForest(o.Tree).depth),
+		WrongInRun: sum(tally.Steps)[Wrong],
+		Quota:      spec.Quota,
+		Timeline:   buildTimeline(tally, t.Slice, s.Duration(), o.Instances),
+		Tree:       o.Tree,
+	}
+	for second := range slices.Chunk(tally.Scored, stepsPerSecond) {
+		f.WorstSecondLostPct = max(f.WorstSecondLostPct, sum(second).LostPct())
+	}
+	for _, site := range tally.Sites {
+		f.SiteLostPct = append(f.SiteLostPct, site.LostPct())
+		f.WorstSiteLostPct = max(f.WorstSiteLostPct, site.LostPct())
+	}
+	for second := range slices.Chunk(tally.Steps, stepsPerSecond) {
+		from := time.Duration(len(f.Seconds)) * time.Second
+		_, instances := instancesIn(o.Instances, scenario.Window{From: from, To: from + time.Second})
+		counts := sum(second)
+		f.Seconds = append(f.Seconds, Second{Offered: counts.Offered(), Good: counts[Good], Instances: instances})
+	}
+	return f
+}
+
+// capacity finds the first of ten steps in a row that are each 99% good.
+func capacity(steps []Counts) *float64 {
+	const inARow = 10
+	run := 0
+	for i, step := range steps {
+		if 100*step[Good] < 99*step.Offered() {
+			run = 0
+		} else if run++; run == inARow {
+			seconds := float64(i+1-inARow) / float64(stepsPerSecond)
+			return &seconds
+		}
+	}
+	return nil
+}
+
+// instancesIn returns the instance-seconds and the most instances in a window.
+func instancesIn(samples []InstanceSample, w scenario.Window) (seconds float64, peak int) {
+	for i, sample := range samples {
+		if sample.At >= w.To {
+			break
+		}
+		from, to := max(sample.At, w.From), w.To
+		if i+1 < len(samples) {
+			to = min(to, samples[i+1].At)
+		}
+		if from < to {
+			seconds += float64(sample.Count) * (to - from).Seconds()
+			peak = max(peak, sample.Count)
+		}
+	}
+	return seconds, peak
+}
+
+func buildTimeline(tally *FunctionTally, slice, end time.Duration, samples []InstanceSample) Timeline {
+	line := Timeline{StepS: slice.Seconds()}
+	for steps := range slices.Chunk(tally.Steps, int(slice/Step)) {
+		i := len(line.Offered)
+		w := scenario.Window{From: time.Duration(i) * slice, To: min(time.Duration(i+1)*slice, end)}
+		counts, seconds := sum(steps), (w.To - w.From).Seconds()
+		_, instances := instancesIn(samples, w)
+		line.Offered = append(line.Offered, math.Round(float64(counts.Offered())/seconds))
+		line.Good = append(line.Good, math.Round(float64(counts[Good])/seconds))
+		line.Instances = append(line.Instances, float64(instances))
+		line.P50MS = append(line.P50MS, millis(tally.LatencyOverTime[i].Quantile(0.5)))
+		line.P99MS = append(line.P99MS, millis(tally.LatencyOverTime[i].Quantile(0.99)))
+	}
+	return line
+}
+
+func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

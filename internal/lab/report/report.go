@@ -1,0 +1,258 @@
+// Package report scores a run and presents it: as report.json, as a page that
+// needs nothing from outside, and as text for a terminal.
+//
+// A test bed feeds a Tally with what became of each buyer, describes what it
+// saw of the fleet in Observations, and calls Build. The real bench and the
+// simulator share all of the scoring, so their figures mean the same.
+package report
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A Testbed says what a run ran on.
+type Testbed string
+
+const (
+	OneMachine   Testbed = "one-machine"
+	Simulated    Testbed = "simulated"
+	ManyMachines Testbed = "many-machines"
+)
+
+// A Report is report.json. Its figures cover the scored window, except for
+// promises, scale-outs, the network and what is shown over time, which cover
+// the whole run. Fields that end in S are seconds from the traffic's start.
+type Report struct {
+	Scenario       string   `json:"scenario"`
+	Policy         string   `json:"policy"`
+	Seed           uint64   `json:"seed"`
+	Testbed        Testbed  `json:"testbed"`
+	Valid          bool     `json:"valid"`
+	InvalidBecause []string `json:"invalid_because"`
+
+	LostPct    float64    `json:"lost_pct"` // over all functions
+	Hardware   string     `json:"hardware,omitempty"`
+	Sites      []int      `json:"sites"` // nodes in each
+	DurationS  float64    `json:"duration_s"`
+	ScoreS     [2]float64 `json:"score_s"`
+	DeadlineMS float64    `json:"deadline_ms"`
+
+	Functions          map[string]*Function `json:"functions"`
+	ScaleOuts          []ScaleOut           `json:"scale_outs"`
+	AutomaticScaleOuts AutomaticScaleOuts   `json:"automatic_scale_outs"`
+	Network            Network              `json:"network"`
+	Host               Host                 `json:"host"`
+	Promises           Promises             `json:"promises"`
+	Violations         []string             `json:"violations,omitempty"`
+	Events             []Event              `json:"events,omitempty"`
+	Notes              []string             `json:"notes,omitempty"`
+}
+
+// Function holds one function's figures.
+type Function struct {
+	Offered    int64 `json:"offered"`
+	Good       int64 `json:"good"`
+	Late       int64 `json:"late"`
+	Refused    int64 `json:"refused"`
+	Failed     int64 `json:"failed"`
+	Wrong      int64 `json:"wrong"`
+	Unanswered int64 `json:"unanswered"`
+
+	LostPct            float64 `json:"lost_pct"`
+	WorstSecondLostPct float64 `json:"worst_second_lost_pct"`
+	WorstSiteLostPct   float64 `json:"worst_site_lost_pct"`
+	P50MS              float64 `json:"p50_ms"` // of correct answers, late ones included
+	P99MS              float64 `json:"p99_ms"`
+	P999MS             float64 `json:"p999_ms"`
+	// CapacityS runs from the window's start to the first of ten steps in a
+	// row that are each 99% good. It is nil if there are none.
+	CapacityS *float64 `json:"capacity_s"`
+	// CostRatio is instance-seconds over the seconds spent on good answers.
+	// It is 0 if there were none.
+	CostRatio            float64  `json:"cost_ratio"`
+	PeakInstances        int      `json:"peak_instances"`
+	ExecutionsPerRequest float64  `json:"executions_per_request"`
+	StagedImages         int      `json:"staged_images"`
+	Forks                Forks    `json:"forks"`
+	TreeDepth            int      `json:"tree_depth"`
+	Orphans              Orphans  `json:"orphans"`
+	Seconds              []Second `json:"seconds"`
+
+	WrongInRun  int64     `json:"wrong_in_run"` // outside the scored window too
+	Quota       int       `json:"quota"`
+	SiteLostPct []float64 `json:"site_lost_pct"`
+	Timeline    Timeline  `json:"timeline"`
+	Tree        []Holder  `json:"tree,omitempty"`
+}
+
+// Second is one second of the run.
+type Second struct {
+	Offered   int64 `json:"offered"`
+	Good      int64 `json:"good"`
+	Instances int   `json:"instances"` // the most at any moment in it
+}
+
+// Timeline is what the charts draw: one value for each StepS seconds.
+type Timeline struct {
+	StepS     float64   `json:"step_s"`
+	Offered   []float64 `json:"offered_rps"`
+	Good      []float64 `json:"good_rps"`
+	Instances []float64 `json:"instances"`
+	P50MS     []float64 `json:"p50_ms"` // 0 where nothing was answered
+	P99MS     []float64 `json:"p99_ms"`
+}
+
+// Forks counts new instances by how they got their memory.
+type Forks struct {
+	Local int `json:"local"`
+	Lazy  int `json:"lazy"`
+	Full  int `json:"full"`
+}
+
+// Orphans counts children whose parent failed them.
+type Orphans struct {
+	Seen    int `json:"seen"`
+	Rescued int `json:"rescued"`
+	Killed  int `json:"killed"`
+}
+
+// A Holder is a node in the fork tree.
+type Holder struct {
+	Node      string  `json:"node"`
+	Site      string  `json:"site"`
+	Parent    string  `json:"parent,omitempty"` // the node that sent it most; empty for a root
+	Mode      string  `json:"mode,omitempty"`   // "lazy" or "full"; empty for a root
+	StartS    float64 `json:"start_s"`          // when its image began to arrive; 0 or less if before the run
+	WholeS    float64 `json:"whole_s"`          // when its image was whole; at most StartS if unknown
+	Instances int     `json:"instances"`        // the most it ran
+}
+
+// A ScaleOut is the result of one explicit request.
+type ScaleOut struct {
+	Function string  `json:"function"`
+	Wanted   int     `json:"wanted"`
+	Ready    int     `json:"ready"`
+	Outcome  string  `json:"outcome"` // "ready" or "failed"
+	TookS    float64 `json:"took_s"`
+	Reason   string  `json:"reason,omitempty"`
+}
+
+// AutomaticScaleOuts sums up those that the autoscaler began by itself.
+type AutomaticScaleOuts struct {
+	Count    int     `json:"count"`
+	Failed   int     `json:"failed"`
+	LongestS float64 `json:"longest_s"`
+}
+
+// Network describes the traffic between nodes. An image is counted as chunk
+// bytes over the image's size on the wire.
+type Network struct {
+	PeakLinks          int          `json:"peak_links"`
+	MaxImagesIntoSite  float64      `json:"max_images_into_site"`
+	MaxImagesOutOfNode float64      `json:"max_images_out_of_node"`
+	SiteLinkMbit       float64      `json:"site_link_mbit"` // Build fills it in if it is 0
+	Links              []LinkSample `json:"links,omitempty"`
+}
+
+// A LinkSample is the use of the links since the sample before it.
+type LinkSample struct {
+	AtS         float64 `json:"at_s"`
+	SiteInMbit  float64 `json:"site_in_mbit"`  // into the site that took most
+	SiteOutMbit float64 `json:"site_out_mbit"` // out of the site that sent most
+	NodeOutMbit float64 `json:"node_out_mbit"` // out of the node that sent most
+}
+
+// Host says how hard the test bed itself was pressed.
+type Host struct {
+	CPUPct            float64 `json:"cpu_pct"`
+	GeneratorLagP99MS float64 `json:"generator_lag_p99_ms"`
+}
+
+// Promises counts violations; all should be 0.
+type Promises struct {
+	PublishedTwice int `json:"published_twice"`
+	OneSnapshot    int `json:"one_snapshot"`
+	OneResponse    int `json:"one_response"`
+	ScaleOutEnds   int `json:"scale_out_ends"`
+	Quota          int `json:"quota"`
+	LinkSlots      int `json:"link_slots"`
+}
+
+// Broken is the number of violations of all promises.
+func (p Promises) Broken() int {
+	return p.PublishedTwice + p.OneSnapshot + p.OneResponse + p.ScaleOutEnds + p.Quota + p.LinkSlots
+}
+
+// An Event is one of the scenario's events, as it was carried out.
+type Event struct {
+	AtS    float64  `json:"at_s"`
+	ForS   float64  `json:"for_s,omitempty"`
+	Do     string   `json:"do"`
+	Target string   `json:"target,omitempty"` // as the scenario names it, or the function
+	Hit    []string `json:"hit,omitempty"`    // the nodes, sites or instances
+	Note   string   `json:"note,omitempty"`
+}
+
+// Err says why the run should end with a failure: a broken promise, a wrong
+// answer or an invalid run. Lost checkouts alone are a result, not a failure.
+func (r *Report) Err() error {
+	var reasons []string
+	if n := r.Promises.Broken(); n > 0 {
+		reasons = append(reasons, fmt.Sprintf("promises were broken %d times", n))
+	}
+	var wrong int64
+	for _, f := range r.Functions {
+		wrong += f.WrongInRun
+	}
+	if wrong > 0 {
+		reasons = append(reasons, fmt.Sprintf("%d answers were wrong", wrong))
+	}
+	if !r.Valid {
+		reasons = append(reasons, "the run is invalid: "+strings.Join(r.InvalidBecause, "; "))
+	}
+	if len(reasons) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s", strings.Join(reasons, "; "))
+}
+
+// Write leaves report.json and report.html in dir, which it creates.
+func (r *Report) Write(dir string) error {
+	data, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return fmt.Errorf("encode the report: %w", err)
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(filepath.Join(dir, "report.json"), append(data, '\n'), 0o644); err != nil {
+		return err
+	}
+	page, err := r.HTML()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "report.html"), page, 0o644)
+}
+
+// Read loads a report.json.
+func Read(path string) (*Report, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var r Report
+	if err := json.Unmarshal(data, &r); err != nil {
+		return nil, fmt.Errorf("%s is not a report: %w", path, err)
+	}
+	for name, f := range r.Functions {
+		if f == nil {
+			return nil, fmt.Errorf("%s is not a report: function %s has no figures", path, name)
+		}
+	}
+	return &r, nil
+}

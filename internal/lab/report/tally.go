@@ -1,0 +1,182 @@
+package report
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// An Outcome is how a buyer's checkout ended, after any retries.
+type Outcome uint8
+
+const (
+	Good       Outcome = iota // a correct answer within the deadline
+	Late                      // a correct answer after it
+	Refused                   // turned away as overload
+	Failed                    // any other explicit error, a broken connection included
+	Wrong                     // an answer that the oracle rejects
+	Unanswered                // nothing by the end of the run
+	outcomes
+)
+
+func (o Outcome) String() string {
+	if o >= outcomes {
+		return fmt.Sprintf("outcome(%d)", uint8(o))
+	}
+	return [...]string{"good", "late", "refused", "failed", "wrong", "unanswered"}[o]
+}
+
+// Counts holds a number of buyers for each Outcome.
+type Counts [outcomes]int64
+
+// Offered is the number of buyers, whatever became of them.
+func (c Counts) Offered() int64 {
+	var sum int64
+	for _, n := range c {
+		sum += n
+	}
+	return sum
+}
+
+// LostPct is the percentage of buyers whose outcome was not Good.
+func (c Counts) LostPct() float64 {
+	return 100 * ratio(float64(c.Offered()-c[Good]), float64(c.Offered()))
+}
+
+func (c *Counts) add(other Counts) {
+	for o, n := range other {
+		c[o] += n
+	}
+}
+
+func sum(counts []Counts) Counts {
+	var total Counts
+	for _, c := range counts {
+		total.add(c)
+	}
+	return total
+}
+
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return a / b
+}
+
+const (
+	// Step is the resolution of a tally in time.
+	Step           = 100 * time.Millisecond
+	stepsPerSecond = int(time.Second / Step)
+	// maxSlices bounds the latency histograms kept over time, and with them
+	// the size of a long run's tally.
+	maxSlices = 120
+)
+
+// A Tally counts what became of buyers, by the time they were due. The tallies
+// of several load generators merge into one. It is not safe for concurrent
+// use, and it survives a round trip through JSON.
+type Tally struct {
+	Scenario  string          `json:"scenario"`
+	Seed      uint64          `json:"seed"`
+	Deadline  time.Duration   `json:"deadline_ns"`
+	Score     scenario.Window `json:"score_ns"`
+	Slice     time.Duration   `json:"slice_ns"` // the span of each of LatencyOverTime
+	Functions []FunctionTally `json:"functions"`
+	// Lag is how late the generators sent their requests, over the whole run.
+	Lag Histogram `json:"lag"`
+}
+
+// A FunctionTally is one function's part of a Tally. Latencies are those of
+// correct answers, late ones included: a quick refusal must not flatter them.
+type FunctionTally struct {
+	Steps           []Counts    `json:"steps"`  // from the start of the run
+	Scored          []Counts    `json:"scored"` // from the start of the scored window
+	Sites           []Counts    `json:"sites"`  // scored, by entry site
+	Latency         Histogram   `json:"latency"`
+	LatencyOverTime []Histogram `json:"latency_over_time"`
+}
+
+// NewTally returns an empty tally for a run of s.
+func NewTally(s *scenario.Scenario) *Tally {
+	steps := spans(s.Duration(), Step)
+	t := &Tally{
+		Scenario: s.Name, Seed: s.Seed, Deadline: s.Deadline, Score: s.Score,
+		Slice: Step * time.Duration((steps+maxSlices-1)/maxSlices),
+		Lag:   Histogram{Bits: fineBits},
+	}
+	for range s.Functions {
+		t.Functions = append(t.Functions, FunctionTally{
+			Steps:           make([]Counts, steps),
+			Scored:          make([]Counts, spans(s.Score.To-s.Score.From, Step)),
+			Sites:           make([]Counts, len(s.Fleet.Sites)),
+			Latency:         Histogram{Bits: fineBits},
+			LatencyOverTime: slices.Repeat([]Histogram{{Bits: coarseBits}}, spans(s.Duration(), t.Slice)),
+		})
+	}
+	return t
+}
+
+// spans is how many spans of a width it takes to cover a length.
+func spans(length, width time.Duration) int { return int((length + width - 1) / width) }
+
+// Add counts one buyer, once. site is where the scenario had the buyer enter,
+// and latency runs from due to the last answer. A correct answer may be passed
+// as Good whenever it came: Add counts it as Late if it missed the deadline.
+func (t *Tally) Add(function, site int, due, latency time.Duration, outcome Outcome) {
+	if outcome == Good && latency > t.Deadline {
+		outcome = Late
+	}
+	f := &t.Functions[function]
+	step := min(int(due/Step), len(f.Steps)-1)
+	f.Steps[step][outcome]++
+	if outcome <= Late {
+		f.LatencyOverTime[uint32(step)/uint32(t.Slice/Step)].Add(latency)
+	}
+	if t.Score.Contains(due) {
+		f.Scored[(due-t.Score.From)/Step][outcome]++
+		f.Sites[site][outcome]++
+		if outcome <= Late {
+			f.Latency.Add(latency)
+		}
+	}
+}
+
+// Merge adds other's counts to t. It refuses, changing nothing, a tally from a
+// different run or a damaged one.
+func (t *Tally) Merge(other *Tally) error {
+	if t.Scenario != other.Scenario || t.Seed != other.Seed {
+		return fmt.Errorf("the tally is of %s with seed %d, not of %s with seed %d", other.Scenario, other.Seed, t.Scenario, t.Seed)
+	}
+	if t.Deadline != other.Deadline || t.Score != other.Score || t.Slice != other.Slice ||
+		!other.Lag.valid(fineBits) || !slices.EqualFunc(t.Functions, other.Functions, sameShape) {
+		return errors.New("the tally is damaged, or comes from another version of the scenario")
+	}
+	t.Lag.merge(other.Lag)
+	for i, from := range other.Functions {
+		into := &t.Functions[i]
+		addEach(into.Steps, from.Steps)
+		addEach(into.Scored, from.Scored)
+		addEach(into.Sites, from.Sites)
+		into.Latency.merge(from.Latency)
+		for slice, h := range from.LatencyOverTime {
+			into.LatencyOverTime[slice].merge(h)
+		}
+	}
+	return nil
+}
+
+func sameShape(a, b FunctionTally) bool {
+	return len(a.Steps) == len(b.Steps) && len(a.Scored) == len(b.Scored) && len(a.Sites) == len(b.Sites) &&
+		b.Latency.valid(fineBits) &&
+		slices.EqualFunc(a.LatencyOverTime, b.LatencyOverTime, func(_, h Histogram) bool { return h.valid(coarseBits) })
+}
+
+func addEach(into, from []Counts) {
+	for i := range from {
+		into[i].add(from[i])
+	}
+}

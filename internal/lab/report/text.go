@@ -1,0 +1,193 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// A figure is one row of a function's results.
+type figure struct{ Name, Value string }
+
+func (f *Function) figures() []figure {
+	return []figure{
+		{"lost checkouts", percent(f.LostPct)},
+		{"offered", grouped(f.Offered)},
+		{"good", grouped(f.Good)},
+		{"late", grouped(f.Late)},
+		{"refused", grouped(f.Refused)},
+		{"failed", grouped(f.Failed)},
+		{"wrong", grouped(f.Wrong)},
+		{"unanswered", grouped(f.Unanswered)},
+		{"worst second", percent(f.WorstSecondLostPct)},
+		{"worst site", percent(f.WorstSiteLostPct)},
+		{"p50 / p99 / p99.9", fmt.Sprintf("%s / %s / %s ms", rounded(f.P50MS), rounded(f.P99MS), rounded(f.P999MS))},
+		{"time to capacity", f.capacityText()},
+		{"cost ratio", f.costText()},
+		{"peak instances", grouped(int64(f.PeakInstances))},
+		{"forks: local / lazy / full", fmt.Sprintf("%d / %d / %d", f.Forks.Local, f.Forks.Lazy, f.Forks.Full)},
+		{"tree depth", strconv.Itoa(f.TreeDepth)},
+		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},
+	}
+}
+
+func (f *Function) capacityText() string {
+	if f.CapacityS == nil {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f s", *f.CapacityS)
+}
+
+func (f *Function) costText() string {
+	if f.Good == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.2f", f.CostRatio)
+}
+
+func (r *Report) figures() []figure {
+	promises, validity := "all kept", "yes"
+	if n := r.Promises.Broken(); n > 0 {
+		promises = fmt.Sprintf("%d BROKEN", n)
+	}
+	if !r.Valid {
+		validity = "NO"
+	}
+	return []figure{
+		{"most images into a site", fmt.Sprintf("%.2f", r.Network.MaxImagesIntoSite)},
+		{"most images out of a node", fmt.Sprintf("%.2f", r.Network.MaxImagesOutOfNode)},
+		{"most links on a node", strconv.Itoa(r.Network.PeakLinks)},
+		{"host CPU", fmt.Sprintf("%.0f%%", r.Host.CPUPct)},
+		{"generator lag at p99", rounded(r.Host.GeneratorLagP99MS) + " ms"},
+		{"promises", promises},
+		{"valid run", validity},
+	}
+}
+
+// WriteSummary prints the report for a terminal. Its last line is
+// lost_pct=<number>.
+func (r *Report) WriteSummary(w io.Writer) error {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%s, policy %s, seed %d, %s\n", r.Scenario, r.Policy, r.Seed, r.Testbed)
+	table := tabwriter.NewWriter(&b, 0, 0, 3, ' ', 0)
+	for _, name := range slices.Sorted(maps.Keys(r.Functions)) {
+		writeRows(table, name, nil, r.Functions[name].figures())
+	}
+	writeRows(table, "fleet", nil, r.figures())
+	table.Flush()
+	b.WriteString("\n")
+	for _, s := range r.ScaleOuts {
+		fmt.Fprintf(&b, "scale-out: %s\n", s)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(&b, "note: %s\n", note)
+	}
+	for _, violation := range r.Violations {
+		fmt.Fprintf(&b, "violation: %s\n", violation)
+	}
+	for _, reason := range r.InvalidBecause {
+		fmt.Fprintf(&b, "invalid: %s\n", reason)
+	}
+	// Six places show one buyer lost in a hundred million.
+	fmt.Fprintf(&b, "lost_pct=%s\n", strconv.FormatFloat(math.Round(r.LostPct*1e6)/1e6, 'f', -1, 64))
+	_, err := io.WriteString(w, b.String())
+	return err
+}
+
+func (s ScaleOut) String() string {
+	text := fmt.Sprintf("%s to %d: %s with %d after %.2f s", s.Function, s.Wanted, s.Outcome, s.Ready, s.TookS)
+	if s.Reason != "" {
+		text += " (" + s.Reason + ")"
+	}
+	return text
+}
+
+// WriteComparison prints reports side by side, a column for each.
+func WriteComparison(w io.Writer, reports ...*Report) error {
+	if len(reports) == 0 {
+		return nil
+	}
+	titles := columnTitles(reports)
+	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	columns := make([][]figure, len(reports))
+	for _, name := range slices.Sorted(maps.Keys(reports[0].Functions)) {
+		for i, r := range reports {
+			columns[i] = nil
+			if f := r.Functions[name]; f != nil {
+				columns[i] = f.figures()
+			}
+		}
+		writeRows(table, name, titles, columns...)
+	}
+	for i, r := range reports {
+		columns[i] = r.figures()
+	}
+	writeRows(table, "fleet", titles, columns...)
+	return table.Flush()
+}
+
+// columnTitles names each report by its policy and whatever else differs.
+func columnTitles(reports []*Report) []string {
+	var scenarios, seeds, testbeds bool
+	for _, r := range reports {
+		scenarios = scenarios || r.Scenario != reports[0].Scenario
+		seeds = seeds || r.Seed != reports[0].Seed
+		testbeds = testbeds || r.Testbed != reports[0].Testbed
+	}
+	titles := make([]string, len(reports))
+	for i, r := range reports {
+		titles[i] = r.Policy
+		if scenarios {
+			titles[i] += ", " + r.Scenario
+		}
+		if seeds {
+			titles[i] += fmt.Sprintf(", seed %d", r.Seed)
+		}
+		if testbeds {
+			titles[i] += ", " + string(r.Testbed)
+		}
+	}
+	return titles
+}
+
+// writeRows prints a section with the first column's rows. Another column may
+// be nil.
+func writeRows(table io.Writer, heading string, titles []string, columns ...[]figure) {
+	fmt.Fprintf(table, "\n%s\n", strings.Join(append([]string{heading}, titles...), "\t"))
+	for row, first := range columns[0] {
+		cells := []string{fmt.Sprintf("  %-32s", first.Name)}
+		for _, column := range columns {
+			if column == nil {
+				cells = append(cells, "-")
+			} else {
+				cells = append(cells, column[row].Value)
+			}
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
+	}
+}
+
+func percent(x float64) string { return rounded(x) + "%" }
+
+// rounded keeps three significant digits, and all of a larger whole number's.
+// A small loss thus never shows as none.
+func rounded(x float64) string {
+	if math.Abs(x) >= 1000 {
+		return grouped(int64(math.Round(x)))
+	}
+	x, _ = strconv.ParseFloat(strconv.FormatFloat(x, 'g', 3, 64), 64)
+	return strconv.FormatFloat(x, 'f', -1, 64)
+}
+
+// grouped writes a count with commas between its thousands.
+func grouped(n int64) string {
+	if n < 1000 {
+		return strconv.FormatInt(n, 10)
+	}
+	return fmt.Sprintf("%s,%03d", grouped(n/1000), n%1000)
+}

@@ -1,0 +1,192 @@
+// Package scenario reads the description of a run (a fleet, its functions,
+// their traffic and the faults that strike them) and makes the seeded draws
+// that the real bench and the simulator share.
+//
+// Every draw is a function of the scenario alone, so two test beds given the
+// same file and seed see the same round trips, data and arrivals. To run with
+// another seed, set Scenario.Seed before drawing.
+package scenario
+
+import "time"
+
+// A Scenario is one run. Its times count from the start of the traffic. It
+// survives a round trip through JSON, which is how load generators receive it.
+type Scenario struct {
+	Name      string
+	Seed      uint64
+	Fleet     Fleet
+	Functions []Function
+	Deadline  time.Duration // an answer after this is late
+	Score     Window        // the whole run unless the file says otherwise
+	Events    []Event       // by time, and in the file's order within a time
+}
+
+// A Window is the half-open span [From, To).
+type Window struct{ From, To time.Duration }
+
+// Contains reports whether t lies in the window.
+func (w Window) Contains(t time.Duration) bool { return w.From <= t && t < w.To }
+
+// A Fleet is the machines and the links between them.
+type Fleet struct {
+	Sites            []int   // nodes in each site
+	SiteLinkMbit     float64 // each way, shared by all of a site's nodes
+	NodeLinkMbit     float64 // each way
+	MinSiteRTT       time.Duration
+	MaxSiteRTT       time.Duration
+	NodeRTT          time.Duration // inside a site
+	LinkSlots        int
+	InstancesPerNode int // shared by all functions
+	NodeMemoryMB     int // 0 means no limit
+}
+
+// A Function is one deployment of the checkout example, and its traffic.
+type Function struct {
+	Name           string
+	HeapMB         int
+	Incompressible float64 // share of the heap that is random bytes
+	ColdStart      time.Duration
+	Service        time.Duration // the mean
+	ServiceP99     time.Duration // 0 means that every request takes Service
+	Lookups        int
+	Writes         int
+	RequestKB      float64 // 0 means no padding
+	Quota          int
+	Start          Start
+	Traffic        Traffic
+}
+
+// Start says which instances run before the traffic begins.
+type Start struct {
+	Instances int
+	Where     Where
+}
+
+// Where is a way to place the starting instances.
+type Where string
+
+const (
+	Spread     Where = "spread"     // one a node, evenly over sites, the publishers among them
+	Publishers Where = "publishers" // only on the two nodes that stored the snapshot
+)
+
+// Traffic is an open-loop Poisson load.
+type Traffic struct {
+	RPS           []Point // in rising time; the rate is zero outside them
+	KeySkew       float64 // Zipf exponent over records
+	SiteSkew      float64 // Zipf exponent over entry sites, the first being busiest
+	HotSetMovesAt []time.Duration
+	Retry         Retry
+}
+
+// A Point is the rate, in requests a second, at one moment.
+type Point struct {
+	At   time.Duration
+	Rate float64
+}
+
+// Retry says how a refused buyer tries again.
+type Retry struct {
+	After time.Duration // from the refusal
+	Max   int           // tries after the first; 0 means none
+}
+
+// An Event is a fault or an operator's action.
+type Event struct {
+	At        time.Duration
+	Do        Action
+	Target    Target        // empty for Publish and Scale
+	Count     int           // how many targets; 1 by default
+	For       time.Duration // 0 means until the run ends
+	Disk      Disk          // Kill: what the node finds when it restarts
+	OneWay    bool          // Partition
+	Mbit      float64       // SlowLink
+	Function  string        // Publish and Scale
+	Instances int           // Scale: the total
+}
+
+// An Action is what an event does.
+type Action string
+
+const (
+	Kill      Action = "kill"
+	Pause     Action = "pause"
+	Partition Action = "partition"
+	SlowLink  Action = "slow_link"
+	StaleHeat Action = "stale_heat"
+	FillSlots Action = "fill_slots"
+	Publish   Action = "publish"
+	Scale     Action = "scale"
+)
+
+// IsFault reports whether the action strikes a target.
+func (a Action) IsFault() bool { return a != Publish && a != Scale }
+
+// A Target says whom a fault strikes. It is resolved when the fault fires.
+type Target string
+
+const (
+	BusiestParent Target = "busiest-parent"
+	Publisher     Target = "publisher"
+	AnyNode       Target = "any-node"
+	AnySite       Target = "any-site"
+	BusiestSite   Target = "busiest-site"
+	Leader        Target = "leader"  // the node that leads etcd
+	Planner       Target = "planner" // the busiest site's
+	AnyInstance   Target = "any-instance"
+	All           Target = "all"
+)
+
+// Disk is the state of a killed node's data when it restarts.
+type Disk string
+
+const (
+	DiskKept    Disk = "kept"
+	DiskEmpty   Disk = "empty"
+	DiskOld     Disk = "old"
+	DiskCorrupt Disk = "corrupt"
+)
+
+// Settle is how long a run may go on after its traffic has ended.
+const Settle = 30 * time.Second
+
+// Duration is when the last function's traffic ends.
+func (s *Scenario) Duration() time.Duration {
+	var end time.Duration
+	for _, f := range s.Functions {
+		if points := f.Traffic.RPS; len(points) > 0 {
+			end = max(end, points[len(points)-1].At)
+		}
+	}
+	return end
+}
+
+// FunctionIndex returns the named function's place in Functions, or -1.
+func (s *Scenario) FunctionIndex(name string) int {
+	for i, f := range s.Functions {
+		if f.Name == name {
+			return i
+		}
+	}
+	return -1
+}
+
+// Rate is the offered requests a second at a moment.
+func (t Traffic) Rate(at time.Duration) float64 {
+	for i := 1; i < len(t.RPS); i++ {
+		a, b := t.RPS[i-1], t.RPS[i]
+		if a.At <= at && at <= b.At && a.At < b.At {
+			return a.Rate + (b.Rate-a.Rate)*float64(at-a.At)/float64(b.At-a.At)
+		}
+	}
+	return 0
+}
+
+// PeakRate is the most requests a second that are ever offered.
+func (t Traffic) PeakRate() float64 {
+	var peak float64
+	for _, p := range t.RPS {
+		peak = max(peak, p.Rate)
+	}
+	return peak
+}
