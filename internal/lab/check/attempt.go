@@ -15,6 +15,7 @@ const (
 	Answered Outcome = "answered"          // a whole HTTP response came, whatever its status
 	Broken   Outcome = "broken connection" // before a whole response
 	Silent   Outcome = "silence"           // until the client gave up
+	Garbled  Outcome = "something that is not HTTP"
 )
 
 // Attempt is one request and what came back.

@@ -6,8 +6,8 @@ package check
 func judgeResponses(h *History, v *Verdict) {
 	eachRepeat(h.RequestIDs, v.repeatedRequestID)
 	for _, u := range h.Unanswered {
-		if !h.struck(u.Node, u.Sent, u.Ended, Kill, Pause) {
-			v.add(OneResponse, u.Requests, "%d requests sent to %s at %s ended in %s at %s, and that node was neither killed nor paused",
+		if u.Outcome == Garbled || !h.struck(u.Node, u.Sent, u.Ended, Kill, Pause) {
+			v.add(OneResponse, u.Requests, "%d requests sent to %s at %s ended in %s at %s, which no kill or pause of that node explains",
 				u.Requests, u.Node, clock(u.Sent), u.Outcome, clock(u.Ended))
 		}
 	}

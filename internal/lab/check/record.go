@@ -1,0 +1,43 @@
+package check
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/load"
+)
+
+// Record is Attempt for one of the load generator's records, whose times count
+// from start. Records may be replayed from their file after the load has ended.
+func (c *Checker) Record(start time.Time, r load.Record) {
+	c.Attempt(attemptOf(start, r))
+}
+
+func attemptOf(start time.Time, r load.Record) Attempt {
+	a := Attempt{
+		Function: r.Function, Node: r.Node, Sent: start.Add(r.Sent), Ended: start.Add(r.Done),
+		Status: r.Status, RequestID: r.RequestID, Instance: r.Instance, Snapshot: r.Snapshot,
+		RetryAfter: r.RetryAfter, Surplus: r.ExtraBytes > 0, MayHaveRun: r.MayHaveRun, OrderID: r.OrderID,
+	}
+	switch r.Transport {
+	case load.Answered:
+		a.Outcome = Answered
+	case load.NoConnection:
+		a.Outcome = NotSent
+	case load.Broken:
+		a.Outcome = Broken
+	case load.TimedOut:
+		a.Outcome = Silent
+	default:
+		a.Outcome = Garbled
+	}
+	if r.Problem {
+		a.Code = r.Code
+	}
+	if r.Verdict != load.Unchecked {
+		a.Versions = []uint64{r.MinVersion, r.MaxVersion}
+	}
+	if r.Verdict == load.Incorrect {
+		a.Wrong = "the oracle says: " + r.Why
+	}
+	return a
+}
