@@ -1,0 +1,198 @@
+// Package depot is everything that a node holds of snapshots: images in memory,
+// stored copies on disk, and the links that bring chunks in and pass them on.
+// The node says what to fetch and from whom. The depot sees it through, whatever
+// happens to the parents, or says that the image is lost.
+package depot
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// DefaultSlots is the number of lazy links that a node has unless told otherwise.
+const DefaultSlots = 16
+
+var (
+	// ErrNoMemory means that an image does not fit under the node's limit.
+	ErrNoMemory = errors.New("not enough memory for the image")
+
+	// ErrNotStored means that the node has no stored copy of a snapshot.
+	ErrNotStored = errors.New("this node has no stored copy of the snapshot")
+
+	// ErrClosed means that the node is shutting down.
+	ErrClosed = errors.New("the depot is closed")
+)
+
+// Config sets up a depot. Its functions are called from the depot's own
+// goroutines with no lock held, and must not block, except for Dial.
+type Config struct {
+	Node        string
+	Dir         string        // the node's data folder; stored copies go in Dir/snapshots
+	Slots       int           // lazy links, at both ends together; 0 means DefaultSlots
+	MemoryLimit int64         // bytes of images and reserved memory; 0 means no limit
+	LazyLatency time.Duration // modelled extra latency of each fetch on a lazy link
+
+	// Dial connects to a node's ServeConn, and gives up when ctx is cancelled.
+	Dial func(ctx context.Context, node string) (net.Conn, error)
+
+	// Holders lists everyone worth asking when a feed runs out, best first.
+	Holders func(snapshot.ID) []string
+
+	// Changed says that an image appeared, became startable or whole, changed
+	// parent or went away, or that Stored changed.
+	Changed func()
+
+	Event func(event.Event)
+	Log   *slog.Logger
+	Hooks Hooks
+}
+
+// Hooks bend the depot for experiments. Only the lab sets them.
+type Hooks struct {
+	SlotsTaken       func() bool        // while true, every free slot counts as taken
+	ForwardOnlyWhole bool               // pass nothing on until the image is whole
+	AtStep           func(label string) // after each of snapshot's Step labels
+
+	// HoldStream takes the place of ForwardOnlyWhole for finer control: see
+	// link.Server.Hold. With either, the node is patient with its own parents.
+	HoldStream func(ctx context.Context, child string, whole <-chan struct{}) (release func())
+}
+
+func (h Hooks) hold() func(context.Context, string, <-chan struct{}) func() {
+	if h.HoldStream != nil || !h.ForwardOnlyWhole {
+		return h.HoldStream
+	}
+	return func(ctx context.Context, _ string, whole <-chan struct{}) func() {
+		select {
+		case <-whole:
+		case <-ctx.Done():
+		}
+		return nil
+	}
+}
+
+// A Depot is safe for concurrent use.
+type Depot struct {
+	config Config
+	store  *snapshot.Store
+	slots  *link.Slots
+	server *link.Server
+	client *link.Client
+
+	ctx     context.Context // cancelled by Close
+	cancel  context.CancelCauseFunc
+	running sync.WaitGroup
+
+	mu       sync.Mutex // guards the fields below, and those of each entry and storedCopy
+	closed   bool
+	images   map[snapshot.ID]*entry
+	copies   map[snapshot.ID]*storedCopy
+	writing  map[snapshot.ID]chan struct{} // see lockCopy
+	reserved int64
+	uses     uint64 // orders the images' last uses
+	orphans  Orphans
+}
+
+// Open clears away half-written copies, and starts to verify the others.
+func Open(config Config) (*Depot, error) {
+	if config.Slots == 0 {
+		config.Slots = DefaultSlots
+	}
+	if config.Changed == nil {
+		config.Changed = func() {}
+	}
+	if config.Event == nil {
+		config.Event = func(event.Event) {}
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	d := &Depot{
+		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
+		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
+	}
+	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.hold()}
+	d.client = &link.Client{
+		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
+		LazyLatency: config.LazyLatency, Patient: d.server.Hold != nil,
+	}
+	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	if err := d.openStore(); err != nil {
+		d.cancel(err)
+		return nil, err
+	}
+	if err := image.LazySupported(); err != nil {
+		config.Log.Warn("this node falls back to full forks", "err", err)
+	}
+	return d, nil
+}
+
+func (d *Depot) dial(ctx context.Context, node string, lazy bool) (net.Conn, error) {
+	if lazy {
+		ctx = linkmodel.MarkLazy(ctx)
+	}
+	return d.config.Dial(ctx, node)
+}
+
+// ServeConn feeds the named peer until either end is done, and closes conn.
+func (d *Depot) ServeConn(conn net.Conn, peer string) { d.server.Serve(conn, peer) }
+
+// find returns the best that the node has of a snapshot, for a child.
+func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
+	d.mu.Lock()
+	e, c := d.images[id], d.copies[id]
+	// An image that is coming from other nodes may stall; a stored copy cannot.
+	if e != nil && (c == nil || e.fetch == nil) {
+		e.feeding++
+		d.mu.Unlock()
+		return link.FromImage(e.image), func(error) { d.unpin(e, &e.feeding) }
+	}
+	d.mu.Unlock()
+	if c == nil {
+		return nil, nil
+	}
+	file, err := d.openCopy(c)
+	if err != nil {
+		return nil, nil
+	}
+	return link.FromFile(file), func(err error) {
+		file.Close()
+		d.condemn(c, err)
+	}
+}
+
+// Close stops all transfers and drops every image. Stored copies stay.
+func (d *Depot) Close() error {
+	d.mu.Lock()
+	d.closed = true
+	entries := d.images
+	d.images = map[snapshot.ID]*entry{}
+	d.mu.Unlock()
+
+	d.cancel(ErrClosed)
+	d.server.Close()
+	for _, e := range entries {
+		e.image.Close()
+	}
+	d.running.Wait()
+	return nil
+}
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

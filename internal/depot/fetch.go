@@ -1,0 +1,254 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// diskLoaders is how many goroutines load an image from the stored copy.
+const diskLoaders = 8
+
+// Fetch starts to bring a snapshot's image into memory, from the node's stored
+// copy if it has one and otherwise along the feed, and returns at once. If the
+// image is already on its way, all that the feed can do is add a lazy link.
+func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
+	if len(feed.Stripes) > source.MaxStripes {
+		return fmt.Errorf("a feed may have %d stripes, not %d", source.MaxStripes, len(feed.Stripes))
+	}
+	unsupported := image.LazySupported()
+	askedLazy := len(feed.Lazy) > 0
+	if unsupported != nil {
+		feed.Lazy = nil
+	}
+	id := m.ID()
+	d.mu.Lock()
+	evicted, changed, err := d.fetchLocked(id, m, feed)
+	d.mu.Unlock()
+
+	d.discard(evicted, "to make room for snapshot "+id.Short())
+	if changed {
+		d.config.Changed()
+	}
+	if changed && askedLazy && unsupported != nil {
+		d.config.Event(event.Event{Kind: event.Refused, Snapshot: id.String(), Mode: "lazy", Reason: unsupported.Error()})
+	}
+	return err
+}
+
+func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Feed) (evicted []*entry, changed bool, err error) {
+	if d.closed {
+		return nil, false, ErrClosed
+	}
+	if e := d.images[id]; e != nil && e.image.Err() == nil {
+		e.dropped = false
+		d.touchLocked(e)
+		if !e.filling || len(feed.Lazy) == 0 {
+			return nil, false, nil
+		}
+		e.lazyParents = feed.Lazy
+		if e.fetch != nil {
+			e.fetch.AddLazy(feed.Lazy)
+		} else if e.fromDisk && !e.lazy {
+			e.lazy = true
+			return nil, true, nil
+		}
+		return nil, false, nil
+	}
+	delete(d.images, id) // a lost one, which its own goroutine is about to free
+	if evicted, err = d.makeRoomLocked(m); err != nil {
+		return nil, false, err
+	}
+	img, err := image.New(m)
+	if err != nil {
+		return evicted, false, err
+	}
+	stored := d.copies[id]
+	e := &entry{image: img, filling: true, lazyParents: feed.Lazy, fromDisk: stored != nil}
+	e.lazy = e.fromDisk && len(feed.Lazy) > 0 // the disk resolves faults, and takes no slot
+	e.status.LazyPending = !e.fromDisk && len(feed.Lazy) > 0
+	var ctx context.Context
+	ctx, e.stop = context.WithCancel(d.ctx)
+	d.images[id] = e
+	d.touchLocked(e)
+	d.running.Go(func() { d.fill(ctx, e, stored, feed) })
+	return evicted, true, nil
+}
+
+// fill sees an image through to being whole or lost.
+func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed source.Feed) {
+	defer e.stop()
+	img, began := e.image, time.Now()
+	before := d.client.Received.Totals()[img.ID()]
+	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}
+	if stored != nil {
+		started.Reason = "from the stored copy"
+	} else if len(feed.Stripes) > 0 && len(feed.Stripes[0]) > 0 {
+		started.Parent = feed.Stripes[0][0]
+	}
+	d.config.Event(started)
+	d.running.Go(func() {
+		select {
+		case <-img.CodeReady():
+			d.config.Changed()
+		case <-ctx.Done():
+		}
+	})
+
+	err := ErrNotStored
+	if stored != nil {
+		err = d.load(ctx, img, stored)
+	}
+	if err != nil && ctx.Err() == nil && img.Err() == nil {
+		err = d.download(ctx, e, feed)
+	}
+	if err != nil {
+		d.lose(e, err, ctx.Err() != nil)
+		return
+	}
+
+	done := event.Event{Kind: event.FetchDone, Snapshot: started.Snapshot, Took: time.Since(began)}
+	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()])
+	d.mu.Lock()
+	done.Mode = mode(e.lazy)
+	e.filling, e.fetch, e.status.LazyPending = false, nil, false
+	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents
+	d.touchLocked(e)
+	d.mu.Unlock()
+	d.config.Event(done)
+	d.config.Changed()
+}
+
+// load fills an image from the stored copy, taking faults out of turn.
+func (d *Depot) load(ctx context.Context, img *image.Image, stored *storedCopy) error {
+	file, err := d.openCopy(stored)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	wants := img.Wants()
+	defer wants.Close()
+	order := make(chan int, len(file.Order()))
+	for _, i := range file.Order() {
+		order <- i
+	}
+	close(order)
+
+	g, ctx := errgroup.WithContext(ctx)
+	for range min(diskLoaders, runtime.GOMAXPROCS(0)) {
+		g.Go(func() error {
+			for ctx.Err() == nil {
+				i, ok := wants.Next()
+				if !ok {
+					if i, ok = <-order; !ok {
+						return nil
+					}
+				}
+				if img.Has(i) {
+					continue
+				}
+				if err := file.WithChunk(i, img.Add); err != nil {
+					return err
+				}
+			}
+			return ctx.Err()
+		})
+	}
+	err = g.Wait()
+	d.condemn(stored, err)
+	return err
+}
+
+// download fills the rest of an image from other nodes.
+func (d *Depot) download(ctx context.Context, e *entry, feed source.Feed) error {
+	d.mu.Lock()
+	feed.Lazy = e.lazyParents
+	f := d.client.NewFetch(e.image.Manifest(), feed, e.image)
+	e.fetch, e.fromDisk = f, false
+	d.mu.Unlock()
+
+	f.OnNews = func(a source.Action) { d.noteNews(e, a) }
+	f.OnStatus = func(s link.Status) {
+		d.mu.Lock()
+		e.status = s
+		if s.LazyParent != "" {
+			e.lazy, e.lazyParent = true, s.LazyParent
+		}
+		d.mu.Unlock()
+		d.config.Changed()
+	}
+	return f.Run(ctx)
+}
+
+func (d *Depot) noteNews(e *entry, a source.Action) {
+	ev := event.Event{
+		Kind: event.Refused, Snapshot: e.image.ID().String(), Parent: a.Node,
+		Mode: mode(a.Role == source.Lazy), Reason: string(a.Cause), Took: a.Took,
+	}
+	d.mu.Lock()
+	switch a.Kind {
+	case source.Orphaned:
+		ev.Kind = event.Orphaned
+		if e.orphans++; e.orphans == 1 {
+			d.orphans.Seen++
+		}
+	case source.Rescued:
+		ev.Kind = event.Rescued
+		if e.orphans--; e.orphans == 0 {
+			d.orphans.Rescued++
+		}
+	}
+	d.mu.Unlock()
+	d.config.Event(ev)
+}
+
+// lose gives up an image that cannot be finished, which kills its clones.
+func (d *Depot) lose(e *entry, reason error, unwanted bool) {
+	id := e.image.ID()
+	d.mu.Lock()
+	e.image.Lose(reason)
+	if d.images[id] == e {
+		delete(d.images, id)
+	}
+	if !unwanted && (e.orphans > 0 || errors.Is(reason, link.ErrNoHolder)) {
+		if e.orphans == 0 { // its parent lived, but had nothing more
+			d.orphans.Seen++
+		}
+		d.orphans.Killed++
+	}
+	d.mu.Unlock()
+	if !unwanted {
+		d.config.Log.Warn("lost an image", "snapshot", id.Short(), "err", reason)
+		d.config.Event(event.Event{Kind: event.ImageLost, Snapshot: id.String(), Reason: reason.Error()})
+		d.config.Changed()
+	}
+	e.image.Close()
+}
+
+func mode(lazy bool) string {
+	if lazy {
+		return "lazy"
+	}
+	return "full"
+}
+
+// topSender returns the peer whose count has grown the most, if any has.
+func topSender(before, after map[string]int64) (top string) {
+	var most int64
+	for peer, total := range after {
+		if sent := total - before[peer]; sent > most || sent == most && peer < top {
+			top, most = peer, sent
+		}
+	}
+	return top
+}

@@ -1,0 +1,156 @@
+package depot
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// An entry is an image in memory. The depot's mutex guards all but image.
+type entry struct {
+	image *image.Image
+
+	pins, feeding int
+	lastUse       uint64
+	dropped       bool // goes as soon as nobody uses it
+
+	stop     context.CancelFunc // ends the filling
+	filling  bool
+	fetch    *link.Fetch // while it fills from other nodes
+	fromDisk bool
+	status   link.Status
+
+	lazyParents []string // from the latest feed that named any
+	lazy        bool     // faults have, or had, a fast way to be resolved
+	lazyParent  string   // the latest that granted a link
+	orphans     int      // streams and links that are looking for a parent
+}
+
+func (e *entry) footprint() int64 { return image.Footprint(e.image.Manifest()) }
+
+func (e *entry) idle() bool { return e.pins == 0 && e.feeding == 0 && !e.filling }
+
+// Acquire returns a snapshot's image, which may still be arriving, and keeps
+// it from being evicted until release is called. It can still be lost.
+func (d *Depot) Acquire(id snapshot.ID) (img *image.Image, release func(), ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	e := d.images[id]
+	if e == nil || e.image.Err() != nil {
+		return nil, nil, false
+	}
+	e.pins++
+	return e.image, sync.OnceFunc(func() { d.unpin(e, &e.pins) }), true
+}
+
+// Drop frees a snapshot's image as soon as it is neither acquired nor feeding
+// another node, unless Fetch asks for it again first. The stored copy stays.
+func (d *Depot) Drop(id snapshot.ID) {
+	d.mu.Lock()
+	if e := d.images[id]; e != nil {
+		e.dropped = true
+	}
+	d.tidyAndUnlock()
+}
+
+// Reserve sets the total of other memory, the instances' private pages, that
+// counts against the limit. It evicts idle images to make up for it.
+func (d *Depot) Reserve(bytes int64) {
+	d.mu.Lock()
+	d.reserved = bytes
+	d.tidyAndUnlock()
+}
+
+func (d *Depot) unpin(e *entry, count *int) {
+	d.mu.Lock()
+	*count--
+	d.touchLocked(e)
+	d.tidyAndUnlock()
+}
+
+func (d *Depot) touchLocked(e *entry) {
+	d.uses++
+	e.lastUse = d.uses
+}
+
+// tidyAndUnlock frees the images that are dropped or over the limit.
+func (d *Depot) tidyAndUnlock() {
+	var dropped []*entry
+	for id, e := range d.images {
+		if e.dropped && e.pins == 0 && e.feeding == 0 {
+			delete(d.images, id)
+			dropped = append(dropped, e)
+		}
+	}
+	evicted := d.evictLocked(0)
+	d.mu.Unlock()
+	d.discard(dropped, "")
+	d.discard(evicted, "the node is over its memory limit")
+}
+
+// memoryLocked returns what is free under the limit, which may be less than
+// nothing, and what evicting every idle image would add.
+func (d *Depot) memoryLocked() (free, idle int64) {
+	free = cmp.Or(d.config.MemoryLimit, unlimited) - d.reserved
+	for _, e := range d.images {
+		free -= e.footprint()
+		if e.idle() {
+			idle += e.footprint()
+		}
+	}
+	return free, idle
+}
+
+// makeRoomLocked evicts enough for a new image, or nothing if that would not do.
+func (d *Depot) makeRoomLocked(m snapshot.Manifest) (evicted []*entry, err error) {
+	need := image.Footprint(m)
+	if free, idle := d.memoryLocked(); free+idle < need {
+		return nil, fmt.Errorf("%w: it needs %d MB and %d MB can be had; raise the node's memory limit or run less on it",
+			ErrNoMemory, need/1e6, max(free+idle, 0)/1e6)
+	}
+	return d.evictLocked(need), nil
+}
+
+// evictLocked takes out idle images, least recently used first, until need
+// bytes are free or none is left. The caller must discard them.
+func (d *Depot) evictLocked(need int64) []*entry {
+	free, _ := d.memoryLocked()
+	if free >= need {
+		return nil
+	}
+	var idle []*entry
+	for _, e := range d.images {
+		if e.idle() {
+			idle = append(idle, e)
+		}
+	}
+	slices.SortFunc(idle, func(a, b *entry) int { return cmp.Compare(a.lastUse, b.lastUse) })
+	n := 0
+	for ; n < len(idle) && free < need; n++ {
+		free += idle[n].footprint()
+		delete(d.images, idle[n].image.ID())
+	}
+	return idle[:n]
+}
+
+// discard frees images that are out of the map. With a reason, they count as evicted.
+func (d *Depot) discard(entries []*entry, reason string) {
+	for _, e := range entries {
+		e.stop()
+		e.image.Lose(image.ErrClosed)
+		go e.image.Close() // giving 600 MB back to the kernel takes too long to make a caller wait
+		if reason != "" {
+			d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.image.ID().String(), Reason: reason})
+		}
+	}
+	if len(entries) > 0 {
+		d.config.Changed()
+	}
+}

@@ -1,0 +1,100 @@
+package depot
+
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// unlimited stands in for a memory limit that is not set. Sums of it over a
+// fleet still fit in an int64.
+const unlimited = 1 << 46
+
+// An ImageStatus describes an image in memory.
+type ImageStatus struct {
+	ID          snapshot.ID
+	Have, Total int             // chunks
+	Held        snapshot.Bitmap // which ones
+	Faults      int             // chunks that a clone or a lazy child had to wait for
+
+	Startable   bool // it is whole, or it is Lazy and the code is here
+	Whole       bool
+	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
+	LazyPending bool // the answer to a first request for a lazy link is still out
+	FromDisk    bool // it is or was loaded from the node's own stored copy
+	Idle        bool // it could be evicted
+
+	Parents    []string // by stripe: the present one, "" while looking for one, and the last one once whole
+	LazyParent string   // the latest to grant a link
+}
+
+// Images describes the images in memory, sorted by ID. It is cheap.
+func (d *Depot) Images() []ImageStatus {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	all := make([]ImageStatus, 0, len(d.images))
+	for id, e := range d.images {
+		img := e.image
+		if img.Err() != nil {
+			continue
+		}
+		s := ImageStatus{
+			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
+			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(),
+			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent,
+		}
+		s.Have = s.Held.Count()
+		s.Whole = s.Have == s.Total
+		s.Startable = s.Whole || e.lazy && closed(img.CodeReady())
+		all = append(all, s)
+	}
+	slices.SortFunc(all, func(a, b ImageStatus) int { return compareIDs(a.ID, b.ID) })
+	return all
+}
+
+// Orphans counts the times that an image lost a parent, and how each ended.
+// Stripes that are without a parent at the same time count once.
+type Orphans struct{ Seen, Rescued, Killed int }
+
+// Stats describes the depot as a whole. Counts run from the node's start.
+type Stats struct {
+	SlotsUsed, SlotsFree, PeakSlots int
+	LazyUnsupported                 error // why this node can only fork in full, or nil
+
+	Feeding  []link.Child // each bulk stream and lazy link being served
+	Children int          // the distinct nodes among them
+	Streams  int          // the bulk streams among them
+
+	MemoryFree int64 // under the limit, counting what evicting idle images would give; huge without a limit
+	ImageBytes int64 // what the images take once whole
+
+	BytesSent, BytesReceived map[snapshot.ID]map[string]int64 // of sealed chunks, by snapshot and peer
+	Orphans                  Orphans
+}
+
+// Stats returns the depot's present figures.
+func (d *Depot) Stats() Stats {
+	s := Stats{
+		LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(),
+		BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals(),
+	}
+	s.SlotsUsed, s.SlotsFree, s.PeakSlots = d.slots.Count()
+	for i, child := range s.Feeding {
+		if i == 0 || child.Node != s.Feeding[i-1].Node {
+			s.Children++
+		}
+		if !child.Lazy {
+			s.Streams++
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free, idle := d.memoryLocked()
+	s.MemoryFree, s.Orphans = max(free+idle, 0), d.orphans
+	for _, e := range d.images {
+		s.ImageBytes += e.footprint()
+	}
+	return s
+}

@@ -1,0 +1,277 @@
+package depot
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A storedCopy stands for one file. A rebuilt copy gets a new one, so late bad
+// news about the old file does not count against it.
+type storedCopy struct {
+	id snapshot.ID
+	// verified is false for a file from before a restart, until all of it has
+	// been read. It may be served meanwhile, as each chunk is checked anyway.
+	verified bool
+}
+
+func (d *Depot) openStore() (err error) {
+	if d.store, err = snapshot.OpenStore(filepath.Join(d.config.Dir, "snapshots"), d.config.Hooks.AtStep); err != nil {
+		return err
+	}
+	ids, err := d.store.List()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		d.copies[id] = &storedCopy{id: id}
+	}
+	d.running.Go(func() {
+		for _, id := range ids {
+			_ = d.Verify(id) // it logs what is bad
+		}
+	})
+	return nil
+}
+
+// Save seals a warm function into a snapshot, and returns once its stored copy
+// is synced to disk. progress, which may be nil, gets the bytes written so far.
+func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress func(done, total int64)) (snapshot.Manifest, error) {
+	sealed, err := snapshot.Seal(ctx, contents)
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	m := sealed.Manifest()
+	var done int64
+	err = d.write(ctx, m, func(ctx context.Context, w *snapshot.Writer) error {
+		return sealed.Each(ctx, func(chunk []byte) error {
+			err := w.Put(chunk)
+			was := done
+			done += int64(len(chunk))
+			if progress != nil && done*100/m.WireBytes > was*100/m.WireBytes {
+				progress(done, m.WireBytes)
+			}
+			return err
+		})
+	})
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	return m, nil
+}
+
+// Replicate returns once the node has a verified stored copy, synced to disk.
+// The chunks come from its own image as far as that goes, then from the given
+// nodes, and then from any holder.
+func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []string) error {
+	return d.write(ctx, m, func(ctx context.Context, w *snapshot.Writer) error {
+		if img, release, ok := d.Acquire(m.ID()); ok {
+			err := copyImage(ctx, w, img)
+			release()
+			if err != nil {
+				return err
+			}
+		}
+		if w.Bitmap().Count() == m.Chunks() {
+			return nil
+		}
+		// One stripe keeps the chunks in the order for sending.
+		if err := d.client.NewFetch(m, source.Feed{Stripes: [][]string{from}}, w).Run(ctx); err != nil {
+			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
+		}
+		return nil
+	})
+}
+
+// copyImage writes the chunks that an image has, verifying each once more.
+func copyImage(ctx context.Context, w *snapshot.Writer, img *image.Image) error {
+	chunks := img.Arrivals(0, 1)
+	defer chunks.Close()
+	var sealed []byte
+	for i, ok := chunks.Next(); ok && ctx.Err() == nil; i, ok = chunks.Next() {
+		err := img.WithChunk(i, func(seal, payload []byte) error {
+			sealed = append(append(sealed[:0], seal...), payload...)
+			return nil
+		})
+		if err != nil {
+			break // the image is gone; the holders have the rest
+		}
+		if err := w.Put(sealed); err != nil && !errors.Is(err, snapshot.ErrBadChunk) {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// write makes a stored copy with fill, unless there is a good one.
+func (d *Depot) write(ctx context.Context, m snapshot.Manifest, fill func(context.Context, *snapshot.Writer) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(d.ctx, func() { cancel(ErrClosed) })()
+	id := m.ID()
+	unlock, err := d.lockCopy(ctx, id)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	bad := d.verify(ctx, id)
+	if bad == nil || ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	w, err := d.store.Create(m)
+	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && d.store.Remove(id) == nil {
+		w, err = d.store.Create(m) // a corrupt copy may have been in the way
+	}
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	if err := fill(ctx, w); err != nil {
+		return err
+	}
+	if err := w.Commit(); err != nil {
+		return err
+	}
+	d.mu.Lock()
+	d.copies[id] = &storedCopy{id: id, verified: true}
+	d.mu.Unlock()
+	d.config.Changed()
+	return nil
+}
+
+func (d *Depot) hasCopy(id snapshot.ID) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.copies[id] != nil
+}
+
+// lockCopy lets one caller at a time write or remove a snapshot's file.
+func (d *Depot) lockCopy(ctx context.Context, id snapshot.ID) (unlock func(), err error) {
+	for {
+		d.mu.Lock()
+		busy := d.writing[id]
+		if d.closed {
+			d.mu.Unlock()
+			return nil, ErrClosed
+		}
+		if busy == nil {
+			break
+		}
+		d.mu.Unlock()
+		select {
+		case <-busy:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	done := make(chan struct{})
+	d.writing[id] = done
+	d.running.Add(1)
+	d.mu.Unlock()
+	return func() {
+		d.mu.Lock()
+		delete(d.writing, id)
+		d.mu.Unlock()
+		close(done)
+		d.running.Done()
+	}, nil
+}
+
+// Stored lists the snapshots that have a synced copy on this node's disk which
+// was verified since the node started, and not found bad since.
+func (d *Depot) Stored() []snapshot.ID { return d.listCopies(true) }
+
+// Unverified lists the copies from before a restart that are still being read.
+// Each will soon be in Stored, or in neither list.
+func (d *Depot) Unverified() []snapshot.ID { return d.listCopies(false) }
+
+func (d *Depot) listCopies(verified bool) []snapshot.ID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var ids []snapshot.ID
+	for id, c := range d.copies {
+		if c.verified == verified {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, compareIDs)
+	return ids
+}
+
+// Verify reads all of a stored copy. A bad one leaves Stored, and Replicate
+// will rebuild it.
+func (d *Depot) Verify(id snapshot.ID) error { return d.verify(d.ctx, id) }
+
+func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
+	d.mu.Lock()
+	c := d.copies[id]
+	d.mu.Unlock()
+	if c == nil {
+		return ErrNotStored
+	}
+	file, err := d.openCopy(c)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Verify(ctx); err != nil {
+		d.condemn(c, err)
+		return err
+	}
+	d.mu.Lock()
+	news := !c.verified
+	c.verified = true
+	d.mu.Unlock()
+	if news {
+		d.config.Changed()
+	}
+	return nil
+}
+
+// Remove deletes a snapshot's stored copy, if there is one. Its image stays.
+func (d *Depot) Remove(id snapshot.ID) error {
+	unlock, err := d.lockCopy(d.ctx, id)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	d.mu.Lock()
+	delete(d.copies, id)
+	d.mu.Unlock()
+	defer d.config.Changed()
+	return d.store.Remove(id)
+}
+
+func (d *Depot) openCopy(c *storedCopy) (*snapshot.File, error) {
+	file, err := snapshot.OpenFile(d.store.Path(c.id))
+	d.condemn(c, err)
+	return file, err
+}
+
+// condemn stops counting and serving a copy, if err shows that it is bad or
+// gone. The file stays until a good one takes its place.
+func (d *Depot) condemn(c *storedCopy, err error) {
+	if !errors.Is(err, snapshot.ErrBadFile) && !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	d.mu.Lock()
+	current := d.copies[c.id] == c
+	if current {
+		delete(d.copies, c.id)
+	}
+	d.mu.Unlock()
+	if current {
+		d.config.Log.Warn("a stored copy is bad and must be rebuilt", "snapshot", c.id.Short(), "err", err)
+		d.config.Changed()
+	}
+}
+
+func compareIDs(a, b snapshot.ID) int { return bytes.Compare(a[:], b[:]) }

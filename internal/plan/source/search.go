@@ -1,0 +1,179 @@
+package source
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// starveAfter is how long a live parent may send nothing before the child
+	// looks elsewhere. It is long enough for an ancestor to find a new parent,
+	// so that one death does not scatter a whole subtree.
+	starveAfter = time.Second
+
+	// A stripe is lost when it has gained nothing for lostAfter and a whole
+	// round has found nothing. Descendants stall at the same moment, so they
+	// reach the same verdict without waiting to be told. hopelessAfter ends
+	// even a fetch whose holders answer probes but never deliver.
+	lostAfter     = 3 * time.Second
+	hopelessAfter = 25 * time.Second
+
+	// A round begins with the few best names, and widens if they disappoint.
+	narrowProbes = 6
+	wideProbes   = 128
+	widenAfter   = 200 * time.Millisecond
+	probeTimeout = time.Second
+
+	// A node that has only part of a stripe may be stuck in the same way, so it
+	// is taken only when none with all of it has answered by settleAfter.
+	settleAfter = 300 * time.Millisecond
+	roundPause  = 200 * time.Millisecond
+)
+
+// A search asks the holders what they have, in rounds. A stripe attaches only
+// to a node that has a chunk which it lacks, so it cannot wait for good on its
+// own descendant.
+type search struct {
+	active       bool
+	began, pause time.Duration // pause is when the next round may begin
+	queue        []string      // not yet probed in this round
+	best         []find        // by stripe
+	offered      []bool        // by stripe: somebody has something, in this round
+	hopeful      []*stripe     // have a slow parent, and want one round for a better
+}
+
+type find struct {
+	node string
+	rank int // 0 for none
+}
+
+const (
+	rankSuspect = 1 + iota // it offers something, but has just failed
+	rankSome
+	rankAll
+)
+
+// Offered gives a probe's answer, one offer for each stripe. The probe needs
+// no Close.
+func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
+	c := m.hear(now, id)
+	if c == nil || c.role != Probe {
+		return
+	}
+	m.forget(c)
+	for i, offer := range offers[:min(len(offers), len(m.stripes))] {
+		if offer == None {
+			continue
+		}
+		m.search.offered[i] = true
+		rank := rankSome
+		if s := m.stripes[i]; s.stream != nil && s.parent == c.node {
+			continue
+		} else if m.suspect(c.node) {
+			rank = rankSuspect
+		} else if offer == All {
+			rank = rankAll
+		}
+		if rank > m.search.best[i].rank {
+			m.search.best[i] = find{c.node, rank}
+		}
+	}
+	m.advance()
+}
+
+// needy reports whether a stripe has nowhere to turn but the search.
+func (m *Machine) needy(s *stripe) bool {
+	switch {
+	case s.missing == 0 || !m.mayDial(s):
+		return false
+	case s.stream == nil:
+		return s.tried == len(s.sources)
+	case m.config.Patient:
+		return m.awake-s.fed > hopelessAfter-lostAfter
+	}
+	return m.awake-s.fed > starveAfter
+}
+
+func (m *Machine) searching(s *stripe) bool {
+	return m.needy(s) || s.missing > 0 && slices.Contains(m.search.hopeful, s)
+}
+
+func (m *Machine) advanceSearch() {
+	r := &m.search
+	for _, s := range m.stripes {
+		if s.missing > 0 && m.awake-s.progressed > hopelessAfter {
+			m.end(Action{Kind: Lost, Stripe: s.index})
+			return
+		}
+	}
+	if !r.active {
+		if m.awake < r.pause || !slices.ContainsFunc(m.stripes, m.searching) {
+			return
+		}
+		r.active, r.began = true, m.awake
+		r.best, r.offered = make([]find, len(m.stripes)), make([]bool, len(m.stripes))
+		r.queue = m.candidates(m.holders(), slices.Concat(m.config.Feed.Stripes...), m.lazy.parents)
+	}
+
+	probes := m.probes()
+	exhausted := len(r.queue) == 0 && len(probes) == 0
+	m.takeFinds(exhausted || m.awake-r.began >= settleAfter)
+	if exhausted || !slices.ContainsFunc(m.stripes, m.searching) {
+		m.endRound(exhausted)
+		return
+	}
+	limit := narrowProbes
+	if m.awake-r.began >= widenAfter {
+		limit = wideProbes
+	}
+	for n := len(probes); n < limit && len(r.queue) > 0; n++ {
+		m.open(Probe, r.queue[0], nil)
+		r.queue = r.queue[1:]
+	}
+}
+
+func (m *Machine) probes() []*conn {
+	return slices.DeleteFunc(slices.Clone(m.conns), func(c *conn) bool { return c.role != Probe })
+}
+
+func (m *Machine) takeFinds(settle bool) {
+	r := &m.search
+	for i, s := range m.stripes {
+		found := r.best[i]
+		switch {
+		case found.rank == 0 || found.rank < rankAll && !settle:
+		case slices.ContainsFunc(s.dials, func(c *conn) bool { return c.node == found.node }):
+		case m.needy(s):
+			m.leave(s, found.node, Starved)
+			r.best[i] = find{}
+		case found.rank == rankAll && m.searching(s) && len(s.dials) == 0:
+			m.leave(s, found.node, Crawling)
+			s.pace.trial = trial{from: s.parent, rate: s.pace.lastRate}
+			r.hopeful = slices.DeleteFunc(r.hopeful, func(other *stripe) bool { return other == s })
+			r.best[i] = find{}
+		}
+	}
+}
+
+func (m *Machine) endRound(exhausted bool) {
+	r := &m.search
+	for _, c := range m.probes() {
+		m.close(c)
+	}
+	for _, s := range r.hopeful { // there is no better parent to be had
+		s.pace.backoff = min(s.pace.backoff+1, maxBackoff)
+	}
+	r.active, r.hopeful, r.pause = false, nil, m.awake+roundPause
+	if !exhausted {
+		r.pause = r.began + roundPause/4
+		return
+	}
+	for i, s := range m.stripes {
+		// An early round does not count: a holder may have come back since.
+		stalled := m.awake-s.progressed >= lostAfter && r.began-s.progressed >= lostAfter/2
+		if m.needy(s) && stalled && !r.offered[i] {
+			m.end(Action{Kind: Lost, Stripe: i})
+			return
+		}
+	}
+}
