@@ -20,12 +20,16 @@ const (
 
 	// hostDelay is about what the real path adds to a delivery, in waking the
 	// pump, crossing loopback and waking the reader. Bytes leave that much early.
-	hostDelay = 30 * time.Microsecond
+	hostDelay = 60 * time.Microsecond
 
 	// Bulk data that arrives within batchTime is written to the socket together,
 	// as a network card's interrupt moderation would hand it over.
 	batchTime = 250 * time.Microsecond
 	bulkBytes = 4 << 10
+
+	// busyLateness is how late a flow may deliver while it has more to send. Its
+	// last bytes are on time.
+	busyLateness = time.Millisecond
 
 	// maxWrite keeps one write from delaying the pump's other duties for long.
 	maxWrite = 1 << 20
@@ -140,9 +144,15 @@ func (c *conn) nextStep(now moment) moment {
 		}
 		next = o.due(last.arrives)
 	}
-	// Sending can be backdated, so it may share a wake-up that comes soon after.
-	if o.unsent() > 0 && !o.wireFull() && o.flow.next+min(batchTime, o.flow.path.latency) < next {
-		next = o.flow.next
+	// Waking is the model's main cost. A flow with more to send wakes once a
+	// turn, for both jobs, and on a grid, so that flows wake together.
+	switch {
+	case o.unsent() == 0 || o.wireFull():
+		return next
+	case o.flow.roundSent == o.flow.window: // in slow start, where a late wake-up would slow the ramp
+		return min(next, o.flow.next)
+	case o.flow.next-busyLateness < next:
+		return (o.flow.next + batchTime).Truncate(batchTime)
 	}
 	return next
 }
