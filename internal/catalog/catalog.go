@@ -1,0 +1,177 @@
+// Package catalog is the fleet's durable record: members, functions and their
+// published snapshots, the ledger of quota rights, and scale-out requests. It
+// and its subpackages are the only ones that know etcd.
+//
+// Reading costs nothing and always works: View is a cache fed by watches.
+// Every method that takes a context needs a quorum, and retries until its
+// outcome is definite or the context ends. If the context ends first, a write
+// may have taken effect, or may yet.
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/transport"
+)
+
+// Reasons for a catalog to be done. After any but ErrClosed, the node's rights
+// may be in other hands, and it must stop its instances.
+var (
+	ErrClosed     = errors.New("the catalog is closed")
+	ErrRemoved    = errors.New("this node was removed from the cluster; restart it to join again")
+	ErrSuperseded = errors.New("another process has joined under this node's name; give each node a name of its own")
+	ErrRolledBack = errors.New("the catalog has lost writes that this node saw; restore its disk, or restart every node to accept the loss")
+)
+
+// Outcomes that several methods share.
+var (
+	ErrNotFound = errors.New("not found")
+	ErrConflict = errors.New("the record has changed since it was read")
+)
+
+// Config says who a node is and where the catalog lives. With none of Voters,
+// Join and External, the node is the only voter of a cluster of its own.
+type Config struct {
+	Self      Member
+	Dir       string // a private folder, used only by a voter
+	Transport *transport.Transport
+
+	// Voters are the nodes that embed etcd, one or three, as name and peer
+	// address. Every voter must be given the same.
+	Voters map[string]string
+	// Join holds peer addresses of any nodes, from which Voters is learnt if it
+	// is empty.
+	Join []string
+	// External replaces the voters.
+	External External
+
+	// Recover lets this voter revive the catalog without the voters that do not
+	// answer, or from a disk that running nodes know to be old. Confirmed writes
+	// may be lost. It is for one start, on an operator's word.
+	Recover bool
+
+	Log *slog.Logger // default slog.Default
+}
+
+// External describes an etcd cluster that someone else runs.
+type External struct {
+	Endpoints []string // host:port or URLs; only http:// goes without TLS
+	CAFile    string   // default: the system's authorities
+	CertFile  string   // optional client certificate
+	KeyFile   string
+}
+
+// A Catalog is one node's access to the record.
+type Catalog struct {
+	self      Member
+	holder    string // names this process, of all that ever ran as self
+	log       *slog.Logger
+	transport *transport.Transport
+	endpoints endpoints
+	voter     *voter.Voter // nil unless this node is one
+	cache     *cache
+	current   currentSession
+
+	registered   chan struct{} // closed once this process holds the node's name
+	receipts     atomic.Int64  // written by this process
+	manyReceipts chan struct{}
+
+	life    context.Context // its cause is Err
+	end     context.CancelCauseFunc
+	workers sync.WaitGroup
+}
+
+// Open joins the cluster, and returns once the node is a member and View has
+// caught up. It waits for a quorum for as long as ctx lasts, and logs why.
+// From then on, no write by an earlier process of the same node can take effect.
+func Open(ctx context.Context, config Config) (*Catalog, error) {
+	if err := identity.CheckName(config.Self.Name); err != nil {
+		return nil, err
+	}
+	c := &Catalog{
+		self:      config.Self,
+		holder:    newID(),
+		log:       cmp.Or(config.Log, slog.Default()),
+		transport: config.Transport,
+
+		registered:   make(chan struct{}),
+		manyReceipts: make(chan struct{}, 1),
+	}
+	c.life, c.end = context.WithCancelCause(context.Background())
+	c.cache = newCache(c.self.Name, c.holder, c.log, c.end)
+	c.current.set(nil, errors.New("not connected yet"))
+	if err := c.open(ctx, config); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("join the cluster: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Catalog) open(ctx context.Context, config Config) (err error) {
+	if len(config.External.Endpoints) > 0 {
+		c.endpoints, err = externalEndpoints(config.External)
+	} else {
+		err = c.openEmbedded(ctx, config)
+	}
+	if err != nil {
+		return err
+	}
+	c.workers.Go(c.stayConnected)
+	c.workers.Go(c.pruneReceipts)
+	if err := c.register(ctx); err != nil {
+		return err
+	}
+	select {
+	case <-c.cache.loaded:
+		return c.Err()
+	case <-c.Done():
+		return c.Err()
+	case <-ctx.Done():
+		return c.current.explain(ctx.Err())
+	}
+}
+
+// View returns the newest state that this node has heard of. It never goes
+// back, and it includes this node's own finished writes. It must not be changed.
+func (c *Catalog) View() *View { return c.cache.view() }
+
+// Changed delivers one signal after any number of changes to View. It is for
+// one receiver; others use View().Stale.
+func (c *Catalog) Changed() <-chan struct{} { return c.cache.changed }
+
+// Ping returns nil if a quorum answers before ctx ends.
+func (c *Catalog) Ping(ctx context.Context) error {
+	_, err := c.read(ctx, memberKey(c.self.Name))
+	return err
+}
+
+// IsLeader reports whether this node's embedded etcd leads the others.
+func (c *Catalog) IsLeader() bool { return c.voter != nil && c.voter.IsLeader() }
+
+// Done is closed when the node must stop; Err says why.
+func (c *Catalog) Done() <-chan struct{} { return c.life.Done() }
+
+// Err returns nil until Done is closed.
+func (c *Catalog) Err() error { return context.Cause(c.life) }
+
+// Close stops the node's part in the catalog. The node stays a member and
+// keeps its rights.
+func (c *Catalog) Close() error {
+	c.end(ErrClosed)
+	c.workers.Wait()
+	if c.voter != nil {
+		c.voter.Close()
+	}
+	if c.transport != nil {
+		c.transport.Handle(votersProtocol, nil)
+	}
+	return nil
+}

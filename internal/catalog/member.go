@@ -1,0 +1,98 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A Member is a node that has joined and has not been removed. It may be dead.
+type Member struct {
+	Name       string `json:"name"`
+	Site       string `json:"site"`
+	PeerAddr   string `json:"peer_addr"`
+	GatewayURL string `json:"gateway_url,omitempty"`
+	ControlURL string `json:"control_url,omitempty"`
+	Room       int    `json:"room"` // instances, of all functions together
+}
+
+func searchMembers(sorted []Member, name string) (int, bool) {
+	return slices.BinarySearchFunc(sorted, name, func(m Member, name string) int { return cmp.Compare(m.Name, name) })
+}
+
+// register makes the node a member, and this process the holder of its name.
+// That fences off writes which an earlier process sent before it died: one
+// could otherwise give away rights that this process has begun to use. An
+// unchanged member record is left alone, since every node watches it.
+func (c *Catalog) register(ctx context.Context) error {
+	keys := []string{memberKey(c.self.Name), holderKey(c.self.Name)}
+	for r := c.cache.guess(keys); holderError(r.get(keys[1]), c.holder) != nil; {
+		writes := []clientv3.Op{put(keys[1], c.holder)}
+		if string(r.get(keys[0]).GetValue()) != encode(c.self) {
+			writes = append(writes, put(keys[0], c.self))
+		}
+		response, err := c.commit(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
+		if err != nil {
+			return err
+		}
+		r = readingOf(response, keys...)
+	}
+	close(c.registered)
+	return nil
+}
+
+// holderError says why a process may not act as the node whose holder record
+// this is.
+func holderError(record *mvccpb.KeyValue, holder string) error {
+	switch {
+	case record == nil:
+		return ErrRemoved
+	case string(record.Value) != `"`+holder+`"`:
+		return ErrSuperseded
+	}
+	return nil
+}
+
+// RemoveNode ends another node's membership and takes over its rights. It is
+// an operator's word that the node's instances are gone: a node that is still
+// running stops when it hears of it, but one that is cut off cannot hear.
+func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
+	if err := checkSegment("a node's name", node); err != nil {
+		return err
+	}
+	if node == c.self.Name {
+		return errors.New("a node cannot remove itself, as its rights need a new holder; ask another node")
+	}
+	// The node's own Give may only delete parcels, which the guard on a prefix
+	// would miss, but it always adds a receipt.
+	receipt := receiptsPrefix(c.self.Name) + newID()
+	keys := []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node), receipt}
+	defer c.wroteReceipt()
+	return c.updateFleet(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
+		if r.get(receipt) != nil {
+			return nil, nil
+		}
+		if r.get(memberKey(node)) == nil {
+			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
+		}
+		writes := []clientv3.Op{
+			put(receipt, true),
+			clientv3.OpDelete(memberKey(node)),
+			clientv3.OpDelete(rightsPrefix(node), clientv3.WithPrefix()),
+			clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
+		}
+		held := map[string]int{}
+		for _, parcel := range decodeParcels(r.records[rightsPrefix(node)]) {
+			held[parcel.Function] += parcel.Count
+		}
+		for function, count := range held {
+			writes = append(writes, put(parcelKey(c.self.Name, function, newID()), count))
+		}
+		return writes, nil
+	})
+}

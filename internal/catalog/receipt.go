@@ -1,0 +1,57 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A write that must not happen twice leaves a receipt in its own transaction.
+// A node keeps the receipts of its last receiptsKept such writes at least.
+const receiptsKept = 256
+
+// wroteReceipt asks for old receipts to be dropped, now and then.
+func (c *Catalog) wroteReceipt() {
+	if c.receipts.Add(1)%(receiptsKept/2) == 0 {
+		select {
+		case c.manyReceipts <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *Catalog) pruneReceipts() {
+	for {
+		select {
+		case <-c.Done():
+			return
+		case <-c.manyReceipts:
+		}
+		if err := c.dropOldReceipts(); err != nil {
+			c.log.Debug("old receipts stay for now", "err", err)
+		}
+	}
+}
+
+func (c *Catalog) dropOldReceipts() error {
+	ctx, cancel := context.WithTimeout(c.life, time.Minute)
+	defer cancel()
+	list := clientv3.OpGet(receiptsPrefix(c.self.Name), clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortDescend))
+	response, err := c.commit(ctx, nil, []clientv3.Op{list}, nil)
+	if err != nil {
+		return err
+	}
+	receipts := response.Responses[0].GetResponseRange().GetKvs()
+	var deletes []clientv3.Op
+	for _, receipt := range receipts[min(receiptsKept, len(receipts)):] {
+		deletes = append(deletes, clientv3.OpDelete(string(receipt.Key)))
+	}
+	for len(deletes) > 0 && err == nil {
+		n := min(len(deletes), 100) // within etcd's default limit
+		_, err = c.commit(ctx, nil, deletes[:n], nil)
+		deletes = deletes[n:]
+	}
+	return err
+}

@@ -1,0 +1,133 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// The outcomes of a scale-out.
+const (
+	OutcomeReady  = "ready"
+	OutcomeFailed = "failed"
+)
+
+// scaleOutsKept is how many records stay, beside those still in force.
+const scaleOutsKept = 64
+
+// A ScaleOut is a request for a total number of instances.
+type ScaleOut struct {
+	ID        string       `json:"id"`
+	Function  string       `json:"function"`
+	Instances int          `json:"instances"`
+	Mode      string       `json:"mode,omitempty"`
+	Nodes     []string     `json:"nodes,omitempty"` // optional: one instance on each
+	Created   time.Time    `json:"created"`
+	Deadline  time.Time    `json:"deadline"`
+	HoldUntil time.Time    `json:"hold_until"`
+	Result    *ScaleResult `json:"result,omitempty"` // nil until it has ended
+
+	// Revision orders recorded requests without a clock. The catalog sets it.
+	Revision int64 `json:"-"`
+}
+
+// A ScaleResult says how a scale-out ended.
+type ScaleResult struct {
+	Outcome string        `json:"outcome"` // OutcomeReady or OutcomeFailed
+	Ready   int           `json:"ready"`
+	Reason  string        `json:"reason,omitempty"`
+	Took    time.Duration `json:"took"`
+}
+
+func decodeScaleOut(record *mvccpb.KeyValue) (ScaleOut, error) {
+	s, err := decodeJSON[ScaleOut](record)
+	s.Revision = record.CreateRevision
+	return s, err
+}
+
+func (r *reading) scaleOut(id string) (ScaleOut, error) {
+	record := r.get(scaleOutKey(id))
+	if record == nil {
+		return ScaleOut{}, fmt.Errorf("scale-out %s: %w", id, ErrNotFound)
+	}
+	return decodeScaleOut(record)
+}
+
+// PutScaleOut records a request, unless one with its ID is recorded already.
+// It drops old records on the way.
+func (c *Catalog) PutScaleOut(ctx context.Context, s ScaleOut) error {
+	if err := checkSegment("a scale-out's ID", s.ID); err != nil {
+		return err
+	}
+	key := scaleOutKey(s.ID)
+	return c.updateFleet(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
+		if r.get(key) != nil {
+			return nil, nil
+		}
+		writes := []clientv3.Op{put(key, s)}
+		for _, id := range prunable(c.View().ScaleOuts, time.Now()) {
+			if id != s.ID {
+				writes = append(writes, clientv3.OpDelete(scaleOutKey(id)))
+			}
+		}
+		return writes, nil
+	})
+}
+
+// prunable picks a few of the oldest records beyond scaleOutsKept. It spares
+// those that someone may be waiting for, and each function's newest, whose hold
+// is in force.
+func prunable(records map[string]ScaleOut, now time.Time) (ids []string) {
+	newestFirst := slices.SortedFunc(maps.Values(records), func(a, b ScaleOut) int { return cmp.Compare(b.Revision, a.Revision) })
+	replaced := map[string]bool{}
+	for i, s := range newestFirst {
+		if i >= scaleOutsKept && replaced[s.Function] && now.After(s.Deadline) {
+			ids = append(ids, s.ID)
+		}
+		replaced[s.Function] = true
+	}
+	return ids[max(0, len(ids)-32):]
+}
+
+// SettleScaleOut records how a request ended, and returns the result that
+// counts: the first that anyone recorded.
+func (c *Catalog) SettleScaleOut(ctx context.Context, id string, result ScaleResult) (ScaleResult, error) {
+	if err := checkSegment("a scale-out's ID", id); err != nil {
+		return ScaleResult{}, err
+	}
+	var winner ScaleResult
+	err := c.updateFleet(ctx, []string{scaleOutKey(id)}, func(r *reading) ([]clientv3.Op, error) {
+		s, err := r.scaleOut(id)
+		if err != nil {
+			return nil, err
+		}
+		if s.Result != nil {
+			winner = *s.Result
+			return nil, nil
+		}
+		winner, s.Result = result, &result
+		return []clientv3.Op{put(scaleOutKey(id), s)}, nil
+	})
+	if err != nil {
+		return ScaleResult{}, err
+	}
+	return winner, nil
+}
+
+// GetScaleOut reads a request as it is now, or returns ErrNotFound.
+func (c *Catalog) GetScaleOut(ctx context.Context, id string) (ScaleOut, error) {
+	if err := checkSegment("a scale-out's ID", id); err != nil {
+		return ScaleOut{}, err
+	}
+	r, err := c.read(ctx, scaleOutKey(id))
+	if err != nil {
+		return ScaleOut{}, err
+	}
+	return r.scaleOut(id)
+}

@@ -1,0 +1,241 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
+)
+
+const (
+	// A server that is frozen or has lost its leader is left within
+	// probeInterval + minPatience. gRPC's own keepalive needs 10 s at least.
+	probeInterval = 500 * time.Millisecond
+	// Patience doubles with each session that fails young, so that a fleet does
+	// not bury slow servers under reconnections.
+	minPatience = time.Second
+	maxPatience = 4 * time.Second
+	// A session that has lasted this long shows that the servers are well.
+	healthyAge = 5 * time.Second
+
+	retryPause = 20 * time.Millisecond
+)
+
+// A session is a connection to one etcd server, for as long as it works.
+// etcd's own client is not used: it retries by itself, and stays with a server
+// that has gone silent.
+type session struct {
+	conn     *grpc.ClientConn
+	kv       clientv3.KV
+	patience time.Duration // the longest wait for one answer
+	life     context.Context
+	end      context.CancelCauseFunc
+}
+
+// currentSession hands the working session to those who wait for one.
+type currentSession struct {
+	mu       sync.Mutex // guards the fields below
+	session  *session   // nil between sessions
+	problem  error      // why the last one ended
+	replaced chan struct{}
+	seen     voter.Seen // the furthest that any answer came from
+}
+
+func (c *currentSession) set(s *session, problem error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.replaced != nil {
+		close(c.replaced)
+	}
+	c.session, c.problem, c.replaced = s, problem, make(chan struct{})
+}
+
+func (c *currentSession) get() (*session, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.session, c.replaced
+}
+
+// explain adds what is known of the reason to a context's error.
+func (c *currentSession) explain(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.problem == nil {
+		return fmt.Errorf("the catalog did not answer: %w", err)
+	}
+	return fmt.Errorf("the catalog is unavailable (%v): %w", c.problem, err)
+}
+
+func (c *currentSession) observe(header *etcdserverpb.ResponseHeader) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if header.GetRevision() >= c.seen.Revision {
+		c.seen = position(header)
+	}
+}
+
+func position(header *etcdserverpb.ResponseHeader) voter.Seen {
+	return voter.Seen{Cluster: header.GetClusterId(), Term: header.GetRaftTerm(), Revision: header.GetRevision()}
+}
+
+func (c *currentSession) furthest() voter.Seen {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.seen
+}
+
+// stayConnected goes from server to server for the life of the catalog.
+func (c *Catalog) stayConnected() {
+	var lastLog time.Time
+	for turn, failures := 0, 0; c.Err() == nil; turn++ {
+		servers := c.endpoints.count()
+		began := time.Now()
+		err := c.runSession(turn, min(maxPatience, minPatience<<min(failures/servers, 8)))
+		c.current.set(nil, err)
+		if errors.Is(err, voter.ErrRolledBack) {
+			c.end(ErrRolledBack)
+		}
+		if c.Err() != nil {
+			return
+		}
+		if failures++; errors.Is(err, errWorked) && time.Since(began) > healthyAge {
+			failures = 0
+			c.log.Info("leaving a catalog server", "err", err)
+		}
+		if failures == 0 || failures%servers != 0 {
+			continue
+		}
+		if failures > 3*servers && time.Since(lastLog) > 10*time.Second {
+			lastLog = time.Now()
+			c.log.Warn("the catalog is unavailable; still trying", "err", err)
+		}
+		// A lone voter counts on hearing from running nodes soon after it starts.
+		longest := time.Duration(min(failures, 5*servers)) * 40 * time.Millisecond
+		select {
+		case <-time.After(longest/2 + rand.N(longest/2)):
+		case <-c.Done():
+		}
+	}
+}
+
+// errWorked marks the end of a session that had a quorum behind it at first.
+var errWorked = errors.New("lost the connection")
+
+// runSession returns why the session ended.
+func (c *Catalog) runSession(turn int, patience time.Duration) error {
+	s := &session{patience: patience}
+	s.life, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.life))
+	defer s.end(nil)
+	seen := c.current.furthest()
+	ctx, cancel := context.WithTimeout(s.life, patience)
+	defer cancel()
+	conn, err := c.endpoints.dial(ctx, turn, seen)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	s.conn, s.kv = conn, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
+
+	first, err := s.commit(s.life, nil, gets(memberKey(c.self.Name)), nil)
+	if err != nil {
+		return fmt.Errorf("%s: %w", conn.Target(), err)
+	}
+	if seen.AheadOf(position(first.Header)) {
+		return voter.ErrRolledBack
+	}
+	c.current.observe(first.Header)
+	c.current.set(s, nil)
+
+	var prober sync.WaitGroup
+	prober.Go(func() { s.end(s.probe()) })
+	s.end(c.follow(s))
+	prober.Wait()
+	return fmt.Errorf("%w to %s: %w", errWorked, conn.Target(), context.Cause(s.life))
+}
+
+// probe returns when the server is silent or has no leader. It asks for no
+// quorum, so that its cost to the leader does not grow with the fleet.
+func (s *session) probe() error {
+	ticker := time.NewTicker(probeInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.life.Done():
+			return nil
+		case <-ticker.C:
+		}
+		ctx, cancel := context.WithTimeout(s.life, s.patience)
+		_, err := s.kv.Get(ctx, root, clientv3.WithSerializable(), clientv3.WithCountOnly())
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// commit sends a transaction once. One that gets no answer ends the session:
+// the server may hear its leader and yet be unable to reach it.
+func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+	timer := time.AfterFunc(s.patience*3/2, func() { s.end(errors.New("a request got no answer")) })
+	defer timer.Stop()
+	attempt, cancel := context.WithCancel(s.life)
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	return s.kv.Txn(attempt).If(conditions...).Then(then...).Else(otherwise...).Commit()
+}
+
+// commit sends a transaction until it gets an answer. It may therefore run
+// more than once, and one that writes must make its own conditions false.
+func (c *Catalog) commit(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+	for c.Err() == nil {
+		if ctx.Err() != nil {
+			return nil, c.current.explain(ctx.Err())
+		}
+		var pause <-chan time.Time
+		s, replaced := c.current.get()
+		if s != nil {
+			response, err := s.commit(ctx, conditions, then, otherwise)
+			if err == nil {
+				c.current.observe(response.Header)
+				return response, nil
+			}
+			if isPermanent(err) {
+				return nil, fmt.Errorf("the catalog refused a request: %w", err)
+			}
+			pause = time.After(retryPause)
+		}
+		select {
+		case <-pause:
+		case <-replaced:
+		case <-ctx.Done():
+		case <-c.Done():
+		}
+	}
+	return nil, c.Err()
+}
+
+// isPermanent reports whether sending the same request again is pointless.
+func isPermanent(err error) bool {
+	code := status.Code(err)
+	if etcdErr, ok := errors.AsType[rpctypes.EtcdError](err); ok {
+		code = etcdErr.Code()
+	}
+	switch code {
+	case codes.InvalidArgument, codes.PermissionDenied, codes.Unauthenticated:
+		return true
+	case codes.ResourceExhausted:
+		return !errors.Is(err, rpctypes.ErrTooManyRequests)
+	}
+	return false
+}

@@ -1,0 +1,40 @@
+package catalog
+
+// A View is the catalog as one node knew it at one moment. It is immutable.
+//
+// Parcels and the rest arrive separately, so a parcel may show a moment before
+// or after the publish that minted it.
+type View struct {
+	Revision int64 // the newest write included
+	// Members is sorted by name. It is the very same slice, so that
+	// &Members[0] is the same address, for as long as membership is unchanged.
+	Members   []Member
+	Functions map[string]Function // by name
+	ScaleOuts map[string]ScaleOut // by ID
+	Parcels   []Parcel            // this node's own, sorted by function and ID
+
+	stale chan struct{}
+}
+
+// Stale is closed when there is a newer view.
+func (v *View) Stale() <-chan struct{} { return v.stale }
+
+// Member finds a member by name.
+func (v *View) Member(name string) (Member, bool) {
+	i, ok := searchMembers(v.Members, name)
+	if !ok {
+		return Member{}, false
+	}
+	return v.Members[i], true
+}
+
+// Rights returns how many instances of a function this node may run.
+func (v *View) Rights(function string) int {
+	total := 0
+	for _, parcel := range v.Parcels {
+		if parcel.Function == function {
+			total += parcel.Count
+		}
+	}
+	return total
+}

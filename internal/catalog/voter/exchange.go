@@ -1,0 +1,134 @@
+package voter
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"time"
+)
+
+// On recoveryProtocol a voter sends one question, a byte, and the other sends
+// its answer and hangs up. Hanging up without one is a refusal.
+const (
+	recoveryProtocol = "etcd-recovery"
+
+	askStatus    = 's' // a voterStatus, as JSON
+	askCommitted = 'c' // a sealed state that includes a write committed just now
+	askDisk      = 'd' // a sealed state of all that the disk holds
+)
+
+// silence is how long either side waits for the other's next bytes.
+const silence = 5 * time.Second
+
+type voterStatus struct {
+	name               string
+	Voters             []string
+	Running, HasLeader bool
+}
+
+func (v *Voter) serveRecovery(conn net.Conn) {
+	defer conn.Close()
+	patient := patientConn{conn}
+	var question [1]byte
+	if _, err := io.ReadFull(patient, question[:]); err != nil {
+		return
+	}
+	// The asker notices any failure to answer, and asks again.
+	switch running := v.child.Load(); question[0] {
+	case askStatus:
+		json.NewEncoder(patient).Encode(voterStatus{Voters: v.names, Running: running != nil, HasLeader: running.status().Leader != 0})
+	case askCommitted:
+		if source, err := v.dialChild(v.life, committedSocket); err == nil {
+			defer source.Close()
+			io.Copy(patient, patientConn{source})
+		}
+	case askDisk:
+		if s, err := v.readDisk(); err == nil {
+			patient.Write(s.seal())
+		}
+	}
+}
+
+func (v *Voter) ask(name string, question byte, limit int64) ([]byte, error) {
+	conn, err := v.dialVoter(name, recoveryProtocol)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(v.life, func() { conn.Close() })()
+	patient := patientConn{conn}
+	if _, err := patient.Write([]byte{question}); err != nil {
+		return nil, err
+	}
+	answer, err := io.ReadAll(io.LimitReader(patient, limit))
+	if err == nil && len(answer) == 0 {
+		err = errors.New("it is not ready to answer")
+	}
+	return answer, err
+}
+
+// pollOthers returns the status of the other voters that answer, and why the
+// rest do not.
+func (v *Voter) pollOthers() (others []voterStatus, missing error) {
+	var mu sync.Mutex
+	var polls sync.WaitGroup
+	for _, name := range v.names {
+		if name == v.config.Name {
+			continue
+		}
+		polls.Go(func() {
+			status := voterStatus{name: name}
+			answer, err := v.ask(name, askStatus, 1<<16)
+			if err == nil {
+				err = json.Unmarshal(answer, &status)
+			}
+			if err == nil && !slices.Equal(status.Voters, v.names) {
+				err = fmt.Errorf("its voters are %v, and ours %v; give all the same", status.Voters, v.names)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err != nil {
+				missing = errors.Join(missing, fmt.Errorf("voter %s: %w", name, err))
+			} else {
+				others = append(others, status)
+			}
+		})
+	}
+	polls.Wait()
+	return others, missing
+}
+
+func (v *Voter) fetch(name string, question byte) (s *state, err error) {
+	sealed, err := v.ask(name, question, maxStateBytes)
+	if err == nil {
+		s, err = unseal(sealed)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get the state of voter %s: %w", name, err)
+	}
+	return s, nil
+}
+
+// A patientConn allows a transfer any length of time, as long as it moves.
+type patientConn struct{ conn net.Conn }
+
+func (c patientConn) Read(p []byte) (int, error) {
+	c.conn.SetReadDeadline(time.Now().Add(silence))
+	return c.conn.Read(p)
+}
+
+func (c patientConn) Write(p []byte) (written int, err error) {
+	for piece := range slices.Chunk(p, 64<<10) {
+		c.conn.SetWriteDeadline(time.Now().Add(silence))
+		n, err := c.conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,188 @@
+package voter
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A voter's folder holds:
+//
+//	sockets/             the child's working directory
+//	data-<n>/checkpoint  a sealed state, without entries
+//	data-<n>/member/     etcd's own files
+//
+// The highest n counts, so one rename replaces everything. etcd's database has
+// no checksums and is not trusted after the node stops. The checkpoint and
+// etcd's log, which both have them, hold the same.
+const (
+	socketsDir     = "sockets"
+	dataPrefix     = "data-"
+	incomingDir    = "incoming"
+	checkpointFile = "checkpoint"
+)
+
+type folder struct {
+	path string
+	dir  *os.File // locked until this process and its child have both let go
+}
+
+func openFolder(path string) (*folder, error) {
+	if path == "" {
+		return nil, errors.New("a voter needs a data folder")
+	}
+	path, err := filepath.Abs(filepath.Join(path, "etcd"))
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	f := &folder{path: path, dir: dir}
+	sockets := filepath.Join(path, socketsDir)
+	if err = f.lock(); err == nil {
+		err = errors.Join(syncDir(filepath.Dir(path)), os.RemoveAll(sockets), os.Mkdir(sockets, 0o700))
+	}
+	if err != nil {
+		dir.Close()
+		return nil, err
+	}
+	return f, nil
+}
+
+// lock waits a little, since a killed node's child takes a moment to follow it.
+func (f *folder) lock() error {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("lock %s: %w; is another node using this folder?", f.path, err)
+		}
+	}
+}
+
+func (f *folder) close() { f.dir.Close() }
+
+// socket returns a path that fits a socket address however deep the folder is.
+func (f *folder) socket(name string) string {
+	return fmt.Sprintf("/proc/self/fd/%d/%s/%s", f.dir.Fd(), socketsDir, name)
+}
+
+// generation returns the highest n, or zero.
+func (f *folder) generation() (n int, err error) {
+	entries, err := os.ReadDir(f.path)
+	for _, entry := range entries {
+		if number, ok := strings.CutPrefix(entry.Name(), dataPrefix); ok {
+			found, _ := strconv.Atoi(number)
+			n = max(n, found)
+		}
+	}
+	return n, err
+}
+
+func (f *folder) data(generation int) string {
+	return filepath.Join(f.path, dataPrefix+strconv.Itoa(generation))
+}
+
+// current returns the path of the data that counts.
+func (f *folder) current() string {
+	n, _ := f.generation() // an error shows when the path is used
+	return f.data(n)
+}
+
+// read returns what can be verified of the disk's state.
+func (f *folder) read() *state {
+	n, err := f.generation()
+	if err != nil {
+		return &state{Damage: err.Error()}
+	}
+	if n == 0 {
+		return &state{}
+	}
+	sealed, err := os.ReadFile(filepath.Join(f.data(n), checkpointFile))
+	if err != nil {
+		return &state{Damage: err.Error()}
+	}
+	s, err := unseal(sealed)
+	if err != nil {
+		return &state{Damage: "checkpoint: " + err.Error()}
+	}
+	if err := readLog(f.data(n), s); err != nil {
+		s.Damage = "log: " + err.Error()
+	}
+	return s
+}
+
+// install makes s the disk's state, for the given member, all or nothing.
+func (f *folder) install(s *state, id uint64) error {
+	old, err := f.generation()
+	if err != nil {
+		return err
+	}
+	incoming := filepath.Join(f.path, incomingDir)
+	if err := errors.Join(os.RemoveAll(incoming), os.Mkdir(incoming, 0o700)); err != nil {
+		return err
+	}
+	defer os.RemoveAll(incoming)
+	if err := writeMember(incoming, s, id); err != nil {
+		return err
+	}
+	if err := writeCheckpoint(incoming, s); err != nil {
+		return err
+	}
+	if err := os.Rename(incoming, f.data(old+1)); err != nil {
+		return err
+	}
+	if err := f.dir.Sync(); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(f.path)
+	for _, entry := range entries {
+		if path := filepath.Join(f.path, entry.Name()); strings.HasPrefix(entry.Name(), dataPrefix) && path != f.data(old+1) {
+			err = errors.Join(err, os.RemoveAll(path))
+		}
+	}
+	return err
+}
+
+func writeCheckpoint(data string, s *state) error {
+	base := *s
+	base.Entries, base.Damage = nil, ""
+	return writeSynced(filepath.Join(data, checkpointFile), base.seal())
+}
+
+// writeSynced replaces a file, all or nothing.
+func writeSynced(path string, content []byte) error {
+	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -1,0 +1,84 @@
+package voter
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"math"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// maxStateBytes is etcd's limit on its database, with room for the log.
+const maxStateBytes = quotaBytes + 256<<20
+
+// A state is all that a member is started from: a database, and the log that
+// follows it. The zero value is an empty disk.
+type state struct {
+	Cluster uint64 // random, chosen when the cluster was born
+	Voters  int
+	Term    uint64 // the latest that its holder knew of
+
+	DB      []byte
+	DBIndex uint64 // of the last entry applied to DB
+	DBTerm  uint64 // of that entry
+	Entries []entry
+
+	// Damage says why some or all of the disk was unreadable. The rest is true
+	// but may lack confirmed writes.
+	Damage string
+}
+
+// An entry of the raft log. Membership is fixed, so all are of the normal type.
+type entry struct {
+	_    struct{} `cbor:",toarray"`
+	Term uint64
+	Data []byte
+}
+
+func (s *state) empty() bool { return len(s.DB) == 0 }
+
+func (s *state) lastIndex() uint64 { return s.DBIndex + uint64(len(s.Entries)) }
+
+func (s *state) lastTerm() uint64 {
+	if len(s.Entries) == 0 {
+		return s.DBTerm
+	}
+	return s.Entries[len(s.Entries)-1].Term
+}
+
+// compareLogs is raft's order: of any two logs, the greater holds every
+// committed entry that the lesser does.
+func compareLogs(a, b *state) int {
+	return cmp.Or(cmp.Compare(a.lastTerm(), b.lastTerm()), cmp.Compare(a.lastIndex(), b.lastIndex()))
+}
+
+// seal encodes a state for the disk or the network, followed by its hash.
+func (s *state) seal() []byte {
+	body, err := cbor.Marshal(s)
+	if err != nil {
+		panic(err) // plain data
+	}
+	sum := sha256.Sum256(body)
+	return append(body, sum[:]...)
+}
+
+func unseal(sealed []byte) (*state, error) {
+	if len(sealed) < sha256.Size {
+		return nil, errors.New("the state is missing or cut short")
+	}
+	body, want := sealed[:len(sealed)-sha256.Size], sealed[len(sealed)-sha256.Size:]
+	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], want) {
+		return nil, errors.New("the state does not match its hash")
+	}
+	decoder, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	var s state
+	if err := decoder.Unmarshal(body, &s); err != nil {
+		return nil, err
+	}
+	return &s, nil
+}

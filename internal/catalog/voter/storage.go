@@ -1,0 +1,164 @@
+package voter
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+	"google.golang.org/protobuf/proto"
+)
+
+// This file converts between a state and etcd's own files.
+
+// genesisIndex is the last index of a cluster in which nothing has happened.
+const genesisIndex = 1
+
+// etcd reserves two log segments of 64 MB ahead, which suits a far busier store.
+var shrinkLogSegments = sync.OnceFunc(func() { wal.SegmentSizeBytes = 8 << 20 })
+
+func confState(voters int) *raftpb.ConfState {
+	conf := &raftpb.ConfState{AutoLeave: new(false)}
+	for id := range uint64(voters) {
+		conf.Voters = append(conf.Voters, id+1)
+	}
+	return conf
+}
+
+// genesis returns the state of a new cluster. It uses dir for scratch.
+func genesis(dir string, voters int) (s *state, err error) {
+	defer catch(&err) // etcd's storage panics on a full disk
+	path := filepath.Join(dir, "genesis.db")
+	if err := os.RemoveAll(path); err != nil {
+		return nil, err
+	}
+	defer os.Remove(path)
+	log := panickingLogger()
+	config := backend.DefaultBackendConfig(log)
+	config.Path, config.MmapSize = path, 1<<20
+	db := backend.New(config)
+	members := schema.NewMembershipBackend(log, db)
+	members.MustCreateBackendBuckets()
+	for _, id := range confState(voters).Voters {
+		members.MustSaveMemberToBackend(&membership.Member{
+			ID:             types.ID(id),
+			RaftAttributes: membership.RaftAttributes{PeerURLs: []string{"unix://" + raftSocket(id)}},
+		})
+	}
+	tx := db.BatchTx()
+	tx.LockOutsideApply()
+	schema.UnsafeCreateMetaBucket(tx)
+	schema.UnsafeUpdateConsistentIndexForce(tx, genesisIndex, 1)
+	schema.MustUnsafeSaveConfStateToBackend(log, tx, confState(voters))
+	tx.Unlock()
+	s, err = capture(db, dir, rand.Uint64()|1, voters)
+	return s, errors.Join(err, db.Close())
+}
+
+// capture copies a live database. It uses dir for scratch.
+func capture(db backend.Backend, dir string, cluster uint64, voters int) (*state, error) {
+	var content bytes.Buffer
+	snapshot := db.Snapshot()
+	_, err := snapshot.WriteTo(&content)
+	if err := errors.Join(err, snapshot.Close()); err != nil {
+		return nil, err
+	}
+	// Only the copy itself can say which entry it ends with.
+	path := filepath.Join(dir, "capture.db")
+	defer os.Remove(path)
+	if err := os.WriteFile(path, content.Bytes(), 0o600); err != nil {
+		return nil, err
+	}
+	copied, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
+	if err != nil {
+		return nil, err
+	}
+	defer copied.Close()
+	s := &state{Cluster: cluster, Voters: voters, DB: content.Bytes()}
+	return s, copied.View(func(tx *bbolt.Tx) error {
+		meta := tx.Bucket(schema.Meta.Name())
+		s.DBIndex = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+		s.DBTerm = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
+		s.Term = s.DBTerm
+		return nil
+	})
+}
+
+// writeMember writes the files from which etcd restarts as member id.
+func writeMember(data string, s *state, id uint64) (err error) {
+	defer catch(&err)
+	if err := os.MkdirAll(datadir.ToSnapDir(data), 0o700); err != nil {
+		return err
+	}
+	if err := writeSynced(datadir.ToBackendFileName(data), s.DB); err != nil {
+		return err
+	}
+	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &id, ClusterID: &s.Cluster})
+	if err != nil {
+		return err
+	}
+	shrinkLogSegments()
+	log, err := wal.Create(panickingLogger(), datadir.ToWALDir(data), metadata)
+	if err != nil {
+		return err
+	}
+	entries := make([]*raftpb.Entry, len(s.Entries))
+	for i, e := range s.Entries {
+		entries[i] = &raftpb.Entry{Index: new(s.DBIndex + 1 + uint64(i)), Term: &e.Term, Type: raftpb.EntryNormal.Enum(), Data: e.Data}
+	}
+	// The member may have voted in this term and forgotten for whom. A vote for
+	// itself keeps it from voting twice.
+	hard := &raftpb.HardState{Term: &s.Term, Vote: &id, Commit: &s.DBIndex}
+	base := &walpb.Snapshot{Index: &s.DBIndex, Term: &s.DBTerm, ConfState: confState(s.Voters)}
+	return errors.Join(log.SaveSnapshot(base), log.Save(hard, entries), log.Close())
+}
+
+// readLog adds to a checkpoint the entries that follow it, confirmed or not:
+// a member often does not know yet that an entry it holds was confirmed.
+func readLog(data string, s *state) (err error) {
+	defer catch(&err)
+	log, err := wal.OpenForRead(panickingLogger(), datadir.ToWALDir(data), &walpb.Snapshot{Index: &s.DBIndex, Term: &s.DBTerm})
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	_, hard, entries, err := log.ReadAll()
+	if err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) { // etcd does not know of checkpoints
+		return err
+	}
+	s.Term = max(s.Term, hard.GetTerm())
+	for _, e := range entries {
+		s.Entries = append(s.Entries, entry{Term: e.GetTerm(), Data: e.Data})
+	}
+	if hard.GetTerm() == 0 || hard.GetCommit() > s.lastIndex() {
+		return errors.New("entries are missing")
+	}
+	return nil
+}
+
+// panickingLogger is silent, and turns etcd's exits into panics for catch.
+func panickingLogger() *zap.Logger {
+	return zap.NewNop().WithOptions(zap.WithFatalHook(zapcore.WriteThenPanic))
+}
+
+func catch(err *error) {
+	if reason := recover(); reason != nil {
+		*err = fmt.Errorf("%v", reason)
+	}
+}

@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// follow feeds the cache from a session until that fails.
+func (c *Catalog) follow(s *session) error {
+	// Registering first also means that a fleet which starts together reads most
+	// members in one answer, and not as one event each.
+	select {
+	case <-c.registered:
+	case <-s.life.Done():
+		return nil
+	}
+	stream, err := etcdserverpb.NewWatchClient(s.conn).Watch(s.life)
+	if err != nil {
+		return err
+	}
+	w := watcher{catalog: c, session: s, stream: stream, sections: map[int64]*section{}}
+	// The rights are few, so they are read afresh. The fleet is resumed.
+	if err := w.watch(&c.cache.rights, true); err != nil {
+		return err
+	}
+	if err := w.watch(&c.cache.fleet, false); err != nil {
+		return err
+	}
+	for {
+		if err := w.receive(); err != nil {
+			return err
+		}
+	}
+}
+
+// A watcher runs the cache's watches on one stream.
+type watcher struct {
+	catalog  *Catalog
+	session  *session
+	stream   etcdserverpb.Watch_WatchClient
+	sections map[int64]*section // by watch ID
+	lastID   int64
+}
+
+func (w *watcher) watch(s *section, reload bool) error {
+	revision, _ := w.catalog.cache.revision(s)
+	if reload || revision == 0 {
+		// A large fleet's records may take a while; the probe guards this wait.
+		ctx, cancel := context.WithTimeout(w.session.life, 10*maxPatience)
+		defer cancel()
+		response, err := w.session.kv.Get(ctx, s.prefix, clientv3.WithPrefix())
+		if err != nil {
+			return err
+		}
+		revision = response.Header.Revision
+		w.catalog.current.observe(response.Header)
+		w.catalog.cache.replace(s, revision, response.Kvs)
+	}
+	w.lastID++
+	w.sections[w.lastID] = s
+	return w.stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdserverpb.WatchCreateRequest{
+			WatchId:       w.lastID,
+			Key:           []byte(s.prefix),
+			RangeEnd:      []byte(clientv3.GetPrefixRangeEnd(s.prefix)),
+			StartRevision: revision + 1,
+		},
+	}})
+}
+
+func (w *watcher) receive() error {
+	response, err := w.stream.Recv()
+	if err != nil {
+		return err
+	}
+	s := w.sections[response.WatchId]
+	switch {
+	case s != nil && response.CompactRevision != 0:
+		delete(w.sections, response.WatchId)
+		return w.watch(s, true)
+	case response.Canceled:
+		return fmt.Errorf("the server ended a watch: %s", response.CancelReason)
+	case s != nil && len(response.Events) > 0:
+		w.catalog.current.observe(response.Header)
+		w.catalog.cache.apply(s, response.Events)
+	}
+	return nil
+}
