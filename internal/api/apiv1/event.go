@@ -1,6 +1,8 @@
 package apiv1
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -51,3 +53,6 @@ func (e *Event) Native() event.Event {
 	}
 	return out
 }
+
+// Subject is the node that the event is about.
+func (e *Event) Subject() string { return cmp.Or(e.Node, e.LoggedBy) }

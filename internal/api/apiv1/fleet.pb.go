@@ -1087,8 +1087,10 @@ func (*MembersRequest) Descriptor() ([]byte, []int) {
 }
 
 type MembersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Members       []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	// The node that gave this answer.
+	AnsweredBy    string `protobuf:"bytes,2,opt,name=answered_by,json=answeredBy,proto3" json:"answered_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1130,13 @@ func (x *MembersResponse) GetMembers() []*Member {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *MembersResponse) GetAnsweredBy() string {
+	if x != nil {
+		return x.AnsweredBy
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -1475,9 +1484,11 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\vcontrol_url\x18\x05 \x01(\tR\n" +
 	"controlUrl\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\x05R\x04room\"\x10\n" +
-	"\x0eMembersRequest\"@\n" +
+	"\x0eMembersRequest\"a\n" +
 	"\x0fMembersResponse\x12-\n" +
-	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\"\x0f\n" +
+	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
+	"\vanswered_by\x18\x02 \x01(\tR\n" +
+	"answeredBy\"\x0f\n" +
 	"\rStatusRequest\"\xc5\x02\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +

@@ -455,7 +455,7 @@ func (x *FunctionState) GetRequestSeconds() float64 {
 type Image struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot string                 `protobuf:"bytes,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// Empty once the snapshot has been superseded.
+	// Empty if the catalog has forgotten the snapshot.
 	Function   string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	Node       string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
 	Site       string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
@@ -469,8 +469,10 @@ type Image struct {
 	LazyParent string   `protobuf:"bytes,11,opt,name=lazy_parent,json=lazyParent,proto3" json:"lazy_parent,omitempty"`
 	// Chunk n is here if bit n%8 of byte n/8 is set.
 	ChunkBitmap []byte `protobuf:"bytes,12,opt,name=chunk_bitmap,json=chunkBitmap,proto3" json:"chunk_bitmap,omitempty"`
-	// The node that sent the most; empty if it was loaded from the node's own disk.
-	Source        string `protobuf:"bytes,13,opt,name=source,proto3" json:"source,omitempty"`
+	// The parent that has sent the most; empty if it was loaded from the node's own disk.
+	Source string `protobuf:"bytes,13,opt,name=source,proto3" json:"source,omitempty"`
+	// Chunks that a clone or a lazy child had to wait for.
+	Faults        int32 `protobuf:"varint,14,opt,name=faults,proto3" json:"faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -596,6 +598,13 @@ func (x *Image) GetSource() string {
 	return ""
 }
 
+func (x *Image) GetFaults() int32 {
+	if x != nil {
+		return x.Faults
+	}
+	return 0
+}
+
 type DepotStats struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SlotsUsed int32                  `protobuf:"varint,1,opt,name=slots_used,json=slotsUsed,proto3" json:"slots_used,omitempty"`
@@ -608,8 +617,13 @@ type DepotStats struct {
 	OrphansSeen     int64      `protobuf:"varint,7,opt,name=orphans_seen,json=orphansSeen,proto3" json:"orphans_seen,omitempty"`
 	OrphansRescued  int64      `protobuf:"varint,8,opt,name=orphans_rescued,json=orphansRescued,proto3" json:"orphans_rescued,omitempty"`
 	OrphansKilled   int64      `protobuf:"varint,9,opt,name=orphans_killed,json=orphansKilled,proto3" json:"orphans_killed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why this node can only fork in full; empty if it can fork lazily.
+	LazyUnsupported string `protobuf:"bytes,10,opt,name=lazy_unsupported,json=lazyUnsupported,proto3" json:"lazy_unsupported,omitempty"`
+	// Bulk streams being served.
+	Streams       int32 `protobuf:"varint,11,opt,name=streams,proto3" json:"streams,omitempty"`
+	ImageBytes    int64 `protobuf:"varint,12,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DepotStats) Reset() {
@@ -701,6 +715,27 @@ func (x *DepotStats) GetOrphansRescued() int64 {
 func (x *DepotStats) GetOrphansKilled() int64 {
 	if x != nil {
 		return x.OrphansKilled
+	}
+	return 0
+}
+
+func (x *DepotStats) GetLazyUnsupported() string {
+	if x != nil {
+		return x.LazyUnsupported
+	}
+	return ""
+}
+
+func (x *DepotStats) GetStreams() int32 {
+	if x != nil {
+		return x.Streams
+	}
+	return 0
+}
+
+func (x *DepotStats) GetImageBytes() int64 {
+	if x != nil {
+		return x.ImageBytes
 	}
 	return 0
 }
@@ -1478,7 +1513,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x06failed\x18\x06 \x01(\x04R\x06failed\x12\x18\n" +
 	"\aspilled\x18\a \x01(\x04R\aspilled\x12\x1a\n" +
 	"\bexecuted\x18\b \x01(\x04R\bexecuted\x12'\n" +
-	"\x0frequest_seconds\x18\t \x01(\x01R\x0erequestSeconds\"\xde\x02\n" +
+	"\x0frequest_seconds\x18\t \x01(\x01R\x0erequestSeconds\"\xf6\x02\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -1495,7 +1530,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\vlazy_parent\x18\v \x01(\tR\n" +
 	"lazyParent\x12!\n" +
 	"\fchunk_bitmap\x18\f \x01(\fR\vchunkBitmap\x12\x16\n" +
-	"\x06source\x18\r \x01(\tR\x06source\"\xd4\x02\n" +
+	"\x06source\x18\r \x01(\tR\x06source\x12\x16\n" +
+	"\x06faults\x18\x0e \x01(\x05R\x06faults\"\xba\x03\n" +
 	"\n" +
 	"DepotStats\x12\x1d\n" +
 	"\n" +
@@ -1509,7 +1545,12 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\atraffic\x18\x06 \x03(\v2\x14.forktree.v1.TrafficR\atraffic\x12!\n" +
 	"\forphans_seen\x18\a \x01(\x03R\vorphansSeen\x12'\n" +
 	"\x0forphans_rescued\x18\b \x01(\x03R\x0eorphansRescued\x12%\n" +
-	"\x0eorphans_killed\x18\t \x01(\x03R\rorphansKilled\"\x7f\n" +
+	"\x0eorphans_killed\x18\t \x01(\x03R\rorphansKilled\x12)\n" +
+	"\x10lazy_unsupported\x18\n" +
+	" \x01(\tR\x0flazyUnsupported\x12\x18\n" +
+	"\astreams\x18\v \x01(\x05R\astreams\x12\x1f\n" +
+	"\vimage_bytes\x18\f \x01(\x03R\n" +
+	"imageBytes\"\x7f\n" +
 	"\aTraffic\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x1d\n" +

@@ -1,6 +1,12 @@
 package apiv1
 
-import "time"
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+)
 
 // The values of ScaleOut.Outcome once a request has ended.
 const (
@@ -25,3 +31,22 @@ func ScaleTime(request *ScaleRequest) time.Duration {
 	}
 	return min(max(request.Within.AsDuration(), 0), maxScaleTime)
 }
+
+// Validate reports what is wrong with a request, whatever the cluster holds.
+func (r *ScaleRequest) Validate() error {
+	switch {
+	case r.Instances < 0:
+		return errors.New("the total cannot be negative")
+	case !slices.Contains([]string{"", "auto", "lazy", "full"}, r.Mode):
+		return fmt.Errorf("the mode must be auto, lazy or full, not %q", r.Mode)
+	case r.Hold.AsDuration() < 0:
+		return errors.New("the hold cannot be negative")
+	case len(r.Nodes) > int(r.Instances):
+		return fmt.Errorf("%d nodes get one instance each, so the total cannot be %d", len(r.Nodes), r.Instances)
+	case !idPattern.MatchString(r.Id):
+		return errors.New("an id may have up to 64 letters, digits, dots, hyphens and underscores")
+	}
+	return nil
+}
+
+var idPattern = regexp.MustCompile(`^[\w.-]{0,64}$`)

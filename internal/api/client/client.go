@@ -91,11 +91,10 @@ func (c *Client) Functions(ctx context.Context) ([]*apiv1.Function, error) {
 }
 
 // Members lists the cluster's nodes, dead or alive, sorted by name.
-func (c *Client) Members(ctx context.Context) ([]*apiv1.Member, error) {
-	response, err := anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.MembersResponse, error) {
+func (c *Client) Members(ctx context.Context) (*apiv1.MembersResponse, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.MembersResponse, error) {
 		return n.Members(ctx, &apiv1.MembersRequest{})
 	})
-	return response.GetMembers(), err
 }
 
 // Status asks every node how it is.

@@ -1,0 +1,34 @@
+# Building and testing need only Go and a C compiler.
+
+BUF      := github.com/bufbuild/buf/cmd/buf@v1.75.0
+SCENARIO ?= scenarios/onsale-16.yaml
+
+# Many tests start whole clusters, so packages get four cores each.
+TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
+TEST_FLAGS ?=
+
+.PHONY: build test lint demo bench generate clean
+
+build:
+	go build -o bin/forktree ./cmd/forktree
+
+test: lint
+	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 20m $(TEST_FLAGS) ./...
+
+lint:
+	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \
+		{ echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+
+demo: build
+	bin/forktree demo
+
+bench: build
+	bin/forktree bench $(SCENARIO)
+
+# Remakes internal/api/apiv1 from the .proto files. buf stays out of go.mod.
+generate:
+	cd internal/api && go run $(BUF) lint && go run $(BUF) generate
+
+clean:
+	rm -rf bin out

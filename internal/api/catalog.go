@@ -1,0 +1,96 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/catalog"
+)
+
+// catalogPatience is the wait for etcd in calls that can do without it.
+const catalogPatience = 2 * time.Second
+
+// Functions implements FleetService.
+func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
+	return &apiv1.FunctionsResponse{Functions: describeFunctions(s.config.Catalog.View())}, nil
+}
+
+// Members implements FleetService.
+func (s *Server) Members(context.Context, *apiv1.MembersRequest) (*apiv1.MembersResponse, error) {
+	return &apiv1.MembersResponse{Members: describeMembers(s.config.Catalog.View()), AnsweredBy: s.config.Name}, nil
+}
+
+// RemoveNode implements FleetService. Taking the rights of a node that still
+// runs instances would break the quota, so it refuses one that answers.
+func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.RemoveNodeResponse, error) {
+	member, ok := s.config.Catalog.View().Member(request.Name)
+	if !ok {
+		return nil, noSuchNode(request.Name)
+	}
+	if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
+		return nil, errorf(connect.CodeFailedPrecondition, "%s is running; stop it first", request.Name)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	if err := s.config.Catalog.RemoveNode(ctx, request.Name); err != nil && !errors.Is(err, catalog.ErrNotFound) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return &apiv1.RemoveNodeResponse{}, nil
+}
+
+// viewWith returns a view that holds the function. It waits a little, since
+// the news of a deploy through another node may still be on its way.
+func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
+	defer cancel()
+	for {
+		view := s.config.Catalog.View()
+		if _, ok := view.Functions[function]; ok {
+			return view, nil
+		}
+		select {
+		case <-view.Stale():
+		case <-ctx.Done():
+			return nil, errorf(connect.CodeNotFound, "no function is named %q; `forktree status` lists them, and `forktree deploy` adds one", function)
+		}
+	}
+}
+
+func noSuchNode(name string) error {
+	return errorf(connect.CodeNotFound, "no node is named %q; `forktree status` lists them", name)
+}
+
+func describeMembers(view *catalog.View) (members []*apiv1.Member) {
+	for _, m := range view.Members {
+		members = append(members, &apiv1.Member{
+			Name: m.Name, Site: m.Site, Room: int32(m.Room),
+			PeerAddr: m.PeerAddr, GatewayUrl: m.GatewayURL, ControlUrl: m.ControlURL,
+		})
+	}
+	return members
+}
+
+func describeFunctions(view *catalog.View) (functions []*apiv1.Function) {
+	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
+		functions = append(functions, describeFunction(view.Functions[name]))
+	}
+	return functions
+}
+
+func describeFunction(fn catalog.Function) *apiv1.Function {
+	manifestJSON, _ := json.Marshal(fn.Spec) // plain data, which came from JSON
+	m := fn.Snapshot
+	return &apiv1.Function{
+		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: fn.Stored,
+		Quota: int32(fn.Spec.Quota), Minted: int32(fn.Minted),
+		CodeBytes: m.CodeBytes, MemoryBytes: m.MemoryBytes, WireBytes: m.WireBytes, Chunks: int32(m.Chunks()),
+		ManifestJson: manifestJSON,
+	}
+}

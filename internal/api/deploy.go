@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// Deploy implements FleetService.
+func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, stream *connect.ServerStream[apiv1.DeployResponse]) error {
+	var fn manifest.Function
+	if err := json.Unmarshal(request.ManifestJson, &fn); err != nil {
+		return errorf(connect.CodeInvalidArgument, "the manifest is not JSON of the expected shape: %w", err)
+	}
+	if err := fn.Validate(); err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := s.deploys.enter("deploys"); err != nil {
+		return err
+	}
+	defer s.deploys.leave()
+
+	progress := progressStream{stream: stream}
+	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, progress.send)
+	if err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return stream.Send(&apiv1.DeployResponse{Published: describeFunction(published)})
+}
+
+// A progressStream sends every new step, and ten updates a second within one.
+type progressStream struct {
+	mu     sync.Mutex // guards the fields below
+	stream *connect.ServerStream[apiv1.DeployResponse]
+	step   string
+	sent   time.Time
+}
+
+func (p *progressStream) send(step string, done, total int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if step == p.step && time.Since(p.sent) < 100*time.Millisecond {
+		return
+	}
+	p.step, p.sent = step, time.Now()
+	p.stream.Send(&apiv1.DeployResponse{Step: step, Done: done, Total: total}) // a client that has gone ends the deploy's context
+}
+
+// Store implements StoreService.
+func (s *Server) Store(ctx context.Context, request *apiv1.StoreRequest) (*apiv1.StoreResponse, error) {
+	m, err := snapshot.ParseManifest(request.Manifest)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	if err := s.config.Publisher.Store(ctx, m, request.Sources); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return &apiv1.StoreResponse{}, nil
+}
+
+// HasCopy implements StoreService.
+func (s *Server) HasCopy(_ context.Context, request *apiv1.HasCopyRequest) (*apiv1.HasCopyResponse, error) {
+	id, err := snapshot.ParseID(request.Snapshot)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return &apiv1.HasCopyResponse{HasCopy: s.config.Publisher.HasCopy(id)}, nil
+}

@@ -1,0 +1,57 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/catalog"
+)
+
+const (
+	fanOutWidth = 128
+	// nodePatience covers a TLS handshake across the world with a busy node.
+	nodePatience   = 2 * time.Second
+	fanOutPatience = 10 * time.Second
+)
+
+// fanOut asks each member, and returns the answers in the members' order.
+func fanOut[T any](ctx context.Context, s *Server, members []catalog.Member, ask func(context.Context, apiv1.NodeServiceClient) (T, error)) ([]T, []*apiv1.Unreachable) {
+	ctx, cancel := context.WithTimeout(ctx, fanOutPatience)
+	defer cancel()
+	results, errs := make([]T, len(members)), make([]error, len(members))
+	var group errgroup.Group
+	group.SetLimit(fanOutWidth)
+	for i, member := range members {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, nodePatience)
+			defer cancel()
+			var node apiv1.NodeServiceClient = s
+			if member.Name != s.config.Name {
+				node = s.config.Peers.node(member.Name)
+			}
+			results[i], errs[i] = ask(ctx, node)
+			return nil
+		})
+	}
+	group.Wait()
+
+	var answers []T
+	var unreachable []*apiv1.Unreachable
+	for i, member := range members {
+		if errs[i] != nil {
+			unreachable = append(unreachable, &apiv1.Unreachable{Node: member.Name, Error: plainError(errs[i]).Error()})
+		} else {
+			answers = append(answers, results[i])
+		}
+	}
+	return answers, unreachable
+}
+
+func (s *Server) statuses(ctx context.Context, members []catalog.Member) ([]*apiv1.NodeStatusResponse, []*apiv1.Unreachable) {
+	return fanOut(ctx, s, members, func(ctx context.Context, node apiv1.NodeServiceClient) (*apiv1.NodeStatusResponse, error) {
+		return node.NodeStatus(ctx, &apiv1.NodeStatusRequest{})
+	})
+}

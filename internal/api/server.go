@@ -1,0 +1,100 @@
+// Package api serves the control API, which proto/ defines. Any node answers
+// for the whole fleet, from its cached catalog and by asking the other nodes.
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/publish"
+)
+
+const (
+	maxDeployBytes  = 256 << 20 // a function's code and manifest
+	maxRequestBytes = 1 << 20
+	maxAnswerBytes  = 32 << 20 // from another node
+)
+
+// Config connects the API to its node. Only Dashboard may be left out.
+type Config struct {
+	Name, Site string
+	Backend    Backend
+	Catalog    *catalog.Catalog
+	Depot      *depot.Depot
+	Events     *event.Log
+	Publisher  *publish.Publisher
+	Peers      *Peers
+	// Token is the API token that the control port demands.
+	Token string
+	// Dashboard serves the dashboard's page.
+	Dashboard http.Handler
+}
+
+// A Server is one node's API.
+type Server struct {
+	config  Config
+	started time.Time
+	deploys turnstile
+	scales  turnstile
+}
+
+// NewServer returns a server that runs nothing until its handlers are called.
+func NewServer(config Config) *Server {
+	return &Server{config: config, started: time.Now(), deploys: make(turnstile, 8), scales: make(turnstile, 256)}
+}
+
+// Control is the handler for the control port. Nothing on it works without the token.
+func (s *Server) Control() http.Handler {
+	private := http.NewServeMux()
+	private.Handle(apiv1.NewFleetServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
+	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	private.HandleFunc("/debug/pprof/", pprof.Index)
+	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	guard := newGuard(s.config.Token)
+	mux := http.NewServeMux()
+	mux.Handle("/", guard.operators(private))
+	if page := s.config.Dashboard; page != nil {
+		mux.Handle("GET /{$}", guard.viewers(page))
+		mux.Handle("GET "+dashboardPath+"{$}", guard.viewers(page))
+		mux.Handle("GET "+dashboardPath+"status", guard.viewers(http.HandlerFunc(s.serveStatus)))
+	}
+	return mux
+}
+
+// Peer is the handler for Protocol on the peer port, where mutual TLS has
+// already shown that the caller is a node.
+func (s *Server) Peer() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(apiv1.NewStoreServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	return mux
+}
+
+// A turnstile bounds the calls of one kind that are under way.
+type turnstile chan struct{}
+
+func (t turnstile) enter(kind string) error {
+	select {
+	case t <- struct{}{}:
+		return nil
+	default:
+		return errorf(connect.CodeResourceExhausted, "this node already has %d %s under way; try again when one has ended", cap(t), kind)
+	}
+}
+
+func (t turnstile) leave() { <-t }
+
+func errorf(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}

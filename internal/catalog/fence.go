@@ -1,0 +1,42 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// ErrFenced refuses a publish because one of its nodes may have removed its
+// copy. Nothing was written; the caller may make sure of the copies and repeat.
+var ErrFenced = errors.New("a node has removed unused snapshots since it stored this one")
+
+// Revision returns a revision that includes every write finished before the call.
+func (c *Catalog) Revision(ctx context.Context) (int64, error) {
+	r, err := c.read(ctx, fenceKey(c.self.Name))
+	if err != nil {
+		return 0, err
+	}
+	return r.revision, nil
+}
+
+// FenceCopies withdraws this node's word for every copy that is not published
+// yet: PublishSince can no longer count the node, from any earlier revision.
+// It returns the functions as they are at the fence.
+func (c *Catalog) FenceCopies(ctx context.Context) ([]Function, error) {
+	// Unconditional, since a second or late fence only makes a deploy ask again.
+	fence := []clientv3.Op{put(fenceKey(c.self.Name), true)}
+	response, err := c.commit(ctx, nil, append(fence, gets(functionsPrefix)...), nil)
+	if err != nil {
+		return nil, err
+	}
+	var functions []Function
+	for _, record := range readingOf(response, functionsPrefix).records[functionsPrefix] {
+		f, err := decodeFunction(record)
+		if err != nil {
+			return nil, err
+		}
+		functions = append(functions, f)
+	}
+	return functions, nil
+}

@@ -1,0 +1,53 @@
+package publish
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// supersededKept is how many of a function's earlier snapshots keep their
+// copies for good. Older ones go after the grace period.
+const supersededKept = 2
+
+// collect removes the copies that failed deploys left, and old ones.
+//
+// A copy that nothing refers to may belong to a deploy that is frozen just
+// before its transaction, for any length of time. So the node first raises a
+// fence in the catalog, which fails every deploy that was promised one of its
+// copies before; and it removes only what was still unpublished at the fence.
+func (p *Publisher) collect(ctx context.Context) error {
+	unwanted := p.shelf.unwanted(referred(maps.Values(p.config.Catalog.View().Functions)), p.timing.grace)
+	if len(unwanted) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	return p.shelf.remove(ctx, unwanted, func() ([]snapshot.ID, error) {
+		functions, err := p.config.Catalog.FenceCopies(ctx)
+		if err != nil {
+			return nil, err
+		}
+		still := p.shelf.unwanted(referred(slices.Values(functions)), p.timing.grace)
+		doomed := slices.DeleteFunc(still, func(id snapshot.ID) bool { return !slices.Contains(unwanted, id) })
+		for _, id := range doomed {
+			p.config.Log.Info("removing an unused stored copy", "snapshot", id.Short())
+		}
+		return doomed, nil
+	})
+}
+
+func referred(functions iter.Seq[catalog.Function]) map[snapshot.ID]bool {
+	ids := map[snapshot.ID]bool{}
+	for fn := range functions {
+		history := fn.History()
+		for _, publication := range history[:min(len(history), 1+supersededKept)] {
+			ids[publication.Snapshot] = true
+		}
+	}
+	return ids
+}

@@ -1,0 +1,145 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// ErrOneNode is why a cluster of one node cannot deploy.
+var ErrOneNode = errors.New("a snapshot is published only once it is stored on two nodes, and this cluster has one; " +
+	"add a node, or start a larger cluster with `forktree up --nodes-per-site 2`")
+
+// Progress hears what a deploy is doing. total is zero when it is unknown. It
+// may be called from several goroutines, but not after Deploy has returned.
+type Progress func(step string, done, total int64)
+
+// quotaPatience is the wait for nodes to give up rights above a lowered quota.
+const quotaPatience = 30 * time.Second
+
+// Deploy warms a function here, stores its snapshot here and on a second node,
+// and then publishes it in one transaction. After an error the function is as
+// it was, unless the error says otherwise.
+func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, progress Progress) (catalog.Function, error) {
+	if err := fn.Validate(); err != nil {
+		return catalog.Function{}, err
+	}
+	if _, err := p.now(ctx); err != nil {
+		return catalog.Function{}, err
+	}
+	if len(p.config.Catalog.View().Members) < 2 {
+		return catalog.Function{}, ErrOneNode
+	}
+	m, err := p.capture(ctx, fn, artifact, progress)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	p.config.Step(StepSaved)
+
+	// A fence means that one of the two nodes has collected something
+	// meanwhile. It was almost surely something else, so asking again is cheap.
+	published, err := p.publish(ctx, fn, m, progress)
+	for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
+		published, err = p.publish(ctx, fn, m, progress)
+	}
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	p.config.Step(StepCommitted)
+	p.config.Log.Info("published", "function", fn.Name, "snapshot", m.ID().Short(), "stored_on", published.Stored)
+	return p.awaitQuota(ctx, published, progress)
+}
+
+// capture makes the snapshot, and its first stored copy.
+func (p *Publisher) capture(ctx context.Context, fn manifest.Function, artifact []byte, progress Progress) (snapshot.Manifest, error) {
+	if len(p.warming) > 0 {
+		progress("waiting for another deploy on "+p.config.Name, 0, 0)
+	}
+	select {
+	case p.warming <- struct{}{}:
+		defer func() { <-p.warming }()
+	case <-ctx.Done():
+		return snapshot.Manifest{}, ctx.Err()
+	}
+	contents, warm, err := p.config.Runtime.Warm(ctx, fn, artifact, func(step string) { progress(step, 0, 0) })
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	defer warm.Close()
+	p.config.Step(StepWarmed)
+
+	step := "storing the snapshot on " + p.config.Name
+	progress(step, 0, 0)
+	m, err := p.config.Depot.Save(ctx, contents, func(done, total int64) { progress(step, done, total) })
+	if err != nil {
+		return snapshot.Manifest{}, fmt.Errorf("%s: %w", step, err)
+	}
+	p.shelf.adopt(m.ID())
+	return m, nil
+}
+
+// publish gets both copies promised, and commits unless either node has raised
+// a fence since just before.
+func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, progress Progress) (catalog.Function, error) {
+	since, err := p.now(ctx)
+	if err != nil {
+		return catalog.Function{}, err
+	}
+	if _, err := p.shelf.ensure(ctx, m, nil); err != nil {
+		return catalog.Function{}, fmt.Errorf("the new copy on %s is gone: %w", p.config.Name, err)
+	}
+	second, err := p.storeElsewhere(ctx, m, func(node string) { progress("storing a second copy on "+node, 0, 0) })
+	if err != nil {
+		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
+	}
+	p.config.Step(StepReplicated)
+
+	progress("publishing", 0, 0)
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, []string{p.config.Name, second})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, and deploy again: %w", m.ID().Short(), err)
+	}
+	return published, err
+}
+
+func (p *Publisher) now(ctx context.Context) (revision int64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	if revision, err = p.config.Catalog.Revision(ctx); err != nil {
+		err = fmt.Errorf("nothing was published, because etcd has no quorum; `forktree status` shows which nodes to bring back: %w", err)
+	}
+	return revision, err
+}
+
+// awaitQuota returns once no more rights exist than the function's quota, so
+// that a lowered quota holds from the moment the deploy returns.
+func (p *Publisher) awaitQuota(ctx context.Context, published catalog.Function, progress Progress) (catalog.Function, error) {
+	ctx, cancel := context.WithTimeout(ctx, quotaPatience)
+	defer cancel()
+	name, quota := published.Spec.Name, published.Spec.Quota
+	for excess := int64(published.Minted - quota); published.Minted > quota; {
+		progress(fmt.Sprintf("lowering the quota to %d", quota), excess-int64(published.Minted-quota), excess)
+		view := p.config.Catalog.View()
+		switch now := view.Functions[name]; {
+		case now.Generation > published.Generation:
+			return published, nil // a later deploy has set its own quota
+		case now.Generation == published.Generation && now.Minted < published.Minted:
+			published = now
+			continue
+		}
+		select {
+		case <-view.Stale():
+		case <-ctx.Done():
+			return published, fmt.Errorf("snapshot %s is published, but nodes still hold %d rights against the new quota of %d; "+
+				"`forktree status` shows any that a dead node strands", published.Snapshot.ID().Short(), published.Minted, quota)
+		}
+	}
+	return published, nil
+}

@@ -1,0 +1,197 @@
+package publish
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/event"
+)
+
+// standbyPeriodPerMember spaces out the probes of nodes that merely hold an
+// image, so that a listed node gets about 20 a second from a fleet of any size.
+const standbyPeriodPerMember = 50 * time.Millisecond
+
+// A keeper looks after one published snapshot from one node.
+//
+// A node that the catalog lists as storing it rebuilds its own copy, watches
+// the other listed node, and replaces that node if it stays away. Any other
+// holder stands by, and steps in only if no listed node has a copy.
+type keeper struct {
+	*Publisher
+	duty
+
+	missing    map[string]absence // listed nodes that lack a copy or do not answer
+	nextVerify time.Time
+	failing    bool
+}
+
+// An absence is an unbroken run of failed probes.
+type absence struct {
+	since time.Time
+	// probes keeps this node's own freeze from passing for the other's absence.
+	probes int
+}
+
+func newKeeper(p *Publisher, d duty) *keeper {
+	return &keeper{Publisher: p, duty: d, missing: map[string]absence{}, nextVerify: time.Now().Add(jitter(p.timing.verify))}
+}
+
+func (k *keeper) run(ctx context.Context) {
+	for {
+		view := k.config.Catalog.View()
+		fn := view.Functions[k.function]
+		if fn.Snapshot.ID() != k.snapshot {
+			return
+		}
+		pause := k.timing.tick
+		if slices.Contains(fn.Stored, k.config.Name) {
+			k.report(ctx, k.keep(ctx, view, fn))
+		} else if k.report(ctx, k.standBy(ctx, view, fn)); len(k.missing) < len(fn.Stored) {
+			pause = jitter(max(2*pause, standbyPeriodPerMember*time.Duration(len(view.Members))))
+		}
+		if !k.sleepUnlessRelisted(ctx, pause, fn.Stored) {
+			return
+		}
+	}
+}
+
+// sleepUnlessRelisted wakes early if the snapshot's listed nodes change.
+func (k *keeper) sleepUnlessRelisted(ctx context.Context, pause time.Duration, stored []string) bool {
+	for end := time.Now().Add(pause); time.Now().Before(end); {
+		if !sleep(ctx, min(k.timing.tick, time.Until(end))) {
+			return false
+		}
+		if !slices.Equal(stored, k.config.Catalog.View().Functions[k.function].Stored) {
+			break
+		}
+	}
+	return true
+}
+
+func (k *keeper) keep(ctx context.Context, view *catalog.View, fn catalog.Function) error {
+	if err := k.mendOwnCopy(ctx, fn); err != nil {
+		return err
+	}
+	if overdue := k.watch(ctx, view, fn); len(fn.Stored)-len(overdue) >= 2 {
+		return nil
+	}
+	return k.relist(ctx, fn)
+}
+
+func (k *keeper) standBy(ctx context.Context, view *catalog.View, fn catalog.Function) error {
+	if overdue := k.watch(ctx, view, fn); len(overdue) < len(fn.Stored) {
+		return nil
+	}
+	return k.relist(ctx, fn)
+}
+
+// mendOwnCopy costs one stat while all is well.
+func (k *keeper) mendOwnCopy(ctx context.Context, fn catalog.Function) error {
+	began := time.Now()
+	if began.After(k.nextVerify) {
+		k.nextVerify = began.Add(jitter(k.timing.verify))
+		k.shelf.verify(k.snapshot) // if it fails, ensure mends the copy
+	}
+	others := slices.DeleteFunc(slices.Clone(fn.Stored), func(node string) bool { return node == k.config.Name })
+	damage, err := k.shelf.ensure(ctx, fn.Snapshot, others)
+	if damage != nil && err == nil {
+		k.repaired(k.config.Name, damage.Error(), began)
+	}
+	return err
+}
+
+// watch probes the other listed nodes, and returns those to wait for no longer.
+func (k *keeper) watch(ctx context.Context, view *catalog.View, fn catalog.Function) (overdue []string) {
+	const minProbes = 3
+	missing := map[string]absence{}
+	for _, node := range fn.Stored {
+		if node == k.config.Name {
+			continue
+		}
+		a, known := k.missing[node]
+		if !known {
+			a.since = time.Now()
+		}
+		a.probes++
+		if _, member := view.Member(node); !member {
+			missing[node], overdue = a, append(overdue, node)
+			continue
+		}
+		hasCopy, err := k.probe(ctx, node, k.snapshot)
+		if hasCopy {
+			continue
+		}
+		missing[node] = a
+		patience := k.timing.lacking
+		if err != nil {
+			patience = k.timing.unreachable
+		}
+		if a.probes >= minProbes && time.Since(a.since) > patience {
+			overdue = append(overdue, node)
+		}
+	}
+	k.missing = missing
+	return overdue
+}
+
+// relist makes sure of a copy here and one elsewhere, and then lists those two.
+// Neither can be collected meanwhile, since the snapshot is current.
+func (k *keeper) relist(ctx context.Context, fn catalog.Function) error {
+	began := time.Now()
+	// Without a quorum it is probably this node that is cut off.
+	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
+		return err
+	}
+	if now := k.config.Catalog.View().Functions[k.function]; !slices.Equal(now.Stored, fn.Stored) {
+		return nil // another holder was quicker
+	}
+	if err := k.mendOwnCopy(ctx, fn); err != nil {
+		return err
+	}
+	second, err := k.storeElsewhere(ctx, fn.Snapshot, func(string) {})
+	if err != nil {
+		return err
+	}
+	err = k.withCatalog(ctx, func(ctx context.Context) error {
+		return k.config.Catalog.SetStored(ctx, k.function, k.snapshot, fn.Stored, []string{k.config.Name, second})
+	})
+	if err == nil {
+		clear(k.missing)
+		k.repaired(second, "a node that stored it was lost", began)
+	}
+	return err
+}
+
+func (k *keeper) withCatalog(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, k.timing.catalog)
+	defer cancel()
+	return call(ctx)
+}
+
+func (k *keeper) repaired(node, reason string, began time.Time) {
+	k.config.Log.Info("rebuilt a stored copy", "function", k.function, "snapshot", k.snapshot.Short(), "on", node, "because", reason)
+	k.config.Events.Add(event.Event{
+		Kind: event.CopyRepaired, Function: k.function, Snapshot: k.snapshot.String(),
+		Node: node, Reason: reason, Took: time.Since(began),
+	})
+}
+
+// report logs the first of a run of errors, and slows the retries.
+func (k *keeper) report(ctx context.Context, err error) {
+	if err == nil || ctx.Err() != nil {
+		k.failing = false
+		return
+	}
+	if !k.failing {
+		k.config.Log.Warn("a snapshot may have fewer than two stored copies; still trying",
+			"function", k.function, "snapshot", k.snapshot.Short(), "err", err)
+	}
+	k.failing = true
+	sleep(ctx, k.timing.tick)
+}
+
+// jitter keeps a fleet from acting in step. Its mean is d.
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }

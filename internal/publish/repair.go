@@ -1,0 +1,63 @@
+package publish
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A duty is a function's current snapshot that this node helps to keep.
+type duty struct {
+	function string
+	snapshot snapshot.ID
+}
+
+// repair runs a keeper for each of the node's duties, for as long as it lasts.
+// A node without any sends nothing.
+func (p *Publisher) repair(ctx context.Context) {
+	var keepers sync.WaitGroup
+	defer keepers.Wait()
+	running := map[duty]context.CancelFunc{}
+	for {
+		duties := p.duties()
+		for d, stop := range running {
+			if !slices.Contains(duties, d) {
+				stop()
+				delete(running, d)
+			}
+		}
+		for _, d := range duties {
+			if running[d] == nil {
+				ctx, stop := context.WithCancel(ctx)
+				running[d] = stop
+				keepers.Go(func() { newKeeper(p, d).run(ctx) })
+			}
+		}
+		if !sleep(ctx, p.timing.tick) {
+			return
+		}
+	}
+}
+
+// duties lists the snapshots that the catalog says this node stores, and those
+// that it could supply anyway, from disk or from memory.
+func (p *Publisher) duties() (duties []duty) {
+	held := p.config.Depot.Stored()
+	for _, image := range p.config.Depot.Images() {
+		if image.Whole {
+			held = append(held, image.ID)
+		}
+	}
+	for name, fn := range p.config.Catalog.View().Functions {
+		listed := slices.Contains(fn.Stored, p.config.Name)
+		if !listed && len(held) == 0 {
+			continue
+		}
+		if id := fn.Snapshot.ID(); listed || slices.Contains(held, id) {
+			duties = append(duties, duty{name, id})
+		}
+	}
+	return duties
+}

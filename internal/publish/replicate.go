@@ -1,0 +1,101 @@
+package publish
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+const (
+	// candidatesAtOnce are probed together, so that a dead site costs one timeout.
+	candidatesAtOnce = 4
+	maxCandidates    = 32
+	// storeTimeout ends a transfer that crawls though its node answers.
+	storeTimeout = 15 * time.Minute
+)
+
+// candidates lists the other nodes in the order in which to offer them a copy:
+// those of other sites first, and otherwise at random.
+func candidates(members []catalog.Member, self string) []string {
+	var site string
+	for _, member := range members {
+		if member.Name == self {
+			site = member.Site
+		}
+	}
+	var far, near []string
+	for _, i := range rand.Perm(len(members)) {
+		if member := members[i]; member.Site != site {
+			far = append(far, member.Name)
+		} else if member.Name != self {
+			near = append(near, member.Name)
+		}
+	}
+	// A site that is cut off from the rest must get round to its own nodes.
+	near = near[:min(len(near), maxCandidates)]
+	far = far[:min(len(far), maxCandidates-min(len(near), candidatesAtOnce))]
+	all := slices.Concat(far, near)
+	return all[:min(len(all), maxCandidates)]
+}
+
+// storeElsewhere has one other node store a copy of this node's, and names it.
+func (p *Publisher) storeElsewhere(ctx context.Context, m snapshot.Manifest, trying func(node string)) (string, error) {
+	var failures []error
+	for batch := range slices.Chunk(candidates(p.config.Catalog.View().Members, p.config.Name), candidatesAtOnce) {
+		probes := make([]chan error, len(batch))
+		for i, node := range batch {
+			probes[i] = make(chan error, 1)
+			go func() { _, err := p.probe(ctx, node, m.ID()); probes[i] <- err }()
+		}
+		for i, node := range batch {
+			err := <-probes[i]
+			if err == nil {
+				trying(node)
+				err = p.storeOn(ctx, node, m)
+			}
+			if err == nil || ctx.Err() != nil {
+				return node, err
+			}
+			failures = append(failures, fmt.Errorf("  %s: %w", node, err))
+		}
+	}
+	if len(failures) == 0 {
+		return "", ErrOneNode
+	}
+	return "", fmt.Errorf("no second node could store the snapshot:\n%w", errors.Join(failures[:min(len(failures), 8)]...))
+}
+
+// storeOn allows a transfer plenty of time, but only while the node answers
+// probes: a frozen node keeps its connections open.
+func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifest) error {
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	ctx, abandon := context.WithCancelCause(ctx)
+	defer abandon(nil)
+	go func() {
+		for heard := time.Now(); sleep(ctx, p.timing.tick); {
+			if _, err := p.probe(ctx, node, m.ID()); err == nil {
+				heard = time.Now()
+			} else if time.Since(heard) > p.timing.unreachable {
+				abandon(fmt.Errorf("it stopped answering: %w", err))
+			}
+		}
+	}()
+	err := p.config.Peers.Store(ctx, node, m, []string{p.config.Name})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func (p *Publisher) probe(ctx context.Context, node string, id snapshot.ID) (hasCopy bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, p.timing.probe)
+	defer cancel()
+	return p.config.Peers.HasCopy(ctx, node, id)
+}
