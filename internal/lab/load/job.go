@@ -50,7 +50,8 @@ type Progress struct {
 	Avoided    int           `json:"avoided"` // nodes
 }
 
-// A Summary is the result of a job. As JSON it stays under 50 KB.
+// A Summary is the result of a job. As JSON it stays under 50 KB for one
+// function and up to a minute of traffic, whatever the rate.
 type Summary struct {
 	Share    scenario.Share `json:"share"`
 	Start    time.Time      `json:"start"`

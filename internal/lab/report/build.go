@@ -166,18 +166,25 @@ func instancesIn(samples []InstanceSample, w scenario.Window) (seconds float64, 
 	return seconds, peak
 }
 
+// maxPoints is about as many steps as a chart can show.
+const maxPoints = 600
+
 func buildTimeline(tally *FunctionTally, slice, end time.Duration, samples []InstanceSample) Timeline {
-	line := Timeline{StepS: slice.Seconds()}
-	for steps := range slices.Chunk(tally.Steps, int(slice/Step)) {
-		i := len(line.Offered)
-		w := scenario.Window{From: time.Duration(i) * slice, To: min(time.Duration(i+1)*slice, end)}
+	stepsPerPoint := (len(tally.Steps) + maxPoints - 1) / maxPoints
+	width := Step * time.Duration(stepsPerPoint)
+	line := Timeline{StepS: width.Seconds(), LatencyStepS: slice.Seconds()}
+	for steps := range slices.Chunk(tally.Steps, stepsPerPoint) {
+		from := time.Duration(len(line.Offered)) * width
+		w := scenario.Window{From: from, To: min(from+width, end)}
 		counts, seconds := sum(steps), (w.To - w.From).Seconds()
 		_, instances := instancesIn(samples, w)
 		line.Offered = append(line.Offered, math.Round(float64(counts.Offered())/seconds))
 		line.Good = append(line.Good, math.Round(float64(counts[Good])/seconds))
 		line.Instances = append(line.Instances, float64(instances))
-		line.P50MS = append(line.P50MS, millis(tally.LatencyOverTime[i].Quantile(0.5)))
-		line.P99MS = append(line.P99MS, millis(tally.LatencyOverTime[i].Quantile(0.99)))
+	}
+	for _, h := range tally.LatencyOverTime {
+		line.P50MS = append(line.P50MS, millis(h.Quantile(0.5)))
+		line.P99MS = append(line.P99MS, millis(h.Quantile(0.99)))
 	}
 	return line
 }

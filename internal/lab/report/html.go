@@ -1,10 +1,100 @@
 package report
 
-import "io"
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"html/template"
+	"maps"
+	"slices"
+	"strings"
 
-// HTML renders report.html.
-func (r *Report) HTML() ([]byte, error) { return nil, nil }
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
 
-// WriteLoadChart writes offered against answered load as a standalone SVG,
-// with one panel for each report.
-func WriteLoadChart(w io.Writer, reports ...*Report) error { return nil }
+//go:embed page.html
+var pageSource string
+
+var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	"percent": percent,
+	"rounded": rounded,
+	"grouped": grouped,
+	"number":  func(index int) int { return index + 1 },
+	"isFault": func(do string) bool { return scenario.Action(do).IsFault() },
+	"some":    some,
+}).Parse(pageSource))
+
+// A page is what page.html is filled from.
+type page struct {
+	*Report
+	Nodes    int
+	Sections []section
+	Links    template.HTML
+	Fleet    []figure
+	Kept     []promise
+}
+
+// A section is one function's part of the page.
+type section struct {
+	*Function
+	Name                                    string
+	Capacity, Cost                          string
+	Figures                                 [][]figure // in columns
+	Load, Instances, Latency, Tree, AllRows template.HTML
+}
+
+type promise struct {
+	Text       string
+	Violations int
+}
+
+// HTML renders report.html, which has no scripts and loads nothing.
+func (r *Report) HTML() ([]byte, error) {
+	p := page{Report: r, Nodes: scenario.Fleet{Sites: r.Sites}.NodeCount(), Fleet: r.fleetFigures(), Kept: []promise{
+		{"A published snapshot is stored on two nodes", r.Promises.PublishedTwice},
+		{"A clone serves memory from exactly one snapshot", r.Promises.OneSnapshot},
+		{"Every invocation gets one response or an explicit error", r.Promises.OneResponse},
+		{"Every scale-out ends, ready or failed, within 30 s", r.Promises.ScaleOutEnds},
+		{"The quota is never exceeded", r.Promises.Quota},
+		{"No node holds more links than it has slots", r.Promises.LinkSlots},
+	}}
+	if len(r.Network.Links) > 0 {
+		p.Links = template.HTML(r.linkChart().svg())
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Functions)) {
+		p.Sections = append(p.Sections, r.section(name))
+	}
+	var out bytes.Buffer
+	if err := pageTemplate.Execute(&out, p); err != nil {
+		return nil, fmt.Errorf("render the report: %w", err)
+	}
+	return out.Bytes(), nil
+}
+
+// section trusts the drawings as HTML because a canvas escapes all its text.
+func (r *Report) section(name string) section {
+	f := r.Functions[name]
+	figures := f.figures()[1:] // the loss is in the headline
+	s := section{
+		Function: f, Name: name, Capacity: f.capacityText(), Cost: f.costText(),
+		Figures:   slices.Collect(slices.Chunk(figures, (len(figures)+1)/2)),
+		Load:      template.HTML(r.loadChart(f).svg()),
+		Instances: template.HTML(r.instanceChart(f).svg()),
+		Latency:   template.HTML(r.latencyChart(f).svg()),
+	}
+	if len(f.Tree) > maxNodeRows {
+		s.Tree, s.AllRows = template.HTML(siteTree(f.Tree)), template.HTML(nodeTree(f.Tree))
+	} else if len(f.Tree) > 0 {
+		s.Tree = template.HTML(nodeTree(f.Tree))
+	}
+	return s
+}
+
+// some lists the first few names.
+func some(names []string) string {
+	const most = 6
+	if len(names) <= most {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+}

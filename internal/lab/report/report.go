@@ -8,6 +8,7 @@ package report
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -96,14 +97,16 @@ type Second struct {
 	Instances int   `json:"instances"` // the most at any moment in it
 }
 
-// Timeline is what the charts draw: one value for each StepS seconds.
+// Timeline is what the charts draw: one value for each step of the run.
 type Timeline struct {
 	StepS     float64   `json:"step_s"`
 	Offered   []float64 `json:"offered_rps"`
 	Good      []float64 `json:"good_rps"`
 	Instances []float64 `json:"instances"`
-	P50MS     []float64 `json:"p50_ms"` // 0 where nothing was answered
-	P99MS     []float64 `json:"p99_ms"`
+
+	LatencyStepS float64   `json:"latency_step_s"`
+	P50MS        []float64 `json:"p50_ms"` // 0 where nothing was answered
+	P99MS        []float64 `json:"p99_ms"`
 }
 
 // Forks counts new instances by how they got their memory.
@@ -170,6 +173,8 @@ type LinkSample struct {
 type Host struct {
 	CPUPct            float64 `json:"cpu_pct"`
 	GeneratorLagP99MS float64 `json:"generator_lag_p99_ms"`
+	// CPUSeconds covers the scored window, by kind of process.
+	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
 }
 
 // Promises counts violations; all should be 0.
@@ -217,7 +222,7 @@ func (r *Report) Err() error {
 	if len(reasons) == 0 {
 		return nil
 	}
-	return fmt.Errorf("%s", strings.Join(reasons, "; "))
+	return errors.New(strings.Join(reasons, "; "))
 }
 
 // Write leaves report.json and report.html in dir, which it creates.

@@ -71,9 +71,9 @@ const (
 	// Step is the resolution of a tally in time.
 	Step           = 100 * time.Millisecond
 	stepsPerSecond = int(time.Second / Step)
-	// maxSlices bounds the latency histograms kept over time, and with them
-	// the size of a long run's tally.
-	maxSlices = 120
+	// maxSlices bounds the latency histograms kept over time, which would
+	// otherwise be most of a tally's size.
+	maxSlices = 64
 )
 
 // A Tally counts what became of buyers, by the time they were due. The tallies

@@ -30,6 +30,8 @@ func (f *Function) figures() []figure {
 		{"time to capacity", f.capacityText()},
 		{"cost ratio", f.costText()},
 		{"peak instances", grouped(int64(f.PeakInstances))},
+		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
+		{"images held at the start", strconv.Itoa(f.StagedImages)},
 		{"forks: local / lazy / full", fmt.Sprintf("%d / %d / %d", f.Forks.Local, f.Forks.Lazy, f.Forks.Full)},
 		{"tree depth", strconv.Itoa(f.TreeDepth)},
 		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},
@@ -58,14 +60,17 @@ func (r *Report) figures() []figure {
 	if !r.Valid {
 		validity = "NO"
 	}
+	return append(r.fleetFigures(), figure{"promises", promises}, figure{"valid run", validity})
+}
+
+func (r *Report) fleetFigures() []figure {
 	return []figure{
+		{"automatic scale-outs / failed", fmt.Sprintf("%d / %d", r.AutomaticScaleOuts.Count, r.AutomaticScaleOuts.Failed)},
 		{"most images into a site", fmt.Sprintf("%.2f", r.Network.MaxImagesIntoSite)},
 		{"most images out of a node", fmt.Sprintf("%.2f", r.Network.MaxImagesOutOfNode)},
 		{"most links on a node", strconv.Itoa(r.Network.PeakLinks)},
 		{"host CPU", fmt.Sprintf("%.0f%%", r.Host.CPUPct)},
 		{"generator lag at p99", rounded(r.Host.GeneratorLagP99MS) + " ms"},
-		{"promises", promises},
-		{"valid run", validity},
 	}
 }
 
