@@ -1,0 +1,93 @@
+package main
+
+import (
+	"encoding/binary"
+	"fmt"
+	"strconv"
+	"text/template"
+)
+
+const (
+	venueCount  = 64
+	detailBytes = 2048 // an offer's seal and terms together
+	wordBytes   = 8
+)
+
+type venue struct {
+	name     string
+	feeCents uint64
+}
+
+type offer struct {
+	sku        string
+	venue      *venue
+	priceCents uint64
+	version    uint64
+	sold       uint64
+	seal       string // random bytes, as keys and signatures are
+	terms      string // text
+}
+
+type shop struct {
+	settings
+	bySKU   map[string]*offer
+	receipt *template.Template
+}
+
+func newShop(settings settings) *shop {
+	s := &shop{
+		settings: settings,
+		bySKU:    make(map[string]*offer, settings.offers),
+		receipt:  template.Must(template.New("receipt").Parse("Order {{.Order}}: {{.Quantity}} x {{.Venue}}, {{.TotalCents}} cents")),
+	}
+	var venues [venueCount]*venue
+	for i := range venues {
+		venues[i] = &venue{name: fmt.Sprint("Hall ", i), feeCents: 100 + 25*uint64(i)}
+	}
+	// Stepping by a large prime visits every offer once, and scatters neighbours.
+	const step = 1_000_003
+	writer, dataKey := newTermsWriter(), mix(mix(s.seed)^s.version)
+	sealBytes := s.randomWords * wordBytes
+	var buffer [detailBytes + wordBytes]byte
+	for n := range s.offers {
+		i := n * step % s.offers
+		base := mix(dataKey ^ i)
+		for j := range s.randomWords {
+			binary.LittleEndian.PutUint64(buffer[j*wordBytes:], mix(base+j))
+		}
+		writer.fill(buffer[sealBytes:], ^base)
+		details := string(buffer[:detailBytes])
+		o := &offer{
+			sku:        string(appendSKU(buffer[:0], i)),
+			venue:      venues[(base>>32)%venueCount],
+			priceCents: 1500 + base%18500,
+			version:    s.version,
+			seal:       details[:sealBytes],
+			terms:      details[sealBytes:],
+		}
+		s.bySKU[o.sku] = o
+	}
+	return s
+}
+
+func appendSKU(dst []byte, i uint64) []byte {
+	return strconv.AppendUint(append(dst, "LARK-"...), i, 10)
+}
+
+func (s *shop) find(i uint64) *offer {
+	var sku [32]byte
+	return s.bySKU[string(appendSKU(sku[:0], i))]
+}
+
+// mix is the SplitMix64 step.
+func mix(x uint64) uint64 {
+	x += 0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// word reads the jth 64-bit word of a string.
+func word(s string, j uint64) uint64 {
+	return binary.LittleEndian.Uint64([]byte(s[j*wordBytes : (j+1)*wordBytes]))
+}

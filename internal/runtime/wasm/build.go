@@ -1,0 +1,56 @@
+package wasm
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
+)
+
+// Build returns the function's module: the file that its manifest names, or
+// else the Go package in dir, built with the Go toolchain on this machine.
+func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
+	if fn.Module != "" {
+		return readModule(dir, fn.Module)
+	}
+	scratch, err := os.MkdirTemp("", "forktree-build-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(scratch)
+	const name = "function.wasm"
+	// c-shared makes a module that is called rather than run. The SDK needs
+	// -checklinkname=0 to reseed the Go runtime's random numbers.
+	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
+	cmd.Dir = dir
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
+	output, err := cmd.CombinedOutput()
+	if errors.Is(err, exec.ErrNotFound) {
+		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
+	}
+	return readModule(scratch, name)
+}
+
+func readModule(dir, path string) ([]byte, error) {
+	if !filepath.IsAbs(path) {
+		path = filepath.Join(dir, path)
+	}
+	module, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%w; build the module, or correct its path in %s", err, manifest.FileName)
+	}
+	if _, _, err := rewrite.Module(module); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return module, nil
+}

@@ -1,0 +1,105 @@
+package wasm
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
+	img := spec.Image
+	var state wire.State
+	if err := json.Unmarshal(img.Manifest().State, &state); err != nil || state.MemoryBytes != img.Manifest().MemoryBytes {
+		return nil, errors.New("the snapshot was not made by this runtime; deploy the function again")
+	}
+	in, err := r.newInstance(spec.ID, spec.Function, img) // it starts up while the code arrives
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { in.kill(context.Cause(ctx)) })
+	select {
+	case <-img.CodeReady():
+		err = in.restore(img.CodeFile(), img.MemoryFile(), state)
+	case <-in.gone:
+		err = in.causeOfDeath()
+	}
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cloning %s: %w", spec.Function.Name, in.postMortem(err))
+	}
+	return in, nil
+}
+
+// restore turns a blank process into a clone.
+func (in *instance) restore(code, memory *os.File, state wire.State) error {
+	in.turn.Lock()
+	defer in.turn.Unlock()
+	if err := in.load(time.Now().Add(max(in.fn.Timeout, leastStartTime)), code, memory, state); err != nil {
+		return err
+	}
+	return in.beginLife()
+}
+
+// leastStartTime is what a birth may take even if requests get less, since it
+// can include starting a process and fetching pages.
+const leastStartTime = 5 * time.Second
+
+// beginLife starts the guest afresh from its snapshot. The caller holds the turn.
+func (in *instance) beginLife() error {
+	in.stopWatching() // the former life's memory is never touched again
+	in.stopWatching = func() {}
+	in.lives++
+	life, err := json.Marshal(wire.Life{
+		Identity: fmt.Sprintf("%s/%d", in.id, in.lives),
+		Lazy:     in.image != nil && !closed(in.image.Whole()),
+	})
+	if err != nil {
+		return err
+	}
+	base, _, err := in.exchange(time.Now().Add(max(in.fn.Timeout, leastStartTime)), in.fn.MaxMessageBytes(), wire.Restore, life)
+	if len(base) == 8 {
+		in.base = uintptr(binary.LittleEndian.Uint64(base))
+	}
+	return err
+}
+
+// watch has the image serve the faults of a mapping that the worker just made.
+func (in *instance) watch(base uintptr) error {
+	files, err := in.conn.TakeFiles(1)
+	if err != nil {
+		return err
+	}
+	stop, err := in.image.Watch(files[0], base)
+	if err != nil {
+		files[0].Close()
+		return err
+	}
+	in.stopWatching()
+	in.stopWatching = func() {
+		stop()
+		files[0].Close()
+	}
+	return nil
+}
+
+// postMortem ends a process that failed to start, and explains err with what
+// it printed. That is for operators, so Invoke's errors leave it out.
+func (in *instance) postMortem(err error) error {
+	in.end()
+	if d, ok := errors.AsType[*death](err); ok {
+		err = d.cause
+	}
+	if words := in.output.lastWords(); words != "" {
+		return fmt.Errorf("%w, after printing %q", err, words)
+	}
+	return err
+}

@@ -1,0 +1,37 @@
+package wasm
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// WarmAndVisit is Warm, with a turn for the test at the cold-started parent
+// before it is captured. It says how long the start took, compiling aside.
+func WarmAndVisit(r runtime.Runtime, fn manifest.Function, module []byte, visit func(parent runtime.Instance, took time.Duration)) (snapshot.Contents, io.Closer, error) {
+	w := &warmup{runtime: r.(*wasmRuntime), ctx: context.Background(), fn: fn, module: module}
+	if err := w.inNewProcess(w.compile); err != nil {
+		return snapshot.Contents{}, w, err
+	}
+	began := time.Now()
+	err := w.inNewProcess(func(parent *instance) error {
+		deadline := began.Add(fn.WarmupTimeout)
+		if err := w.boot(parent, deadline); err != nil {
+			return err
+		}
+		if err := w.sample(parent, deadline); err != nil {
+			return err
+		}
+		visit(parent, time.Since(began))
+		return w.capture(parent, deadline)
+	})
+	if err != nil {
+		return snapshot.Contents{}, w, err
+	}
+	contents, err := w.contents()
+	return contents, w, err
+}

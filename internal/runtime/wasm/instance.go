@@ -1,0 +1,225 @@
+package wasm
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+var (
+	errKilled    = errors.New("it was killed")
+	errImageLost = errors.New("its image was lost")
+)
+
+// An instance is a process that has been given a function.
+type instance struct {
+	*process
+	id       string
+	fn       manifest.Function
+	image    *image.Image // nil during a deploy
+	outbound *outbound.Pool
+
+	// turn is held for a whole exchange with the process. It guards the
+	// connection and the fields below.
+	turn         sync.Mutex
+	lives        int
+	base         uintptr // where linear memory is mapped
+	stopWatching func()  // for the current life's faults, if it has any
+}
+
+func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Image) (*instance, error) {
+	p, err := r.blank()
+	if err != nil {
+		return nil, err
+	}
+	p.output.label("function", fn.Name, "instance", id)
+	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
+	go in.supervise()
+	return in, nil
+}
+
+// supervise kills the process if its image is lost, and cleans up after it.
+func (in *instance) supervise() {
+	var lost <-chan struct{}
+	if in.image != nil {
+		lost = in.image.Lost()
+	}
+	select {
+	case <-lost:
+		in.kill(errImageLost)
+		<-in.gone
+	case <-in.gone:
+	}
+	in.turn.Lock()
+	defer in.turn.Unlock()
+	in.stopWatching()
+	in.socket.Close()
+}
+
+func (in *instance) Kill()                 { in.kill(errKilled) }
+func (in *instance) Gone() <-chan struct{} { return in.gone }
+func (in *instance) PID() int              { return in.pid }
+
+// end kills the process and waits for it.
+func (in *instance) end() {
+	in.Kill()
+	<-in.gone
+}
+
+func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
+	in.turn.Lock()
+	response, worn, err := in.exchange(time.Now().Add(in.fn.Timeout), in.fn.MaxMessageBytes(), wire.Invoke, request)
+	if err == nil && in.imageLost() {
+		in.kill(errImageLost)
+		response, worn, err = nil, false, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
+	}
+	dst = append(dst, response...)
+	if !worn {
+		in.turn.Unlock()
+		return dst, err
+	}
+	// The caller has its answer now, and the next request waits for the turn.
+	go func() {
+		defer in.turn.Unlock()
+		_ = in.beginLife() // a failure kills the process, and Gone tells of it
+	}()
+	return dst, nil
+}
+
+func (in *instance) imageLost() bool { return in.image != nil && closed(in.image.Lost()) }
+
+func closed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// exchange gives one order, and serves the worker until it is carried out. The
+// result is valid for as long as the caller holds the turn. Any error kills the
+// process, and wraps one of package runtime's errors.
+func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) (result []byte, worn bool, err error) {
+	if in.imageLost() {
+		in.kill(errImageLost)
+	}
+	if in.ctx.Err() != nil {
+		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
+	}
+	_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does Send
+	if err := in.conn.Send(order, payload, files...); err != nil {
+		return nil, false, in.fail(runtime.ErrNotStarted, err)
+	}
+	for heard := false; ; heard = true {
+		kind, report, err := in.conn.Receive(limit)
+		switch {
+		case errors.Is(err, syscall.ECONNRESET) && !heard:
+			// The kernel says this only of a peer that left our bytes unread.
+			return nil, false, in.fail(runtime.ErrNotStarted, err)
+		case err != nil:
+		case kind == wire.Done || kind == wire.DoneAndWorn:
+			return report, kind == wire.DoneAndWorn, nil
+		case kind == wire.Failed:
+			err = failure(report[:min(len(report), maxLineBytes)])
+		case kind == wire.Fetch && len(report) >= 4:
+			err = in.fetch(deadline, report)
+		case kind == wire.Faults && order == wire.Restore && len(report) == 8 && in.image != nil:
+			err = in.watch(uintptr(binary.LittleEndian.Uint64(report)))
+		default:
+			err = fmt.Errorf("unexpected message %d", kind)
+		}
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			in.kill(runtime.ErrTimeout)
+			return nil, false, runtime.ErrTimeout
+		}
+		if err != nil {
+			return nil, false, in.fail(runtime.ErrCrashed, err)
+		}
+	}
+}
+
+// A failure is a worker's own account of why it gave up.
+type failure string
+
+func (f failure) Error() string { return string(f) }
+
+// fail kills the process, and explains err as well as it can.
+func (in *instance) fail(outcome, err error) error {
+	if hungUp(err) {
+		// It is already dying, and its exit status says more than the socket.
+		select {
+		case <-in.gone:
+		case <-time.After(100 * time.Millisecond):
+		}
+	}
+	in.kill(err)
+	if _, reported := err.(failure); !reported {
+		err = in.causeOfDeath()
+	}
+	return &death{outcome, err}
+}
+
+func (in *instance) causeOfDeath() error {
+	if cause := context.Cause(in.ctx); cause != context.Canceled || !closed(in.gone) {
+		return cause
+	}
+	return errors.New(in.exit)
+}
+
+// A death is the outcome of an exchange that killed the process, and its cause.
+type death struct{ outcome, cause error }
+
+func (d *death) Error() string { return d.outcome.Error() + ": " + d.cause.Error() }
+func (d *death) Unwrap() error { return d.outcome }
+
+func hungUp(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
+}
+
+// fetch makes an outbound call for the guest, which waits for it.
+func (in *instance) fetch(deadline time.Time, call []byte) error {
+	if in.imageLost() {
+		return errImageLost
+	}
+	timeout := time.Until(deadline)
+	if asked := time.Duration(binary.LittleEndian.Uint32(call)) * time.Millisecond; asked > 0 {
+		timeout = min(timeout, asked)
+	}
+	ctx, cancel := context.WithTimeout(in.ctx, timeout)
+	defer cancel()
+	response, err := in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, call[4:])
+	if err != nil {
+		return in.conn.Send(wire.FetchFailed, []byte(err.Error()))
+	}
+	return in.conn.Send(wire.Fetched, response)
+}
+
+// load gives the process its files. The state is zero for a cold start.
+func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.State) error {
+	setup, err := json.Marshal(wire.Setup{
+		Name:             in.fn.Name,
+		Env:              in.fn.Env,
+		MemoryLimitBytes: in.fn.MemoryLimitBytes,
+		DirtyBudgetBytes: in.fn.DirtyBudgetBytes,
+		MaxMessageBytes:  in.fn.MaxMessageBytes(),
+		State:            state,
+	})
+	if err == nil {
+		_, _, err = in.exchange(deadline, in.fn.MaxMessageBytes(), wire.Load, setup, code, memory)
+	}
+	return err
+}

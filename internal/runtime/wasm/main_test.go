@@ -1,0 +1,115 @@
+package wasm_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+)
+
+func TestMain(m *testing.M) {
+	wasm.RunWorkerIfAsked()
+	os.Exit(m.Run())
+}
+
+// patience bounds waits that only a bug makes long.
+const patience = time.Minute
+
+// A subject is a function with an image to clone it from.
+type subject struct {
+	fn    manifest.Function
+	image *image.Image
+}
+
+func newSubject(t testing.TB, fn manifest.Function, module []byte) subject {
+	t.Helper()
+	return subject{fn, imagetest.New(t, wasmtest.Warm(t, fn, module))}
+}
+
+func unruly(t testing.TB) subject {
+	t.Helper()
+	fn, module := wasmtest.Unruly(t)
+	fn.Timeout = patience
+	return newSubject(t, fn, module)
+}
+
+var clones atomic.Int64
+
+func (s subject) spec() runtime.CloneSpec {
+	return runtime.CloneSpec{ID: fmt.Sprint("clone-", clones.Add(1)), Function: s.fn, Image: s.image}
+}
+
+func (s subject) clone(t testing.TB) runtime.Instance {
+	t.Helper()
+	instance, err := wasmtest.Runtime().Clone(t.Context(), s.spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { end(instance) })
+	return instance
+}
+
+func end(instance runtime.Instance) {
+	instance.Kill()
+	<-instance.Gone()
+}
+
+// get returns the body of a 200 answer.
+func get(t testing.TB, instance runtime.Instance, uri string) string {
+	t.Helper()
+	response, err := wasmtest.Get(instance, uri)
+	if err != nil || response.Status != 200 {
+		t.Fatalf("GET %s: status %d, body %q, error %v", uri, response.Status, response.Body, err)
+	}
+	return string(response.Body)
+}
+
+// scan reads the words of an answer into values.
+func scan(t testing.TB, instance runtime.Instance, uri string, values ...any) {
+	t.Helper()
+	if _, err := fmt.Sscan(get(t, instance, uri), values...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func awaitGone(t testing.TB, instance runtime.Instance) {
+	t.Helper()
+	select {
+	case <-instance.Gone():
+	case <-time.After(patience):
+		t.Fatal("the process is still there")
+	}
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+var anonymousPattern = regexp.MustCompile(`RssAnon:\s*(\d+) kB`)
+
+// privateMB is the memory that the process shares with no other.
+func privateMB(t testing.TB, pid int) float64 {
+	t.Helper()
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	match := anonymousPattern.FindSubmatch(status)
+	if match == nil {
+		t.Fatalf("no memory figures for process %d: %v", pid, err)
+	}
+	kilobytes, _ := strconv.ParseFloat(string(match[1]), 64)
+	return kilobytes / 1024
+}

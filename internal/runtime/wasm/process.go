@@ -1,0 +1,122 @@
+package wasm
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	goruntime "runtime"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+// workerEnv is all that a worker inherits. The second processor is for
+// discarding a former life, and the collector is set to keep a small heap.
+var workerEnv = []string{"GOMAXPROCS=2", "GOGC=25"}
+
+// A process is a worker, seen from the node.
+type process struct {
+	pid    int
+	socket *net.UnixConn
+	conn   *wire.Conn
+	output *output
+
+	ctx  context.Context // ends when the process is killed or dies
+	kill context.CancelCauseFunc
+	gone chan struct{}
+	exit string // how it ended; set before gone is closed
+}
+
+func (r *wasmRuntime) spawn() (*process, error) {
+	r.mu.Lock()
+	if r.ctx.Err() != nil {
+		r.mu.Unlock()
+		return nil, errClosed
+	}
+	r.running.Add(1)
+	r.mu.Unlock()
+
+	p := &process{output: &output{log: r.log}, gone: make(chan struct{})}
+	p.ctx, p.kill = context.WithCancelCause(r.ctx)
+	cmd, err := p.start()
+	if err != nil {
+		p.kill(err)
+		r.running.Done()
+		return nil, fmt.Errorf("starting an instance's process: %w", err)
+	}
+	go func() {
+		defer r.running.Done()
+		_ = cmd.Wait() // a worker never ends well
+		p.exit = cmd.ProcessState.String()
+		p.kill(nil)
+		close(p.gone)
+	}()
+	return p, nil
+}
+
+func (p *process) start() (*exec.Cmd, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	ours, theirs := os.NewFile(uintptr(fds[0]), "node"), os.NewFile(uintptr(fds[1]), "worker")
+	defer ours.Close()
+	defer theirs.Close()
+	conn, err := net.FileConn(ours)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.CommandContext(p.ctx, "/proc/self/exe")
+	cmd.Args = []string{wire.WorkerName}
+	cmd.Env = workerEnv
+	cmd.Stderr = p.output
+	cmd.ExtraFiles = []*os.File{theirs}
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	started := make(chan error)
+	lastingThreads() <- func() { started <- cmd.Start() }
+	if err := <-started; err != nil {
+		conn.Close()
+		return nil, err
+	}
+	p.pid, p.socket = cmd.Process.Pid, conn.(*net.UnixConn)
+	p.conn = wire.NewConn(polledSocket{p.socket})
+	return cmd, nil
+}
+
+// lastingThreads runs functions on threads that live as long as the node.
+// The kernel sends the parent-death signal when the thread that started a
+// process ends, and Go ends threads when it likes.
+var lastingThreads = sync.OnceValue(func() chan<- func() {
+	const threads = 4 // each is blocked until its child has called exec
+	work := make(chan func())
+	for range threads {
+		go func() {
+			goruntime.LockOSThread()
+			for f := range work {
+				f()
+			}
+		}()
+	}
+	return work
+})
+
+// A polledSocket waits in Go's poller, so it has deadlines and holds no thread.
+type polledSocket struct{ conn *net.UnixConn }
+
+func (s polledSocket) Read(data, control []byte) (n, controlBytes int, err error) {
+	n, controlBytes, _, _, err = s.conn.ReadMsgUnix(data, control)
+	return n, controlBytes, err
+}
+
+func (s polledSocket) Write(data, control []byte) (n int, err error) {
+	if control == nil {
+		return s.conn.Write(data)
+	}
+	n, _, err = s.conn.WriteMsgUnix(data, control, nil)
+	return n, err
+}

@@ -1,0 +1,103 @@
+// Package wasm runs functions as WebAssembly, one confined process for each
+// instance. A snapshot is the compiled code, linear memory and the globals.
+//
+// This package is the node's side. Package worker is the process at the other
+// end, and package wire is what the two say.
+package wasm
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/worker"
+	"github.com/forktree/forktree/internal/sandbox"
+)
+
+// RunWorkerIfAsked must be the first call in main and in TestMain. In a worker
+// process it never returns.
+func RunWorkerIfAsked() { worker.RunIfAsked() }
+
+// Config holds the runtime's settings. The zero value works.
+type Config struct {
+	Waiting int          // blank processes kept ready for Clone
+	Log     *slog.Logger // also gets what functions print
+}
+
+var errClosed = errors.New("the runtime is closed")
+
+type wasmRuntime struct {
+	log      *slog.Logger
+	outbound *outbound.Pool
+	code     codeCache
+	waiting  chan *process // each keeper offers one
+
+	ctx     context.Context // ends at Close, and every process with it
+	cancel  context.CancelFunc
+	mu      sync.Mutex // orders additions to running before Close's wait
+	running sync.WaitGroup
+}
+
+// New starts a runtime. Closing it kills all its processes.
+func New(config Config) (runtime.Runtime, error) {
+	if config.Waiting < 0 {
+		return nil, errors.New("the number of waiting processes cannot be negative")
+	}
+	r := &wasmRuntime{log: cmp.Or(config.Log, slog.Default()), outbound: outbound.NewPool(), waiting: make(chan *process)}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	if !sandbox.HasLandlock() {
+		r.log.Warn("this kernel has no Landlock, so instances are confined by seccomp alone; add landlock to the lsm= boot parameter")
+	}
+	for range config.Waiting {
+		r.running.Go(r.keepOneWaiting)
+	}
+	return r, nil
+}
+
+func (r *wasmRuntime) Close() error {
+	r.mu.Lock()
+	r.cancel()
+	r.mu.Unlock()
+	r.running.Wait()
+	r.outbound.Close()
+	r.code.clear()
+	return nil
+}
+
+func (r *wasmRuntime) keepOneWaiting() {
+	const (
+		refillDelay = 20 * time.Millisecond // the clone that was just made needs the processor more
+		retryDelay  = time.Second
+	)
+	for r.ctx.Err() == nil {
+		delay := retryDelay
+		if p, err := r.spawn(); err == nil {
+			select {
+			case r.waiting <- p:
+				delay = refillDelay
+			case <-p.gone:
+			}
+		} else if r.ctx.Err() == nil {
+			r.log.Warn("cannot start a waiting process", "error", err)
+		}
+		select {
+		case <-time.After(delay):
+		case <-r.ctx.Done():
+		}
+	}
+}
+
+// blank returns a process that has not been given anything yet.
+func (r *wasmRuntime) blank() (*process, error) {
+	select {
+	case p := <-r.waiting:
+		return p, nil
+	default:
+		return r.spawn()
+	}
+}

@@ -1,0 +1,216 @@
+package wasm
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A warmup takes a module to a snapshot, with a new process for each step.
+type warmup struct {
+	runtime *wasmRuntime
+	ctx     context.Context
+	fn      manifest.Function
+	module  []byte
+
+	code, memory *os.File
+	state        wire.State
+	hot          []int64
+}
+
+func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+	if err := fn.Validate(); err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	if progress == nil {
+		progress = func(string) {}
+	}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module}
+	steps := []struct {
+		name string
+		run  func(*instance) error
+	}{
+		{"compiling", w.compile},
+		{"warming up", w.coldStart},
+		{"trying a clone", w.tryClone},
+	}
+	for _, step := range steps {
+		progress(step.name)
+		if err := w.inNewProcess(step.run); err != nil {
+			w.Close()
+			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	contents, err := w.contents()
+	if err != nil {
+		w.Close()
+		return snapshot.Contents{}, nil, err
+	}
+	return contents, w, nil
+}
+
+func (w *warmup) Close() error {
+	// Closing a nil file does no harm, and neither file has anything to flush.
+	w.code.Close()
+	w.memory.Close()
+	return nil
+}
+
+// inNewProcess runs a step, and returns only when its process is gone.
+func (w *warmup) inNewProcess(step func(*instance) error) error {
+	in, err := w.runtime.newInstance("warm-up", w.fn, nil)
+	if err != nil {
+		return err
+	}
+	defer in.end()
+	defer context.AfterFunc(w.ctx, in.Kill)()
+	if err = step(in); err == nil {
+		return nil
+	}
+	if w.ctx.Err() != nil {
+		return context.Cause(w.ctx)
+	}
+	if err = in.postMortem(err); strings.Contains(err.Error(), "out of memory") {
+		return fmt.Errorf("%w; raise memory_limit_mb in the manifest", err)
+	}
+	return err
+}
+
+// order gives an order outside the request path, and returns a result that
+// stays valid until the next.
+func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload []byte) ([]byte, error) {
+	in.turn.Lock()
+	defer in.turn.Unlock()
+	result, _, err := in.exchange(deadline, limit, kind, payload)
+	return result, err
+}
+
+func (w *warmup) compile(in *instance) (err error) {
+	const maxCodeBytes, maxCompileTime = 1 << 30, 10 * time.Minute
+	w.code, err = w.runtime.code.open(w.module, func() ([]byte, error) {
+		return in.order(time.Now().Add(maxCompileTime), maxCodeBytes, wire.Compile, w.module)
+	})
+	return err
+}
+
+// coldStart leaves the guest's memory in w.memory. The guest answers the sample
+// first, so that whatever it sets up on first use is in the snapshot too.
+func (w *warmup) coldStart(in *instance) error {
+	deadline := time.Now().Add(w.fn.WarmupTimeout)
+	err := w.boot(in, deadline)
+	if err == nil {
+		err = w.sample(in, deadline)
+	}
+	if err == nil {
+		err = w.capture(in, deadline)
+	}
+	if errors.Is(err, runtime.ErrTimeout) {
+		return fmt.Errorf("it had not finished after %v; fix the function's start-up, or raise warmup_timeout in the manifest", w.fn.WarmupTimeout)
+	}
+	return err
+}
+
+func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
+	if w.memory, err = newMemoryFile("forktree-warmup"); err != nil {
+		return err
+	}
+	if err := w.memory.Truncate(w.fn.MemoryLimitBytes); err != nil { // pages cost nothing until they are touched
+		return err
+	}
+	in.turn.Lock()
+	err = in.load(deadline, w.code, w.memory, wire.State{})
+	in.turn.Unlock()
+	if err == nil {
+		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Boot, w.module)
+	}
+	return err
+}
+
+func (w *warmup) capture(in *instance, deadline time.Time) error {
+	state, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Capture, nil)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(state, &w.state); err != nil {
+		return err
+	}
+	if w.state.MemoryBytes <= 0 || w.state.MemoryBytes > w.fn.MemoryLimitBytes {
+		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", w.state.MemoryBytes)
+	}
+	in.end() // sealing needs its writable mapping gone
+	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {
+		return err
+	}
+	return seal(w.memory)
+}
+
+func (w *warmup) sample(in *instance, deadline time.Time) error {
+	answer, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Invoke, w.fn.SampleRequest())
+	if err != nil {
+		return err
+	}
+	response, err := abi.ParseResponse(answer)
+	if err != nil {
+		return fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
+	}
+	if response.Status >= 500 {
+		return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest", response.Status, response.Body)
+	}
+	return nil
+}
+
+// tryClone proves that the capture restores, and sees which memory a new clone
+// needs first.
+func (w *warmup) tryClone(in *instance) error {
+	if err := in.restore(w.code, w.memory, w.state); err != nil {
+		return err
+	}
+	w.noteTouched(in)
+	if err := w.sample(in, time.Now().Add(max(w.fn.Timeout, leastStartTime))); err != nil {
+		return err
+	}
+	w.noteTouched(in)
+	return nil
+}
+
+func (w *warmup) contents() (snapshot.Contents, error) {
+	code, err := w.code.Stat()
+	if err != nil {
+		return snapshot.Contents{}, err
+	}
+	state, err := json.Marshal(w.state)
+	return snapshot.Contents{
+		Runtime: manifest.RuntimeWasm,
+		Code:    io.NewSectionReader(w.code, 0, code.Size()),
+		Memory:  io.NewSectionReader(w.memory, 0, w.state.MemoryBytes),
+		State:   state,
+		Hot:     w.hot,
+	}, err
+}
+
+func newMemoryFile(name string) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, os.NewSyscallError("memfd_create", err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// seal makes a memory file unchangeable, whoever holds it.
+func seal(file *os.File) error {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW)
+	return os.NewSyscallError("sealing a memory file", err)
+}

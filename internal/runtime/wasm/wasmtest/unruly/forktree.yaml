@@ -1,0 +1,4 @@
+name: unruly
+memory_limit_mb: 256
+env:
+  START: normal

@@ -1,0 +1,144 @@
+// Unruly is a function for tests. These paths misbehave:
+//
+//	/spin  /panic  /trap  /exit  /hog (memory)  /recurse  /flood (the log)
+//
+// These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
+// /crumbs, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other path
+// echoes the request.
+//
+// START=panic, spin or hog spoils the warm-up, START=bad-clone the after-clone
+// hook, and START=holes leaves a heap full of small gaps.
+package main
+
+import (
+	cryptorand "crypto/rand"
+	"fmt"
+	"hash/maphash"
+	"io"
+	oldrand "math/rand"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"time"
+	"unsafe"
+
+	"github.com/forktree/forktree/sdk"
+)
+
+var (
+	snapshotAt       time.Time
+	requests, births int
+	kept             [][]byte
+	garbage          []byte
+)
+
+var misdeeds = map[string]func(){
+	"spin": func() {
+		for {
+			requests++
+		}
+	},
+	"hog": func() {
+		for {
+			kept = append(kept, make([]byte, 8<<20))
+		}
+	},
+	"panic":   func() { panic("on purpose") },
+	"trap":    func() { *(*byte)(unsafe.Add(unsafe.Pointer(&requests), 3<<30)) = 1 },
+	"exit":    func() { os.Exit(3) },
+	"recurse": func() { recurse(0) },
+	"flood": func() {
+		for range 2000 {
+			fmt.Println(strings.Repeat("x", 4000))
+		}
+	},
+	"holes": func() {
+		for range 1 << 20 {
+			kept = append(kept, make([]byte, 64))
+		}
+		for i := 0; i < len(kept); i += 64 { // one gap in every 4 KiB
+			kept[i] = nil
+		}
+	},
+}
+
+func recurse(depth int) int { return recurse(depth+1) + 1 }
+
+func init() {
+	if misdeed := misdeeds[os.Getenv("START")]; misdeed != nil {
+		misdeed()
+	}
+	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot
+	sdk.BeforeSnapshot(func() { snapshotAt, requests = time.Now(), 0 })
+	sdk.AfterClone(func() {
+		births++
+		if os.Getenv("START") == "bad-clone" {
+			panic("on purpose")
+		}
+	})
+	sdk.Handle(http.HandlerFunc(serve))
+}
+
+func main() {}
+
+func serve(w http.ResponseWriter, r *http.Request) {
+	requests++
+	number := func(name string) int {
+		n, _ := strconv.Atoi(r.FormValue(name))
+		return n
+	}
+	switch name := strings.TrimPrefix(r.URL.Path, "/"); name {
+	case "random":
+		fmt.Fprintln(w, oldrand.Uint64(), rand.Uint64(), cryptorand.Text(), maphash.String(maphash.MakeSeed(), ""))
+	case "clock":
+		fmt.Fprintln(w, int64(time.Since(snapshotAt)), time.Now().UnixNano()-snapshotAt.UnixNano())
+	case "life":
+		fmt.Fprintln(w, sdk.Identity(), births, requests)
+	case "memory":
+		var stats runtime.MemStats
+		runtime.ReadMemStats(&stats)
+		fmt.Fprintln(w, stats.NumGC, stats.Sys)
+	case "garbage":
+		if r.FormValue("collect") != "" {
+			debug.SetGCPercent(10)
+		}
+		for range number("kb") {
+			garbage = append(make([]byte, 0, 1<<10), 1)
+		}
+	case "crumbs":
+		for range 8192 {
+			garbage = append(make([]byte, 0, 64), 1)
+		}
+	case "sleep":
+		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
+	case "bytes":
+		w.Write(make([]byte, number("n")))
+	case "fetch":
+		fetch(w, r.FormValue("url"), time.Duration(number("ms"))*time.Millisecond)
+	case "file":
+		_, err := os.ReadFile("/etc/passwd")
+		fmt.Fprint(w, err)
+	default:
+		if misdeed := misdeeds[name]; misdeed != nil {
+			misdeed()
+		}
+		w.Header()["Echo"] = r.Header["Echo"]
+		fmt.Fprintln(w, r.Method, r.Host, r.URL)
+		io.Copy(w, r.Body)
+	}
+}
+
+func fetch(w http.ResponseWriter, url string, timeout time.Duration) {
+	response, err := (&http.Client{Timeout: timeout}).Get(url)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer response.Body.Close()
+	w.WriteHeader(response.StatusCode)
+	io.Copy(w, response.Body)
+}

@@ -1,0 +1,150 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	headerBytes = 5        // the kind, then the payload's length
+	bufferBytes = 16 << 10 // a frame this small costs one system call and no allocation
+	maxFiles    = 2
+)
+
+// A Socket is one end of a Unix stream socket. Read and Write may be partial.
+type Socket interface {
+	Read(data, control []byte) (n, controlBytes int, err error)
+	Write(data, control []byte) (n int, err error)
+}
+
+// A Conn carries frames. It is for one goroutine at a time.
+type Conn struct {
+	socket  Socket
+	out     []byte
+	in      []byte
+	unread  []byte // the part of in that has arrived and is not yet returned
+	control []byte
+	files   []*os.File
+}
+
+// NewConn frames a socket.
+func NewConn(socket Socket) *Conn {
+	return &Conn{
+		socket:  socket,
+		out:     make([]byte, 0, bufferBytes),
+		in:      make([]byte, bufferBytes),
+		control: make([]byte, unix.CmsgSpace(4*maxFiles)),
+	}
+}
+
+// Send writes one frame, and lends the peer the files.
+func (c *Conn) Send(kind Kind, payload []byte, files ...*os.File) error {
+	var control []byte
+	if len(files) > 0 {
+		fds := make([]int, len(files))
+		for i, file := range files {
+			// File.Fd would switch the file to blocking mode, for every holder.
+			raw, err := file.SyscallConn()
+			if err == nil {
+				err = raw.Control(func(fd uintptr) { fds[i] = int(fd) })
+			}
+			if err != nil {
+				return err
+			}
+		}
+		control = unix.UnixRights(fds...)
+		defer runtime.KeepAlive(files)
+	}
+	head := binary.LittleEndian.AppendUint32(append(c.out[:0], byte(kind)), uint32(len(payload)))
+	fits := min(len(payload), cap(head)-len(head))
+	if err := c.write(append(head, payload[:fits]...), control); err != nil {
+		return err
+	}
+	return c.write(payload[fits:], nil)
+}
+
+func (c *Conn) write(data, control []byte) error {
+	for len(data) > 0 {
+		n, err := c.socket.Write(data, control)
+		if err != nil {
+			return err
+		}
+		data, control = data[n:], nil
+	}
+	return nil
+}
+
+// Receive reads one frame of at most limit bytes. The payload is valid until
+// the next Receive.
+func (c *Conn) Receive(limit int) (Kind, []byte, error) {
+	header, err := c.next(headerBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	kind, size := Kind(header[0]), int(binary.LittleEndian.Uint32(header[1:]))
+	if size > limit {
+		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, limit)
+	}
+	payload, err := c.next(size)
+	return kind, payload, err
+}
+
+func (c *Conn) next(size int) ([]byte, error) {
+	if len(c.unread) < size {
+		buffer := c.in
+		if size > len(buffer) {
+			buffer = make([]byte, size)
+		}
+		have := copy(buffer, c.unread)
+		for have < size {
+			n, err := c.read(buffer[have:])
+			if err != nil {
+				return nil, err
+			}
+			have += n
+		}
+		c.unread = buffer[:have]
+	}
+	data := c.unread[:size]
+	c.unread = c.unread[size:]
+	return data, nil
+}
+
+func (c *Conn) read(data []byte) (int, error) {
+	n, controlBytes, err := c.socket.Read(data, c.control)
+	if err != nil {
+		return 0, err
+	}
+	if controlBytes > 0 {
+		messages, _ := unix.ParseSocketControlMessage(c.control[:controlBytes]) // the kernel wrote them
+		for i := range messages {
+			fds, _ := unix.ParseUnixRights(&messages[i])
+			for _, fd := range fds {
+				c.files = append(c.files, os.NewFile(uintptr(fd), "passed"))
+			}
+		}
+		if len(c.files) > maxFiles {
+			return 0, errors.New("too many files were passed")
+		}
+	}
+	if n == 0 {
+		return 0, io.EOF
+	}
+	return n, nil
+}
+
+// TakeFiles hands over the files that have arrived, which must number want.
+func (c *Conn) TakeFiles(want int) ([]*os.File, error) {
+	if len(c.files) != want {
+		return nil, fmt.Errorf("%d files were passed instead of %d; is the limit on open files too low?", len(c.files), want)
+	}
+	files := c.files
+	c.files = nil
+	return files, nil
+}

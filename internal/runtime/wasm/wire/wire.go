@@ -1,0 +1,61 @@
+// Package wire is what a node and one of its worker processes say to each
+// other over a socket pair. The node sends one order at a time, and the worker
+// ends it with Done or Failed. In between, it may send Faults and Fetch.
+package wire
+
+import "time"
+
+// WorkerName is a worker's argv[0], and is how it knows that it is one.
+const WorkerName = "forktree-worker"
+
+// WorkerFD is the worker's end of the socket pair.
+const WorkerFD = 3
+
+// A Kind says what a frame holds.
+type Kind uint8
+
+// Orders, from the node.
+const (
+	Compile Kind = iota + 1 // a module; Done holds its machine code
+	Load                    // Setup, with the code and memory files
+	Boot                    // the module, for its data; runs the cold start
+	Capture                 // Done holds the State
+	Restore                 // Life; starts an instance from the snapshot, in place of any before it
+	Invoke                  // a request; Done holds the response
+)
+
+// Reports, from the worker, and the node's replies to Fetch.
+const (
+	Done        Kind = iota + 16
+	DoneAndWorn      // like Done, and the instance is past its dirty budget
+	Failed           // why; the worker then exits
+	Faults           // a uint64 base address, with the userfaultfd that watches it
+	Fetch            // a uint32 timeout in milliseconds (0 for none), then an outbound request
+	Fetched          // its response
+	FetchFailed      // why there is none
+)
+
+// Setup holds what stays the same for all of a worker's lives.
+type Setup struct {
+	Name             string
+	Env              map[string]string
+	MemoryLimitBytes int64
+	DirtyBudgetBytes int64
+	MaxMessageBytes  int
+	State            State // zero before a cold start
+}
+
+// State is all of a snapshot that is neither code nor memory.
+type State struct {
+	MemoryBytes int64
+	Globals     []uint64      // the bits of each mutable global, in order
+	Monotonic   time.Duration // the guest's clocks at the capture
+	Wall        time.Duration // since 1970
+}
+
+// A Life is one stretch of a clone's existence, from the snapshot to rebirth.
+// Done holds the uint64 address of its linear memory.
+type Life struct {
+	Identity string // as the guest is told it
+	Lazy     bool   // parts of the memory file may be missing
+}

@@ -1,0 +1,156 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"strings"
+
+	"github.com/bytecodealliance/wasmtime-go/v48"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
+)
+
+// What a guest exports; docs/guest-interface.md says what each is for.
+const (
+	memoryExport     = "memory"
+	initializeExport = "_initialize"
+	snapshotExport   = "forktree_snapshot"
+	cloneExport      = "forktree_clone"
+	handleExport     = "forktree_handle"
+)
+
+const (
+	wasmPageBytes    = 64 << 10
+	maxTableElements = 1 << 20
+)
+
+// A guest is one wasmtime instance. Its linear memory never moves: wasmtime
+// reserves all 4 GiB of addresses, and growing only changes their protection.
+type guest struct {
+	store    *wasmtime.Store
+	instance *wasmtime.Instance
+	memory   *wasmtime.Memory
+	handle   *wasmtime.Func
+	view     []byte // the memory, at the size it had when last asked
+
+	// faults is the userfaultfd of a lazy clone. It must outlive the mapping:
+	// once no process holds it, missing pages read as zeros.
+	faults *os.File
+}
+
+func (w *worker) instantiate() (*guest, error) {
+	store := wasmtime.NewStore(w.engine)
+	store.Limiter(w.setup.MemoryLimitBytes, maxTableElements, 1, 16, 1)
+	instance, err := w.linker.Instantiate(store, w.module)
+	if err != nil {
+		return nil, fmt.Errorf("the module does not fit memory_limit_mb or docs/guest-interface.md: %w", err)
+	}
+	g := &guest{
+		store:    store,
+		instance: instance,
+		memory:   instance.GetExport(store, memoryExport).Memory(),
+		handle:   instance.GetFunc(store, handleExport),
+	}
+	g.view = g.memory.UnsafeData(store)
+	return g, nil
+}
+
+func (g *guest) call(f *wasmtime.Func, args ...any) error {
+	_, err := f.Call(g.store, args...)
+	if err == nil {
+		return nil
+	}
+	// The cause comes last, after a backtrace of bare function numbers.
+	text := strings.TrimSpace(strings.TrimRight(err.Error(), "\x00"))
+	return errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
+}
+
+func (g *guest) callIfExported(name string, args ...any) error {
+	if f := g.instance.GetFunc(g.store, name); f != nil {
+		return g.call(f, args...)
+	}
+	return nil
+}
+
+// bytes returns part of linear memory. It must never be passed to a system
+// call, which would fail on a page that has not arrived instead of waiting.
+func (g *guest) bytes(offset, size uint64) ([]byte, error) {
+	if offset+size > uint64(len(g.view)) {
+		if g.view = g.memory.UnsafeData(g.store); offset+size > uint64(len(g.view)) {
+			return nil, errors.New("the function passed an address outside its memory")
+		}
+	}
+	return g.view[offset : offset+size], nil
+}
+
+func (g *guest) mutableGlobals() []*wasmtime.Global {
+	var globals []*wasmtime.Global
+	for i := 0; ; i++ {
+		exported := g.instance.GetExport(g.store, rewrite.GlobalExport(i))
+		if exported == nil {
+			return globals
+		}
+		if global := exported.Global(); global.Type(g.store).Mutable() {
+			globals = append(globals, global)
+		}
+	}
+}
+
+func (g *guest) saveGlobals() ([]uint64, error) {
+	var saved []uint64
+	for _, global := range g.mutableGlobals() {
+		switch value := global.Get(g.store); value.Kind() {
+		case wasmtime.KindI32:
+			saved = append(saved, uint64(value.I32()))
+		case wasmtime.KindI64:
+			saved = append(saved, uint64(value.I64()))
+		case wasmtime.KindF32:
+			saved = append(saved, uint64(math.Float32bits(value.F32())))
+		case wasmtime.KindF64:
+			saved = append(saved, math.Float64bits(value.F64()))
+		default:
+			return nil, errors.New("a mutable global is not a number, so no snapshot can hold it; keep such state in memory")
+		}
+	}
+	return saved, nil
+}
+
+func (g *guest) restoreGlobals(saved []uint64) error {
+	globals := g.mutableGlobals()
+	if len(globals) != len(saved) {
+		return fmt.Errorf("the snapshot has %d globals and its code %d", len(saved), len(globals))
+	}
+	for i, global := range globals {
+		value := wasmtime.ValI64(int64(saved[i]))
+		switch global.Get(g.store).Kind() {
+		case wasmtime.KindI32:
+			value = wasmtime.ValI32(int32(saved[i]))
+		case wasmtime.KindF32:
+			value = wasmtime.ValF32(math.Float32frombits(uint32(saved[i])))
+		case wasmtime.KindF64:
+			value = wasmtime.ValF64(math.Float64frombits(saved[i]))
+		}
+		if err := global.Set(g.store, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discard frees a guest that will not run again, while its successor runs.
+func (g *guest) discard() {
+	// Unmapping it all at once would hold the address space's lock, and so
+	// stop the successor's memory from growing, for tens of milliseconds.
+	const step = 4 << 20
+	memory := g.memory.UnsafeData(g.store)
+	for end := len(memory); end > 0; end -= step { // from the top, where most dirty pages are
+		_ = unix.Madvise(memory[max(end-step, 0):end], unix.MADV_DONTNEED) // Close frees whatever is left
+	}
+	g.store.Close()
+	if g.faults != nil {
+		g.faults.Close()
+	}
+}

@@ -1,0 +1,105 @@
+package worker
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+// boot is a cold start. Linear memory is a shared mapping of the memory file,
+// so the capture is in the node's hands without being copied.
+func (w *worker) boot(module []byte) (err error) {
+	_, data, err := rewrite.Module(module)
+	if err != nil {
+		return err
+	}
+	if w.guest, err = w.instantiate(); err != nil {
+		return err
+	}
+	g := w.guest
+	// What lies past the current size stays out of bounds until the guest grows.
+	_, err = unix.MmapPtr(int(w.memory.Fd()), 0, g.memory.Data(g.store), uintptr(w.setup.MemoryLimitBytes), unix.PROT_NONE, unix.MAP_SHARED|unix.MAP_FIXED)
+	if err == nil {
+		err = unix.Mprotect(g.view, unix.PROT_READ|unix.PROT_WRITE)
+	}
+	if err != nil {
+		return fmt.Errorf("mapping linear memory: %w", err)
+	}
+	for _, segment := range data {
+		place, err := g.bytes(uint64(segment.Offset), uint64(len(segment.Bytes)))
+		if err != nil {
+			return errors.New("a data segment lies outside the module's memory")
+		}
+		copy(place, segment.Bytes)
+	}
+	if err := g.callIfExported(rewrite.StartExport); err != nil {
+		return err
+	}
+	return g.callIfExported(initializeExport)
+}
+
+// capture happens between calls, when no guest state is on the native stack.
+func (w *worker) capture() ([]byte, error) {
+	g := w.guest
+	if err := g.callIfExported(snapshotExport); err != nil {
+		return nil, err
+	}
+	globals, err := g.saveGlobals()
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(wire.State{
+		MemoryBytes: int64(g.memory.DataSize(g.store)),
+		Globals:     globals,
+		Monotonic:   w.clock.monotonic(),
+		Wall:        w.clock.wall(),
+	})
+}
+
+// restore starts a life. A rebirth makes a new instance rather than rewinding
+// the old one, because linear memory cannot shrink.
+func (w *worker) restore(order []byte) (base []byte, err error) {
+	var life wire.Life
+	if err := json.Unmarshal(order, &life); err != nil {
+		return nil, err
+	}
+	g, err := w.instantiate()
+	if err != nil {
+		return nil, err
+	}
+	state := w.setup.State
+	if _, err := g.memory.Grow(g.store, uint64(state.MemoryBytes-int64(len(g.view)))/wasmPageBytes); err != nil {
+		return nil, fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
+	}
+	address := uintptr(g.memory.Data(g.store))
+	if g.faults, err = image.MapPrivate(w.memory, address, state.MemoryBytes, life.Lazy); err != nil {
+		return nil, err
+	}
+	base = binary.LittleEndian.AppendUint64(nil, uint64(address))
+	if life.Lazy {
+		if err := w.conn.Send(wire.Faults, base, g.faults); err != nil {
+			return nil, err
+		}
+	}
+	if err := g.restoreGlobals(state.Globals); err != nil {
+		return nil, err
+	}
+	old := w.guest
+	w.guest, w.input = g, []byte(life.Identity)
+	if err := g.callIfExported(cloneExport, int32(len(w.input))); err != nil {
+		return nil, err
+	}
+	if old == nil {
+		w.meter.start(w.setup.DirtyBudgetBytes)
+	} else {
+		w.meter.suspendDuring(old.discard)
+	}
+	return base, nil
+}

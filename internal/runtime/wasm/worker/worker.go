@@ -1,0 +1,162 @@
+// Package worker is the process that holds one instance of a function. It is
+// the node's own binary, started again under another name, and it is the only
+// package that knows wasmtime.
+package worker
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"os/signal"
+	"runtime"
+
+	"github.com/bytecodealliance/wasmtime-go/v48"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/sandbox"
+)
+
+// RunIfAsked never returns in a process that was started as a worker.
+func RunIfAsked() {
+	if len(os.Args) != 1 || os.Args[0] != wire.WorkerName {
+		return
+	}
+	runtime.LockOSThread() // the guest needs the main thread's large stack, and its timer slack
+	w := &worker{conn: wire.NewConn(blockingSocket(wire.WorkerFD))}
+	err := w.prepare()
+	for err == nil {
+		err = w.obeyNext()
+	}
+	if !errors.Is(err, io.EOF) {
+		_ = w.conn.Send(wire.Failed, []byte(err.Error())) // if the node is gone, nobody is left to tell
+	}
+	unix.Exit(1)
+}
+
+type worker struct {
+	conn   *wire.Conn
+	engine *wasmtime.Engine
+	linker *wasmtime.Linker
+	meter  *meter
+
+	// Set by Load.
+	setup  wire.Setup
+	module *wasmtime.Module
+	memory *os.File
+	clock  *clock
+
+	guest    *guest
+	input    []byte // what the guest's next call of "take" gets
+	response []byte
+}
+
+// prepare does all that needs no snapshot, so that a waiting process has it done.
+func (w *worker) prepare() (err error) {
+	// The node shares a process group with its workers, and ends them itself.
+	signal.Ignore(unix.SIGINT, unix.SIGTERM)
+	// None of these three is needed for a right answer.
+	_ = os.WriteFile("/proc/self/comm", []byte(wire.WorkerName), 0)
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0) // die before the node does
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
+
+	if w.meter, err = newMeter(); err != nil {
+		return err
+	}
+	if w.engine, err = newEngine(); err != nil {
+		return err
+	}
+	w.linker = wasmtime.NewLinker(w.engine)
+	if err := errors.Join(w.defineHost(), w.defineWASI()); err != nil {
+		return err
+	}
+	return sandbox.Confine()
+}
+
+func (w *worker) obeyNext() error {
+	kind, payload, err := w.conn.Receive(math.MaxInt32)
+	if err != nil {
+		return err
+	}
+	var result []byte
+	report := wire.Done
+	switch kind {
+	case wire.Invoke:
+		if result, err = w.invoke(payload); err == nil && w.meter.overBudget() {
+			report = wire.DoneAndWorn
+		}
+	case wire.Compile:
+		result, err = w.compile(payload)
+	case wire.Load:
+		err = w.load(payload)
+	case wire.Boot:
+		err = w.boot(payload)
+	case wire.Capture:
+		result, err = w.capture()
+	case wire.Restore:
+		result, err = w.restore(payload)
+	default:
+		err = fmt.Errorf("unknown order %d", kind)
+	}
+	if err != nil {
+		return err
+	}
+	return w.conn.Send(report, result)
+}
+
+// load maps the compiled code, which all clones of a snapshot share.
+func (w *worker) load(setup []byte) error {
+	if err := json.Unmarshal(setup, &w.setup); err != nil {
+		return err
+	}
+	files, err := w.conn.TakeFiles(2)
+	if err != nil {
+		return err
+	}
+	code := files[0]
+	defer code.Close()
+	w.memory = files[1]
+	w.module, err = wasmtime.NewModuleDeserializeFile(w.engine, fmt.Sprintf("/proc/self/fd/%d", code.Fd()))
+	if err != nil {
+		return fmt.Errorf("this node cannot run the compiled code; if forktree was upgraded, deploy the function again: %w", err)
+	}
+	if err := w.refuseOtherWASI(); err != nil {
+		return err
+	}
+	w.clock = resumeClock(w.setup.State)
+	return sandbox.Seal()
+}
+
+func (w *worker) invoke(request []byte) ([]byte, error) {
+	w.input, w.response = request, w.response[:0]
+	if err := w.guest.call(w.guest.handle, int32(len(request))); err != nil {
+		return nil, err
+	}
+	if len(w.response) == 0 {
+		return nil, errors.New(handleExport + " returned without calling respond")
+	}
+	return w.response, nil
+}
+
+// A blockingSocket waits in the kernel, so a request wakes the very thread
+// that will run it.
+type blockingSocket int
+
+func (s blockingSocket) Read(data, control []byte) (n, controlBytes int, err error) {
+	for {
+		if n, controlBytes, _, _, err = unix.Recvmsg(int(s), data, control, 0); err != unix.EINTR {
+			return n, controlBytes, err
+		}
+	}
+}
+
+func (s blockingSocket) Write(data, control []byte) (n int, err error) {
+	for {
+		if n, err = unix.SendmsgN(int(s), data, control, nil, unix.MSG_NOSIGNAL); err != unix.EINTR {
+			return n, err
+		}
+	}
+}

@@ -1,0 +1,32 @@
+package sdk
+
+import _ "unsafe" // for go:linkname
+
+// math/rand, math/rand/v2, hash/maphash and new maps all draw on a generator
+// inside the Go runtime, which has no public way to be seeded again. These
+// declarations mirror runtime/rand.go. If a later Go changes it, the link fails
+// or the trial clone of a deploy crashes; numbers never repeat silently.
+
+//go:linkname globalRand runtime.globalRand
+var globalRand struct {
+	lock  uintptr
+	seed  [32]byte
+	state [38]uint64
+	init  bool
+}
+
+//go:linkname randinit runtime.randinit
+func randinit()
+
+//go:linkname mrandinit runtime.mrandinit
+func mrandinit(m uintptr)
+
+//go:linkname getm runtime.getm
+func getm() uintptr
+
+// reseed repeats the runtime's own start-up, which asks the host for a seed.
+func reseed() {
+	globalRand.init = false
+	randinit()
+	mrandinit(getm()) // WebAssembly has one thread
+}
