@@ -1,0 +1,177 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+const (
+	// startLimit ends a fork that hangs, within a scale-out's 30 s.
+	startLimit = 25 * time.Second
+	// sampleTries is how often a clone with its whole image may miss the deadline.
+	sampleTries = 5
+	// After a fork fails, the next waits, longer each time.
+	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
+)
+
+// Info describes an instance.
+type Info struct {
+	ID, Function, Snapshot string
+	Mode                   string // local, lazy or full
+	Parent                 string // the node's own name for a local fork
+	PID                    int
+	Ready                  bool
+	Started                time.Time
+}
+
+// An instance holds a right and room from before its process exists until after
+// that is gone. Its fields are under the pool's lock.
+type instance struct {
+	Info
+	snapshot    snapshot.ID
+	dirtyBudget int64
+	process     runtime.Instance
+	whole       <-chan struct{}
+	busy        bool
+	retired     string // why; it takes no further request
+}
+
+// Instances describes everything that counts against the quota.
+func (p *Pool) Instances() []Info {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	infos := make([]Info, len(p.instances))
+	for i, in := range p.instances {
+		infos[i] = in.Info
+	}
+	return infos
+}
+
+// fork starts an instance, with mu held and its room taken.
+func (p *Pool) fork(source Source) {
+	in := &instance{snapshot: source.Snapshot, dirtyBudget: source.Function.DirtyBudgetBytes, Info: Info{
+		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
+		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
+	}}
+	if source.Mode == "" || source.Whole && p.forkedFor == source.Snapshot {
+		in.Mode, in.Parent = "local", p.node.Name
+	}
+	p.instances = append(p.instances, in)
+	p.starting++
+	go p.live(in, source.Function)
+}
+
+// live is an instance's whole life.
+func (p *Pool) live(in *instance, fn manifest.Function) {
+	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
+	img, unpin, ok := p.node.Acquire(in.snapshot)
+	if !ok {
+		p.end(in, errors.New("the image is gone"))
+		return
+	}
+	defer unpin()
+	wholeAtBirth := isClosed(img.Whole())
+
+	ctx, cancel := context.WithTimeout(p.ctx, startLimit)
+	defer cancel()
+	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img})
+	if err != nil {
+		p.end(in, err)
+		return
+	}
+	defer context.AfterFunc(p.ctx, process.Kill)()
+	p.mu.Lock()
+	in.process, in.whole, in.PID = process, img.Whole(), process.PID()
+	p.mu.Unlock()
+
+	sample, err := prove(ctx, process, fn, img.Whole())
+	if err != nil {
+		process.Kill()
+	} else {
+		p.admit(in, sample, wholeAtBirth)
+	}
+	<-process.Gone()
+	p.end(in, err)
+}
+
+// prove runs the sample until it is answered within the deadline. A buyer's
+// request should not be the one that waits for a new clone's first pages.
+func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}) (time.Duration, error) {
+	for tries := 0; ; {
+		if isClosed(whole) {
+			tries++
+		}
+		began := time.Now()
+		if _, err := process.Invoke(nil, fn.SampleRequest()); err != nil {
+			return 0, fmt.Errorf("the sample request failed: %w", err)
+		}
+		took := time.Since(began)
+		if took <= fn.Deadline {
+			return took, nil
+		}
+		if tries == sampleTries || ctx.Err() != nil {
+			return 0, fmt.Errorf("the sample request takes %v; raise the manifest's deadline above %v", took.Round(time.Millisecond), fn.Deadline)
+		}
+	}
+}
+
+func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
+	took := time.Since(in.Started)
+	p.log(in, event.Event{Kind: event.InstanceReady, Mode: in.Mode, Took: took})
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	in.Ready = true
+	p.starting, p.ready = p.starting-1, p.ready+1
+	p.failure, p.backoff = "", 0
+	p.sizer.Started(took, sample, wholeAtBirth)
+	p.forkedFor = in.snapshot
+	p.release(in)
+	p.node.Changed()
+}
+
+// retire takes a ready instance out of service, with mu held. A busy one is
+// killed when its request ends.
+func (p *Pool) retire(in *instance, why string) {
+	if in.retired != "" {
+		return
+	}
+	in.retired, in.Ready = why, false
+	p.ready--
+	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
+	if !in.busy {
+		in.process.Kill()
+	}
+}
+
+// end gives back the right and the room of an instance that has no process.
+// startErr is set if it never became ready.
+func (p *Pool) end(in *instance, startErr error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if startErr != nil {
+		p.starting--
+		in.retired, p.failure = startErr.Error(), startErr.Error()
+		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
+		p.forkAt = time.Now().Add(p.backoff)
+	}
+	p.retire(in, "its process died")
+	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })
+	p.node.Room.giveBack()
+	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
+	p.reconcile()
+	p.node.Changed()
+}
+
+func (p *Pool) log(in *instance, e event.Event) {
+	e.Function, e.Snapshot, e.Instance = p.function, in.Snapshot, in.ID
+	p.node.Log(e)
+}

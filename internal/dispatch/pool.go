@@ -1,0 +1,200 @@
+// Package dispatch runs one function's instances on one node. Requests wait in
+// one queue and take whichever instance is free first; instances are forked and
+// retired as package plan/pool says, within the node's room and rights.
+package dispatch
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A Node is what all of a node's pools share.
+type Node struct {
+	Name      string
+	Runtime   runtime.Runtime
+	Room      *Room
+	Automatic bool
+	// Acquire pins an image that is in memory or arriving.
+	Acquire func(snapshot.ID) (img *image.Image, release func(), ok bool)
+	// Changed says that the planner should hear from the node. It must not block.
+	Changed func()
+	Log     func(event.Event)
+}
+
+// Room counts the instances that a node can still take.
+type Room struct{ free atomic.Int64 }
+
+// NewRoom returns room for that many instances.
+func NewRoom(instances int) *Room {
+	r := &Room{}
+	r.free.Store(int64(instances))
+	return r
+}
+
+// Free is the room that is left.
+func (r *Room) Free() int { return int(r.free.Load()) }
+
+func (r *Room) take() bool {
+	for free := r.free.Load(); free > 0; free = r.free.Load() {
+		if r.free.CompareAndSwap(free, free-1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Room) giveBack() { r.free.Add(1) }
+
+// A Source is a published snapshot that the node can fork from.
+type Source struct {
+	Function manifest.Function
+	Snapshot snapshot.ID
+	Whole    bool
+	// Load is set while the snapshot is only on the node's disk. It starts
+	// loading it, and does not block.
+	Load func()
+	// How the image came here. The instances that it came for are labelled so.
+	Mode, Parent string
+}
+
+// A Pool is one function's instances on this node.
+type Pool struct {
+	node     *Node
+	function string
+	ctx      context.Context
+	cancel   context.CancelFunc
+	born     time.Time
+	executed atomic.Uint64
+
+	mu        sync.Mutex
+	sizer     pool.Sizer
+	purse     quota.Purse
+	source    *Source
+	forkedFor snapshot.ID // the image has had an instance here, so further forks are local
+	instances []*instance // everything that holds a right
+	idle      []*instance
+	ready     int
+	starting  int
+	queue     list.List // of *waiter
+	failure   string    // of the last fork, if it failed
+	backoff   time.Duration
+	forkAt    time.Time
+}
+
+// New returns a pool with no image and no rights.
+func New(node *Node, function string) *Pool {
+	p := &Pool{node: node, function: function, born: time.Now(), sizer: pool.Sizer{Automatic: node.Automatic}}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// Close kills every instance.
+func (p *Pool) Close() { p.cancel() }
+
+// SetTarget takes the planner's wish.
+func (p *Pool) SetTarget(instances int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sizer.Target = instances
+	p.reconcile()
+}
+
+// SetSource says what the node has of the newest snapshot; nil is nothing that
+// can be forked yet. An older one stays in use until then, if it has instances.
+func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := p.source
+	stillRuns := old != nil && old.Snapshot != newest && old.Whole && p.ready > 0
+	if !stillRuns || source != nil && source.Whole {
+		p.source = source
+	}
+	if p.source == nil {
+		p.forkedFor = snapshot.ID{}
+	}
+	p.reconcile()
+}
+
+// Status is a pool's state at one moment.
+type Status struct {
+	Serving, Slow        bool
+	Ready, Live, Queued  int
+	Rights, Limit        int
+	Capacity             int
+	Service, StartTime   time.Duration
+	Failure              string
+	Executed             uint64
+	PrivateMemoryCeiling int64
+}
+
+// Status returns the pool's state.
+func (p *Pool) Status() Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := Status{
+		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
+		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len(),
+		Rights: p.purse.Held(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
+		Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
+		Failure: p.failure, Executed: p.executed.Load(),
+	}
+	for _, in := range p.instances {
+		s.PrivateMemoryCeiling += in.dirtyBudget
+	}
+	return s
+}
+
+// allowed is the most instances that rights and room permit.
+func (p *Pool) allowed() int {
+	if time.Now().Before(p.forkAt) {
+		return min(p.purse.Usable(), len(p.instances))
+	}
+	return min(p.purse.Usable(), len(p.instances)+p.node.Room.Free())
+}
+
+func (p *Pool) state() pool.State {
+	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len()}
+	if p.source != nil {
+		s.Limit = p.allowed()
+	}
+	return s
+}
+
+// reconcile forks or retires towards the wanted count. It runs, with mu held,
+// after everything that could change that count.
+func (p *Pool) reconcile() {
+	want := p.sizer.Want(time.Since(p.born), p.state())
+	for p.ready > want && len(p.idle) > 0 {
+		p.retire(p.idle[0], "no longer needed")
+	}
+	if p.source == nil || p.ctx.Err() != nil {
+		return
+	}
+	// Replace one at a time, so that a release never costs much capacity.
+	if p.source.Whole && p.ready == len(p.instances) {
+		for _, in := range p.instances {
+			if in.snapshot != p.source.Snapshot {
+				p.retire(in, "a newer snapshot was published")
+				break
+			}
+		}
+	}
+	if want > p.ready+p.starting && p.source.Load != nil {
+		p.source.Load()
+		return
+	}
+	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.node.Room.take() {
+		p.fork(*p.source)
+	}
+}

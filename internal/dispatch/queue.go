@@ -1,0 +1,152 @@
+package dispatch
+
+import (
+	"container/list"
+	"errors"
+	"time"
+)
+
+// maxQueue bounds the queue whatever the estimates say.
+const maxQueue = 4096
+
+// Run fails with one of these, or with one of package runtime's errors. After
+// these the function has not seen the request.
+var (
+	ErrBusy    = errors.New("no instance was free in time")
+	ErrRecheck = errors.New("there may be a better place for the request")
+)
+
+type waiter struct {
+	granted chan *instance // nil means ErrRecheck
+	place   *list.Element  // nil once it has left the queue
+}
+
+// An Answer is a function's response, in package abi's format.
+type Answer struct {
+	Instance, Snapshot string
+	Response           []byte
+}
+
+// Outlook returns how long a request would wait here, and then run.
+func (p *Pool) Outlook() (wait, service time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.sizer.Wait(p.state()), p.sizer.Pace()
+}
+
+// Run gives the request to the first instance that is free, if there is one
+// before startBy, and appends the response to dst.
+func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
+	in, err := p.acquire(startBy)
+	if err != nil {
+		return Answer{}, err
+	}
+	p.executed.Add(1)
+	whole, began := isClosed(in.whole), time.Now()
+	response, err := in.process.Invoke(dst, request)
+	took := time.Since(began)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	in.busy = false
+	if err != nil {
+		p.retire(in, err.Error())
+	} else {
+		p.sizer.Served(took, whole)
+	}
+	p.release(in)
+	return Answer{in.ID, in.Snapshot, response}, err
+}
+
+// Parked reports whether requests wait here with no instance to wait for.
+func (p *Pool) Parked() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.parked()
+}
+
+func (p *Pool) parked() bool { return p.ready+p.starting == 0 && p.queue.Len() > 0 }
+
+// Recheck sends parked requests back to be routed again.
+func (p *Pool) Recheck() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.parked() {
+		p.grant(nil)
+	}
+}
+
+func (p *Pool) acquire(startBy time.Time) (*instance, error) {
+	p.mu.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		in := p.idle[last] // the warmest
+		p.idle, in.busy = p.idle[:last], true
+		p.mu.Unlock()
+		return in, nil
+	}
+	if p.queue.Len() >= maxQueue {
+		p.mu.Unlock()
+		return nil, ErrBusy
+	}
+	w := &waiter{granted: make(chan *instance, 1)}
+	w.place = p.queue.PushBack(w)
+	p.reconcile()
+	p.mu.Unlock()
+
+	timer := time.NewTimer(time.Until(startBy))
+	defer timer.Stop()
+	var in *instance
+	select {
+	case in = <-w.granted:
+	case <-timer.C:
+		if p.leave(w) {
+			return nil, ErrBusy
+		}
+		in = <-w.granted
+	}
+	if in == nil {
+		return nil, ErrRecheck
+	}
+	return in, nil
+}
+
+// leave reports whether the waiter was still in the queue.
+func (p *Pool) leave(w *waiter) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if w.place == nil {
+		return false
+	}
+	p.queue.Remove(w.place)
+	return true
+}
+
+func (p *Pool) grant(in *instance) {
+	w := p.queue.Remove(p.queue.Front()).(*waiter)
+	w.place = nil
+	w.granted <- in
+}
+
+// release finds an instance that has nothing to do its next job, with mu held.
+func (p *Pool) release(in *instance) {
+	switch {
+	case in.retired != "":
+		in.process.Kill()
+	case p.queue.Len() > 0 && p.ready <= p.purse.Usable():
+		in.busy = true
+		p.grant(in)
+		return
+	default:
+		p.idle = append(p.idle, in)
+	}
+	p.reconcile()
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,38 @@
+package dispatch
+
+import "github.com/forktree/forktree/internal/plan/quota"
+
+// The purse is under the same lock as the instances, so that no fork can spend
+// a right between the decision to give it away and its being set aside.
+
+// SetRights takes the node's parcels as the ledger shows them.
+func (p *Pool) SetRights(parcels []quota.Parcel) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.purse.Sync(parcels)
+	p.reconcile()
+}
+
+// BeginGift sets rights aside. The gift may go to the ledger once Covered.
+func (p *Pool) BeginGift(to map[string]int) (quota.Gift, bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	gift, ok := p.purse.Give(to, max(len(p.instances), p.sizer.Target))
+	p.reconcile()
+	return gift, ok
+}
+
+// Covered reports whether every live process has a right that is not set aside.
+func (p *Pool) Covered() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.instances) <= p.purse.Usable()
+}
+
+// EndGift follows a SetRights that shows the gift's final outcome.
+func (p *Pool) EndGift() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.purse.Settle()
+	p.reconcile()
+}

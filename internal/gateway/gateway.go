@@ -1,0 +1,123 @@
+// Package gateway admits requests, finds each an instance here or on another
+// node, and answers each exactly once: one goroutine owns a request from its
+// first byte to its last, and every wait that it makes has a limit.
+package gateway
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/route"
+)
+
+// Peers reach other nodes' gateways; see package mesh.
+type Peers interface {
+	Usable(node string) bool
+	Connect(node string)
+	Call(node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
+}
+
+// A Gateway is one node's front door.
+type Gateway struct {
+	node  string
+	peers Peers
+	wake  func()
+	born  time.Time
+
+	idPrefix    string // differs after a restart
+	lastID      atomic.Uint64
+	inFlight    atomic.Int64
+	largeBodies *semaphore.Weighted
+	functions   atomic.Pointer[map[string]*Function]
+}
+
+// New returns a gateway with no functions. wake is called, and must not block,
+// when requests come after a quiet spell.
+func New(node string, peers Peers, wake func()) *Gateway {
+	g := &Gateway{
+		node: node, peers: peers, wake: wake, born: time.Now(),
+		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), largeBodies: semaphore.NewWeighted(largeBodyBudget),
+	}
+	g.functions.Store(&map[string]*Function{})
+	return g
+}
+
+func (g *Gateway) now() time.Duration { return time.Since(g.born) }
+
+// A Function is one deployed function's place at the gateway.
+type Function struct {
+	gateway *Gateway
+	pool    *dispatch.Pool
+	spec    atomic.Pointer[manifest.Function]
+	lastAt  atomic.Int64 // of a request
+
+	entered, fromOtherSites   atomic.Uint64
+	answered, refused, failed atomic.Uint64
+	spilled                   atomic.Uint64
+	requestTime               atomic.Int64
+
+	mu     sync.Mutex
+	router *route.Router
+}
+
+// Add starts serving a function. rank is the node's place in its site. Only one
+// goroutine may call it.
+func (g *Gateway) Add(spec manifest.Function, pool *dispatch.Pool, rank int) *Function {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	f := &Function{gateway: g, pool: pool, router: route.New(g.node, rank, random, g.peers.Usable)}
+	f.SetSpec(spec)
+	functions := maps.Clone(*g.functions.Load())
+	functions[spec.Name] = f
+	g.functions.Store(&functions)
+	return f
+}
+
+// SetSpec replaces the function's settings.
+func (f *Function) SetSpec(spec manifest.Function) { f.spec.Store(&spec) }
+
+// SetRoutes takes the planner's advice.
+func (f *Function) SetRoutes(table *route.Table) {
+	f.mu.Lock()
+	f.router.SetTable(table, f.gateway.peers.Connect)
+	f.mu.Unlock()
+	if f.pool.Parked() && f.choose(route.Client, time.Now().Add(f.spec.Load().Deadline)).Verdict == route.Forward {
+		f.pool.Recheck()
+	}
+}
+
+// Counters count requests since the node started.
+type Counters struct {
+	Entered                   uint64 // from clients
+	Answered, Refused, Failed uint64 // how those ended
+	FromOtherSites            uint64
+	Spilled                   uint64
+	RequestTime               time.Duration // the sum of those that have ended
+}
+
+// Counters returns the function's counters.
+func (f *Function) Counters() Counters {
+	return Counters{
+		Entered: f.entered.Load(), Answered: f.answered.Load(), Refused: f.refused.Load(), Failed: f.failed.Load(),
+		FromOtherSites: f.fromOtherSites.Load(), Spilled: f.spilled.Load(), RequestTime: time.Duration(f.requestTime.Load()),
+	}
+}
+
+// quietSpell is a gap between requests after which the planner may have
+// stopped paying attention.
+const quietSpell = 500 * time.Millisecond
+
+func (f *Function) count(counter *atomic.Uint64) {
+	counter.Add(1)
+	now := int64(f.gateway.now())
+	if now-f.lastAt.Swap(now) > int64(quietSpell) {
+		f.gateway.wake()
+	}
+}

@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+// replyMargin is how long, beyond the function's own limits, a node waits for a
+// peer that is alive.
+const replyMargin = time.Second
+
+// serve finds the request an instance. It tries again only when it is certain
+// that the function has not seen the request, or the function allows it.
+func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
+	worst := overloaded
+	for tries := 0; tries < route.MaxForwards; tries++ {
+		var answer dispatch.Answer
+		var trouble *problem
+		switch choice := f.choose(origin, due); choice.Verdict {
+		case route.Refuse:
+			return answer, worst
+		case route.Forward:
+			answer, trouble = f.forward(choice, request, due)
+		default:
+			_, service := f.pool.Outlook()
+			var err error
+			answer, err = f.pool.Run(dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			if errors.Is(err, dispatch.ErrBusy) {
+				return answer, worst
+			}
+			if errors.Is(err, dispatch.ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
+				tries-- // both use up something finite: a new table, an instance
+			}
+			trouble = problemOf(err)
+		}
+		if trouble == nil {
+			return answer, nil
+		}
+		if trouble.mayHaveRun {
+			worst = trouble
+			if !f.spec.Load().Idempotent || origin != route.Client {
+				break
+			}
+		}
+		if time.Now().After(due) {
+			break
+		}
+	}
+	return dispatch.Answer{}, worst
+}
+
+func problemOf(err error) *problem {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, dispatch.ErrRecheck), errors.Is(err, runtime.ErrNotStarted):
+		return overloaded
+	case errors.Is(err, runtime.ErrTimeout):
+		return timedOut
+	}
+	return instanceFailed
+}
+
+func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
+	wait, service := f.pool.Outlook()
+	if wait == 0 {
+		return route.Choice{Verdict: route.Queue}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.router.Choose(f.gateway.now(), route.Question{Origin: origin, Budget: time.Until(due), Wait: wait, Service: service})
+}
+
+func (f *Function) forward(to route.Choice, request []byte, due time.Time) (dispatch.Answer, *problem) {
+	spec := f.spec.Load()
+	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip}
+	if to.Remote {
+		call.origin = route.OtherSite
+	}
+	f.spilled.Add(1)
+	f.mu.Lock()
+	f.router.Sent(to.Node)
+	f.mu.Unlock()
+
+	payload, err := f.gateway.peers.Call(to.Node, time.Until(due)+spec.Timeout+replyMargin, call.appendHeader(nil), request)
+	reply := handBack{wait: pool.Never, problem: nodeLost}
+	if errors.Is(err, mesh.ErrNotSent) {
+		reply.problem = overloaded
+	} else if parsed, ok := parseHandBack(payload); err == nil && ok {
+		reply = parsed
+	}
+
+	f.mu.Lock()
+	f.router.Replied(f.gateway.now(), to.Node, reply.wait)
+	f.mu.Unlock()
+	return reply.answer, reply.problem
+}
+
+// ServePeer answers a request that another node has handed over.
+func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
+	call, ok := parseHandOver(payload)
+	f := (*g.functions.Load())[call.function]
+	admitted := g.inFlight.Add(1) <= maxInFlight
+	defer g.inFlight.Add(-1)
+	if !ok || f == nil || !admitted {
+		return handBack{wait: pool.Never, problem: overloaded}.encode()
+	}
+	if call.origin == route.OtherSite {
+		f.count(&f.fromOtherSites)
+	}
+	buffer := takeBuffer()
+	defer returnBuffer(buffer)
+	var reply handBack
+	reply.answer, reply.problem = f.serve(*buffer, call.request, call.origin, time.Now().Add(call.budget))
+	reply.wait, _ = f.pool.Outlook()
+	return reply.encode()
+}

@@ -1,0 +1,242 @@
+package plan
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/heat"
+)
+
+const (
+	// Periods of the messages within a site and between sites while there is
+	// traffic or change, and of both otherwise.
+	sitePeriod  = 25 * time.Millisecond
+	fleetPeriod = 50 * time.Millisecond
+	idlePeriod  = 500 * time.Millisecond
+
+	// How overdue a message may be before its sender is given up.
+	siteSlack  = 150 * time.Millisecond
+	fleetSlack = 300 * time.Millisecond
+
+	// minGap keeps a run of urgent events from becoming a run of messages.
+	minGap = 4 * time.Millisecond
+
+	never = time.Duration(1 << 62)
+)
+
+// An Observation is what the node sees of itself.
+type Observation struct {
+	Heat      *heat.Report // nil if it cannot be had
+	Functions []Local
+}
+
+// Actions are what an agent asks of its node.
+type Actions struct {
+	Send   []Envelope
+	Orders []Order // for this node; tell the agent with Refuse if a Fetch is turned down
+	Events []event.Event
+}
+
+// An Envelope is a message and its recipient.
+type Envelope struct {
+	To      string
+	Message *Message
+}
+
+// An Agent is one node's share of the planning. Give it the fleet and the
+// functions, then call Tick whenever Due has come and Receive for each message,
+// and after either carry out what Take returns. Times count from any fixed
+// moment on a clock that never goes back.
+type Agent struct {
+	self      string
+	site      string
+	policy    Policy
+	random    *rand.Rand
+	fleet     *Fleet
+	functions []*Function
+	holds     holds
+	out       Actions
+
+	member  member
+	planner *planner // nil unless the node follows itself
+	lead    *lead    // nil unless some planner reports here
+}
+
+// NewAgent returns the agent of the named node, which must be in the fleet.
+func NewAgent(self string, fleet *Fleet, policy Policy, random *rand.Rand) *Agent {
+	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}}
+	a.member = member{Agent: a, follower: follow.New(siteSlack), states: map[string]*memberFunction{}}
+	a.SetFleet(fleet)
+	return a
+}
+
+// SetPolicy replaces the policy.
+func (a *Agent) SetPolicy(policy Policy) { a.policy = policy }
+
+// SetFleet replaces the membership. One that lacks this node is ignored.
+func (a *Agent) SetFleet(fleet *Fleet) {
+	site, ok := fleet.siteOf[a.self]
+	if !ok {
+		return
+	}
+	a.fleet, a.site = fleet, site
+	a.member.follower.SetCandidates(upToSelf(fleet.nodes[site], a.self))
+	if a.planner != nil {
+		a.planner.follower.SetCandidates(upToSelf(fleet.leads, a.self))
+	}
+}
+
+func upToSelf(candidates []string, self string) []string {
+	if rank := slices.Index(candidates, self); rank >= 0 {
+		return candidates[:rank+1]
+	}
+	return append(slices.Clone(candidates), self)
+}
+
+// SetFunctions replaces the deployed functions. Their order must be stable.
+func (a *Agent) SetFunctions(functions []*Function) { a.functions = functions }
+
+// Hold takes an explicit request, from a client or from the catalog.
+func (a *Agent) Hold(now time.Duration, hold Hold) { a.learn(now, []Hold{hold}) }
+
+// HoldOrder returns the Order of the newest hold known for the function.
+func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
+
+// Wake says that something has changed that the planner should hear at once.
+func (a *Agent) Wake(now time.Duration) { a.member.wake(now) }
+
+// Refuse says that the node turned down the function's Fetch.
+func (a *Agent) Refuse(now time.Duration, function, reason string) {
+	f := a.member.function(function)
+	f.refusal, f.refusedUntil = reason, now+refusalLasts
+	a.member.wake(now)
+}
+
+// Planner is the node that this one reports to.
+func (a *Agent) Planner() string { return a.member.follower.Leader() }
+
+// Leads reports whether any planner reports to this node.
+func (a *Agent) Leads() bool { return a.lead != nil }
+
+// Due is when Tick should next be called.
+func (a *Agent) Due() time.Duration {
+	due := a.member.due
+	if a.planner != nil {
+		due = min(due, a.planner.due)
+	}
+	if a.lead != nil {
+		due = min(due, a.lead.due)
+	}
+	return due
+}
+
+// Tick runs the roles that are due. It calls observe only if it needs to.
+func (a *Agent) Tick(now time.Duration, observe func() Observation) {
+	if now >= a.member.due {
+		a.member.report(now, observe())
+	}
+	if a.planner != nil && a.Planner() != a.self {
+		a.planner = nil // its open scale-outs live on in the members' reports
+	}
+	if a.planner != nil && now >= a.planner.due {
+		a.planner.step(now)
+	}
+	if a.lead != nil && now >= a.lead.due && !a.lead.step(now) {
+		a.lead = nil
+	}
+}
+
+// Receive takes a message.
+func (a *Agent) Receive(now time.Duration, from string, m *Message) {
+	site, known := a.fleet.siteOf[from]
+	switch {
+	case !known:
+	case m.Report != nil && site == a.site && a.Planner() == a.self:
+		if a.planner == nil {
+			a.planner = newPlanner(a, now)
+		}
+		a.learn(now, m.Report.Holds)
+		a.planner.hearReport(now, from, m.Report)
+	case m.Orders != nil:
+		a.learn(now, m.Orders.Holds)
+		a.member.hearOrders(now, from, m.Orders)
+	case m.SiteReport != nil:
+		if a.lead == nil {
+			a.lead = newLead(a, now)
+		}
+		a.learn(now, m.SiteReport.Holds)
+		a.lead.hearReport(now, from, site, m.SiteReport)
+	case m.Plan != nil && a.planner != nil:
+		a.learn(now, m.Plan.Holds)
+		a.planner.hearPlan(now, from, m.Plan)
+	case m.Probe != nil:
+		a.hearProbe(now, from, site, *m.Probe)
+	}
+}
+
+// Take returns the actions gathered since the last call.
+func (a *Agent) Take() Actions {
+	out := a.out
+	a.out = Actions{}
+	return out
+}
+
+func (a *Agent) hearProbe(now time.Duration, from, site string, probe Probe) {
+	switch {
+	case !probe.Answer:
+		if probe.For != Planner || a.Planner() == a.self {
+			probe.Answer = true
+			a.send(now, from, &Message{Probe: &probe})
+		}
+	case probe.For == Planner:
+		if a.member.follower.Heard(now, from, siteSlack) {
+			a.member.wake(now)
+		}
+	case a.planner == nil:
+	case probe.For == Lead:
+		if a.planner.follower.Heard(now, from, fleetSlack) {
+			a.planner.reportSoon(now)
+		}
+	default:
+		a.planner.distances.hear(now, from, site, probe)
+	}
+}
+
+// learn passes a new hold on without waiting for the next period.
+func (a *Agent) learn(now time.Duration, offered []Hold) {
+	if !a.holds.learn(now, offered) {
+		return
+	}
+	a.member.wake(now)
+	if a.planner != nil {
+		a.planner.reportSoon(now)
+	}
+	if a.lead != nil {
+		a.lead.hurry(now)
+	}
+}
+
+func (a *Agent) send(now time.Duration, to string, m *Message) {
+	if to == a.self {
+		a.Receive(now, a.self, m)
+		return
+	}
+	a.out.Send = append(a.out.Send, Envelope{to, m})
+}
+
+func (a *Agent) log(e event.Event) { a.out.Events = append(a.out.Events, e) }
+
+// A schedule says when a role next runs.
+type schedule struct {
+	last, due time.Duration
+}
+
+func (s *schedule) ran(now, period time.Duration) { s.last, s.due = now, now+period }
+
+// within brings the next run forward to the given time after the last one.
+func (s *schedule) within(now, period time.Duration) { s.due = min(s.due, max(now, s.last+period)) }
+
+func (s *schedule) hurry(now time.Duration) { s.within(now, minGap) }

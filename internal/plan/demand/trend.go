@@ -1,0 +1,80 @@
+// Package demand turns counts of requests into a forecast, and a forecast into
+// a steady number of instances.
+package demand
+
+import (
+	"math"
+	"time"
+)
+
+// smoothing is the time constant of both of a Meter's filters. Shorter sees a
+// ramp sooner, and mistakes more noise for one.
+const smoothing = 200 * time.Millisecond
+
+// significance is how many standard deviations of Poisson noise a slope must
+// exceed before any of it is believed.
+const significance = 2.5
+
+// A Trend is a request rate smoothed once and twice, in requests a second. On
+// a ramp the second lags the first, and the gap gives the slope. Both filters
+// are linear, so the trend of a site is the sum of its nodes' trends and a new
+// planner needs no history.
+type Trend struct {
+	Once, Twice float64
+}
+
+// Add returns the trend of the two streams together.
+func (t Trend) Add(other Trend) Trend {
+	return Trend{t.Once + other.Once, t.Twice + other.Twice}
+}
+
+// Slope is the rise in requests a second each second, less what chance could
+// explain. It is never negative: scaling in follows the level alone.
+func (t Trend) Slope() float64 {
+	tau := smoothing.Seconds()
+	slope := (t.Once - t.Twice) / tau
+	noise := significance * math.Sqrt(max(t.Once, 1/tau)/(4*tau)) / tau
+	if slope <= noise {
+		return 0
+	}
+	return slope - noise*noise/slope
+}
+
+// Forecast is the rate expected after the given time.
+func (t Trend) Forecast(ahead time.Duration) float64 {
+	return t.Once + t.Slope()*(smoothing+ahead).Seconds()
+}
+
+// Active reports whether a request has come within the last second or so.
+func (t Trend) Active() bool { return t.Once > 0 }
+
+// A Meter follows a counter of requests. Its zero value is ready to use.
+type Meter struct {
+	trend   Trend
+	count   uint64
+	at      time.Duration
+	started bool
+}
+
+// Observe takes the counter's value, at any interval, and returns the trend.
+func (m *Meter) Observe(now time.Duration, count uint64) Trend {
+	if !m.started {
+		m.started, m.at = true, now-time.Millisecond
+	}
+	if now <= m.at {
+		return m.trend
+	}
+	elapsed := (now - m.at).Seconds()
+	rate := float64(count-m.count) / elapsed
+	m.count, m.at = count, now
+
+	// The filters' exact response to a rate that was constant since last time.
+	steps := elapsed / smoothing.Seconds()
+	decay := math.Exp(-steps)
+	once, twice := m.trend.Once-rate, m.trend.Twice-rate
+	m.trend = Trend{rate + once*decay, rate + (twice+once*steps)*decay}
+	if m.trend.Once < 0.01 {
+		m.trend = Trend{}
+	}
+	return m.trend
+}

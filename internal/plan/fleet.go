@@ -1,0 +1,61 @@
+package plan
+
+import (
+	"slices"
+	"time"
+)
+
+// leadCandidates is how many sites offer a node to lead the fleet. A site that
+// reaches none of them leads itself.
+const leadCandidates = 5
+
+// A Fleet is the membership, live or not. It never changes; agents may share one.
+type Fleet struct {
+	sites  []string            // sorted
+	nodes  map[string][]string // by site, sorted: the order of succession as planner
+	siteOf map[string]string
+	leads  []string
+}
+
+// NewFleet takes each node's site.
+func NewFleet(siteOf map[string]string) *Fleet {
+	f := &Fleet{nodes: map[string][]string{}, siteOf: siteOf}
+	for node, site := range siteOf {
+		if f.nodes[site] == nil {
+			f.sites = append(f.sites, site)
+		}
+		f.nodes[site] = append(f.nodes[site], node)
+	}
+	slices.Sort(f.sites)
+	for _, site := range f.sites {
+		nodes := f.nodes[site]
+		slices.Sort(nodes)
+		if len(f.leads) < leadCandidates {
+			f.leads = append(f.leads, nodes[len(nodes)-1]) // the least likely to be a planner too
+		}
+	}
+	return f
+}
+
+// Rank is the node's place in its site, from 0.
+func (f *Fleet) Rank(node string) int { return slices.Index(f.nodes[f.siteOf[node]], node) }
+
+// A Function is what planning needs to know of a deployed function.
+type Function struct {
+	Name       string
+	Snapshot   string   // the newest published one
+	Publishers []string // nodes with a stored copy of it
+	ImageBytes int64
+	WireBytes  int64
+	Quota      int
+	Minted     int // rights in existence; above Quota after it was lowered
+	Min        int
+	Idle       time.Duration // without requests, before a site's last instance goes
+}
+
+// transfer is a rough time for one image on one link. It only weighs an extra
+// hop against an overloaded parent.
+func (f *Function) transfer() time.Duration {
+	const bytesPerSecond = 1.25e9
+	return max(10*time.Millisecond, time.Duration(float64(f.WireBytes)/bytesPerSecond*float64(time.Second)))
+}

@@ -1,0 +1,249 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/spill"
+)
+
+// standby is how many serving sites each site keeps connections to, in case its
+// own nodes cannot cope before the next plan.
+const standby = 3
+
+// fleetFunction is what the lead remembers of a function between steps.
+type fleetFunction struct {
+	snapshot    string
+	imports     map[string]*importing // by site
+	rebalanceAt time.Duration
+}
+
+// A census is one function in the whole fleet during one step.
+type census struct {
+	*lead
+	*fleetFunction
+	now     time.Duration
+	fn      *Function
+	counted []*counted // the sites that know the function
+	outlook Outlook
+}
+
+type counted struct {
+	*SiteSummary
+	name  string
+	index int     // in lead.sites
+	load  float64 // busy instances that it is expected to carry soon
+	plan  SitePlan
+}
+
+func (l *lead) census(now time.Duration, fn *Function) *census {
+	f := l.states[fn.Name]
+	if f == nil || f.snapshot != fn.Snapshot {
+		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}}
+		l.states[fn.Name] = f
+	}
+	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}
+	weight := 0
+	for i, p := range l.sites {
+		at := slices.IndexFunc(p.report.Functions, func(s SiteSummary) bool { return s.Function == fn.Name })
+		if at < 0 {
+			continue
+		}
+		s := &p.report.Functions[at]
+		c.counted = append(c.counted, &counted{SiteSummary: s, name: p.site, index: i})
+		c.outlook.FleetReady += s.Ready
+		c.outlook.FleetRoom += s.Room
+		c.outlook.FleetHeld += s.Rights
+		if s.Service > 0 {
+			c.outlook.Service += s.Service * time.Duration(s.Ready+1)
+			weight += s.Ready + 1
+		}
+	}
+	c.outlook.Service /= time.Duration(max(weight, 1))
+	return c
+}
+
+// decide adds the function's plan to those of each site.
+func (c *census) decide(plans [][]SitePlan) {
+	hold := c.holds.current(c.now, c.fn.Name)
+	c.outlook.HoldOrder = hold.Order
+	for _, s := range c.counted {
+		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
+	}
+	c.divideFloor(hold)
+	c.planSpill(c.planCapacity())
+	c.planImports(hold)
+	c.moveRights()
+	for _, s := range c.counted {
+		plans[s.index] = append(plans[s.index], s.plan)
+	}
+}
+
+// divideFloor shares out a hold or the minimum: first where there is demand,
+// then evenly where the rights already are, then wherever there is room.
+func (c *census) divideFloor(hold Hold) {
+	if pins := hold.pinned(func(string) bool { return true }); pins != nil {
+		bySite := map[string]int{}
+		for node, count := range pins {
+			bySite[c.fleet.siteOf[node]] += count
+		}
+		for _, s := range c.counted {
+			s.plan.Outlook.Floor = bySite[s.name]
+		}
+		return
+	}
+	total := min(max(hold.Instances, c.fn.Min), c.fn.Quota, c.outlook.FleetHeld)
+	if total == 0 {
+		return
+	}
+	// The odd instances stay where they are, or go where the image is.
+	sites := slices.Clone(c.counted)
+	slices.SortStableFunc(sites, func(a, b *counted) int {
+		return cmp.Or(cmp.Compare(b.Live, a.Live), cmp.Compare(b.Copy, a.Copy))
+	})
+	tiers := []func(*counted) (limit, weight int){
+		func(s *counted) (int, int) { return min(s.Want, s.Rights, s.Room) * btoi(s.Useful > 0), s.Want },
+		func(s *counted) (int, int) { return min(s.Rights, s.Room), s.Room },
+		func(s *counted) (int, int) { return s.Room, s.Room },
+	}
+	claims := make([]share.Claim, len(sites))
+	for _, tier := range tiers {
+		for i, s := range sites {
+			limit, weight := tier(s)
+			claims[i] = share.Claim{Floor: s.plan.Outlook.Floor, Cap: limit, Weight: float64(weight)}
+		}
+		for i, floor := range share.Divide(total, claims) {
+			sites[i].plan.Outlook.Floor = floor
+		}
+	}
+}
+
+func (c *census) match(ahead time.Duration, scale float64, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
+	sites := make([]spill.Site, len(c.counted))
+	for i, s := range c.counted {
+		sites[i] = spill.Site{Load: scale * c.busy(s, ahead), Capacity: utilization * capacity(s)}
+	}
+	return sites, spill.Match(sites, func(from, to int) time.Duration {
+		return c.roundTrips[c.counted[from].index][c.counted[to].index]
+	})
+}
+
+func (c *census) busy(s *counted, ahead time.Duration) float64 {
+	return s.Entry.Forecast(ahead) * cmp.Or(c.outlook.Service, unknownService).Seconds()
+}
+
+// planCapacity works out what each site will have to carry once the forecast
+// has come true, and returns the spill that this assumes.
+func (c *census) planCapacity() []spill.Flow {
+	if !c.policy.Automatic {
+		return nil
+	}
+	forecast := 1e-9
+	for _, s := range c.counted {
+		forecast += c.busy(s, c.policy.ImageLead)
+	}
+	scale := min(1, utilization*float64(c.outlook.FleetHeld)/forecast)
+
+	// Rights follow the demand if the ledger is up, and stay put if it is not.
+	// Be ready for either.
+	var expected []spill.Flow
+	for _, capacity := range []func(*counted) float64{
+		func(s *counted) float64 { return float64(min(s.Room, s.Rights)) },
+		func(s *counted) float64 { return float64(s.Room) },
+	} {
+		sites, flows := c.match(c.policy.ImageLead, scale, capacity)
+		for _, flow := range flows {
+			sites[flow.To].Load += flow.Load
+		}
+		for i, s := range c.counted {
+			carried := min(sites[i].Load, sites[i].Capacity)
+			s.plan.Prepare = max(s.plan.Prepare, int(math.Ceil(carried/utilization)))
+			s.load = carried
+		}
+		expected = flows
+	}
+	return expected
+}
+
+// planSpill tells each site where its excess should go now. Sites that it will
+// or may need are listed with next to no weight, so that connections open early.
+func (c *census) planSpill(expected []spill.Flow) {
+	const token = 1e-3
+	offer := func(from, to *counted, weight float64) {
+		listed := func(s route.Site) bool { return s.Nodes[0] == to.Serving[0] }
+		if len(to.Serving) > 0 && !slices.ContainsFunc(from.plan.Spill, listed) {
+			from.plan.Spill = append(from.plan.Spill, route.Site{
+				Nodes: to.Serving, Weight: weight, RoundTrip: c.roundTrips[from.index][to.index],
+			})
+		}
+	}
+	_, flows := c.match(2*fleetPeriod, 1, func(s *counted) float64 { return s.Capacity })
+	for _, flow := range flows {
+		offer(c.counted[flow.From], c.counted[flow.To], flow.Load)
+	}
+	for _, flow := range expected {
+		offer(c.counted[flow.From], c.counted[flow.To], token)
+	}
+	byIndex := make([]*counted, len(c.sites))
+	expecting := len(c.imports) > 0
+	for _, s := range c.counted {
+		byIndex[s.index] = s
+		expecting = expecting || len(s.Arriving) > 0
+	}
+	for _, s := range c.counted {
+		s.plan.Expecting = expecting
+		left := standby
+		for _, near := range c.nearest[s.index] {
+			if to := byIndex[near]; to != nil && len(to.Serving) > 0 {
+				offer(s, to, token)
+				if left--; left == 0 {
+					break
+				}
+			}
+		}
+	}
+}
+
+func (c *census) moveRights() {
+	if c.now < c.rebalanceAt {
+		return
+	}
+	accounts := make([]quota.Account, len(c.counted))
+	byName := make(map[string]*counted, len(c.counted))
+	for i, s := range c.counted {
+		needed := s.plan.Outlook.Floor
+		if c.policy.Automatic && (s.Useful > 0 || c.imports[s.name] != nil) {
+			needed = max(needed, s.Want, int(math.Ceil(s.load/utilization)))
+		}
+		accounts[i] = quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Needed: min(needed, s.Room), Useful: s.Useful, Room: s.Room}
+		byName[s.name] = s
+	}
+	var leaving []quota.Move
+	if excess := c.fn.Minted - c.fn.Quota; excess > 0 {
+		leaving = []quota.Move{{To: quota.Nobody, Count: min(excess, c.outlook.FleetHeld)}}
+	}
+	moves := quota.Rebalance(accounts, leaving)
+	for _, move := range moves {
+		recipients := []string{quota.Nobody}
+		if move.To != quota.Nobody {
+			recipients = byName[move.To].Short
+		}
+		// Deal to several nodes, so that one death strands little.
+		recipients = recipients[:min(len(recipients), max(1, quota.MaxRecipients/len(moves)))]
+		from := byName[move.From]
+		for i, node := range recipients {
+			if count := (move.Count + len(recipients) - 1 - i) / len(recipients); count > 0 {
+				from.plan.Give = append(from.plan.Give, quota.Move{To: node, Count: count})
+			}
+		}
+	}
+	c.rebalanceAt = c.now + 2*fleetPeriod
+	if len(moves) > 0 {
+		c.rebalanceAt = c.now + rebalanceEvery + 2*fleetPeriod
+	}
+}

@@ -1,0 +1,102 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/follow"
+)
+
+const (
+	// refusalLasts is how long a node that turned a fetch down is left alone.
+	refusalLasts = 2 * time.Second
+	// staysAlert is how long a node keeps reporting often after a change.
+	staysAlert = time.Second
+)
+
+// member is the role that every node plays.
+type member struct {
+	*Agent
+	schedule
+	follower     *follow.Follower
+	plannerStamp uint64
+	alertUntil   time.Duration
+	states       map[string]*memberFunction
+}
+
+type memberFunction struct {
+	entry, imported demand.Meter
+	refusal         string
+	refusedUntil    time.Duration
+	order           Order // the last one
+	orderedAt       time.Duration
+}
+
+func (m *member) function(name string) *memberFunction {
+	f := m.states[name]
+	if f == nil {
+		f = &memberFunction{}
+		m.states[name] = f
+	}
+	return f
+}
+
+func (m *member) wake(now time.Duration) {
+	m.alertUntil = now + staysAlert
+	m.hurry(now)
+}
+
+func (m *member) report(now time.Duration, seen Observation) {
+	report := &Report{Heat: seen.Heat, Functions: make([]NodeReport, len(seen.Functions))}
+	busy := now < m.alertUntil
+	for i, local := range seen.Functions {
+		f := m.function(local.Function)
+		r := NodeReport{
+			Local:    local,
+			Entry:    f.entry.Observe(now, local.Entered),
+			Imported: f.imported.Observe(now, local.FromOtherSites),
+		}
+		if now < f.refusedUntil {
+			r.Refusal = f.refusal
+		}
+		if open := f.order.ScaleOut; open != nil {
+			r.ScaleOut = &ScaleOut{open.ID, open.Wanted, open.Age + now - f.orderedAt}
+		}
+		report.Functions[i] = r
+		busy = busy || r.Entry.Active() || r.Imported.Active() || r.Copy == Arriving || r.Live != r.Ready
+	}
+	period := idlePeriod
+	if busy {
+		period = sitePeriod
+	}
+	m.ran(now, period)
+
+	before := m.follower.Leader()
+	if candidate := m.follower.Advance(now, period); candidate != "" {
+		m.send(now, candidate, &Message{Probe: &Probe{For: Planner}})
+	}
+	if m.follower.Leader() != before {
+		m.wake(now)
+	}
+	report.Beat = m.holds.beat(now, period, m.plannerStamp)
+	m.send(now, m.follower.Leader(), &Message{Report: report})
+}
+
+func (m *member) hearOrders(now time.Duration, from string, orders *Orders) {
+	if !m.follower.Heard(now, from, orders.Next) {
+		return
+	}
+	m.plannerStamp = orders.HoldStamp
+	for _, order := range orders.Functions {
+		if order.Routes == nil {
+			continue
+		}
+		f := m.function(order.Function)
+		if order.Instances != f.order.Instances || order.Fetch != nil {
+			m.alertUntil = now + staysAlert
+			m.within(now, sitePeriod)
+		}
+		f.order, f.orderedAt = order, now
+		m.out.Orders = append(m.out.Orders, order)
+	}
+}

@@ -1,0 +1,191 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/source"
+)
+
+// A Message goes from one agent to another, and has one field set. Any message
+// may be lost or late: each states the whole situation, and the next replaces
+// it. Nobody changes a message once it is sent.
+type Message struct {
+	Report     *Report     // member to planner
+	Orders     *Orders     // planner to member
+	SiteReport *SiteReport // planner to lead
+	Plan       *Plan       // lead to planner
+	Probe      *Probe
+}
+
+// A Beat opens each of the four periodic messages.
+type Beat struct {
+	Next time.Duration // the next one is sent within this time
+	// Holds are the explicit requests that the receiver may not have seen.
+	// HoldStamp sums up those that the sender has.
+	Holds     []Hold
+	HoldStamp uint64
+}
+
+// A Copy is how much of a snapshot a node, or a site's best node, has.
+type Copy uint8
+
+const (
+	None Copy = iota
+	Arriving
+	Stored // on disk, not in memory
+	Whole
+)
+
+// A Report is a node's state.
+type Report struct {
+	Beat
+	Heat      *heat.Report
+	Functions []NodeReport
+}
+
+// A NodeReport is one function's state on one node.
+type NodeReport struct {
+	Local
+	Entry, Imported demand.Trend
+	Refusal         string    // why it turned down the last fetch, if that was recent
+	ScaleOut        *ScaleOut // echoed, so that it outlives the planner
+}
+
+// Local is what a node can see of a function by itself.
+type Local struct {
+	Function string
+	Snapshot string // the newest that the node knows of
+	Copy     Copy
+	Parents  []string // for each stripe, while Arriving
+	Serving  bool     // it can fork now, perhaps from an older snapshot
+	Slow     bool     // but its clones would wait for pages
+
+	Ready    int // instances
+	Live     int // with those starting and those on their way out
+	Rights   int
+	Limit    int // instances that usable rights and room allow
+	Capacity int // instances that it has or can have at once
+
+	Service   time.Duration // 0 if unknown
+	StartTime time.Duration
+
+	// Requests since the node started, from clients and from other sites.
+	// Refused ones count too.
+	Entered, FromOtherSites uint64
+}
+
+// Orders are a planner's wishes for one node.
+type Orders struct {
+	Beat
+	Functions []Order
+}
+
+// An Order is for one function on one node.
+type Order struct {
+	Function  string
+	Instances int
+	Fetch     *Fetch
+	Give      map[string]int // rights; sent once
+	Routes    *route.Table
+	Outlook   Outlook
+	ScaleOut  *ScaleOut
+}
+
+// A Fetch tells a node to get an image.
+type Fetch struct {
+	Snapshot string
+	Feed     source.Feed
+}
+
+// An Outlook is the lead's view of a function, passed down to every node.
+type Outlook struct {
+	Floor      int   // this site's part of the hold or the minimum
+	HoldOrder  int64 // of the hold that the lead was working to
+	FleetReady int
+	FleetRoom  int // of the nodes that the lead can reach
+	FleetHeld  int // their rights
+	Service    time.Duration
+}
+
+// A ScaleOut is a site's automatic request for more instances, still open.
+type ScaleOut struct {
+	ID     string
+	Wanted int
+	Age    time.Duration
+}
+
+// A SiteReport is a site's state, summed by its planner.
+type SiteReport struct {
+	Beat
+	Nodes      int                      // that are reporting
+	RoundTrips map[string]time.Duration // to other sites; sent now and then
+	Functions  []SiteSummary
+}
+
+// A SiteSummary is one function's state in one site.
+type SiteSummary struct {
+	Function string
+	Snapshot string
+	Copy     Copy
+	Outdated bool // some node serves an older snapshot
+
+	Entry     demand.Trend
+	Sustained bool // requests have kept coming for a good while
+	Service   time.Duration
+
+	// Instances.
+	Want, Ready, Live int
+	Rights, Room      int
+	Useful            int     // room on nodes that have or are getting the image
+	Covered           float64 // the part of Useful that the planner counts on
+	Capacity          float64
+
+	// Nodes. All but Serving are the best few.
+	Serving  []string
+	Holders  []string // can send the whole image
+	Arriving []string
+	Doors    []string // the next to be given the image
+	Short    []string // of rights
+}
+
+// A Plan is the lead's wishes for one site.
+type Plan struct {
+	Beat
+	Functions []SitePlan
+}
+
+// A SitePlan is for one function in one site.
+type SitePlan struct {
+	Function string
+	Outlook  Outlook
+	Prepare  int // instances to have images for, other sites' spill included
+	Spill    []route.Site
+	// Expecting says that images are moving somewhere in the fleet.
+	Expecting bool
+
+	Snapshot string       // that Import and Doors are about
+	Import   [][]string   // for each stripe, whom to take it from
+	Doors    []string     // nodes that other sites will take it from
+	Give     []quota.Move // rights for other sites' nodes; sent once
+}
+
+// A Probe asks whether a node is there, or is its answer.
+type Probe struct {
+	For    Role
+	SentAt time.Duration // on the asker's clock
+	Answer bool
+	Timed  bool // the connection was open already, so the round trip counts
+}
+
+// A Role is what a probe is looking for.
+type Role uint8
+
+const (
+	AnyNode Role = iota
+	Planner
+	Lead
+)

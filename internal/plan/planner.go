@@ -1,0 +1,167 @@
+package plan
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/heat"
+)
+
+// plannerWarmUp is how long a new planner waits for the rest of its site to
+// report before it decides anything. Members give up on the old one at about
+// the same moment.
+const plannerWarmUp = 60 * time.Millisecond
+
+// planner is the role of one node in each site. This file has its messages;
+// the site_*.go files have its decisions.
+type planner struct {
+	*Agent
+	schedule
+	since     time.Duration
+	nodes     map[string]*nodeState
+	states    map[string]*siteFunction
+	distances distances
+
+	follower  *follow.Follower // of the lead
+	leadStamp uint64
+	reporting schedule
+}
+
+type nodeState struct {
+	name    string
+	report  *Report
+	heardAt time.Duration
+	heat    heat.Report
+	heatAt  time.Duration
+}
+
+func newPlanner(a *Agent, now time.Duration) *planner {
+	p := &planner{
+		Agent: a, since: now, follower: follow.New(fleetSlack),
+		nodes: map[string]*nodeState{}, states: map[string]*siteFunction{},
+		distances: distances{Agent: a, known: map[string]time.Duration{}},
+	}
+	p.follower.SetCandidates(upToSelf(a.fleet.leads, a.self))
+	return p
+}
+
+func (p *planner) function(name string) *siteFunction {
+	f := p.states[name]
+	if f != nil {
+		return f
+	}
+	f = &siteFunction{ordered: map[string]*ordered{}, activeAt: -never}
+	// Until the lead is heard from, carry on with what the last planner said.
+	if last := p.member.function(name).order; last.Routes != nil {
+		f.plan = SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites}
+	}
+	p.states[name] = f
+	return f
+}
+
+func (p *planner) hearReport(now time.Duration, from string, report *Report) {
+	n := p.nodes[from]
+	if n == nil {
+		n = &nodeState{name: from, heatAt: now - time.Minute}
+		p.nodes[from] = n
+	}
+	if n.report == nil || report.Next < n.report.Next || gainedImage(n.report, report) {
+		p.reportSoon(now)
+	}
+	n.report, n.heardAt = report, now
+	if report.Heat != nil {
+		n.heat, n.heatAt = *report.Heat, now
+	}
+	p.within(now, report.Next)
+}
+
+func gainedImage(before, after *Report) bool {
+	for i := range min(len(before.Functions), len(after.Functions)) {
+		if before.Functions[i].Capacity == 0 && after.Functions[i].Capacity > 0 ||
+			before.Functions[i].Slow && !after.Functions[i].Slow {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) hearPlan(now time.Duration, from string, plan *Plan) {
+	if !p.follower.Heard(now, from, plan.Next) {
+		return
+	}
+	p.leadStamp = plan.HoldStamp
+	for _, sp := range plan.Functions {
+		f := p.function(sp.Function)
+		if sp.Outlook.Floor != f.plan.Outlook.Floor || len(sp.Import) > len(f.plan.Import) || len(sp.Doors) > len(f.plan.Doors) {
+			p.hurry(now)
+		}
+		if sp.Outlook != f.plan.Outlook || len(sp.Give) > 0 || len(sp.Spill) != len(f.plan.Spill) {
+			p.within(now, sitePeriod)
+		}
+		if len(sp.Give) > 0 {
+			f.leaving = sp.Give
+		}
+		f.plan = sp
+	}
+}
+
+func (p *planner) reportSoon(now time.Duration) {
+	p.hurry(now)
+	p.reporting.hurry(now)
+}
+
+func (p *planner) step(now time.Duration) {
+	// If this node was held up, its members only seem to have been silent.
+	stalled := p.last > 0 && now > p.due+siteSlack/2
+	period := idlePeriod
+	var live []*nodeState
+	for _, name := range p.fleet.nodes[p.site] {
+		n := p.nodes[name]
+		if n != nil && stalled {
+			n.heardAt += now - max(p.due, n.heardAt)
+		}
+		if n != nil && now <= n.heardAt+n.report.Next+siteSlack {
+			live = append(live, n)
+			period = min(period, n.report.Next)
+		}
+	}
+	warm := len(live) == len(p.fleet.nodes[p.site]) || now >= p.since+plannerWarmUp
+	if !warm {
+		period = sitePeriod
+	}
+	p.ran(now, period)
+
+	orders := make([]Orders, len(live))
+	var surveys []*survey
+	if warm {
+		for _, fn := range p.functions {
+			s := p.survey(now, fn, live)
+			s.decide(orders)
+			surveys = append(surveys, s)
+		}
+	}
+	for i, n := range live {
+		orders[i].Beat = p.holds.beat(now, period, n.report.HoldStamp)
+		p.send(now, n.name, &Message{Orders: &orders[i]})
+	}
+	p.distances.probe(now)
+	if warm && now+minGap >= p.reporting.due {
+		p.reportToLead(now, max(period, fleetPeriod), len(live), surveys)
+	}
+}
+
+func (p *planner) reportToLead(now, period time.Duration, nodes int, surveys []*survey) {
+	p.reporting.ran(now, period)
+	before := p.follower.Leader()
+	if candidate := p.follower.Advance(now, period); candidate != "" {
+		p.send(now, candidate, &Message{Probe: &Probe{For: Lead}})
+	}
+	if p.follower.Leader() != before {
+		p.distances.tellAt = now
+	}
+	report := &SiteReport{Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, RoundTrips: p.distances.news(now)}
+	for _, s := range surveys {
+		report.Functions = append(report.Functions, s.summary())
+	}
+	p.send(now, p.follower.Leader(), &Message{SiteReport: report})
+}

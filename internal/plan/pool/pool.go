@@ -1,0 +1,129 @@
+// Package pool decides, request by request, how many instances of a function
+// one node should run and how long a request would wait for one.
+package pool
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// tolerance is the queueing at which a node forks without being told to. It
+	// is about what a local fork takes.
+	tolerance = 12 * time.Millisecond
+	// linger is how long an instance outlives the reason for it.
+	linger = 300 * time.Millisecond
+	// slowStart is the start time beyond which room for an instance is no
+	// longer as good as an instance.
+	slowStart = 100 * time.Millisecond
+	// firstGuess stands in for the service time until a request has been timed.
+	firstGuess = 5 * time.Millisecond
+)
+
+// Never is the wait on a node that has no instance and cannot start one.
+const Never = time.Hour
+
+// State is a function's situation on one node.
+type State struct {
+	Ready, Idle, Starting int
+	Queued                int
+	// Limit is the most instances that rights and room allow; 0 without an image.
+	Limit int
+}
+
+// A Sizer is told the planner's target and the timings, and answers the rest.
+type Sizer struct {
+	Target    int
+	Automatic bool // forks for its own queue, beyond Target
+
+	service time.Duration // of requests on a whole image
+	pace    time.Duration // of the latest requests, page faults included
+	start   time.Duration
+	served  int
+
+	kept      int
+	keptUntil time.Duration
+}
+
+// Served records how long a request held its instance.
+func (s *Sizer) Served(took time.Duration, wholeImage bool) {
+	if s.pace == 0 {
+		s.pace = took
+	}
+	// One stall of the machine says little about the next request.
+	s.pace += (min(took, 4*s.pace) - s.pace) / 16
+	if !wholeImage {
+		return
+	}
+	s.served = min(s.served+1, 256)
+	if s.served > 1 {
+		took = min(took, 8*s.service)
+	}
+	s.service += (took - s.service) / time.Duration(s.served)
+}
+
+// Started records how long an instance took to become ready, and its sample
+// request to run. A clone that waited for pages says nothing of the next fork.
+func (s *Sizer) Started(took, sample time.Duration, wholeImage bool) {
+	if wholeImage {
+		s.start += (took - s.start) / 2
+	} else {
+		s.pace = max(s.pace, sample/4)
+	}
+}
+
+// Service is the mean time that a request holds an instance; 0 if unknown.
+func (s *Sizer) Service() time.Duration {
+	if s.served < 8 && s.service < 10*firstGuess {
+		return 0 // a new clone's first requests are slow
+	}
+	return s.service
+}
+
+// Pace is the time that the next request is expected to take.
+func (s *Sizer) Pace() time.Duration {
+	if s.pace == 0 {
+		return firstGuess
+	}
+	return s.pace
+}
+
+// StartTime is the recent time from deciding on a local fork to its being ready.
+func (s *Sizer) StartTime() time.Duration { return s.start }
+
+// Capacity is the instances that the node has, or can have before anyone minds.
+func (s *Sizer) Capacity(state State) int {
+	if s.Automatic && s.start < slowStart {
+		return max(state.Ready, state.Limit)
+	}
+	return state.Ready
+}
+
+// Want is how many instances the node should have, starting ones included.
+func (s *Sizer) Want(now time.Duration, state State) int {
+	want := s.Target
+	if s.Automatic && state.Queued > 0 {
+		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()) / float64(tolerance)))
+		want = max(want, min(drain, state.Ready+state.Queued))
+	}
+	if want = min(want, state.Limit); want >= s.kept || now >= s.keptUntil {
+		s.kept, s.keptUntil = want, now+linger
+	}
+	return min(s.kept, state.Limit)
+}
+
+// Wait is how long a request that joined the queue now would wait.
+func (s *Sizer) Wait(state State) time.Duration {
+	if state.Idle > 0 {
+		return 0
+	}
+	work := time.Duration(state.Queued+1) * s.Pace()
+	wait := Never
+	if state.Ready > 0 {
+		wait = work / time.Duration(state.Ready)
+	}
+	if capacity := s.Capacity(state); capacity > state.Ready {
+		wait = min(wait, tolerance+s.start+max(0, work/time.Duration(capacity)-s.Pace()))
+	}
+	return wait
+}

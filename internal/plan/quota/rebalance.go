@@ -1,0 +1,104 @@
+package quota
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/share"
+)
+
+// An Account is the rights of a node, or of a whole site.
+type Account struct {
+	Name   string
+	Held   int
+	Used   int // by instances
+	Needed int // for the demand that is forecast
+	Useful int // room on nodes that have the image, or soon will
+	Room   int
+}
+
+// A Move asks one account to give rights to another.
+type Move struct {
+	From, To string
+	Count    int
+}
+
+// Rebalance says how unused rights should move between the accounts, after
+// those that are leaving for elsewhere; a leaving Move has no From yet.
+//
+// Rights go first where they are needed, then where a local fork could spend
+// them at once, and the rest are spread evenly, so that a dead node strands
+// few. Rights on the move are unusable, so they are left alone unless some
+// account is short or hoards.
+func Rebalance(accounts []Account, leaving []Move) []Move {
+	total := 0
+	for _, a := range accounts {
+		total += a.Held
+	}
+	wanted := slices.Clone(leaving)
+	for _, m := range leaving {
+		total -= m.Count
+	}
+	goals := goalsFor(total, accounts)
+
+	hoarding := false
+	for i, a := range accounts {
+		hoarding = hoarding || a.Held > goals[i]+goals[i]/4+1 && a.Held > a.Useful
+	}
+	var donors []Move
+	for i, a := range accounts {
+		goal := goals[i]
+		if a.Held > goal {
+			donors = append(donors, Move{From: a.Name, Count: a.Held - goal})
+		}
+		if !hoarding {
+			goal = min(goal, max(a.Needed, a.Useful))
+		}
+		if goal > a.Held {
+			wanted = append(wanted, Move{To: a.Name, Count: goal - a.Held})
+		}
+	}
+	slices.SortStableFunc(donors, func(a, b Move) int { return cmp.Compare(b.Count, a.Count) })
+
+	var moves []Move
+	for len(donors) > 0 && len(wanted) > 0 {
+		count := min(donors[0].Count, wanted[0].Count)
+		moves = append(moves, Move{donors[0].From, wanted[0].To, count})
+		if donors[0].Count -= count; donors[0].Count == 0 {
+			donors = donors[1:]
+		}
+		if wanted[0].Count -= count; wanted[0].Count == 0 {
+			wanted = wanted[1:]
+		}
+	}
+	return moves
+}
+
+// goalsFor fills the accounts tier by tier. Within a tier, the account that
+// holds more already wins a tie, so that equal choices move nothing.
+func goalsFor(total int, accounts []Account) []int {
+	order := make([]int, len(accounts))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(accounts[b].Held, accounts[a].Held) })
+
+	tiers := []func(Account) (limit int, weight float64){
+		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Used) },
+		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
+		func(a Account) (int, float64) { return a.Useful, float64(a.Useful) },
+		func(a Account) (int, float64) { return total, float64(a.Room) },
+	}
+	goals := make([]int, len(accounts))
+	claims := make([]share.Claim, len(accounts))
+	for _, tier := range tiers {
+		for at, i := range order {
+			limit, weight := tier(accounts[i])
+			claims[at] = share.Claim{Floor: goals[i], Cap: limit, Weight: weight}
+		}
+		for at, goal := range share.Divide(total, claims) {
+			goals[order[at]] = goal
+		}
+	}
+	return goals
+}

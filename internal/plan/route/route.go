@@ -1,0 +1,251 @@
+// Package route decides where a request goes: to this node's queue, to another
+// node of the site, to another site, or nowhere.
+//
+// A request takes milliseconds and plans take tens of them, so a plan only
+// gives weights. The rest comes from the waits that peers quote with every
+// reply.
+package route
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A Table is a planner's advice on where a node's overflow should go. It is
+// shared between nodes and never changed.
+type Table struct {
+	Peers []Peer
+	Sites []Site
+	// Export is the share of the overflow that the site cannot take itself.
+	Export float64
+	// Expecting says that more capacity is about to appear.
+	Expecting bool
+}
+
+// A Peer is a node of the same site that can serve.
+type Peer struct {
+	Node   string
+	Weight float64
+}
+
+// A Site is another site that can serve.
+type Site struct {
+	Nodes     []string
+	Weight    float64
+	RoundTrip time.Duration
+}
+
+// entrances is how many of another site's nodes each node sends to. It bounds
+// connections; the other site evens the load out among its own nodes.
+const entrances = 2
+
+// An Origin says how a request came to this node, which limits where it may go.
+type Origin uint8
+
+const (
+	Client    Origin = iota // anywhere
+	OtherSite               // within this site
+	SameSite                // nowhere further
+)
+
+// A Verdict is what to do with a request.
+type Verdict uint8
+
+const (
+	Refuse  Verdict = iota
+	Queue           // here
+	Park            // here, in the hope of capacity; ask again when the table changes
+	Forward         // to Choice.Node
+)
+
+// A Choice is a verdict, and for Forward its destination.
+type Choice struct {
+	Verdict   Verdict
+	Node      string
+	Remote    bool          // Node is in another site
+	RoundTrip time.Duration // to Node
+}
+
+// A Question describes a request and this node's own queue.
+type Question struct {
+	Origin  Origin
+	Budget  time.Duration // until the answer must leave this node
+	Wait    time.Duration // in this node's queue
+	Service time.Duration
+}
+
+// A Router routes one function's requests on one node.
+type Router struct {
+	self   string
+	rank   int // of this node in its site; spreads the site over others' entrances
+	random *rand.Rand
+	usable func(node string) bool
+	table  *Table
+	quotes map[string]*quote
+}
+
+// A quote is what is known of another node's queue.
+type quote struct {
+	wait        time.Duration
+	at          time.Duration
+	sentSince   int
+	outstanding int
+}
+
+// New returns a router with no table yet. usable says whether a node is
+// connected and answering.
+func New(self string, rank int, random *rand.Rand, usable func(node string) bool) *Router {
+	return &Router{self: self, rank: rank, random: random, usable: usable,
+		table: &Table{Expecting: true}, quotes: map[string]*quote{}}
+}
+
+// SetTable replaces the table, and calls connect for each node that the router
+// would like to use.
+func (r *Router) SetTable(t *Table, connect func(node string)) {
+	r.table = t
+	for _, p := range t.Peers {
+		if p.Node != r.self {
+			connect(p.Node)
+		}
+	}
+	for _, s := range t.Sites {
+		for i := range min(entrances, len(s.Nodes)) {
+			connect(s.Nodes[(r.rank*entrances+i)%len(s.Nodes)])
+		}
+	}
+}
+
+// MaxForwards is how many nodes a request is offered to before it is refused.
+const MaxForwards = 3
+
+// StartBy is how much of its budget a request may spend in a queue. The rest is
+// for running it, and for the way back to the client.
+func StartBy(budget, service time.Duration) time.Duration {
+	return max(budget*7/8-2*service, budget/2)
+}
+
+// maxPatience caps how long a request waits here rather than look elsewhere.
+// Short of that it waits as long as it will run: a hop costs both nodes CPU.
+const maxPatience = 5 * time.Millisecond
+
+// Choose routes a request. After Forward, call Sent and later Replied.
+func (r *Router) Choose(now time.Duration, q Question) Choice {
+	patience := min(q.Service, maxPatience)
+	if q.Wait <= patience {
+		return Choice{Verdict: Queue}
+	}
+	// Estimates are rough, so only part of the budget is promised away.
+	affordable := max(q.Budget*2/3-q.Service, q.Budget/4)
+	best, bestCost := Choice{}, time.Duration(1<<62)
+	if q.Wait <= affordable {
+		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2
+	}
+	consider := func(c Choice, handicap time.Duration) {
+		if c.Node == "" {
+			return
+		}
+		wait := r.estimate(now, c.Node, q.Service)
+		if wait+c.RoundTrip <= affordable && wait+handicap < bestCost {
+			best, bestCost = c, wait+handicap
+		}
+	}
+	// Load that the site cannot take has to travel anyway, and making it queue
+	// here for a round trip first would slow every other request as well.
+	export := q.Origin == Client && r.random.Float64() < r.table.Export
+	if export {
+		consider(r.drawSite(), 0)
+		consider(r.drawSite(), 0)
+	}
+	if q.Origin != SameSite && (!export || bestCost > patience/2) {
+		consider(r.drawPeer(), 0)
+		consider(r.drawPeer(), 0)
+	}
+	for tries := 0; q.Origin == Client && tries < 3 && bestCost > maxPatience; tries++ {
+		c := r.drawSite()
+		consider(c, c.RoundTrip)
+		consider(r.drawPeer(), 0)
+	}
+	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting()) {
+		best.Verdict = Park
+	}
+	return best
+}
+
+// connecting reports whether the table names nodes but none can be used yet.
+func (r *Router) connecting() bool {
+	return len(r.table.Peers)+len(r.table.Sites) > 0 && len(r.quotes) == 0
+}
+
+// Sent records that a request was forwarded.
+func (r *Router) Sent(node string) {
+	q := r.quotes[node]
+	if q == nil {
+		q = &quote{}
+		r.quotes[node] = q
+	}
+	q.sentSince++
+	q.outstanding++
+}
+
+// Replied records the end of a forwarded request, with the wait the node quoted.
+func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
+	q := r.quotes[node]
+	*q = quote{wait: min(wait, time.Second/4), at: now, outstanding: q.outstanding - 1}
+}
+
+// estimate is the quoted wait, less what has drained since, plus what this node
+// has sent since. A node that has gone silent thus gets dearer with each request.
+func (r *Router) estimate(now time.Duration, node string, service time.Duration) time.Duration {
+	q := r.quotes[node]
+	if q == nil {
+		return 0
+	}
+	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, q.outstanding))*service/4
+}
+
+func (r *Router) drawPeer() Choice {
+	peers := r.table.Peers
+	first := draw(r.random, peers, func(p Peer) float64 {
+		if p.Node == r.self {
+			return 0
+		}
+		return p.Weight
+	})
+	for i := range peers {
+		if node := peers[(first+i)%len(peers)].Node; node != r.self && r.usable(node) {
+			return Choice{Verdict: Forward, Node: node}
+		}
+	}
+	return Choice{}
+}
+
+func (r *Router) drawSite() Choice {
+	sites := r.table.Sites
+	first := draw(r.random, sites, func(s Site) float64 { return s.Weight })
+	for i := range sites {
+		site := sites[(first+i)%len(sites)]
+		// Looking past its own entrances finds the ones it used before the list grew.
+		start := r.rank*entrances + r.random.IntN(entrances)
+		for j := range site.Nodes {
+			if node := site.Nodes[(start+j)%len(site.Nodes)]; r.usable(node) {
+				return Choice{Verdict: Forward, Node: node, Remote: true, RoundTrip: site.RoundTrip}
+			}
+		}
+	}
+	return Choice{}
+}
+
+// draw picks an index in proportion to weight.
+func draw[T any](random *rand.Rand, items []T, weight func(T) float64) int {
+	total := 0.0
+	for _, item := range items {
+		total += weight(item)
+	}
+	left := random.Float64() * total
+	for i, item := range items {
+		if left -= weight(item); left < 0 {
+			return i
+		}
+	}
+	return 0
+}

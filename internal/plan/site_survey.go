@@ -1,0 +1,234 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/quota"
+)
+
+const (
+	// few is the length of the lists of nodes that a site offers the lead.
+	few = 4
+	// unknownService stands in until some node has timed the function.
+	unknownService = 3 * time.Millisecond
+	// slowWorth is what an instance that waits for pages counts for.
+	slowWorth = 0.2
+	// sustainedRate, kept up for sustainedFor, earns a site its own copy even
+	// though it would not keep one instance busy.
+	sustainedRate = 5 // requests a second
+	sustainedFor  = 5 * time.Second
+)
+
+// siteFunction is what a planner remembers of a function between steps.
+type siteFunction struct {
+	plan    SitePlan
+	leaving []quota.Move // rights that the lead has asked for
+
+	steady   demand.Steady
+	activeAt time.Duration
+	quietAt  time.Duration // when requests last came slower than sustainedRate
+
+	ordered      map[string]*ordered // fetches that their nodes have not confirmed
+	doors        []string
+	doorsUntil   time.Duration
+	starvedSince time.Duration
+	rebalanceAt  time.Duration
+
+	scaleOut   *ScaleOut
+	openedAt   time.Duration
+	lastClosed string // a scale-out's ID, which members may still echo
+	failedFor  int    // the Wanted of the last one, if it failed
+	failedAt   time.Duration
+}
+
+type ordered struct {
+	fetch *Fetch
+	at    time.Duration
+}
+
+// A survey is one function in one site during one step.
+type survey struct {
+	*planner
+	*siteFunction
+	now     time.Duration
+	fn      *Function
+	hold    Hold
+	pins    map[string]int
+	members []*surveyed // the nodes that know the function
+
+	entry, imported demand.Trend
+	service         time.Duration
+	timed           bool // service was measured in this site
+	startTime       time.Duration
+	want            int // instances that the demand calls for
+	prepare         int // instances to have images and rights for
+}
+
+type surveyed struct {
+	*nodeState
+	*NodeReport
+	index   int  // among the step's live nodes
+	current bool // it knows the same snapshot as the planner
+	room    int  // for this function
+	target  int
+	pending *Fetch
+	give    map[string]int
+}
+
+// receiving and sending describe the newest snapshot.
+func (n *surveyed) receiving() bool { return n.current && n.Copy == Arriving || n.pending != nil }
+func (n *surveyed) complete() bool  { return n.current && n.Copy >= Stored }
+
+// equipped says that the node can fork, or will when its image is there.
+func (n *surveyed) equipped() bool { return n.Serving || n.receiving() }
+
+func (n *surveyed) worth() float64 {
+	if n.Slow {
+		return slowWorth
+	}
+	return 1
+}
+
+func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *survey {
+	s := &survey{planner: p, siteFunction: p.function(fn.Name), now: now, fn: fn, hold: p.holds.current(now, fn.Name)}
+	s.pins = s.hold.pinned(func(node string) bool { return p.fleet.siteOf[node] == p.site })
+	nodes := make([]surveyed, 0, len(live))
+	weight := 0
+	for i, state := range live {
+		at := slices.IndexFunc(state.report.Functions, func(r NodeReport) bool { return r.Function == fn.Name })
+		if at < 0 {
+			continue
+		}
+		r := &state.report.Functions[at]
+		nodes = append(nodes, surveyed{nodeState: state, NodeReport: r, index: i, current: r.Snapshot == fn.Snapshot})
+		n := &nodes[len(nodes)-1]
+		s.members = append(s.members, n)
+		s.notePending(n)
+		// Heat may be old, but what the node says it can run is a reply.
+		n.room = max(r.Limit, min(state.heat.Room, r.Live+state.heat.FreeRoom))
+		if r.Limit < r.Rights && now-state.heatAt > siteSlack {
+			n.room = r.Limit
+		}
+		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
+		if r.Service > 0 {
+			s.service += r.Service * time.Duration(r.Ready+1)
+			weight += r.Ready + 1
+		}
+		s.startTime = max(s.startTime, r.StartTime)
+	}
+	if s.timed = weight > 0; s.timed {
+		s.service /= time.Duration(weight)
+	} else {
+		s.service = cmp.Or(s.plan.Outlook.Service, unknownService)
+	}
+	if s.entry.Once < sustainedRate || p.since == now {
+		s.quietAt = now
+	}
+	if s.entry.Once+s.imported.Once > 1 {
+		s.activeAt = now
+	}
+	return s
+}
+
+// orderLasts is how long an unconfirmed fetch is repeated before it is planned anew.
+const orderLasts = time.Second
+
+func (s *survey) notePending(n *surveyed) {
+	o := s.ordered[n.name]
+	if o == nil {
+		return
+	}
+	confirmed := n.current && (n.Copy == Arriving || n.Copy == Whole)
+	if confirmed || n.Refusal != "" || s.now > o.at+orderLasts || o.fetch.Snapshot != s.fn.Snapshot {
+		delete(s.ordered, n.name)
+		return
+	}
+	n.pending = o.fetch
+}
+
+// decide adds the function's order to those of each live node.
+func (s *survey) decide(orders []Orders) {
+	s.size()
+	s.spreadImage()
+	s.assignInstances()
+	s.moveRights()
+	s.trackScaleOut()
+	routes := s.routes()
+	for _, n := range s.members {
+		orders[n.index].Functions = append(orders[n.index].Functions, Order{
+			Function: s.fn.Name, Instances: n.target, Fetch: n.pending, Give: n.give,
+			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
+		})
+	}
+}
+
+func (s *survey) summary() SiteSummary {
+	sum := SiteSummary{
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want,
+		Sustained: s.now-max(s.quietAt, s.since) > sustainedFor,
+		Covered:   s.covered(), Doors: s.nextDoors(),
+	}
+	if s.timed {
+		sum.Service = s.service
+	}
+	for _, n := range s.members {
+		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
+		sum.Capacity += float64(n.Capacity) * n.worth()
+		sum.Outdated = sum.Outdated || n.Serving && !n.complete()
+		if n.equipped() {
+			sum.Useful += n.room
+		}
+		if n.Capacity > 0 {
+			sum.Serving = append(sum.Serving, n.name)
+		}
+	}
+	streams := s.streams()
+	idlest := func(n *surveyed) int { return streams[n.name] }
+	sum.Holders = s.best(few, (*surveyed).complete, idlest)
+	sum.Arriving = s.best(few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
+	sum.Short = s.best(2*few, func(*surveyed) bool { return true }, func(n *surveyed) int {
+		if n.equipped() {
+			return n.Rights - n.room
+		}
+		return n.Rights
+	})
+	switch {
+	case len(sum.Holders) > 0:
+		sum.Copy = Whole
+	case len(sum.Arriving) > 0:
+		sum.Copy = Arriving
+	}
+	return sum
+}
+
+// best names the nodes with the lowest key among those that qualify.
+func (s *survey) best(count int, qualifies func(*surveyed) bool, key func(*surveyed) int) []string {
+	nodes := s.where(qualifies)
+	slices.SortStableFunc(nodes, func(a, b *surveyed) int { return cmp.Compare(key(a), key(b)) })
+	var names []string
+	for _, n := range nodes[:min(count, len(nodes))] {
+		names = append(names, n.name)
+	}
+	return names
+}
+
+func (s *survey) where(qualifies func(*surveyed) bool) []*surveyed {
+	var nodes []*surveyed
+	for _, n := range s.members {
+		if qualifies(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (s *survey) total(count func(*surveyed) int) int {
+	total := 0
+	for _, n := range s.members {
+		total += count(n)
+	}
+	return total
+}

@@ -1,0 +1,134 @@
+// Package tree decides who feeds whom. It is used twice: for the sites of a
+// fleet, and for the nodes of a site.
+//
+// An image is dealt into stripes, and each stripe flows down a tree of its
+// own, chunk by chunk. A member's uplink carries one image at full speed, which
+// is as many streams as there are stripes. Spending all of them on one stripe
+// makes every tree shallow while no link carries more than one image.
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A Member is a site or a node.
+type Member struct {
+	Name    string
+	Streams int // that it already sends
+}
+
+// A Request asks for joiners to be attached to sources.
+type Request struct {
+	Stripes int
+	// Sources hold the image or are receiving it. With none, each stripe gets
+	// one root among the joiners, whose parent is Outside.
+	Sources []Member
+	Joiners []Member
+	// Hop is the delay that one link adds.
+	Hop func(from, to string) time.Duration
+	// Transfer is the time that a whole image takes on one link.
+	Transfer time.Duration
+}
+
+// Outside is the parent of a root that must import its stripe.
+const Outside = ""
+
+// A Tree lists the edges of each stripe, parents before their children.
+type Tree [][]Edge
+
+// An Edge is one stream.
+type Edge struct{ Parent, Child string }
+
+// A Grower attaches every joiner on every stripe.
+type Grower func(Request) Tree
+
+type growing struct {
+	Member
+	source bool
+	turn   int           // breaks ties, differently on each stripe
+	delay  time.Duration // until the present stripe starts to reach it
+}
+
+// Striped is the product's Grower. It attaches the joiners with the most idle
+// uplink first, since they will be the parents of the rest, and gives each the
+// parent from which its stripe would finish soonest.
+func Striped(r Request) Tree {
+	var sources, joiners []*growing
+	for _, m := range r.Sources {
+		sources = append(sources, &growing{Member: m, source: true})
+	}
+	for _, m := range r.Joiners {
+		joiners = append(joiners, &growing{Member: m})
+	}
+	t := make(Tree, r.Stripes)
+	for stripe := range t {
+		order := slices.Clone(joiners)
+		for i, j := range order {
+			j.turn = (i + len(order) - stripe%len(order)) % len(order)
+		}
+		slices.SortFunc(order, func(a, b *growing) int {
+			return cmp.Or(cmp.Compare(a.Streams, b.Streams), cmp.Compare(a.turn, b.turn))
+		})
+		attached := slices.Clone(sources)
+		for _, j := range order {
+			edge := Edge{Parent: Outside, Child: j.Name}
+			j.delay = 0
+			if parent := r.bestParent(attached, j, stripe); parent != nil {
+				parent.Streams++
+				j.delay = parent.delay + r.Hop(parent.Name, j.Name)
+				edge.Parent = parent.Name
+			}
+			t[stripe] = append(t[stripe], edge)
+			attached = append(attached, j)
+		}
+	}
+	return t
+}
+
+func (r Request) bestParent(attached []*growing, child *growing, stripe int) *growing {
+	var best *growing
+	var bestCost time.Duration
+	for _, p := range attached {
+		streams := p.Streams + 1
+		if p.source {
+			streams += r.Stripes - 1 - stripe // the later stripes must start somewhere too
+		}
+		// Each stream too many slows all of the parent's others, and their
+		// subtrees, so it is charged double.
+		overload := time.Duration(2*max(0, streams-r.Stripes)) * r.Transfer / time.Duration(r.Stripes)
+		cost := p.delay + r.Hop(p.Name, child.Name) + overload
+		if best == nil || cost < bestCost || cost == bestCost && p.Streams < best.Streams {
+			best, bestCost = p, cost
+		}
+	}
+	return best
+}
+
+// Lineage lists whom child should take a stripe from, in order: its parent,
+// its nearest elder sibling, then its ancestors. When a parent dies its
+// children thus form a chain, and the grandparent sends no more than before.
+// All of them were attached before child, so none is its descendant.
+func (t Tree) Lineage(stripe int, child string) []string {
+	edges := t[stripe]
+	var lineage []string
+	next := child
+	for i := len(edges) - 1; i >= 0; i-- {
+		if edges[i].Child != next {
+			continue
+		}
+		parent := edges[i].Parent
+		lineage = append(lineage, parent)
+		if next == child {
+			for j := i - 1; j >= 0; j-- {
+				if edges[j].Parent == parent {
+					lineage = append(lineage, edges[j].Child)
+					break
+				}
+			}
+		}
+		next = parent
+	}
+	return lineage
+}

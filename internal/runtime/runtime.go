@@ -1,0 +1,59 @@
+// Package runtime is the boundary between forktree and whatever runs a
+// function. Nothing above it knows how a process is snapshotted or cloned.
+package runtime
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A Runtime warms functions into snapshots and clones instances from them.
+type Runtime interface {
+	// Warm cold-starts the function in a process of its own and captures it.
+	// The contents stay readable until the closer is closed.
+	Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+
+	// Clone starts one process from an image, which may still be arriving. It
+	// returns once the after-clone hook has run. When it returns an error, no
+	// process is left behind.
+	Clone(ctx context.Context, spec CloneSpec) (Instance, error)
+
+	Close() error
+}
+
+// A CloneSpec says what to clone and who the clone will be.
+type CloneSpec struct {
+	ID       string // unique across the fleet and across restarts
+	Function manifest.Function
+	Image    *image.Image
+}
+
+// An Instance is one cloned process. It runs one request at a time, and is
+// killed as soon as its image is lost.
+type Instance interface {
+	// Invoke runs a request in package abi's format and appends the response
+	// to dst. It gives up after the function's timeout. After any error the
+	// instance is dead or dying, and must not be used again.
+	Invoke(dst, request []byte) ([]byte, error)
+
+	// Kill ends the process without waiting. It may be called at any time.
+	Kill()
+
+	// Gone is closed once the process has been reaped.
+	Gone() <-chan struct{}
+
+	PID() int
+}
+
+// Errors from Invoke wrap one of these. Only ErrNotStarted promises that the
+// function never saw the request.
+var (
+	ErrNotStarted = errors.New("the instance was gone before it got the request")
+	ErrTimeout    = errors.New("the function ran past its timeout")
+	ErrCrashed    = errors.New("the instance died while it had the request")
+)
