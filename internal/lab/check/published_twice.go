@@ -110,9 +110,16 @@ func (h *History) secondSiteMissed(c claim, holders []string) bool {
 		slices.ContainsFunc(h.Config.Nodes, func(n Node) bool { return elsewhere(n) && healthy(n) })
 }
 
-// lastSnapshot returns the function's snapshot that was the last to be claimed
-// for the first time, or "".
+// lastSnapshot returns the function's snapshot at the end, or "". Of two deploys
+// at once either may have won, so a read made after all of them decides.
+// Without one it is the snapshot that was the last to appear.
 func (h *History) lastSnapshot(function string) string {
+	for _, r := range slices.Backward(readsInOrder(h)) {
+		later := func(d Deploy) bool { return d.Function == function && d.Ended.After(r.Began) }
+		if r.Function == function && !r.Cached && !slices.ContainsFunc(h.Deploys, later) {
+			return r.Snapshot
+		}
+	}
 	functionOf := h.functionsBySnapshot()
 	for _, c := range slices.Backward(claims(h)) {
 		if functionOf[c.snapshot] == function {

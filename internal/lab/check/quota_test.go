@@ -1,0 +1,61 @@
+package check
+
+import (
+	"math"
+	"testing"
+
+	"github.com/anishathalye/porcupine"
+	"pgregory.net/rapid"
+)
+
+// TestQuotaAgreesWithPorcupine holds the sweep to a search through every order
+// in which the processes could have started and ended.
+func TestQuotaAgreesWithPorcupine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		quota := rapid.IntRange(1, 4).Draw(t, "quota")
+		var census Census
+		var ops []porcupine.Operation
+		for range rapid.IntRange(1, 7).Draw(t, "processes") {
+			var times [4]int64 // After, FirstSeen, LastSeen, Before
+			last := rapid.Int64Range(0, 100).Draw(t, "start")
+			for i := range times {
+				last += rapid.Int64Range(1, 30).Draw(t, "gap")
+				// Starts are seen at even times and ends at odd ones, so none ties.
+				times[i] = 2*last + int64(i/2)
+			}
+			second := func(i int) float64 { return float64(times[i]) }
+			census = append(census, Process{After: at(second(0)), FirstSeen: at(second(1)), LastSeen: at(second(2)), Before: at(second(3))})
+			ops = append(ops, porcupine.Operation{Input: 1, Call: times[0], Return: times[1]}, porcupine.Operation{Input: -1, Call: times[2], Return: times[3]})
+		}
+		boundedCounter := porcupine.Model{
+			Init: func() any { return 0 },
+			Step: func(state, change, _ any) (bool, any) {
+				next := state.(int) + change.(int)
+				return next <= quota, next
+			},
+		}
+		v := Verdict{Instances: map[string]Census{"f": census}}
+		judgeQuota(&History{Config: Config{Functions: []Function{{Name: "f", Quota: quota}}}}, &v)
+		if want := porcupine.CheckOperations(boundedCounter, ops); v.Kept() != want {
+			t.Fatalf("porcupine says %v, and the sweep: %v", want, v)
+		}
+	})
+}
+
+func TestCensusFigures(t *testing.T) {
+	c := Census{alive("aa", 1, 5), alive("aa", 2, 3), alive("aa", 8, 20)}
+	if got := c.Seconds(at(2.5), at(10)); math.Abs(got-5.03) > 0.001 {
+		t.Errorf("instance-seconds are %v", got)
+	}
+	for _, window := range []struct {
+		from, to float64
+		peak     int
+	}{{0, 30, 2}, {2.2, 2.4, 2}, {4, 10, 1}, {6, 7, 0}} {
+		if got := c.Peak(at(window.from), at(window.to)); got != window.peak {
+			t.Errorf("the peak in %v is %d", window, got)
+		}
+	}
+	if c.At(at(2.5)) != 2 || c.At(at(6)) != 0 {
+		t.Errorf("counts are %d and %d", c.At(at(2.5)), c.At(at(6)))
+	}
+}
