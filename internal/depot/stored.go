@@ -193,6 +193,12 @@ func (d *Depot) Stored() []snapshot.ID { return d.listCopies(true) }
 // Each will soon be in Stored, or in neither list.
 func (d *Depot) Unverified() []snapshot.ID { return d.listCopies(false) }
 
+// Files lists every snapshot that has a file, good or bad.
+func (d *Depot) Files() ([]snapshot.ID, error) { return d.store.List() }
+
+// Path returns where a snapshot's stored copy is, or would be.
+func (d *Depot) Path(id snapshot.ID) string { return d.store.Path(id) }
+
 func (d *Depot) listCopies(verified bool) []snapshot.ID {
 	d.mu.Lock()
 	defer d.mu.Unlock()
