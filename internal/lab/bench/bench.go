@@ -1,0 +1,209 @@
+// Package bench runs a scenario on real processes on one machine: it starts a
+// cluster on modelled links, deploys the scenario's functions by the ordinary
+// path, offers the load from a process of its own, carries out the events, and
+// has package check judge the promises. Nodes never see the scenario.
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/load"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// Options describe one run.
+type Options struct {
+	Scenario *scenario.Scenario
+	Policy   policy.Policy
+	// Checkout is the root of forktree's source; see FindCheckout.
+	Checkout string
+	// Out receives report.json, report.html, events.jsonl and logs/.
+	Out string
+	// Progress is told what is happening, for people to read.
+	Progress io.Writer
+	// Profile, unless it is empty, is when nodes write CPU profiles to Out.
+	Profile scenario.Window
+	// Bug is planted in every node, to test the checker.
+	Bug labnode.Bug
+	// Binary has the commands `lab node` and `lab load`. The default is the
+	// running program.
+	Binary string
+}
+
+// A run is the state that the steps of Run share.
+type run struct {
+	Options
+	console *console
+	scratch string
+	undo    []func() // in the order of set-up
+
+	example  manifest.Function
+	artifact []byte
+	decider  string // the program, if the policy needs it
+
+	cluster  *local.Cluster
+	links    *linkmodel.Model
+	switches map[string]*labnode.Switches
+	watcher  *watcher
+	judge    *judge
+	cpu      cpuMeter
+
+	zero       time.Time      // the scenario's second 0
+	tasks      sync.WaitGroup // everything that goes on beside the load
+	unfinished atomic.Int32   // the tasks that settling waits for
+
+	mu        sync.Mutex // guards the rest
+	published []*apiv1.Function
+	versions  map[string]int // the newest data version of each function
+	faults    faults
+	seen      report.Observations
+}
+
+// Run returns the report that it has written to o.Out. An error means that
+// there is none; the report's Err says whether the run was sound. However Run
+// ends, it leaves no process and no file outside o.Out.
+func Run(ctx context.Context, o Options) (*report.Report, error) {
+	if o.Binary == "" {
+		var err error
+		if o.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	r := &run{Options: o, console: newConsole(o.Progress), versions: map[string]int{}}
+	r.seen = report.Observations{Policy: o.Policy.Name, Testbed: report.OneMachine, Hardware: ThisMachine().String()}
+	defer r.cleanUp()
+
+	if err := r.setUp(ctx); err != nil {
+		return nil, errors.Join(ctx.Err(), err)
+	}
+	summary, samples, err := r.play(ctx)
+	if err != nil || ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), err)
+	}
+	r.console.step("checking the promises")
+	verdict, err := r.verdict(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := r.report(summary, samples, verdict)
+	if err := result.Write(r.Out); err != nil {
+		return nil, fmt.Errorf("write the report: %w", err)
+	}
+	return result, nil
+}
+
+func (r *run) cleanUp() {
+	for i := len(r.undo) - 1; i >= 0; i-- {
+		r.undo[i]()
+	}
+}
+
+// background runs work until the run is cleaned up.
+func (r *run) background(ctx context.Context, work func(context.Context)) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { work(ctx) })
+	r.undo = append(r.undo, func() {
+		cancel()
+		running.Wait()
+	})
+}
+
+// play offers the load, carries out the events and lets the fleet settle.
+func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.tasks.Wait()
+	defer cancel()
+
+	generator, err := r.launchGenerator(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer generator.Kill()
+	samples := r.baseline(ctx)
+	for _, s := range r.switches {
+		s.Running.Store(1)
+	}
+	const headStart = 100 * time.Millisecond
+	r.zero = time.Now().Add(headStart)
+	if err := generator.Begin(r.zero); err != nil {
+		return nil, nil, fmt.Errorf("start the load: %w", err)
+	}
+	r.console.step("offering the load for %v", r.Scenario.Duration())
+	r.tasks.Go(func() { r.sampleLinks(ctx, samples) })
+	r.awaited(func() { r.sampleWindow(ctx, samples) })
+	r.awaited(func() { r.profile(ctx) })
+	r.awaited(func() { r.fireEvents(ctx) })
+	for _, f := range r.Scenario.Functions {
+		r.tasks.Go(func() { r.handOver(ctx, f) })
+	}
+
+	summary, err := generator.Wait(r.showProgress)
+	if err != nil {
+		return nil, nil, err
+	}
+	r.settle(ctx)
+	return summary, samples, nil
+}
+
+func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
+	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath()}
+	for _, n := range r.cluster.Nodes {
+		job.Gateways[n.Name] = n.GatewayURL()
+	}
+	cmd := exec.CommandContext(ctx, r.Binary, "lab", "load")
+	cmd.Stderr = os.Stderr
+	// Ctrl-C is for the harness to handle. The generator ends with its input.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	generator, err := load.Launch(cmd, job)
+	if err != nil {
+		return nil, err
+	}
+	r.cpu.generator = cmd.Process.Pid
+	return generator, nil
+}
+
+// awaited starts a task that the run does not end without, unless time runs out.
+func (r *run) awaited(task func()) {
+	r.unfinished.Add(1)
+	r.tasks.Go(func() {
+		defer r.unfinished.Add(-1)
+		task()
+	})
+}
+
+// until waits for a moment of the scenario, and reports whether it came.
+func (r *run) until(ctx context.Context, at time.Duration) bool {
+	return sleep(ctx, time.Until(r.zero.Add(at)))
+}
+
+func (r *run) now() time.Duration { return time.Since(r.zero) }
+
+func (r *run) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen.Notes = append(r.seen.Notes, fmt.Sprintf(format, args...))
+}
+
+// invalidate records that the harness failed to do what the scenario says.
+func (r *run) invalidate(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen.InvalidBecause = append(r.seen.InvalidBecause, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,50 @@
+package bench
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// example is the function that every scenario deploys, from the checkout's root.
+const example = "examples/checkout"
+
+// FindCheckout returns the root of forktree's source: the one that holds the
+// working directory, or else one of the hints, or else the running program.
+func FindCheckout(hints ...string) (string, error) {
+	program, _ := os.Executable()
+	for _, start := range append(append([]string{"."}, hints...), program) {
+		dir, err := filepath.Abs(start)
+		for ; err == nil && dir != "/"; dir = filepath.Dir(dir) {
+			if _, err := os.Stat(filepath.Join(dir, example, "forktree.yaml")); err == nil {
+				return dir, nil
+			}
+		}
+	}
+	return "", errors.New("a run builds " + example + " from forktree's source, and found none; clone the repository and run this from any folder inside it")
+}
+
+// configure turns the example's manifest into that of a scenario's function.
+func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
+	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
+	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
+	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
+	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
+	// The warm-up's garbage needs room beside the heap, up to all that 32 bits address.
+	fn.MemoryLimitBytes = min(max(fn.MemoryLimitBytes, 2*int64(f.HeapMB)<<20), 4<<30)
+	fn.Env = map[string]string{
+		"HEAP_MB":        strconv.Itoa(f.HeapMB),
+		"INCOMPRESSIBLE": number(f.Incompressible),
+		"SERVICE_MS":     number(f.Service.Seconds() * 1000),
+		"SERVICE_P99_MS": number(f.ServiceP99.Seconds() * 1000),
+		"LOOKUPS":        strconv.Itoa(f.Lookups),
+		"WRITES":         strconv.Itoa(f.Writes),
+		"DATA_SEED":      strconv.FormatUint(s.DataSeed(f.Name), 10),
+		"DATA_VERSION":   strconv.Itoa(dataVersion),
+	}
+	return fn
+}

@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// ticksPerSecond is USER_HZ, which Linux fixes for all of /proc.
+const ticksPerSecond = 100
+
+// A cpuMeter adds up CPU time by kind of process. A process that is about to
+// die must be read first; it then keeps its last reading.
+type cpuMeter struct {
+	mu        sync.Mutex
+	nodes     map[int]nodeTicks // by process group
+	generator int               // its pid
+	generated int64
+}
+
+type nodeTicks struct{ node, etcd, instances int64 }
+
+// A cpuReading is in ticks since each process, or the machine, started.
+type cpuReading struct {
+	byKind    map[string]int64
+	busy, all int64 // of the cores that this process may use
+}
+
+// read takes the running nodes' process groups.
+func (m *cpuMeter) read(groups []int) cpuReading {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	fresh := map[int]nodeTicks{}
+	for _, group := range groups {
+		if stat, ok := readProcess(group); ok {
+			fresh[group] = nodeTicks{node: stat.own, instances: stat.reaped}
+		}
+	}
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		pid, err := strconv.Atoi(entry.Name())
+		if err != nil {
+			continue
+		}
+		group, _ := unix.Getpgid(pid)
+		if ticks, ours := fresh[group]; ours && pid != group {
+			stat, _ := readProcess(pid)
+			if isEtcd(pid) {
+				ticks.etcd += stat.own
+			} else {
+				ticks.instances += stat.own + stat.reaped
+			}
+			fresh[group] = ticks
+		}
+	}
+	if m.nodes == nil {
+		m.nodes = map[int]nodeTicks{}
+	}
+	maps.Copy(m.nodes, fresh)
+	if stat, ok := readProcess(m.generator); ok {
+		m.generated = stat.own
+	}
+	harness, _ := readProcess(os.Getpid())
+	reading := cpuReading{byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
+	for _, ticks := range m.nodes {
+		reading.byKind["nodes"] += ticks.node
+		reading.byKind["etcd"] += ticks.etcd
+		reading.byKind["instances"] += ticks.instances
+	}
+	reading.busy, reading.all = readCores()
+	return reading
+}
+
+// since returns seconds by kind of process, and how busy the machine was.
+func (r cpuReading) since(earlier cpuReading) (seconds map[string]float64, busyPct float64) {
+	seconds = map[string]float64{}
+	for kind, ticks := range r.byKind {
+		seconds[kind] = float64(ticks-earlier.byKind[kind]) / ticksPerSecond
+	}
+	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
+}
+
+type processTicks struct{ own, reaped int64 }
+
+func readProcess(pid int) (processTicks, bool) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	// The second field is the program's name, which may hold anything.
+	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
+	const user, system, reapedUser, reapedSystem = 11, 12, 13, 14
+	if err != nil || len(fields) <= reapedSystem {
+		return processTicks{}, false
+	}
+	return processTicks{
+		own:    ticksIn(fields[user]) + ticksIn(fields[system]),
+		reaped: ticksIn(fields[reapedUser]) + ticksIn(fields[reapedSystem]),
+	}, true
+}
+
+// isEtcd tells the child in which a voter runs etcd from its other children.
+func isEtcd(pid int) bool {
+	commandLine, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+	return strings.HasPrefix(string(commandLine), "forktree-etcd")
+}
+
+func readCores() (busy, all int64) {
+	var allowed unix.CPUSet
+	unix.SchedGetaffinity(0, &allowed)
+	text, _ := os.ReadFile("/proc/stat")
+	for line := range strings.Lines(string(text)) {
+		const idle, iowait, steal = 4, 5, 8
+		fields := strings.Fields(line)
+		if len(fields) <= steal || !strings.HasPrefix(fields[0], "cpu") {
+			continue
+		}
+		if core, err := strconv.Atoi(fields[0][len("cpu"):]); err != nil || !allowed.IsSet(core) {
+			continue
+		}
+		for i := 1; i <= steal; i++ {
+			all += ticksIn(fields[i])
+			if i != idle && i != iowait {
+				busy += ticksIn(fields[i])
+			}
+		}
+	}
+	return busy, all
+}
+
+func ticksIn(field string) int64 {
+	ticks, _ := strconv.ParseInt(field, 10, 64)
+	return ticks
+}

@@ -1,0 +1,30 @@
+package bench
+
+import (
+	"fmt"
+	"os"
+	"runtime"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Machine is what a run has to work with.
+type Machine struct{ Cores, MemoryMB int }
+
+// ThisMachine allows for a container's limits.
+func ThisMachine() Machine {
+	var info unix.Sysinfo_t
+	unix.Sysinfo(&info)
+	memory := uint64(info.Totalram) * uint64(info.Unit)
+	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+		memory = min(memory, limit)
+	}
+	return Machine{Cores: runtime.GOMAXPROCS(0), MemoryMB: int(memory >> 20)}
+}
+
+func (m Machine) String() string {
+	return fmt.Sprintf("%d cores, %.0f GB of memory", m.Cores, float64(m.MemoryMB)/1024)
+}

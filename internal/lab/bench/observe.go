@@ -1,0 +1,165 @@
+package bench
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/load"
+	"github.com/forktree/forktree/internal/lab/report"
+)
+
+// report puts together what was seen. No task may be running.
+func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *report.Report {
+	for _, cause := range slices.Sorted(maps.Keys(summary.Errors)) {
+		r.note("%d attempts ended as %s", summary.Errors[cause], cause)
+	}
+	o := r.seen
+	o.InvalidBecause = append(o.InvalidBecause, verdict.Unchecked...)
+	o.Promises = report.Promises{
+		PublishedTwice: verdict.Counts[check.PublishedTwice], OneSnapshot: verdict.Counts[check.OneSnapshot],
+		OneResponse: verdict.Counts[check.OneResponse], ScaleOutEnds: verdict.Counts[check.ScaleOutEnds],
+		Quota: verdict.Counts[check.Quota], LinkSlots: verdict.Counts[check.LinkSlots],
+	}
+	for _, violation := range verdict.Violations {
+		o.Violations = append(o.Violations, violation.String())
+	}
+	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
+	o.Network = r.network(s)
+	o.Network.PeakLinks = verdict.PeakLinks
+	o.CPUPct = s.cpuPct
+	o.Functions = map[string]report.FunctionObservations{}
+	for _, f := range r.Scenario.Functions {
+		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])
+	}
+	result := report.Build(r.Scenario, summary.Tally, o)
+	result.Host.CPUSeconds = s.cpuSeconds
+	return result
+}
+
+// network leaves out what was copied during set-up.
+func (r *run) network(s *samples) report.Network {
+	type place struct{ name, snapshot string }
+	intoSite, outOfNode := map[place]float64{}, map[place]float64{}
+	network := report.Network{Links: s.links}
+	for f, bytes := range r.flows() {
+		published, from, to := r.publishedAs(f.snapshot), r.cluster.Node(f.from), r.cluster.Node(f.to)
+		if published == nil || from == nil || to == nil {
+			continue
+		}
+		images := float64(bytes-s.flows[f]) / float64(published.WireBytes)
+		outOfNode[place{from.Name, f.snapshot}] += images
+		if from.Site != to.Site {
+			intoSite[place{to.Site, f.snapshot}] += images
+		}
+		network.MaxImagesOutOfNode = max(network.MaxImagesOutOfNode, outOfNode[place{from.Name, f.snapshot}])
+		network.MaxImagesIntoSite = max(network.MaxImagesIntoSite, intoSite[place{to.Site, f.snapshot}])
+	}
+	return network
+}
+
+// publishedAs returns nil for a snapshot that no deploy returned.
+func (r *run) publishedAs(snapshot string) *apiv1.Function {
+	for _, f := range r.published {
+		if f.Snapshot == snapshot {
+			return f
+		}
+	}
+	return nil
+}
+
+func (r *run) observeFunction(name string, s *samples, census check.Census) report.FunctionObservations {
+	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: r.instancesOverTime(census)}
+	var events []loggedEvent
+	for _, e := range r.watcher.history() {
+		if e.Function == name || r.publishedAs(e.Snapshot).GetName() == name {
+			events = append(events, e)
+		}
+	}
+	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
+	scored := slices.DeleteFunc(events, func(e loggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
+	o.Forks, o.Orphans = countForks(scored), countOrphans(scored)
+	return o
+}
+
+func countForks(events []loggedEvent) report.Forks {
+	byMode := map[string]int{}
+	for _, e := range events {
+		if e.Kind == event.InstanceStarted {
+			byMode[e.Mode]++
+		}
+	}
+	return report.Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"]}
+}
+
+// countOrphans counts a node's image once, however many of its stripes lost a parent.
+func countOrphans(events []loggedEvent) (orphans report.Orphans) {
+	fate := map[[2]string]event.Kind{}
+	for _, e := range events {
+		image := [2]string{e.LoggedBy, e.Snapshot}
+		orphaned := fate[image] != ""
+		if fate[image] != event.ImageLost && (e.Kind == event.Orphaned || e.Kind == event.ImageLost || orphaned && e.Kind == event.Rescued) {
+			fate[image] = e.Kind
+		}
+	}
+	for _, last := range fate {
+		orphans.Seen++
+		switch last {
+		case event.Rescued:
+			orphans.Rescued++
+		case event.ImageLost:
+			orphans.Killed++
+		}
+	}
+	return orphans
+}
+
+// instancesOverTime has a sample for every change. It counts a process from
+// when the checker first saw it to when it last did.
+func (r *run) instancesOverTime(census check.Census) []report.InstanceSample {
+	change := map[time.Duration]int{}
+	for _, p := range census {
+		change[p.FirstSeen.Sub(r.zero)]++
+		change[p.LastSeen.Sub(r.zero)]--
+	}
+	var samples []report.InstanceSample
+	count := 0
+	for _, at := range slices.Sorted(maps.Keys(change)) {
+		count += change[at]
+		samples = append(samples, report.InstanceSample{At: at, Count: count})
+	}
+	return samples
+}
+
+// tree shows how each node first got an image of the function. Those that had
+// one before the load are its roots.
+func (r *run) tree(roots map[string]*apiv1.Image, events []loggedEvent, census check.Census) []report.Holder {
+	var tree []report.Holder
+	for _, n := range r.cluster.Nodes {
+		holder, holds := report.Holder{Node: n.Name, Site: n.Site}, roots[n.Name] != nil
+		for _, e := range events {
+			at := e.Time.Sub(r.zero)
+			if roots[n.Name] != nil || e.LoggedBy != n.Name || at >= r.Scenario.Score.To {
+				continue
+			}
+			if e.Kind == event.FetchStarted {
+				holder.Parent, holder.Mode, holder.StartS, holds = e.Parent, e.Mode, seconds(at), true
+			} else if e.Kind == event.FetchDone && holds {
+				holder.Parent, holder.Mode, holder.WholeS = e.Parent, e.Mode, seconds(at)
+				break
+			}
+		}
+		if holder.Parent == n.Name || holder.Parent == "" { // loaded from its own disk
+			holder.Parent, holder.Mode = "", ""
+		}
+		own := slices.DeleteFunc(slices.Clone(census), func(p check.Process) bool { return p.Node != n.Name })
+		holder.Instances = own.Peak(r.zero, r.zero.Add(r.Scenario.Duration()))
+		if holds {
+			tree = append(tree, holder)
+		}
+	}
+	return tree
+}

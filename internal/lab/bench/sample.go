@@ -1,0 +1,136 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/linkmodel"
+)
+
+// samples are readings that must be taken at the right moment. Each field has
+// one writer, and is read only after the run.
+type samples struct {
+	// From before the load.
+	statuses map[string]*apiv1.NodeStatusResponse
+	flows    map[flow]int64
+
+	// Of the scored window.
+	staged     map[string]int   // by function
+	executions map[string]int64 // by function
+	cpuSeconds map[string]float64
+	cpuPct     float64
+
+	links []report.LinkSample
+}
+
+func (r *run) baseline(ctx context.Context) *samples {
+	statuses := r.watcher.refresh(ctx, r.cluster.Nodes, watchPatience, false)
+	return &samples{statuses: statuses, flows: r.flows(), staged: map[string]int{}, executions: map[string]int64{}}
+}
+
+// sampleWindow takes readings at both ends of the scored window.
+func (r *run) sampleWindow(ctx context.Context, s *samples) {
+	// A little early, since the generator's process may end with the window.
+	const early = 10 * time.Millisecond
+	read := func() (cpuReading, map[string]*apiv1.NodeStatusResponse) {
+		var groups []int
+		for _, n := range r.cluster.Nodes {
+			if n.Running() {
+				groups = append(groups, n.PID())
+			}
+		}
+		return r.cpu.read(groups), r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
+	}
+	if !r.until(ctx, r.Scenario.Score.From-early) {
+		return
+	}
+	first, statuses := read()
+	for _, f := range r.Scenario.Functions {
+		s.staged[f.Name] = len(wholeImages(statuses, f.Name))
+		s.executions[f.Name] = -int64(r.totals(f.Name).executed)
+	}
+	if !r.until(ctx, r.Scenario.Score.To-early) {
+		return
+	}
+	last, _ := read()
+	s.cpuSeconds, s.cpuPct = last.since(first)
+	for _, f := range r.Scenario.Functions {
+		s.executions[f.Name] += int64(r.totals(f.Name).executed)
+	}
+}
+
+// sampleLinks follows the busiest links for as long as the load runs.
+func (r *run) sampleLinks(ctx context.Context, s *samples) {
+	const mostSamples = 1000
+	period := max(report.Step, r.Scenario.Duration()/mostSamples)
+	before, then := r.links.Counters(), r.now()
+	for at := period; at <= r.Scenario.Duration() && r.until(ctx, at); at += period {
+		after, now := r.links.Counters(), r.now()
+		if now-then < period/2 {
+			continue // catching up after a stall
+		}
+		busiest := func(before, after map[string]linkmodel.Traffic) (inMbit, outMbit float64) {
+			var in, out int64
+			for name, t := range after {
+				in, out = max(in, t.Received-before[name].Received), max(out, t.Sent-before[name].Sent)
+			}
+			micros := (now - then).Microseconds()
+			return float64(8 * in / micros), float64(8 * out / micros)
+		}
+		sample := report.LinkSample{AtS: seconds(now)}
+		sample.SiteInMbit, sample.SiteOutMbit = busiest(before.Sites, after.Sites)
+		_, sample.NodeOutMbit = busiest(before.Nodes, after.Nodes)
+		s.links = append(s.links, sample)
+		before, then = after, now
+	}
+}
+
+// totals are one function's counters, over all nodes and their restarts.
+type totals struct {
+	executed, refused uint64
+	requestSeconds    float64
+}
+
+func (r *run) totals(function string) (t totals) {
+	for _, status := range r.watcher.everyLife() {
+		state := status.Functions[function]
+		t.executed += state.GetExecuted()
+		t.refused += state.GetRefused()
+		t.requestSeconds += state.GetRequestSeconds()
+	}
+	return t
+}
+
+// A flow is the chunks of one snapshot from one node to another.
+type flow struct{ snapshot, from, to string }
+
+// flows returns bytes so far. Both ends count them, and the higher count is
+// taken, since an end that was killed did not report its last.
+func (r *run) flows() map[flow]int64 {
+	sent, received := map[flow]int64{}, map[flow]int64{}
+	for _, status := range r.watcher.everyLife() {
+		for _, t := range status.GetDepot().GetTraffic() {
+			sent[flow{t.Snapshot, status.Name, t.Peer}] += t.SentBytes
+			received[flow{t.Snapshot, t.Peer, status.Name}] += t.ReceivedBytes
+		}
+	}
+	for f, bytes := range received {
+		sent[f] = max(sent[f], bytes)
+	}
+	return sent
+}
+
+// wholeImages returns the function's whole images, by node.
+func wholeImages(statuses map[string]*apiv1.NodeStatusResponse, function string) map[string]*apiv1.Image {
+	images := map[string]*apiv1.Image{}
+	for node, status := range statuses {
+		for _, image := range status.Images {
+			if image.Function == function && image.Whole {
+				images[node] = image
+			}
+		}
+	}
+	return images
+}

@@ -1,0 +1,271 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+)
+
+const (
+	stagingPatience = 5 * time.Minute
+	// Rights count as settled once none has moved for rightsQuiet.
+	rightsQuiet, rightsPatience = time.Second, 15 * time.Second
+)
+
+// setUp brings the fleet to the state in which the scenario begins.
+func (r *run) setUp(ctx context.Context) (err error) {
+	if err := r.prepareOut(); err != nil {
+		return err
+	}
+	var remove func()
+	if r.scratch, remove, err = makeScratch(); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, remove)
+
+	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), example)
+	both, bothCtx := errgroup.WithContext(ctx)
+	both.Go(func() error { return r.build(bothCtx) })
+	both.Go(func() error { return r.startCluster(bothCtx) })
+	if err := both.Wait(); err != nil {
+		return err
+	}
+	r.judge = startJudge(r.Scenario, r.cluster.Nodes)
+	r.undo = append(r.undo, func() { r.judge.finish() })
+	r.watcher = newWatcher(r.cluster.Nodes, r.judge)
+	r.undo = append(r.undo, r.keepEvents)
+	r.background(ctx, r.watcher.run)
+	for _, step := range []func(context.Context) error{r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.awaitRights} {
+		if err := step(ctx); err != nil {
+			return fmt.Errorf("%w (the nodes' logs are in %s)", err, filepath.Join(r.Out, logsDir))
+		}
+	}
+	return nil
+}
+
+func (r *run) build(ctx context.Context) (err error) {
+	dir := filepath.Join(r.Checkout, example)
+	if r.example, err = manifest.Load(dir); err != nil {
+		return err
+	}
+	if r.artifact, err = wasm.Build(ctx, dir, r.example); err != nil {
+		return err
+	}
+	if r.Policy.Knative {
+		r.decider, err = policy.BuildDecider(ctx, r.Checkout, r.scratch)
+	}
+	return err
+}
+
+func (r *run) startCluster(ctx context.Context) (err error) {
+	fleet := r.Scenario.Fleet
+	r.switches = map[string]*labnode.Switches{}
+	siteIndex := map[string]int{}
+	for _, n := range fleet.Nodes() {
+		switches, unmap, err := labnode.OpenSwitches(r.switchesPath(n.Name))
+		if err != nil {
+			return err
+		}
+		r.undo = append(r.undo, func() { unmap() })
+		r.switches[n.Name], siteIndex[n.Site] = switches, n.SiteIndex
+	}
+	rtt := r.Scenario.SiteRTTs()
+	config := local.Config{
+		Home: filepath.Join(r.scratch, "home"), Sites: fleet.Sites, Binary: r.Binary, Customize: r.customize,
+		Links: &linkmodel.Spec{
+			SiteMbit: fleet.SiteLinkMbit, NodeMbit: fleet.NodeLinkMbit, NodeRTT: fleet.NodeRTT,
+			SiteRTT: func(a, b string) time.Duration { return rtt[siteIndex[a]][siteIndex[b]] },
+		},
+		Args: []string{fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots)},
+	}
+	if fleet.NodeMemoryMB > 0 && !r.Policy.Staged { // staged images cost a rival no memory either
+		config.Args = append(config.Args, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
+	}
+	if r.cluster, err = local.Up(ctx, config); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, func() {
+		r.keepLogs()
+		if err := r.cluster.Down(); err != nil {
+			r.console.say("cleaning up: %v", err)
+		}
+	})
+	if r.links, err = linkmodel.Open(r.cluster.LinkModelPath()); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, func() { r.links.Close() })
+	return nil
+}
+
+// customize makes a node a lab node. It is told nothing of traffic, events or seed.
+func (r *run) customize(spec *local.NodeSpec) {
+	settings := labnode.Settings{Policy: r.Policy.Name, Switches: r.switchesPath(spec.Name), Bug: r.Bug}
+	if r.Policy.Cold {
+		settings.ColdStart = map[string]time.Duration{}
+		for _, f := range r.Scenario.Functions {
+			settings.ColdStart[f.Name] = f.ColdStart
+		}
+	}
+	if r.Profile != (scenario.Window{}) {
+		settings.Profile = filepath.Join(r.Out, profilesDir, spec.Name+".prof")
+	}
+	spec.Subcommand = []string{"lab", "node"}
+	spec.Args = append(spec.Args, settings.Flag())
+}
+
+func (r *run) switchesPath(node string) string { return filepath.Join(r.scratch, node+".switches") }
+
+func (r *run) recordPath() string { return filepath.Join(r.scratch, "records") }
+
+// backUpDisks copies every node's data, since any may turn out to be the victim.
+func (r *run) backUpDisks(context.Context) error {
+	if !slices.ContainsFunc(r.Scenario.Events, func(e scenario.Event) bool { return e.Disk == scenario.DiskOld }) {
+		return nil
+	}
+	for _, n := range r.cluster.Nodes {
+		if err := backUpDisk(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// deployAll gives each function a different first publisher, as far as there are nodes.
+func (r *run) deployAll(ctx context.Context) error {
+	for i, node := range r.Scenario.Fleet.SpreadNodes(len(r.Scenario.Functions)) {
+		f := r.Scenario.Functions[i]
+		r.console.step("deploying %s, with a heap of %d MB", f.Name, f.HeapMB)
+		if _, err := r.deploy(ctx, f, r.cluster.Nodes[node].Name); err != nil {
+			return fmt.Errorf("deploy %s: %w", f.Name, err)
+		}
+	}
+	return nil
+}
+
+// deploy publishes the function with data that it has not had before.
+func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string) (*apiv1.Function, error) {
+	r.mu.Lock()
+	r.versions[f.Name]++
+	version := r.versions[f.Name]
+	r.mu.Unlock()
+
+	began := time.Now()
+	published, err := r.cluster.Client(prefer...).Deploy(ctx, configure(r.example, r.Scenario, f, version), r.artifact, nil)
+	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
+	if err != nil {
+		return nil, err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.published = append(r.published, published)
+	return published, nil
+}
+
+func (r *run) awaitStaging(ctx context.Context) error {
+	if !r.Policy.Staged {
+		return nil
+	}
+	r.console.step("copying the images to every node")
+	want := len(r.cluster.Nodes) * len(r.Scenario.Functions)
+	for began := time.Now(); sleep(ctx, watchPeriod); {
+		have := 0
+		for _, f := range r.Scenario.Functions {
+			have += len(wholeImages(r.watcher.alive(), f.Name))
+		}
+		if have >= want {
+			return nil
+		}
+		if time.Since(began) > stagingPatience {
+			return fmt.Errorf("only %d of %d images were staged after %v", have, want, stagingPatience)
+		}
+	}
+	return ctx.Err()
+}
+
+// startInstances pins the starting instances with holds, which handOver releases.
+func (r *run) startInstances(ctx context.Context) error {
+	var publishers [][]string
+	for _, f := range r.published {
+		publishers = append(publishers, f.StoredOn)
+	}
+	for i, nodes := range r.Policy.Start(r.Scenario, publishers) {
+		if len(nodes) == 0 {
+			continue
+		}
+		name := r.Scenario.Functions[i].Name
+		r.console.step("starting %d instances of %s", len(nodes), name)
+		result, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{
+			Function: name, Instances: int32(len(nodes)), Nodes: nodes, Hold: durationpb.New(24 * time.Hour),
+		})
+		if err != nil {
+			return fmt.Errorf("start the instances of %s: %w", name, err)
+		}
+		if result.Outcome != apiv1.OutcomeReady {
+			return fmt.Errorf("only %d of the %d starting instances of %s became ready: %s", result.Ready, len(nodes), name, result.Reason)
+		}
+	}
+	return nil
+}
+
+// awaitRights lets the fleet come to rest, as one that has run for long would
+// be: quota rights have stopped moving, and no image is on its way.
+func (r *run) awaitRights(ctx context.Context) error {
+	r.console.step("letting quota rights settle")
+	var last map[[2]string]int32
+	began, changed := time.Now(), time.Now()
+	for sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
+		rights := map[[2]string]int32{}
+		for node, status := range r.watcher.alive() {
+			for function, state := range status.Functions {
+				rights[[2]string{node, function}] = state.Rights
+			}
+			if slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }) {
+				changed = time.Now()
+			}
+		}
+		if !maps.Equal(rights, last) {
+			last, changed = rights, time.Now()
+		}
+		if time.Since(began) > rightsPatience {
+			r.note("rights or images were still moving after %v with no load", rightsPatience)
+			break
+		}
+	}
+	return ctx.Err()
+}
+
+// prepareOut clears away an earlier run's results, so that none is taken for this one's.
+func (r *run) prepareOut() (err error) {
+	if r.Out, err = filepath.Abs(r.Out); err != nil {
+		return err
+	}
+	for _, pattern := range []string{"report.json", "report.html", eventsFile, logsDir + "/s*-n*.log", profilesDir + "/s*-n*.prof"} {
+		stale, _ := filepath.Glob(filepath.Join(r.Out, pattern))
+		for _, path := range stale {
+			os.Remove(path)
+		}
+	}
+	if r.Profile != (scenario.Window{}) {
+		if err := os.MkdirAll(filepath.Join(r.Out, profilesDir), 0o755); err != nil {
+			return err
+		}
+	}
+	return os.MkdirAll(filepath.Join(r.Out, logsDir), 0o755)
+}

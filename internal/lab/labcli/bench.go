@@ -1,0 +1,92 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/cli"
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+type benchFlags struct {
+	policy, out string
+	seed        uint64
+	profile     []float64
+}
+
+func benchCommand() *cobra.Command {
+	var flags benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench SCENARIO.yaml",
+		Short: "Run a scenario on real processes, and check the promises",
+		Long: `Starts a cluster of its own on this machine, offers the scenario's load, carries
+out its events and checks every promise. It needs forktree's source and Go.
+
+The output folder gets report.json, report.html, the nodes' logs and their
+events. The last line printed is lost_pct=<number>. The exit status is 1 if a
+promise was broken, an answer was wrong or the run was invalid.
+
+Policies:
+` + policyList(),
+		Example: "  forktree bench scenarios/onsale-16.yaml --policy cold",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], flags) },
+	}
+	cmd.Flags().StringVar(&flags.policy, "policy", policy.Default, "how to meet the load")
+	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
+	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED)")
+	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
+	return cmd
+}
+
+func policyList() string {
+	var lines []string
+	for _, p := range policy.All() {
+		lines = append(lines, fmt.Sprintf("  %-14s %s", p.Name, p.Summary))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
+	o := bench.Options{Out: flags.out, Progress: cmd.ErrOrStderr()}
+	if o.Scenario, err = scenario.Load(path); err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("seed") {
+		o.Scenario.Seed = flags.seed
+	}
+	if o.Policy, err = policy.Named(flags.policy); err != nil {
+		return err
+	}
+	if p := flags.profile; len(p) == 2 && 0 <= p[0] && p[0] < p[1] && p[1] <= o.Scenario.Duration().Seconds() {
+		o.Profile = scenario.Window{From: time.Duration(p[0] * float64(time.Second)), To: time.Duration(p[1] * float64(time.Second))}
+	} else if p != nil {
+		return errors.New("--cpu-profile takes two rising seconds within the scenario, as in 5,10")
+	}
+	if o.Checkout, err = bench.FindCheckout(path); err != nil {
+		return err
+	}
+	if o.Out == "" {
+		o.Out = filepath.Join("out", fmt.Sprintf("%s-%s-%d", filepath.Base(o.Scenario.Name), o.Policy.Name, o.Scenario.Seed))
+	}
+
+	result, err := bench.Run(cmd.Context(), o)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "\nreport: %s\n", filepath.Join(o.Out, "report.html"))
+	if err := result.WriteSummary(cmd.OutOrStdout()); err != nil {
+		return err
+	}
+	if result.Err() != nil {
+		return cli.Exit(1) // the summary has said why, and its last line must stay last
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+// Package labnode fits a node out for experiments. It is the only code
+// that sets node.Hooks, and only `forktree lab node` calls it, so a production
+// node cannot be given a rival's policy, a fault or a bug.
+package labnode
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/node"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+// FlagName is the flag of `forktree lab node` that carries Settings.
+const FlagName = "lab"
+
+// CrashAtVariable names an environment variable. The node kills itself on
+// reaching the step of publishing that it holds the label of.
+const CrashAtVariable = "FORKTREE_LAB_CRASH_AT"
+
+// Settings are all that the lab tells a node. The zero value changes nothing.
+type Settings struct {
+	Policy    string                   `json:"policy,omitempty"`
+	ColdStart map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy
+	Switches  string                   `json:"switches,omitempty"`      // the file of the node's Switches
+	Profile   string                   `json:"profile,omitempty"`       // the file for a CPU profile
+	Bug       Bug                      `json:"bug,omitempty"`
+}
+
+// Flag returns the settings as one argument of the command line.
+func (s *Settings) Flag() string { return "--" + FlagName + "=" + s.String() }
+
+// String, Set and Type make Settings a flag's value.
+func (s *Settings) String() string {
+	text, _ := json.Marshal(s) // it has no field that can fail
+	return string(text)
+}
+
+func (s *Settings) Set(text string) error { return json.Unmarshal([]byte(text), s) }
+func (s *Settings) Type() string          { return "json" }
+
+// Apply sets the node's hooks. What it opens stays open until the process ends.
+func (s *Settings) Apply(config *node.Config) (err error) {
+	switches := new(Switches)
+	if s.Switches != "" {
+		if switches, _, err = OpenSwitches(s.Switches); err != nil {
+			return err
+		}
+	}
+	config.Hooks.HeatStale = func() bool { return switches.StaleHeat.Load() > 0 }
+	config.Hooks.Depot.SlotsTaken = func() bool { return switches.FillSlots.Load() > 0 }
+	if label := os.Getenv(CrashAtVariable); label != "" {
+		config.Hooks.PublishStep = func(step string) {
+			if step == label {
+				syscall.Kill(os.Getpid(), syscall.SIGKILL)
+				select {}
+			}
+		}
+	}
+	if s.Profile != "" {
+		profileOnSignal(s.Profile)
+	}
+	if err := s.applyPolicy(config, switches); err != nil {
+		return err
+	}
+	return s.Bug.plant(config)
+}
+
+func (s *Settings) applyPolicy(config *node.Config, switches *Switches) error {
+	if s.Policy == "" || s.Policy == policy.Default {
+		return nil
+	}
+	p, err := policy.Named(s.Policy)
+	if err != nil {
+		return err
+	}
+	config.Hooks.Policy = &p.Plan
+	if p.Cold {
+		config.Hooks.WrapRuntime = func(r runtime.Runtime) runtime.Runtime { return coldRuntime{r, s.ColdStart, switches} }
+	}
+	if p.Staged {
+		config.Hooks.Started = func(c *catalog.Catalog, d *depot.Depot) { go keepStaged(c, d) }
+	}
+	if p.Doubling {
+		// A local cluster's nodes are named for their sites.
+		t := &turns{sameSite: func(name string) bool { return strings.HasPrefix(name, config.Site+"-") }}
+		config.Hooks.Depot.HoldStream = t.hold
+	}
+	return nil
+}
