@@ -16,7 +16,7 @@ func attemptOf(start time.Time, r load.Record) Attempt {
 	a := Attempt{
 		Function: r.Function, Node: r.Node, Sent: start.Add(r.Sent), Ended: start.Add(r.Done),
 		Status: r.Status, RequestID: r.RequestID, Instance: r.Instance, Snapshot: r.Snapshot,
-		RetryAfter: r.RetryAfter, Surplus: r.ExtraBytes > 0, MayHaveRun: r.MayHaveRun, OrderID: r.OrderID,
+		RetryAfter: r.RetryAfter, Surplus: r.ExtraBytes > 0 || r.RepeatedHeader, MayHaveRun: r.MayHaveRun, OrderID: r.OrderID,
 	}
 	switch r.Transport {
 	case load.Answered:

@@ -1,0 +1,50 @@
+# A checker that does not trust the system
+
+A node that breaks a promise cannot be relied on to say so. `internal/lab/check` therefore looks for itself wherever it
+can. Figures are from one 32-core VM, shared with other work.
+
+| Promise | Evidence | Excused |
+|---|---|---|
+| `published_twice` | the files in the data folders, when a snapshot's id first shows anywhere and at the end; deploys and reads through porcupine | a disk that a fault damaged, until the end; one site, if no other was healthy |
+| `one_snapshot` | each answer's data versions, headers, order id and the oracle's word; each instance's memory map | nothing |
+| `one_response` | each response, or the lack of one; executions against requests that may have run | an entry node killed or paused while the request was open |
+| `scale_out_ends` | the client's clock, the nodes' events, and processes seen for each "ready" | an automatic one whose node was killed or frozen |
+| `quota` | the process list, every 15 ms | nothing |
+| `link_slots` | the link model's count of connections, and the nodes' own peaks | nothing |
+
+## Counting processes soundly
+
+A scan of `/proc` is not atomic: it can meet one process just before it dies and its successor just after it starts. So
+each process gets an interval in which it was certainly an instance, from after its map showed a snapshot to before the
+last poll that found it alive, and only overlaps of those count. That is the order most favourable to the system, so one
+sweep decides what a linearizability check of a bounded counter would, without the search. A property test holds the
+sweep to porcupine's verdict on random histories.
+
+- Between fork and exec, a node's child shows the node's own map, images included. The kernel's flag for that state is
+  read before the map.
+- A blank process must be looked at again and again, but reading a map is dear and takes the process's lock. Its CPU
+  clock is read instead: if that has not moved, it has mapped nothing.
+- One `poll` over pidfds tells the living from zombies. A stopped process is alive.
+
+A scan of 100 instances and 100 blank processes takes 0.48 ms, about 3% of a core.
+
+## Verifying copies without disturbing the run
+
+Each stored file is opened when it appears and verified at the end, even if it was deleted meanwhile. The inode's change
+time dates it, so it does not matter when the scan or the client's record came by. A file that was written to after it
+got its name does not count.
+
+## Millions of requests
+
+Each attempt is checked alone and then only summed. Ids go to a temporary file in 256 buckets, and repeats are found one
+bucket at a time. Five million attempts took 5.7 s and 45 MB of heap.
+
+## What it cannot see
+
+- An excess over the quota that lasts less than two scans, or a process that lives for less than one, may be missed.
+- It sees files, not whether they were synced. Only a real power loss shows that.
+- Chunks are verified with the `snapshot` package's own code. The oracle is what would catch a fault shared by both.
+- Executions and automatic scale-outs are the nodes' own claims. So are link peaks where there is no link model, and the
+  model counts only connections that the dialer marks as lazy.
+- Between machines, repeated ids are sought in a one-in-256 sample, and clocks must agree.
+- The quota is taken to be constant for the whole run.
