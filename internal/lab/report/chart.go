@@ -114,7 +114,7 @@ func (ch chart) draw(c *canvas) {
 
 	for _, span := range [][2]float64{{0, ch.report.ScoreS[0]}, {ch.report.ScoreS[1], ch.report.DurationS}} {
 		from, to := x.at(span[0]), x.at(span[1])
-		if c.rect(from, top, to-from, bottom-top, "#f4f5f7", ""); to-from > 90 {
+		if c.rect(from, top, to-from, bottom-top, "#f4f5f7", ""); to-from > 90 && ch.limit == 0 {
 			c.text(from+6, top+15, "start", muted, "not scored")
 		}
 	}

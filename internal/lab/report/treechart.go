@@ -115,11 +115,10 @@ func (t *treeChart) drawBranch(c *canvas, i, depth int) {
 	t.drawTransfers(c, t.transfers(h), y)
 
 	for _, child := range t.children[i] {
-		style := `stroke="#b6bdc9"`
+		c.printf(`<path d="M%.1f %.1fV%.1fh%.1f" fill="none" stroke="#a5adbb"/>`, x, y, t.nextRow(), t.indent)
 		if t.holders[child].Site != h.Site {
-			style = `stroke="` + ink + `" stroke-width="1.4"`
+			c.line(x, t.nextRow(), x+t.indent, t.nextRow(), ink, `stroke-width="2"`)
 		}
-		c.printf(`<path d="M%.1f %.1fV%.1fh%.1f" fill="none" %s/>`, x, y, t.nextRow(), t.indent, style)
 		t.drawBranch(c, child, depth+1)
 	}
 	c.printf(`<circle cx="%.1f" cy="%.1f" r="5" fill="%s"/>`, x, y, modeColour(h))

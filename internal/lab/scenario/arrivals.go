@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -31,7 +32,7 @@ type Share struct {
 // Validate reports whether the share is part of the fleet's traffic.
 func (sh Share) Validate(f Fleet) error {
 	if sh.Parts < 0 || sh.Part < 0 || sh.Part >= max(sh.Parts, 1) {
-		return fmt.Errorf("there is no part %d of %d: parts count from 0", sh.Part, sh.Parts)
+		return fmt.Errorf("there is no part %d of %d: parts count from 0", sh.Part, cmp.Or(sh.Parts, 1))
 	}
 	for _, site := range sh.Sites {
 		if site < 0 || site >= len(f.Sites) {

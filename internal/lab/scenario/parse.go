@@ -149,8 +149,8 @@ func parseSites(v value) []int {
 	return sites
 }
 
-// functionName matches what can stand in a URL's path and a file's name.
-var functionName = regexp.MustCompile(`^[a-z0-9][a-z0-9_-]{0,62}$`)
+// functionName matches the names that a manifest allows.
+var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
@@ -170,7 +170,7 @@ func parseFunction(v value, fleet Fleet) Function {
 		Traffic:        parseTraffic(v.key("traffic").required()),
 	}
 	if !functionName.MatchString(f.Name) {
-		v.key("name").failf("name must be up to 63 lower-case letters, digits, dashes and underscores, not %q", f.Name)
+		v.key("name").failf("name must be up to 63 lower-case letters, digits and inner dashes, starting with a letter, not %q", f.Name)
 	}
 	// No log-normal has a 99th percentile above exp(2.326²/2) times its mean.
 	if f.ServiceP99 != 0 && (f.ServiceP99 < f.Service || float64(f.ServiceP99) > 14.9*float64(f.Service)) {
