@@ -108,11 +108,16 @@ func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[fun
 // Wake says that something has changed that the planner should hear at once.
 func (a *Agent) Wake(now time.Duration) { a.member.wake(now) }
 
-// Refuse says that the node turned down the function's Fetch.
+// Stir says that something has changed that can wait for the next busy period.
+func (a *Agent) Stir(now time.Duration) { a.member.stir(now) }
+
+// Refuse says that the node turned down the function's Fetch, or cannot fork it.
 func (a *Agent) Refuse(now time.Duration, function, reason string) {
 	f := a.member.function(function)
+	if now >= f.refusedUntil {
+		a.member.wake(now)
+	}
 	f.refusal, f.refusedUntil = reason, now+refusalLasts
-	a.member.wake(now)
 }
 
 // Planner is the node that this one reports to.

@@ -46,6 +46,11 @@ func (m *member) wake(now time.Duration) {
 	m.hurry(now)
 }
 
+func (m *member) stir(now time.Duration) {
+	m.alertUntil = now + staysAlert
+	m.within(now, sitePeriod)
+}
+
 func (m *member) report(now time.Duration, seen Observation) {
 	report := &Report{Heat: seen.Heat, Functions: make([]NodeReport, len(seen.Functions))}
 	busy := now < m.alertUntil
@@ -93,8 +98,7 @@ func (m *member) hearOrders(now time.Duration, from string, orders *Orders) {
 		}
 		f := m.function(order.Function)
 		if order.Instances != f.order.Instances || order.Fetch != nil {
-			m.alertUntil = now + staysAlert
-			m.within(now, sitePeriod)
+			m.stir(now)
 		}
 		f.order, f.orderedAt = order, now
 		m.out.Orders = append(m.out.Orders, order)

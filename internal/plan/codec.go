@@ -1,0 +1,36 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Messages travel as CBOR with named fields, so that nodes of different
+// versions can plan together during an upgrade.
+var encoding, _ = cbor.EncOptions{ShortestFloat: cbor.ShortestFloat16}.EncMode()
+
+// Encode returns the message as it is sent.
+func Encode(m *Message) []byte {
+	payload, err := encoding.Marshal(m)
+	if err != nil {
+		panic(err) // every field is plain data
+	}
+	return payload
+}
+
+// Decode is the inverse of Encode. It leaves out an import that names no source.
+func Decode(payload []byte) (*Message, error) {
+	m := &Message{}
+	if err := cbor.Unmarshal(payload, m); err != nil {
+		return nil, err
+	}
+	if m.Plan != nil {
+		for i, p := range m.Plan.Functions {
+			if slices.ContainsFunc(p.Import, func(sources []string) bool { return len(sources) == 0 }) {
+				m.Plan.Functions[i].Import = nil
+			}
+		}
+	}
+	return m, nil
+}

@@ -1,0 +1,58 @@
+package plan
+
+import (
+	"fmt"
+	"time"
+)
+
+// settleTime is how long a fleet that has all it can get is watched for more.
+// Rights on the move, and a site between planners, are missing for less.
+const settleTime = 2 * time.Second
+
+// A Watch decides when an explicit scale-out request has ended.
+type Watch struct {
+	Hold     Hold
+	Quota    int
+	Deadline time.Duration
+
+	outlook   Outlook
+	fullSince time.Duration
+}
+
+// An Ending is the result of a scale-out request.
+type Ending struct {
+	Ready   int
+	Failure string // empty if all the instances are ready
+}
+
+// Check takes the node's latest outlook. It must be called at the deadline too.
+func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
+	wanted := w.Hold.Instances
+	if o.HoldOrder >= w.Hold.Order {
+		w.outlook = o
+		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) || w.fullSince == 0 {
+			w.fullSince = now
+		}
+	}
+	o = w.outlook
+	end.Ready = o.FleetReady
+	seen, full := o.HoldOrder != 0, now >= w.fullSince+settleTime
+	switch {
+	case seen && o.FleetReady >= wanted:
+	case seen && o.FleetReady >= w.Quota:
+		end.Failure = fmt.Sprintf("the function's quota is %d; raise it in the manifest and deploy again", w.Quota)
+	case o.HoldOrder > w.Hold.Order:
+		end.Failure = "a newer scale request replaced this one"
+	case seen && full && o.FleetRoom <= o.FleetHeld:
+		end.Failure = fmt.Sprintf("the reachable nodes have room for only %d instances", o.FleetRoom)
+	case seen && full:
+		end.Failure = fmt.Sprintf("%d of the quota's %d rights are stranded on unreachable nodes; bring those back, or remove them", w.Quota-o.FleetHeld, w.Quota)
+	case now < w.Deadline:
+		return end, false
+	case !seen:
+		end.Failure = "no planner took the request up in time"
+	default:
+		end.Failure = "the instances were not ready in time; the nodes' events say why"
+	}
+	return end, true
+}
