@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -77,6 +78,12 @@ func (r *reading) function(name string) (Function, error) {
 // disks of storedOn. Rights that the quota lacks are minted to this node.
 // Publishing what is already current changes nothing.
 func (c *Catalog) Publish(ctx context.Context, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
+	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn)
+}
+
+// PublishSince is Publish for copies that were vouched for after the given
+// Revision. It returns ErrFenced if one of their nodes has called FenceCopies since.
+func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
 	stored := nodeSet(storedOn)
 	if len(stored) < 2 {
 		return Function{}, ErrTooFewCopies
@@ -88,9 +95,16 @@ func (c *Catalog) Publish(ctx context.Context, spec manifest.Function, m snapsho
 	var next Function
 	key, receipt := functionKey(spec.Name), receiptsPrefix(c.self.Name)+newID()
 	defer c.wroteReceipt()
-	err := c.updateFleet(ctx, []string{key, receipt}, func(r *reading) ([]clientv3.Op, error) {
+	var fences []string
+	for _, node := range stored {
+		fences = append(fences, fenceKey(node))
+	}
+	err := c.updateFleet(ctx, append([]string{key, receipt}, fences...), func(r *reading) ([]clientv3.Op, error) {
 		if r.get(receipt) != nil {
 			return nil, nil // next is what the lost reply was about
+		}
+		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
+			return nil, ErrFenced
 		}
 		old, err := r.function(spec.Name)
 		if err != nil && !errors.Is(err, ErrNotFound) {

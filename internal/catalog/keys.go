@@ -16,7 +16,8 @@ import (
 //	fleet/scaleouts/<id>           ScaleOut
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>
-//	receipts/<node>/<id>           the result of a write that must happen once
+//	receipts/<node>/<id>           marks a write that must happen only once
+//	fences/<node>                  rewritten before the node removes stored copies
 //
 // A node watches fleet/ and its own part of rights/.
 const (
@@ -25,6 +26,7 @@ const (
 	membersPrefix   = fleetPrefix + "members/"
 	functionsPrefix = fleetPrefix + "functions/"
 	scaleOutsPrefix = fleetPrefix + "scaleouts/"
+	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
 )
 
@@ -33,7 +35,8 @@ func functionKey(name string) string    { return functionsPrefix + name }
 func scaleOutKey(id string) string      { return scaleOutsPrefix + id }
 func rightsPrefix(node string) string   { return ledgerPrefix + node + "/" }
 func holderKey(node string) string      { return rightsPrefix(node) + "holder" }
-func receiptsPrefix(node string) string { return root + "receipts/" + node + "/" }
+func receiptsPrefix(node string) string { return receiptsRoot + node + "/" }
+func fenceKey(node string) string       { return root + "fences/" + node }
 
 func parcelKey(node, function, id string) string { return rightsPrefix(node) + function + "/" + id }
 
