@@ -13,7 +13,7 @@ const receiptsKept = 256
 
 // wroteReceipt asks for old receipts to be dropped, now and then.
 func (c *Catalog) wroteReceipt() {
-	if c.receipts.Add(1)%(receiptsKept/2) == 0 {
+	if c.receipts.Add(1)%(receiptsKept/2) == 1 {
 		select {
 		case c.manyReceipts <- struct{}{}:
 		default:

@@ -124,9 +124,11 @@ func (c *Catalog) updateFleet(ctx context.Context, keys []string, decide decisio
 }
 
 // lastFleetChange returns a revision that the fleet's watch is sure to reach.
+// A receipt counts, for a reading made by updateFleet: it was written together
+// with a change below fleet/.
 func (r *reading) lastFleetChange() (revision int64) {
 	for key := range r.records {
-		if strings.HasPrefix(key, fleetPrefix) {
+		if !isPrefix(key) && (strings.HasPrefix(key, fleetPrefix) || strings.HasPrefix(key, receiptsRoot)) {
 			revision = max(revision, r.get(key).GetModRevision())
 		}
 	}
