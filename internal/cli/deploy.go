@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+)
+
+func deployCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "deploy FOLDER",
+		Short: "Build, warm and snapshot a function, and publish it",
+		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
+take its snapshot. The command returns once the snapshot is synced to disk on two
+nodes and published. If a step fails, the function stays as it was.`,
+		Example: `  forktree deploy examples/checkout
+  forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8`,
+		Args: cobra.ExactArgs(1),
+	}
+	name := cmd.Flags().String("name", "", "deploy under this name instead of the manifest's")
+	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
+	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
+	asJSON := jsonFlag(cmd)
+
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		fn, err := manifest.Load(args[0])
+		if err != nil {
+			return err
+		}
+		fn.Name = cmp.Or(*name, fn.Name)
+		if cmd.Flags().Changed("quota") {
+			fn.Quota = *quota
+		}
+		if err := setEnv(&fn, *env); err != nil {
+			return err
+		}
+		if err := fn.Validate(); err != nil {
+			return usageError{err}
+		}
+		return deploy(cmd, args[0], fn, *asJSON)
+	}
+	return cmd
+}
+
+func setEnv(fn *manifest.Function, pairs []string) error {
+	for _, pair := range pairs {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return usagef("--env takes NAME=VALUE, not %q", pair)
+		}
+		if fn.Env == nil {
+			fn.Env = map[string]string{}
+		}
+		fn.Env[name] = value
+	}
+	return nil
+}
+
+func deploy(cmd *cobra.Command, dir string, fn manifest.Function, asJSON bool) error {
+	cluster, err := clusterClient()
+	if err != nil {
+		return err
+	}
+	steps := &stepPrinter{w: cmd.ErrOrStderr(), redraw: isTerminal(cmd.ErrOrStderr()), began: time.Now()}
+	defer steps.endLine()
+	steps.print("building "+dir, 0, 0)
+	artifact, err := wasm.Build(cmd.Context(), dir, fn)
+	if err != nil {
+		return err
+	}
+	published, err := cluster.Deploy(cmd.Context(), fn, artifact, steps.print)
+	if err != nil {
+		return fmt.Errorf("deploy %s: %w", fn.Name, err)
+	}
+	steps.endLine()
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), published)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s of memory, %s on the wire, stored on %s.\n",
+		published.Name, shortID(published.Snapshot), time.Since(steps.began).Seconds(),
+		megabytes(published.MemoryBytes), megabytes(published.WireBytes), strings.Join(published.StoredOn, " and "))
+	return nil
+}
+
+// A stepPrinter gives each step a line. On a terminal the line shows how far
+// the step has come.
+type stepPrinter struct {
+	w      io.Writer
+	redraw bool
+	began  time.Time
+	step   string // on the line that has not been ended
+}
+
+func (p *stepPrinter) print(step string, done, total int64) {
+	if step != p.step {
+		p.endLine()
+		p.step = step
+		fmt.Fprintf(p.w, "%5.1f s  %s", time.Since(p.began).Seconds(), step)
+		if !p.redraw {
+			fmt.Fprintln(p.w)
+		}
+	}
+	if p.redraw && total > 0 {
+		fmt.Fprintf(p.w, " %3d%%\b\b\b\b\b", 100*done/total)
+	}
+}
+
+func (p *stepPrinter) endLine() {
+	if p.redraw && p.step != "" {
+		fmt.Fprintln(p.w, "     ") // covers the percentage
+	}
+	p.step = ""
+}

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/event"
+)
+
+func explainCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "explain [FUNCTION | NODE | INSTANCE]...",
+		Short: "Show why forks went where they did",
+		Long: `Show why recent forks went where they did: the need, each candidate's heat score
+term by term, the parents and the mode. Name a function, a node, both, or an
+instance. Nodes keep their latest events in memory, so old reasons are forgotten.`,
+		Example: `  forktree explain checkout
+  forktree explain checkout s1-n0
+  forktree explain "$(forktree tree checkout --json | jq -r '.instances[0].id')"`,
+		Args: cobra.MaximumNArgs(2),
+	}
+	var request apiv1.ExplainRequest
+	cmd.Flags().StringVar(&request.Function, "function", "", "only this function's forks")
+	cmd.Flags().StringVar(&request.Node, "node", "", "only forks to this node")
+	cmd.Flags().StringVar(&request.Instance, "instance", "", "only the fork behind this instance")
+	last := cmd.Flags().Int("last", 10, "print this many of the newest decisions; 0 prints all")
+	asJSON := jsonFlag(cmd)
+
+	cmd.RunE = func(cmd *cobra.Command, names []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		functions, err := cluster.Functions(cmd.Context())
+		if err != nil {
+			return err
+		}
+		members, err := cluster.Members(cmd.Context())
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			switch {
+			case slices.ContainsFunc(functions, func(f *apiv1.Function) bool { return f.Name == name }):
+				request.Function = name
+			case slices.ContainsFunc(members.Members, func(m *apiv1.Member) bool { return m.Name == name }):
+				request.Node = name
+			default:
+				request.Instance = name
+			}
+		}
+		response, err := cluster.Explain(cmd.Context(), &request)
+		if err != nil {
+			return err
+		}
+		warnUnreachable(cmd, response.Unreachable)
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), response)
+		}
+		printExplanation(cmd.OutOrStdout(), response, *last)
+		return nil
+	}
+	return cmd
+}
+
+func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
+	if instance := response.Instance; instance != nil && instance.Mode == "local" {
+		fmt.Fprintf(w, "%s is a local fork: %s already had the image.\n\n", instance.Id, instance.Node)
+	} else if instance != nil {
+		fmt.Fprintf(w, "%s is a %s fork from %s to %s.\n\n", instance.Id, instance.Mode, instance.ParentNode, instance.Node)
+	}
+	events := response.Events
+	if len(events) == 0 {
+		fmt.Fprintln(w, "No node remembers such a placement. A node that stores the snapshot needs none.")
+	}
+	if last > 0 && len(events) > last {
+		fmt.Fprintf(w, "The newest %d of %d; --last 0 prints all.\n\n", last, len(events))
+		events = events[len(events)-last:]
+	}
+	for _, e := range events {
+		at := e.Time.AsTime().Local().Format("15:04:05.000")
+		if e.Kind == string(event.Refused) {
+			fmt.Fprintf(w, "%s  %s: refused at %s: %s\n\n", at, e.Function, e.Subject(), e.Reason)
+			continue
+		}
+		fmt.Fprintf(w, "%s  %s goes to %s, chosen by %s\n", at, e.Function, e.Subject(), e.Why.GetPlanner())
+		if e.Why != nil {
+			printWhy(w, e.Why)
+		}
+		fmt.Fprintln(w)
+	}
+}
+
+func printWhy(w io.Writer, why *apiv1.Why) {
+	fmt.Fprintf(w, "  need:     %s\n  mode:     %s\n", why.Need, why.Mode)
+	if len(why.Parents) > 0 {
+		fmt.Fprintf(w, "  parents:  %s\n", strings.Join(why.Parents, ", "))
+	}
+	if why.LazyParent != "" {
+		fmt.Fprintf(w, "  faults:   %s\n", why.LazyParent)
+	}
+	if len(why.Candidates) == 0 {
+		return
+	}
+	var names []string // of terms, in the order in which they first appear
+	values := map[[2]string]float64{}
+	for _, candidate := range why.Candidates {
+		for _, term := range candidate.Terms {
+			if !slices.Contains(names, term.Name) {
+				names = append(names, term.Name)
+			}
+			values[[2]string{candidate.Node, term.Name}] = term.Value
+		}
+	}
+	table := newTable(w)
+	defer table.Flush()
+	row := func(title string, cell func(*apiv1.Rating) string) {
+		fmt.Fprint(table, "  ", title)
+		for _, candidate := range why.Candidates {
+			fmt.Fprint(table, "\t", cell(candidate))
+		}
+		fmt.Fprintln(table)
+	}
+	row("heat:", func(r *apiv1.Rating) string { return r.Node })
+	for _, name := range names {
+		row("  "+name, func(r *apiv1.Rating) string { return fmt.Sprintf("%+.2f", values[[2]string{r.Node, name}]) })
+	}
+	row("  = score", func(r *apiv1.Rating) string { return fmt.Sprintf("%+.2f", r.Score) })
+}

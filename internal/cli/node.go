@@ -1,0 +1,196 @@
+package cli
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/node"
+)
+
+// nodeLimits are the settings that `up` passes on to its nodes.
+type nodeLimits struct {
+	room, slots, waiting int
+	memoryMB             int64
+	lazyLatency          time.Duration
+	logLevel             slog.Level
+}
+
+func limitFlags(l *nodeLimits) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("limits", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.IntVar(&l.room, "room", 8, "most instances on a node, of all functions together")
+	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
+	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
+	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
+	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
+	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
+	return flags
+}
+
+// changedFlags spells out again the flags that the command line set.
+func changedFlags(flags *pflag.FlagSet) (args []string) {
+	flags.VisitAll(func(f *pflag.Flag) {
+		if f.Changed {
+			args = append(args, "--"+f.Name+"="+f.Value.String())
+		}
+	})
+	return args
+}
+
+func (l nodeLimits) validate() error {
+	switch {
+	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.lazyLatency < 0:
+		return usagef("--room, --waiting, --memory-limit-mb and --lazy-latency cannot be negative")
+	case l.slots < 1:
+		return usagef("--slots must be at least 1")
+	}
+	return nil
+}
+
+func (l nodeLimits) apply(config *node.Config) {
+	config.Room, config.Slots, config.Waiting = l.room, l.slots, l.waiting
+	config.MemoryLimit, config.LazyLatency = l.memoryMB<<20, l.lazyLatency
+	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: l.logLevel}))
+}
+
+// nodeOptions holds what the flags of `node` set.
+type nodeOptions struct {
+	config               node.Config
+	limits               nodeLimits
+	tokenFile, linkModel string
+}
+
+// NodeCommand returns the command that runs one node. adjust, if not nil, may
+// change the configuration that the flags describe; only the lab does.
+func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one node in front, until it is interrupted. It is a gateway, a host for
+instances and a source of pages.
+
+All nodes of a cluster share one join token, from --token-file or ` + joinTokenEnv + `.
+The cluster's catalog lives in etcd. Either one or three nodes embed it (give each
+the same --voter flags, and the others --join), or it is external (--etcd). With
+none of these flags the node starts a cluster of its own, which others can join.`,
+		Example: `  # On each of edge1, edge2 and edge3:
+  forktree node --site paris --token-file join-token \
+      --voter edge1=edge1:7702 --voter edge2=edge2:7702 --voter edge3=edge3:7702
+
+  # On every other machine:
+  forktree node --site oslo --token-file join-token --join edge1:7702,edge2:7702`,
+		Args: cobra.NoArgs,
+	}
+	var o nodeOptions
+	o.register(cmd.Flags())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		config, err := o.resolve()
+		if err == nil && adjust != nil {
+			err = adjust(&config)
+		}
+		if err != nil {
+			return err
+		}
+		if err := node.Run(cmd.Context(), config); cmd.Context().Err() == nil {
+			return err
+		}
+		return nil // being told to stop is how a node ends well
+	}
+	return cmd
+}
+
+func (o *nodeOptions) register(flags *pflag.FlagSet) {
+	c := &o.config
+	flags.SortFlags = false
+	flags.StringVar(&c.Name, "name", "", "the node's name, unique in its cluster (default: the host's name)")
+	flags.StringVar(&c.Site, "site", "default", "the site that it stands in")
+	flags.StringVar(&c.Dir, "data", "", "its private folder (default: "+homeEnv+"/nodes/NAME)")
+	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds the join token")
+
+	flags.StringVar(&c.GatewayListen, "gateway-listen", ":7700", "address for functions' requests")
+	flags.StringVar(&c.ControlListen, "control-listen", ":7701", "address for the control API and the dashboard")
+	flags.StringVar(&c.PeerListen, "peer-listen", ":7702", "address for other nodes")
+	flags.StringVar(&c.Advertise, "advertise", "", "host by which others reach this node (default: the one listened on, or the host's name)")
+
+	flags.StringSliceVar(&c.Join, "join", nil, "peer addresses of nodes already in the cluster")
+	flags.StringToStringVar(&c.Voters, "voter", nil, "a node that embeds etcd, as `NAME=HOST:PORT` (once or three times)")
+	flags.StringSliceVar(&c.External.Endpoints, "etcd", nil, "endpoints of an external etcd")
+	flags.StringVar(&c.External.CAFile, "etcd-ca", "", "file of authorities that vouch for the external etcd")
+	flags.StringVar(&c.External.CertFile, "etcd-cert", "", "client certificate for the external etcd")
+	flags.StringVar(&c.External.KeyFile, "etcd-key", "", "its key")
+	flags.BoolVar(&c.Recover, "recover-catalog", false, "for one start, revive etcd without the voters that are lost; confirmed writes may be lost too")
+
+	flags.AddFlagSet(limitFlags(&o.limits))
+	flags.StringVar(&o.linkModel, "link-model", "", "file of modelled links that the nodes on one machine share, as \"up\" makes")
+}
+
+func (o *nodeOptions) resolve() (config node.Config, err error) {
+	config = o.config
+	if err := o.limits.validate(); err != nil {
+		return config, err
+	}
+	o.limits.apply(&config)
+	if len(config.External.Endpoints) > 0 && len(config.Voters)+len(config.Join) > 0 {
+		return config, usagef("--etcd takes the place of --voter and --join; give one kind only")
+	}
+	if config.Name == "" {
+		config.Name, _ = os.Hostname()
+	}
+	if err := identity.CheckName(config.Name); err != nil {
+		return config, usagef("%w; give the node a --name", err)
+	}
+	if config.Token, err = joinToken(o.tokenFile); err != nil {
+		return config, err
+	}
+	if config.Dir == "" {
+		dir, err := home()
+		if err != nil {
+			return config, err
+		}
+		config.Dir = filepath.Join(dir, "nodes", config.Name)
+	}
+	if o.linkModel != "" {
+		model, err := linkmodel.Open(o.linkModel)
+		if err != nil {
+			return config, fmt.Errorf("--link-model: %w", err)
+		}
+		config.Network = model.Network(config.Name)
+	}
+	config.Log = config.Log.With("node", config.Name)
+	slog.SetDefault(config.Log)
+	return config, nil
+}
+
+func removeNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Forget a node that is gone for good, and take back its share of each quota",
+		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
+its stored copies are made again elsewhere.
+
+Be sure that the node has stopped. One that is only cut off may still be running
+instances, and the quota would then be exceeded.`,
+		Example: "  forktree node remove edge7",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			cluster, err := clusterClient()
+			if err != nil {
+				return err
+			}
+			if err := cluster.RemoveNode(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", args[0])
+			return nil
+		},
+	}
+}

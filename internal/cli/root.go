@@ -1,0 +1,129 @@
+// Package cli is the forktree command line. Results go to standard output, and
+// progress and errors to standard error.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/client"
+)
+
+// Exit codes.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitInterrupted = 130
+)
+
+// Exit is an error that ends the program with that code and prints nothing.
+type Exit int
+
+func (e Exit) Error() string { return fmt.Sprintf("exit status %d", int(e)) }
+
+// A usageError blames the command line.
+type usageError struct{ error }
+
+func usagef(format string, args ...any) error { return usageError{fmt.Errorf(format, args...)} }
+
+// Main runs the command that the program's arguments name, which may be one of
+// extra, and returns the exit code. A command's context ends on the first
+// interrupt; a second ends the program.
+func Main(extra ...*cobra.Command) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	root := newRoot()
+	root.AddCommand(extra...)
+	return execute(ctx, root)
+}
+
+func newRoot() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{
+		Use:   "forktree",
+		Short: "Absorb traffic spikes by cloning warm function instances across machines",
+		Long: `forktree absorbs traffic spikes by cloning warm function instances across machines.
+
+Commands talk to the local cluster in FORKTREE_HOME (default ~/.forktree), or else
+to the one that "forktree login" saved there. FORKTREE_API (control URLs, separated
+by commas) and FORKTREE_API_TOKEN override both.
+
+The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
+		Example: `  forktree up --sites 2 --nodes-per-site 2 --detach
+  forktree deploy examples/checkout
+  forktree scale checkout 12
+  forktree tree checkout
+  forktree down`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	node := NodeCommand(nil)
+	node.AddCommand(removeNodeCommand())
+	root.AddCommand(
+		upCommand(), downCommand(),
+		deployCommand(), invokeCommand(), scaleCommand(),
+		treeCommand(), explainCommand(), statusCommand(),
+		node, tokenCommand(), loginCommand(), versionCommand(),
+	)
+	return root
+}
+
+func execute(ctx context.Context, root *cobra.Command) int {
+	// Whatever fails before a command runs is cobra's verdict on the command line.
+	ran := false
+	markRuns(root, &ran)
+	cmd, err := root.ExecuteContextC(ctx)
+	var exit Exit
+	switch {
+	case err == nil:
+		return 0
+	case errors.As(err, &exit):
+		return int(exit)
+	case !ran || errors.As(err, &usageError{}):
+		root.PrintErrf("forktree: %v\nUsage: %s\nRun `%s --help` for more.\n", err, cmd.UseLine(), cmd.CommandPath())
+		return exitUsage
+	case ctx.Err() != nil:
+		root.PrintErrln("forktree: interrupted")
+		return exitInterrupted
+	default:
+		root.PrintErrln("forktree:", explainError(err))
+		return exitFailed
+	}
+}
+
+func markRuns(cmd *cobra.Command, ran *bool) {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			*ran = true
+			return run(cmd, args)
+		}
+	}
+	for _, child := range cmd.Commands() {
+		markRuns(child, ran)
+	}
+}
+
+// explainError drops the protocol's words from an error, and adds advice.
+func explainError(err error) string {
+	text := err.Error()
+	var remote *connect.Error
+	switch {
+	case errors.Is(err, client.ErrUnreachable):
+		return text + "\nIf it is a local cluster, `forktree up` restarts its nodes and `forktree down` deletes it."
+	case connect.CodeOf(err) == connect.CodeUnauthenticated:
+		return "the cluster refused the API token; on one of its nodes, `forktree token api` prints the right one"
+	case errors.As(err, &remote):
+		return strings.Replace(text, remote.Error(), remote.Message(), 1)
+	}
+	return text
+}

@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/local"
+)
+
+const (
+	homeEnv      = "FORKTREE_HOME"
+	apiEnv       = "FORKTREE_API"
+	apiTokenEnv  = "FORKTREE_API_TOKEN"
+	joinTokenEnv = "FORKTREE_JOIN_TOKEN"
+
+	settingsFile = "client.json"
+)
+
+// settings say which cluster the commands talk to.
+type settings struct {
+	API   []string `json:"api"`
+	Token string   `json:"token"`
+}
+
+func home() (string, error) {
+	if dir := os.Getenv(homeEnv); dir != "" {
+		return dir, nil
+	}
+	dir, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("%w; set %s", err, homeEnv)
+	}
+	return filepath.Join(dir, ".forktree"), nil
+}
+
+// clusterClient returns a client of the chosen cluster.
+func clusterClient() (*client.Client, error) {
+	s, err := loadSettings()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(s.Token, s.API...), nil
+}
+
+func loadSettings() (settings, error) {
+	token := os.Getenv(apiTokenEnv)
+	if urls := os.Getenv(apiEnv); urls != "" {
+		// A saved token is never sent to an address that it was not saved with.
+		if token == "" {
+			return settings{}, fmt.Errorf("%s is set, so set %s too", apiEnv, apiTokenEnv)
+		}
+		return settings{API: strings.Split(urls, ","), Token: token}, nil
+	}
+	dir, err := home()
+	if err != nil {
+		return settings{}, err
+	}
+	s, err := settingsIn(dir)
+	s.Token = cmp.Or(token, s.Token)
+	return s, err
+}
+
+func settingsIn(dir string) (s settings, err error) {
+	cluster, err := local.Open(dir)
+	if err == nil {
+		for _, node := range cluster.Nodes {
+			s.API = append(s.API, node.ControlURL())
+		}
+		s.Token = cluster.APIToken()
+		return s, nil
+	} else if !errors.Is(err, local.ErrNoCluster) {
+		return s, err
+	}
+	path := filepath.Join(dir, settingsFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, fmt.Errorf("no cluster in %s; start one with `forktree up --detach`, or name one with `forktree login`", dir)
+	} else if err != nil {
+		return s, err
+	}
+	if err := json.Unmarshal(text, &s); err != nil {
+		return s, fmt.Errorf("%s is damaged (%w); run `forktree login` again", path, err)
+	}
+	return s, nil
+}
+
+func loginCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "login URL...",
+		Short:   "Save the addresses and API token of a cluster on other machines",
+		Long:    "Save the control URLs of some of a cluster's nodes, and the API token from " + apiTokenEnv + ".",
+		Example: `  FORKTREE_API_TOKEN=... forktree login https://edge1:7701 https://edge2:7701`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, urls []string) error {
+			s := settings{API: urls, Token: os.Getenv(apiTokenEnv)}
+			if s.Token == "" {
+				return usagef("set %s; `forktree token api` prints it", apiTokenEnv)
+			}
+			response, err := client.New(s.Token, urls...).Members(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if err := s.save(); err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "Logged in to a cluster of %s.\n", count(len(response.Members), "node"))
+			return nil
+		},
+	}
+}
+
+func (s settings) save() error {
+	dir, err := home()
+	if err != nil {
+		return err
+	}
+	if _, err := local.Open(dir); err == nil {
+		return fmt.Errorf("%s holds a local cluster, which would be used instead; run `forktree down`, or set %s to another folder", dir, homeEnv)
+	}
+	text, err := json.MarshalIndent(s, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, settingsFile), text, 0o600)
+}

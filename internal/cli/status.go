@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "List the nodes and functions, and what is wrong with them",
+		Long:  "List the nodes and functions. The command fails if a node or etcd does not answer.",
+		Args:  cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		status, err := cluster.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			err = printJSON(cmd.OutOrStdout(), status)
+		} else {
+			printNodes(cmd.OutOrStdout(), status)
+			printFunctions(cmd.OutOrStdout(), status)
+			printTroubles(cmd.OutOrStdout(), status)
+		}
+		if len(status.Unreachable) > 0 || status.CatalogError != "" {
+			return Exit(exitFailed)
+		}
+		return err
+	}
+	return cmd
+}
+
+func printNodes(w io.Writer, status *apiv1.StatusResponse) {
+	answers := map[string]*apiv1.NodeStatusResponse{}
+	for _, node := range status.Nodes {
+		answers[node.Name] = node
+	}
+	table := newTable(w)
+	defer table.Flush()
+	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tLINKS\tROLES")
+	for _, member := range status.Members {
+		fmt.Fprintf(table, "%s\t%s\t%s\t", member.Name, member.Site, member.GatewayUrl)
+		node := answers[member.Name]
+		if node == nil {
+			fmt.Fprintln(table, "unreachable\t-\t-\t-\t")
+			continue
+		}
+		used, free := node.Depot.GetSlotsUsed(), node.Depot.GetSlotsFree()
+		fmt.Fprintf(table, "up\t%d/%d\t%d\t%d/%d\t%s\n", len(node.Instances), member.Room, len(node.Images), used, used+free, roles(node))
+	}
+}
+
+func roles(node *apiv1.NodeStatusResponse) string {
+	var roles []string
+	if node.LeadsPlanners {
+		roles = append(roles, "lead planner")
+	} else if node.Planner == node.Name {
+		roles = append(roles, "planner")
+	}
+	if node.LeadsEtcd {
+		roles = append(roles, "etcd leader")
+	}
+	return strings.Join(roles, ", ")
+}
+
+func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
+	if len(status.Functions) == 0 {
+		fmt.Fprintln(w, "\nNo function is deployed.")
+		return
+	}
+	instances := map[string]int{}
+	for _, node := range status.Nodes {
+		for _, instance := range node.Instances {
+			instances[instance.Function]++
+		}
+	}
+	table := newTable(w)
+	defer table.Flush()
+	fmt.Fprintln(table, "\nFUNCTION\tSNAPSHOT\tMEMORY\tINSTANCES\tQUOTA\tSTORED ON")
+	for _, fn := range status.Functions {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(fn.MemoryBytes),
+			instances[fn.Name], fn.Quota, strings.Join(fn.StoredOn, ", "))
+	}
+}
+
+func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
+	if status.CatalogError != "" {
+		fmt.Fprintf(w, "\netcd does not answer: %s\nFunctions keep serving, but nothing can be deployed and no quota can move.\n", status.CatalogError)
+	}
+	if len(status.Unreachable) > 0 {
+		fmt.Fprintln(w)
+	}
+	for _, node := range status.Unreachable {
+		fmt.Fprintf(w, "%s does not answer: %s\n", node.Node, node.Error)
+	}
+	for _, node := range status.Nodes {
+		if reason := node.Depot.GetLazyUnsupported(); reason != "" {
+			fmt.Fprintf(w, "%s makes only full forks: %s\n", node.Name, reason)
+		}
+	}
+	for _, rights := range status.Stranded {
+		fmt.Fprintf(w, "%s strands %d of %s's quota, until it restarts or you run `forktree node remove %[1]s`.\n", rights.Node, rights.Count, rights.Function)
+	}
+}

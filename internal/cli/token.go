@@ -1,0 +1,77 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/identity"
+)
+
+func tokenCommand() *cobra.Command {
+	token := &cobra.Command{
+		Use:   "token",
+		Short: "Make a cluster's join token, or print its API token",
+		Example: `  (umask 077; forktree token new > join-token)
+  forktree token api --token-file join-token`,
+	}
+	token.AddCommand(&cobra.Command{
+		Use:   "new",
+		Short: "Print a fresh join token, the secret that all of a cluster's nodes share",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintln(cmd.OutOrStdout(), identity.NewToken())
+			return err
+		},
+	})
+
+	var file string
+	api := &cobra.Command{
+		Use:   "api",
+		Short: "Print the token for the control API and the dashboard",
+		Long:  "Print the API token that belongs to a join token, or else that of the cluster in " + homeEnv + ".",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			token, err := apiToken(file)
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), token)
+			}
+			return err
+		},
+	}
+	api.Flags().StringVar(&file, "token-file", "", "file that holds the join token (or set "+joinTokenEnv+")")
+	token.AddCommand(api)
+	return token
+}
+
+func apiToken(joinTokenFile string) (string, error) {
+	if joinTokenFile == "" && os.Getenv(joinTokenEnv) == "" {
+		s, err := loadSettings()
+		return s.Token, err
+	}
+	token, err := joinToken(joinTokenFile)
+	if err != nil {
+		return "", err
+	}
+	return identity.APIToken(token), nil
+}
+
+// joinToken reads the file, or else the environment. There is no flag for the
+// token itself, since any user can read a command line.
+func joinToken(file string) (string, error) {
+	token := os.Getenv(joinTokenEnv)
+	os.Unsetenv(joinTokenEnv) // no child process may inherit it
+	if file != "" {
+		text, err := os.ReadFile(file)
+		if err != nil {
+			return "", fmt.Errorf("read the join token: %w", err)
+		}
+		token = string(text)
+	}
+	if token = strings.TrimSpace(token); token == "" {
+		return "", usagef("give the cluster's join token with --token-file or %s; `forktree token new` makes one for a new cluster", joinTokenEnv)
+	}
+	return token, identity.CheckToken(token)
+}
