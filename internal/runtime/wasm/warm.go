@@ -150,7 +150,7 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	if w.state.MemoryBytes <= 0 || w.state.MemoryBytes > w.fn.MemoryLimitBytes {
 		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", w.state.MemoryBytes)
 	}
-	in.end() // sealing needs its writable mapping gone
+	in.end() // its mapping is the last way to change the file
 	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {
 		return err
 	}
@@ -209,8 +209,10 @@ func newMemoryFile(name string) (*os.File, error) {
 	return os.NewFile(uintptr(fd), name), nil
 }
 
-// seal makes a memory file unchangeable, whoever holds it.
+// seal makes a memory file unchangeable, once no live process maps it for
+// writing. F_SEAL_WRITE would check that too, but fails at random while the
+// kernel still holds a dead process's pages.
 func seal(file *os.File) error {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW)
+	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW)
 	return os.NewSyscallError("sealing a memory file", err)
 }
