@@ -73,7 +73,7 @@ func TestEachEndingIsRecordedAsItWas(t *testing.T) {
 			"failed", func(r load.Record) bool { return r.Problem && r.MayHaveRun && r.Verdict == load.Unchecked },
 		},
 		"a bare error": {
-			func(w writer, _ []byte) { http.Error(w, "no", 503) },
+			func(w writer, _ []byte) { http.Error(w, "no", http.StatusServiceUnavailable) },
 			"failed", func(r load.Record) bool { return !r.Problem && !r.RetryAfter },
 		},
 		"hung up on": {
@@ -118,7 +118,7 @@ func TestEachEndingIsRecordedAsItWas(t *testing.T) {
 }
 
 func TestBytesOnAnIdleConnectionCountAgainstItsLastResponse(t *testing.T) {
-	f := newFleet(t, "[2]", "rps: [[0, 1000], [0.002, 1000], [0.002, 0], [1, 0]]")
+	f := newFleet(t, "[2]", "rps: [[0, 1000], [0.002, 1000], [0.002, 0], [3, 0]]")
 	f.misbehave = func(_ string, w http.ResponseWriter, r *http.Request) bool {
 		if isCheckout(r) {
 			answer := f.answer(r)

@@ -98,3 +98,16 @@ func FuzzRecordFile(f *testing.F) {
 		}
 	})
 }
+
+func BenchmarkReadRecords(b *testing.B) {
+	var file bytes.Buffer
+	w := NewRecordWriter(&file)
+	for range b.N {
+		w.Write(&someRecords[0])
+	}
+	w.Close()
+	b.ResetTimer()
+	if err := readRecords(&file, func(Record) bool { return true }); err != nil {
+		b.Fatal(err)
+	}
+}

@@ -56,9 +56,9 @@ func (r *response) parseHead(data []byte) (rest []byte, err error) {
 	if n := min(len(data), len(version)); string(data[:n]) != version[:n] {
 		return nil, fmt.Errorf("no status line in %.40q", data)
 	}
-	line, rest, whole := bytes.Cut(data, crlf)
-	if !whole {
-		return nil, errIncomplete
+	line, rest, err := cutLine(data)
+	if err != nil {
+		return nil, err
 	}
 	if len(line) >= 12 && line[8] == ' ' && (len(line) == 12 || line[12] == ' ') {
 		r.status, _ = parseCount(line[9:12], 10)
@@ -68,8 +68,8 @@ func (r *response) parseHead(data []byte) (rest []byte, err error) {
 	}
 	r.closes = line[7] != '1'
 	for {
-		if line, rest, whole = bytes.Cut(rest, crlf); !whole {
-			return nil, errIncomplete
+		if line, rest, err = cutLine(rest); err != nil {
+			return nil, err
 		}
 		if len(line) == 0 {
 			return rest, nil
@@ -82,8 +82,8 @@ func (r *response) parseHead(data []byte) (rest []byte, err error) {
 
 func (r *response) parseField(line []byte) error {
 	name, value, ok := bytes.Cut(line, []byte(":"))
-	if !ok {
-		return fmt.Errorf("no colon in the header line %.40q", line)
+	if !ok || len(name) == 0 || name[0] == ' ' || name[0] == '\t' {
+		return fmt.Errorf("bad header line %.40q", line)
 	}
 	value = bytes.TrimSpace(value)
 	is := func(want string) bool { return len(name) == len(want) && bytes.EqualFold(name, []byte(want)) }
@@ -136,10 +136,10 @@ func (r *response) parseBody(data []byte, ended bool) (rest []byte, err error) {
 
 func (r *response) parseChunks(data []byte) (rest []byte, err error) {
 	for last := false; ; {
-		line, rest, whole := bytes.Cut(data, crlf)
+		line, rest, err := cutLine(data)
 		switch {
-		case !whole:
-			return nil, errIncomplete
+		case err != nil:
+			return nil, err
 		case last && len(line) == 0:
 			return rest, nil
 		case last: // a trailer
@@ -161,6 +161,18 @@ func (r *response) parseChunks(data []byte) (rest []byte, err error) {
 			r.body, data = append(r.body, rest[:size]...), rest[size+len(crlf):]
 		}
 	}
+}
+
+// cutLine refuses a bare line feed, which clients disagree about.
+func cutLine(data []byte) (line, rest []byte, err error) {
+	line, rest, whole := bytes.Cut(data, []byte("\n"))
+	if !whole {
+		return nil, nil, errIncomplete
+	}
+	if line, whole = bytes.CutSuffix(line, []byte("\r")); !whole {
+		return nil, nil, fmt.Errorf("no carriage return after %.40q", line)
+	}
+	return line, rest, nil
 }
 
 // parseCount reads digits with no sign. It returns 0 with false.

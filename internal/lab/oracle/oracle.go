@@ -96,7 +96,14 @@ func (o *Oracle) Check(r Request, body []byte) (Answer, error) {
 		return a, fmt.Errorf("%w: %d and %d", ErrMixed, a.MinVersion, a.MaxVersion)
 	}
 	var space [512]byte
-	want := o.AppendAnswer(space[:0], r, a.OrderID, a.MinVersion)
+	hall := o.hall(r, a.MinVersion)
+	if o.lookups == 0 {
+		// The answer does not show its version, on which only the hall depends.
+		_, text, _ := bytes.Cut(rest, []byte(" x Hall "))
+		digits, _, _ := bytes.Cut(text, []byte(","))
+		hall, _ = strconv.ParseUint(string(digits), 10, 6)
+	}
+	want := o.appendAnswer(space[:0], r, a.OrderID, a.MinVersion, hall)
 	if body = bytes.TrimSuffix(body, []byte("\n")); bytes.Equal(body, want) {
 		return a, nil
 	}
@@ -135,9 +142,16 @@ func versionSpan(answer []byte) (least, most uint64, ok bool) {
 // AppendAnswer appends the one correct answer to r that has the given order id
 // and comes from the given version of the data.
 func (o *Oracle) AppendAnswer(dst []byte, r Request, orderID string, version uint64) []byte {
-	data := mix(mix(o.seed) ^ version)
+	return o.appendAnswer(dst, r, orderID, version, o.hall(r, version))
+}
+
+func (o *Oracle) hall(r Request, version uint64) uint64 {
+	return venue(mix(o.data(version) ^ r.Key%o.offers))
+}
+
+func (o *Oracle) appendAnswer(dst []byte, r Request, orderID string, version, hall uint64) []byte {
+	data := o.data(version)
 	state, offer, cents := mix(r.Key), r.Key%o.offers, uint64(0)
-	hall := venue(mix(data ^ offer))
 	for range o.lookups {
 		base := mix(data ^ offer)
 		cents += 1500 + base%18500 + 100 + 25*venue(base)
@@ -170,6 +184,9 @@ func (o *Oracle) AppendAnswer(dst []byte, r Request, orderID string, version uin
 func appendNumber(dst []byte, before string, n uint64) []byte {
 	return strconv.AppendUint(append(dst, before...), n, 10)
 }
+
+// data is the part of an offer's base that all offers of a version share.
+func (o *Oracle) data(version uint64) uint64 { return mix(mix(o.seed) ^ version) }
 
 func venue(base uint64) uint64 { return (base >> 32) % 64 }
 

@@ -40,6 +40,9 @@ func recordedAnswers(t testing.TB) []recorded {
 
 func TestAcceptsTheFunctionsAnswers(t *testing.T) {
 	for _, r := range recordedAnswers(t) {
+		if r.settings.Lookups == 0 {
+			r.version = 0 // none is shown
+		}
 		a, err := New(r.settings).Check(r.request, r.body)
 		if err != nil || len(a.OrderID) != 32 || a.MinVersion != r.version || a.MaxVersion != r.version {
 			t.Errorf("%+v: %+v, %v", r.settings, a, err)
