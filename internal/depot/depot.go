@@ -152,7 +152,7 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 	d.mu.Lock()
 	e, c := d.images[id], d.copies[id]
 	// An image that is coming from other nodes may stall; a stored copy cannot.
-	if e != nil && (c == nil || e.fetch == nil) {
+	if e != nil && e.image.Err() == nil && (c == nil || e.fetch == nil) {
 		e.feeding++
 		d.mu.Unlock()
 		return link.FromImage(e.image), func(error) { d.unpin(e, &e.feeding) }
@@ -175,15 +175,12 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 func (d *Depot) Close() error {
 	d.mu.Lock()
 	d.closed = true
-	entries := d.images
-	d.images = map[snapshot.ID]*entry{}
-	d.mu.Unlock()
-
 	d.cancel(ErrClosed)
-	d.server.Close()
-	for _, e := range entries {
-		e.image.Close()
+	for _, e := range d.images {
+		d.retireLocked(e, ErrClosed)
 	}
+	d.mu.Unlock()
+	d.server.Close()
 	d.running.Wait()
 	return nil
 }

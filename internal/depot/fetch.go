@@ -36,8 +36,8 @@ func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 	evicted, changed, err := d.fetchLocked(id, m, feed)
 	d.mu.Unlock()
 
-	d.discard(evicted, "to make room for snapshot "+id.Short())
-	if changed {
+	d.noteEvicted(evicted, "to make room for snapshot "+id.Short())
+	if changed || len(evicted) > 0 {
 		d.config.Changed()
 	}
 	if changed && askedLazy && unsupported != nil {
@@ -65,7 +65,9 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 		}
 		return nil, false, nil
 	}
-	delete(d.images, id) // a lost one, which its own goroutine is about to free
+	if lost := d.images[id]; lost != nil {
+		d.retireLocked(lost, lost.image.Err())
+	}
 	if evicted, err = d.makeRoomLocked(m); err != nil {
 		return nil, false, err
 	}
@@ -216,10 +218,7 @@ func (d *Depot) noteNews(e *entry, a source.Action) {
 func (d *Depot) lose(e *entry, reason error, unwanted bool) {
 	id := e.image.ID()
 	d.mu.Lock()
-	e.image.Lose(reason)
-	if d.images[id] == e {
-		delete(d.images, id)
-	}
+	d.retireLocked(e, reason)
 	if !unwanted && (e.orphans > 0 || errors.Is(reason, link.ErrNoHolder)) {
 		if e.orphans == 0 { // its parent lived, but had nothing more
 			d.orphans.Seen++
@@ -232,7 +231,6 @@ func (d *Depot) lose(e *entry, reason error, unwanted bool) {
 		d.config.Event(event.Event{Kind: event.ImageLost, Snapshot: id.String(), Reason: reason.Error()})
 		d.config.Changed()
 	}
-	e.image.Close()
 }
 
 func mode(lazy bool) string {

@@ -20,6 +20,7 @@ type entry struct {
 	pins, feeding int
 	lastUse       uint64
 	dropped       bool // goes as soon as nobody uses it
+	retired       bool // it is out of the map, and lost
 
 	stop     context.CancelFunc // ends the filling
 	filling  bool
@@ -72,7 +73,27 @@ func (d *Depot) unpin(e *entry, count *int) {
 	d.mu.Lock()
 	*count--
 	d.touchLocked(e)
+	e.freeIfUnused()
 	d.tidyAndUnlock()
+}
+
+// retireLocked takes an image out of the depot and loses it.
+func (d *Depot) retireLocked(e *entry, reason error) {
+	if id := e.image.ID(); d.images[id] == e {
+		delete(d.images, id)
+	}
+	e.retired = true
+	e.stop()
+	e.image.Lose(reason)
+	e.freeIfUnused()
+}
+
+// freeIfUnused waits for the last pin, so that a descriptor is never closed,
+// and its number reused, while it is being handed to a clone.
+func (e *entry) freeIfUnused() {
+	if e.retired && e.pins == 0 {
+		go e.image.Close() // giving 600 MB back to the kernel is too slow to do under a lock
+	}
 }
 
 func (d *Depot) touchLocked(e *entry) {
@@ -82,17 +103,19 @@ func (d *Depot) touchLocked(e *entry) {
 
 // tidyAndUnlock frees the images that are dropped or over the limit.
 func (d *Depot) tidyAndUnlock() {
-	var dropped []*entry
-	for id, e := range d.images {
+	before := len(d.images)
+	for _, e := range d.images {
 		if e.dropped && e.pins == 0 && e.feeding == 0 {
-			delete(d.images, id)
-			dropped = append(dropped, e)
+			d.retireLocked(e, image.ErrClosed)
 		}
 	}
 	evicted := d.evictLocked(0)
+	changed := len(d.images) < before
 	d.mu.Unlock()
-	d.discard(dropped, "")
-	d.discard(evicted, "the node is over its memory limit")
+	d.noteEvicted(evicted, "the node is over its memory limit")
+	if changed {
+		d.config.Changed()
+	}
 }
 
 // memoryLocked returns what is free under the limit, which may be less than
@@ -119,7 +142,7 @@ func (d *Depot) makeRoomLocked(m snapshot.Manifest) (evicted []*entry, err error
 }
 
 // evictLocked takes out idle images, least recently used first, until need
-// bytes are free or none is left. The caller must discard them.
+// bytes are free or none is left.
 func (d *Depot) evictLocked(need int64) []*entry {
 	free, _ := d.memoryLocked()
 	if free >= need {
@@ -135,22 +158,13 @@ func (d *Depot) evictLocked(need int64) []*entry {
 	n := 0
 	for ; n < len(idle) && free < need; n++ {
 		free += idle[n].footprint()
-		delete(d.images, idle[n].image.ID())
+		d.retireLocked(idle[n], image.ErrClosed)
 	}
 	return idle[:n]
 }
 
-// discard frees images that are out of the map. With a reason, they count as evicted.
-func (d *Depot) discard(entries []*entry, reason string) {
+func (d *Depot) noteEvicted(entries []*entry, reason string) {
 	for _, e := range entries {
-		e.stop()
-		e.image.Lose(image.ErrClosed)
-		go e.image.Close() // giving 600 MB back to the kernel takes too long to make a caller wait
-		if reason != "" {
-			d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.image.ID().String(), Reason: reason})
-		}
-	}
-	if len(entries) > 0 {
-		d.config.Changed()
+		d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.image.ID().String(), Reason: reason})
 	}
 }

@@ -45,9 +45,11 @@ type session struct {
 // run feeds the child until either end stops.
 func (c *session) run(stock Stock) error {
 	c.stock, c.sent = stock, c.server.Sent.counter(c.hello.id, c.peer)
-	c.skip, c.asked = snapshot.NewBitmap(stock.Manifest().Chunks()), make(chan struct{}, 1)
+	c.mu.Lock()
+	c.skip = snapshot.NewBitmap(stock.Manifest().Chunks())
 	copy(c.skip, c.hello.have)
-	c.beat = time.NewTimer(source.BeatEvery)
+	c.mu.Unlock()
+	c.asked, c.beat = make(chan struct{}, 1), time.NewTimer(source.BeatEvery)
 	defer c.beat.Stop()
 	batch := batches.Get().(*[batchSize]byte)
 	defer batches.Put(batch)

@@ -18,10 +18,11 @@ const (
 	lostAfter     = 3 * time.Second
 	hopelessAfter = 25 * time.Second
 
-	// A round begins with the few best names, and widens if they disappoint.
-	narrowProbes = 6
-	wideProbes   = 128
-	widenAfter   = 200 * time.Millisecond
+	// A round begins with the few best names, and doubles its width for as long
+	// as they disappoint.
+	narrowProbes = 4
+	widenEvery   = 80 * time.Millisecond
+	maxWidenings = 6 // to 256 at once
 	probeTimeout = time.Second
 
 	// A node that has only part of a stripe may be stuck in the same way, so it
@@ -122,10 +123,7 @@ func (m *Machine) advanceSearch() {
 		m.endRound(exhausted)
 		return
 	}
-	limit := narrowProbes
-	if m.awake-r.began >= widenAfter {
-		limit = wideProbes
-	}
+	limit := narrowProbes << min((m.awake-r.began)/widenEvery, maxWidenings)
 	for n := len(probes); n < limit && len(r.queue) > 0; n++ {
 		m.open(Probe, r.queue[0], nil)
 		r.queue = r.queue[1:]
