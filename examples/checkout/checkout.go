@@ -50,7 +50,20 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 	}
 	o.Receipt = receipt.String()
 	writeJSON(w, o)
-	time.Sleep(time.Until(done)) // stands for the wait on a payment provider
+	s.waitUntil(done)
+}
+
+// waitUntil stands for the wait on a payment provider. Every sleep ends a little
+// late, so each is cut short by as much as the last one was late.
+func (s *shop) waitUntil(done time.Time) {
+	const mostMadeUp = 250 * time.Microsecond // more than this is a busy machine, which should show
+	done = done.Add(-s.overslept)
+	if left := time.Until(done); left > 0 {
+		time.Sleep(left)
+		s.overslept = min(time.Since(done), mostMadeUp)
+	} else {
+		s.overslept = 0
+	}
 }
 
 func readCart(r *http.Request) (cart, error) {

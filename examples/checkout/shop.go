@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strconv"
 	"text/template"
+	"time"
 )
 
 const (
@@ -30,8 +31,9 @@ type offer struct {
 
 type shop struct {
 	settings
-	bySKU   map[string]*offer
-	receipt *template.Template
+	bySKU     map[string]*offer
+	receipt   *template.Template
+	overslept time.Duration
 }
 
 func newShop(settings settings) *shop {

@@ -88,7 +88,7 @@ func BenchmarkFirstAnswer(b *testing.B) {
 // BenchmarkRequests runs checkouts with uniform keys through one clone. With
 // -benchtime 100000x it must stay under 64 MB, with no pause over 30 ms.
 func BenchmarkRequests(b *testing.B) {
-	for _, serviceMillis := range []string{"0", "0.5"} {
+	for _, serviceMillis := range []string{"0", "3"} {
 		b.Run("service_ms="+serviceMillis, func(b *testing.B) {
 			fn, module := wasmtest.Checkout(b, 600)
 			fn.Env["SERVICE_MS"] = serviceMillis

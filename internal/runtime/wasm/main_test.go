@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+"runtime/debug"
+"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -19,8 +21,17 @@ import (
 
 func TestMain(m *testing.M) {
 	wasm.RunWorkerIfAsked()
+	if path := os.Getenv(doomedNodeVariable); path != "" {
+		runDoomedNode(path)
+	}
 	os.Exit(m.Run())
 }
+
+// raceDetector says whether workers carry the race detector's own memory.
+var raceDetector = func() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}()
 
 // patience bounds waits that only a bug makes long.
 const patience = time.Minute

@@ -9,6 +9,7 @@ import (
 	goruntime "runtime"
 	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -16,8 +17,13 @@ import (
 )
 
 // workerEnv is all that a worker inherits. The second processor is for
-// discarding a former life, and the collector is set to keep a small heap.
-var workerEnv = []string{"GOMAXPROCS=2", "GOGC=25"}
+// discarding a former life.
+var workerEnv = []string{"GOMAXPROCS=2"}
+
+// workerTimerSlack is how late a worker's timers may fire, except on the thread
+// that runs the guest. Go's monitor thread polls every 20 µs beside a goroutine
+// that never yields, and slack is the one way to slow it down.
+const workerTimerSlack = 4 * time.Millisecond
 
 // A process is a worker, seen from the node.
 type process struct {
@@ -97,6 +103,7 @@ var lastingThreads = sync.OnceValue(func() chan<- func() {
 	for range threads {
 		go func() {
 			goruntime.LockOSThread()
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(workerTimerSlack), 0, 0, 0) // for children to inherit
 			for f := range work {
 				f()
 			}

@@ -19,8 +19,9 @@ import (
 	"github.com/forktree/forktree/internal/sandbox"
 )
 
-// RunWorkerIfAsked must be the first call in main and in TestMain. In a worker
-// process it never returns.
+// RunWorkerIfAsked, as the first call in main or TestMain, marks the binary as
+// one that is also started as a worker. A worker never gets past it, and as a
+// rule has left even earlier, in package worker's initialiser.
 func RunWorkerIfAsked() { worker.RunIfAsked() }
 
 // Config holds the runtime's settings. The zero value works.

@@ -20,6 +20,10 @@ import (
 	"github.com/forktree/forktree/internal/sandbox"
 )
 
+// Starting here, and not from main, spares every worker the initialisers of
+// most of the binary: etcd's, gRPC's and the command line's.
+func init() { RunIfAsked() }
+
 // RunIfAsked never returns in a process that was started as a worker.
 func RunIfAsked() {
 	if len(os.Args) != 1 || os.Args[0] != wire.WorkerName {

@@ -1,0 +1,233 @@
+package wasm_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"syscall"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+func TestRequestAndResponseCrossIntact(t *testing.T) {
+	clone := unruly(t).clone(t)
+	for _, size := range []int{0, 1, 16 << 10, 900 << 10} {
+		body := bytes.Repeat([]byte{'b'}, size)
+		answer, err := clone.Invoke([]byte("kept"), abi.AppendRequest(nil, "PUT", "/a?b=c", "host", http.Header{"Echo": {"1", "2"}}, body))
+		if err != nil || !bytes.HasPrefix(answer, []byte("kept")) {
+			t.Fatalf("answer %.20q, error %v", answer, err)
+		}
+		response, err := abi.ParseResponse(answer[4:])
+		if err != nil || string(response.Body) != "PUT host /a?b=c\n"+string(body) || fmt.Sprint(response.Header) != "[{Echo 1} {Echo 2}]" {
+			t.Fatalf("with %d bytes: header %v, body %.40q, error %v", size, response.Header, response.Body, err)
+		}
+	}
+}
+
+// wearOut makes garbage until the clone has been reborn.
+func wearOut(t *testing.T, clone runtime.Instance) {
+	t.Helper()
+	identity := func() string { return strings.Fields(get(t, clone, "/life"))[0] }
+	before := identity()
+	eventually(t, "the clone is reborn", func() bool {
+		get(t, clone, "/garbage?kb=4096")
+		return identity() != before
+	})
+}
+
+func TestRandomNumbersNeverRepeat(t *testing.T) {
+	s := unruly(t)
+	seen := map[string]bool{}
+	for range 3 {
+		clone := s.clone(t)
+		for range 3 {
+			for source, number := range strings.Fields(get(t, clone, "/random")) {
+				if seen[number] {
+					t.Errorf("%s gave %s twice", []string{"math/rand", "math/rand/v2", "crypto/rand", "maphash"}[source], number)
+				}
+				seen[number] = true
+			}
+			wearOut(t, clone)
+		}
+	}
+}
+
+func TestEachLifeStartsFromTheSnapshot(t *testing.T) {
+	s := unruly(t)
+	s.fn.DirtyBudgetBytes = 8 << 20
+	clone := s.clone(t)
+	id, _, _ := strings.Cut(get(t, clone, "/life"), "/")
+	for life := 2; life < 5; life++ {
+		wearOut(t, clone) // its last question is the new life's first request
+		if got, want := get(t, clone, "/life"), fmt.Sprintf("%s/%d 1 2\n", id, life); got != want {
+			t.Fatalf("identity, hooks run and requests seen: got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestClocksNeverGoBack(t *testing.T) {
+	fn, module := wasmtest.Unruly(t)
+	contents := wasmtest.Warm(t, fn, module)
+	// Pretend that the snapshot came from a machine whose clock is an hour ahead.
+	var state wire.State
+	if err := json.Unmarshal(contents.State, &state); err != nil {
+		t.Fatal(err)
+	}
+	state.Wall += time.Hour
+	ahead := contents
+	ahead.State, _ = json.Marshal(state)
+
+	for leastWall, contents := range map[time.Duration]snapshot.Contents{0: contents, time.Hour: ahead} {
+		clone := subject{fn, imagetest.New(t, contents)}.clone(t)
+		var leastMonotonic time.Duration
+		for range 3 {
+			var monotonic, wall time.Duration // both since the snapshot
+			scan(t, clone, "/clock", &monotonic, &wall)
+			if monotonic < leastMonotonic || wall < leastWall {
+				t.Fatalf("the clocks read %v and %v, want at least %v and %v", monotonic, wall, leastMonotonic, leastWall)
+			}
+			get(t, clone, "/sleep?ms=20")
+			leastMonotonic, leastWall = monotonic+20*time.Millisecond, wall
+			wearOut(t, clone)
+		}
+	}
+}
+
+func TestGarbageIsNeitherCollectedNorLeaked(t *testing.T) {
+	s := unruly(t)
+	clone := s.clone(t)
+	if private := privateMB(t, clone.PID()); private > 10 && !raceDetector {
+		t.Errorf("a fresh clone holds %.1f MB of its own", private)
+	}
+	var firstCollections, firstSize int64
+	scan(t, clone, "/memory", &firstCollections, &firstSize)
+	// Five times the memory limit: a rebirth that kept the old size would run out.
+	for range 5 * s.fn.MemoryLimitBytes >> 20 {
+		get(t, clone, "/garbage?kb=1024")
+		var collections, size int64
+		scan(t, clone, "/memory", &collections, &size)
+		if collections != firstCollections {
+			t.Fatal("the clone collected garbage")
+		}
+		if size > firstSize+3*s.fn.DirtyBudgetBytes {
+			t.Fatalf("the clone's memory grew from %d to %d bytes", firstSize, size)
+		}
+	}
+}
+
+// A function may turn its collector back on. A cycle must then be able to end,
+// though no goroutine runs between requests.
+func TestCollectorDoesNotStall(t *testing.T) {
+	s := unruly(t)
+	s.fn.DirtyBudgetBytes = s.fn.MemoryLimitBytes // never reborn
+	clone := s.clone(t)
+	for range 2 * s.fn.MemoryLimitBytes / (64 << 10) {
+		get(t, clone, "/garbage?kb=64&collect=yes")
+	}
+}
+
+func TestSmallObjectsDoNotDirtyTheOldHeap(t *testing.T) {
+	fn, module := wasmtest.Unruly(t)
+	fn.Env["START"] = "holes"
+	fn.DirtyBudgetBytes = fn.MemoryLimitBytes
+	clone := newSubject(t, fn, module).clone(t)
+	before := privateMB(t, clone.PID())
+	get(t, clone, "/crumbs")
+	grew := privateMB(t, clone.PID()) - before
+	t.Logf("0.5 MB of small objects cost %.1f MB", grew)
+	if grew > 8 {
+		t.Error("they went into gaps all over the shared heap")
+	}
+}
+
+func TestInstanceCanBeCountedFromOutside(t *testing.T) {
+	s := unruly(t)
+	pid := s.clone(t).PID()
+	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	if name := "memfd:forktree:" + s.image.Manifest().ID().String(); !bytes.Contains(maps, []byte(name)) {
+		t.Errorf("its maps do not show %s", name)
+	}
+	if group, _ := syscall.Getpgid(pid); group != syscall.Getpgrp() {
+		t.Error("it left the node's process group")
+	}
+}
+
+func TestEveryThreadIsConfined(t *testing.T) {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", unruly(t).clone(t).PID()))
+	filters := func(path string) (n int) {
+		status, _ := os.ReadFile(path)
+		_, rest, _ := strings.Cut(string(status), "Seccomp_filters:")
+		fmt.Sscan(rest, &n)
+		return n
+	}
+	for _, thread := range threads {
+		if added := filters(thread) - filters("/proc/self/status"); added != 2 {
+			t.Errorf("%s shows %d filters of its own, want both of the sandbox's", thread, added)
+		}
+	}
+}
+
+func TestCloseEndsEveryProcess(t *testing.T) {
+	s := unruly(t)
+	r, err := wasm.New(wasm.Config{Waiting: 2})
+	if err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "two processes wait", func() bool { return len(children()) == 2 })
+	waiting := children()
+	var clone runtime.Instance
+	eventually(t, "a waiting process is used", func() bool {
+		if clone, err = r.Clone(t.Context(), s.spec()); err != nil {
+			t.Fatal(err)
+		}
+		return slices.Contains(waiting, strconv.Itoa(clone.PID()))
+	})
+	get(t, clone, "/")
+	r.Close()
+	if left := children(); len(left) > 0 {
+		t.Errorf("processes %v outlived the runtime", left)
+	}
+	if _, err := r.Clone(t.Context(), s.spec()); err == nil {
+		t.Error("a closed runtime made a clone")
+	}
+}
+
+func TestCancelledCloneLeavesNoProcess(t *testing.T) {
+	fn, module := wasmtest.Unruly(t)
+	s := subject{fn, imagetest.Empty(t, wasmtest.Warm(t, fn, module)).Image}
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := wasmtest.Runtime().Clone(ctx, s.spec()); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v from an image that never arrives", err)
+	}
+	if left := children(); len(left) > 0 {
+		t.Errorf("processes %v are left", left)
+	}
+}
+
+// children lists the ids of the test's child processes.
+func children() (pids []string) {
+	paths, _ := filepath.Glob("/proc/[0-9]*/status")
+	for _, path := range paths {
+		if status, _ := os.ReadFile(path); bytes.Contains(status, fmt.Appendf(nil, "\nPPid:\t%d\n", os.Getpid())) {
+			pids = append(pids, filepath.Base(filepath.Dir(path)))
+		}
+	}
+	return pids
+}
