@@ -24,12 +24,15 @@ type endpoints interface {
 	dial(ctx context.Context, turn int, seen voter.Seen) (*grpc.ClientConn, error)
 }
 
+// targetScheme leaves name resolution to the dialler.
+const targetScheme = "passthrough:///"
+
 // maxAnswerBytes is far above the records of 4,000 members.
 const maxAnswerBytes = 64 << 20
 
 func newClientConn(target string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options = append(options, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)))
-	return grpc.NewClient("passthrough:///"+target, options...)
+	return grpc.NewClient(targetScheme+target, options...)
 }
 
 type externalServers struct {

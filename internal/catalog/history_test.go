@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -34,13 +35,16 @@ type ledgerState struct {
 
 // A step applies an operation to the model, and says whether the outcome that
 // the client saw is the model's.
-type step func(*ledgerState) bool
+type step struct {
+	text  string
+	apply func(*ledgerState) bool
+}
 
 var ledgerModel = porcupine.Model{
 	Init: func() any { return ledgerState{} },
 	Step: func(state, _, output any) (bool, any) {
 		s := state.(ledgerState)
-		ok := output.(step)(&s)
+		ok := output.(step).apply(&s)
 		sum := 0
 		for _, held := range s.held {
 			sum += held
@@ -74,18 +78,18 @@ func (h *history) check(err error) {
 func (h *history) publish(node client, me, quota int) step {
 	f, err := node.Publish(patient(h.t), spec(quota), newSnapshot(), twoNodes)
 	h.check(err)
-	return func(s *ledgerState) bool {
+	return step{fmt.Sprintf("%d published quota %d: generation %d, minted %d", me, quota, f.Generation, f.Minted), func(s *ledgerState) bool {
 		s.held[me] += max(0, quota-s.minted)
 		s.minted, s.quota, s.generation = max(s.minted, quota), quota, s.generation+1
 		return f.Generation == s.generation && f.Minted == s.minted
-	}
+	}}
 }
 
 // give gives up after a moment and calls again, to meet its own earlier tries.
 func (h *history) give(node client, me, to int, random *rand.Rand) step {
 	spend, total := node.parcels()
 	if len(spend) == 0 || len(spend) > MaxSpend {
-		return func(*ledgerState) bool { return true }
+		return step{"nothing to give", func(*ledgerState) bool { return true }}
 	}
 	burnt := random.IntN(min(total, 2) + 1)
 	given := random.IntN(total - burnt + 1)
@@ -96,7 +100,7 @@ func (h *history) give(node client, me, to int, random *rand.Rand) step {
 	if !errors.Is(err, ErrRefused) {
 		h.check(err)
 	}
-	return func(s *ledgerState) bool {
+	return step{fmt.Sprintf("%d spent %d, gave %d to %d, burnt %d: %v", me, total, given, to, burnt, err), func(s *ledgerState) bool {
 		allowed := burnt <= s.minted-s.quota && (to != drifter || given == 0 || s.drifterIsThere)
 		if err != nil {
 			return !allowed
@@ -106,7 +110,7 @@ func (h *history) give(node client, me, to int, random *rand.Rand) step {
 		s.held[to] += given
 		s.minted -= burnt
 		return allowed && enough
-	}
+	}}
 }
 
 func (h *history) read(node client) step {
@@ -116,14 +120,14 @@ func (h *history) read(node client) step {
 	for _, parcel := range parcels {
 		held[parcel.Node] += parcel.Count
 	}
-	return func(s *ledgerState) bool {
+	return step{fmt.Sprint("read ", held), func(s *ledgerState) bool {
 		for i, name := range ledgerNodes {
 			if s.held[i] != held[name] {
 				return false
 			}
 		}
 		return true
-	}
+	}}
 }
 
 func (h *history) work(node client, me int, random *rand.Rand, stop *atomic.Bool) {
@@ -152,7 +156,7 @@ func (h *history) drift(c *cluster, remover client, stop *atomic.Bool) {
 		var err error
 		h.record(func() step {
 			node, err = c.tryJoin(ledgerNodes[drifter])
-			return func(s *ledgerState) bool { s.drifterIsThere = true; return true }
+			return step{"the drifter joined", func(s *ledgerState) bool { s.drifterIsThere = true; return true }}
 		})
 		if h.check(err); err != nil {
 			return
@@ -164,10 +168,10 @@ func (h *history) drift(c *cluster, remover client, stop *atomic.Bool) {
 		}
 		h.record(func() step {
 			h.check(remover.RemoveNode(patient(h.t), ledgerNodes[drifter]))
-			return func(s *ledgerState) bool {
+			return step{"the drifter was removed", func(s *ledgerState) bool {
 				s.held[0], s.held[drifter], s.drifterIsThere = s.held[0]+s.held[drifter], 0, false
 				return true
-			}
+			}}
 		})
 		race.Wait()
 		select {
@@ -188,13 +192,23 @@ func (h *history) giveAllAway(node client, spend []string, total int) step {
 	if !errors.Is(err, ErrRemoved) {
 		h.check(err)
 	}
-	return func(s *ledgerState) bool {
+	return step{fmt.Sprintf("the drifter gave %d: %v", total, err), func(s *ledgerState) bool {
 		if !s.drifterIsThere {
 			return err != nil
 		}
 		s.held[drifter] -= total
 		s.held[0] += total
 		return s.held[drifter] >= 0
+	}}
+}
+
+func (h *history) logWhereItBreaks(info porcupine.LinearizationInfo) {
+	explained := 0
+	for _, order := range info.PartialLinearizations()[0] {
+		explained = max(explained, len(order))
+	}
+	for _, op := range h.operations[max(0, explained-20):min(len(h.operations), explained+10)] {
+		h.t.Log(time.Duration(op.Call), "to", time.Duration(op.Return), op.Output.(step).text)
 	}
 }
 
@@ -265,7 +279,8 @@ func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
 	h.record(func() step { return h.read(nodes[0]) })
 
 	t.Log(len(h.operations), "operations")
-	if result := porcupine.CheckOperationsTimeout(ledgerModel, h.operations, forever); result != porcupine.Ok {
+	if result, info := porcupine.CheckOperationsVerbose(ledgerModel, h.operations, forever); result != porcupine.Ok {
+		h.logWhereItBreaks(info)
 		t.Fatalf("the history is %s", result)
 	}
 	// The check has teeth: one forgotten publish fails it.

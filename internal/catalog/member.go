@@ -46,11 +46,15 @@ func (c *Catalog) register(ctx context.Context) error {
 	return nil
 }
 
+// nobody holds a removed node's name. The key stays, because a registration
+// that was sent while it did not exist may still be on its way.
+const nobody = "nobody"
+
 // holderError says why a process may not act as the node whose holder record
 // this is.
 func holderError(record *mvccpb.KeyValue, holder string) error {
 	switch {
-	case record == nil:
+	case record == nil || string(record.Value) == `"`+nobody+`"`:
 		return ErrRemoved
 	case string(record.Value) != `"`+holder+`"`:
 		return ErrSuperseded
@@ -83,7 +87,7 @@ func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
 		writes := []clientv3.Op{
 			put(receipt, true),
 			clientv3.OpDelete(memberKey(node)),
-			clientv3.OpDelete(rightsPrefix(node), clientv3.WithPrefix()),
+			put(holderKey(node), nobody),
 			clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
 		}
 		held := map[string]int{}
@@ -91,7 +95,9 @@ func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
 			held[parcel.Function] += parcel.Count
 		}
 		for function, count := range held {
-			writes = append(writes, put(parcelKey(c.self.Name, function, newID()), count))
+			writes = append(writes,
+				clientv3.OpDelete(parcelKey(node, function, ""), clientv3.WithPrefix()),
+				put(parcelKey(c.self.Name, function, newID()), count))
 		}
 		return writes, nil
 	})

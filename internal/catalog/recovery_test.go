@@ -4,12 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 // The write is confirmed by two voters only. One of them then loses it, and
@@ -91,13 +94,13 @@ func TestEveryDiskCanBeReplaced(t *testing.T) {
 	}
 }
 
+// checkpoint returns a string that changes when the voter's checkpoint does.
 func (p *process) checkpoint() string {
-	for path, content := range p.saveDisk() {
-		if strings.HasSuffix(path, "/checkpoint") {
-			return string(content)
-		}
-	}
-	return ""
+	paths, err := filepath.Glob(filepath.Join(p.config.Dir, "etcd/data-*/checkpoint"))
+	must(p.t, err)
+	info, err := os.Stat(paths[0])
+	must(p.t, err)
+	return fmt.Sprint(paths[0], info.ModTime())
 }
 
 func TestTwoLostDisksNeedAnOperator(t *testing.T) {
@@ -239,4 +242,36 @@ func TestViewWorksWithoutAQuorum(t *testing.T) {
 	}
 	c.start()
 	must(t, node.Ping(patient(t)))
+}
+
+// The voter misses more than etcd keeps of its log, so the leader sends it a
+// whole database. The writes also fill several log segments.
+func TestVoterFarBehindCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).start()
+	leader := c.leader()
+	behind := c.votersBut(leader)[0]
+	first := behind.checkpoint()
+	heal := c.cut(behind.config.Name, false)
+	writer := c.join("writer", leader.config.Addr)
+	var writers sync.WaitGroup
+	for range 110 {
+		writers.Go(func() {
+			for range 100 {
+				if _, err := writer.commit(patient(t), nil, []clientv3.Op{put("filler", make([]byte, 1000))}, nil); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	want := writer.publish(t, 1).Generation
+	heal()
+	eventually(t, "the voter to catch up", func() bool { return behind.checkpoint() != first })
+	c.killAll()
+	leader.restoreDisk(nil) // so that both other disks must be sound
+	if got := c.start().join("reader").generation(t); got != want {
+		t.Fatalf("generation %d, want %d", got, want)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -145,11 +146,12 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 		return err
 	}
 	defer conn.Close()
+	server := strings.TrimPrefix(conn.Target(), targetScheme)
 	s.conn, s.kv = conn, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
 
 	first, err := s.commit(s.life, nil, gets(memberKey(c.self.Name)), nil)
 	if err != nil {
-		return fmt.Errorf("%s: %w", conn.Target(), err)
+		return fmt.Errorf("%s: %w", server, err)
 	}
 	if seen.AheadOf(position(first.Header)) {
 		return voter.ErrRolledBack
@@ -161,7 +163,7 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	prober.Go(func() { s.end(s.probe()) })
 	s.end(c.follow(s))
 	prober.Wait()
-	return fmt.Errorf("%w to %s: %w", errWorked, conn.Target(), context.Cause(s.life))
+	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.life))
 }
 
 // probe returns when the server is silent or has no leader. It asks for no

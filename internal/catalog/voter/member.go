@@ -163,9 +163,11 @@ func (m *member) capture() (*state, error) {
 }
 
 func (m *member) keepCheckpoint() error {
-	last := m.server.AppliedIndex()
+	var last uint64
 	for range time.Tick(500 * time.Millisecond) {
-		if m.server.AppliedIndex() < last+checkpointEntries {
+		// Unlike the applied index, this one also moves when the leader sends a
+		// whole database, which leaves a gap in the log.
+		if m.server.CommittedIndex() < last+checkpointEntries {
 			continue
 		}
 		s, err := m.capture()

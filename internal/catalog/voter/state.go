@@ -60,6 +60,10 @@ func (s *state) seal() []byte {
 	if err != nil {
 		panic(err) // plain data
 	}
+	return withHash(body)
+}
+
+func withHash(body []byte) []byte {
 	sum := sha256.Sum256(body)
 	return append(body, sum[:]...)
 }

@@ -25,7 +25,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// This file converts between a state and etcd's own files.
+// This file converts between a state and etcd's own files; log.go reads the log.
 
 // genesisIndex is the last index of a cluster in which nothing has happened.
 const genesisIndex = 1
@@ -127,29 +127,6 @@ func writeMember(data string, s *state, id uint64) (err error) {
 	hard := &raftpb.HardState{Term: &s.Term, Vote: &id, Commit: &s.DBIndex}
 	base := &walpb.Snapshot{Index: &s.DBIndex, Term: &s.DBTerm, ConfState: confState(s.Voters)}
 	return errors.Join(log.SaveSnapshot(base), log.Save(hard, entries), log.Close())
-}
-
-// readLog adds to a checkpoint the entries that follow it, confirmed or not:
-// a member often does not know yet that an entry it holds was confirmed.
-func readLog(data string, s *state) (err error) {
-	defer catch(&err)
-	log, err := wal.OpenForRead(panickingLogger(), datadir.ToWALDir(data), &walpb.Snapshot{Index: &s.DBIndex, Term: &s.DBTerm})
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	_, hard, entries, err := log.ReadAll()
-	if err != nil && !errors.Is(err, wal.ErrSnapshotNotFound) { // etcd does not know of checkpoints
-		return err
-	}
-	s.Term = max(s.Term, hard.GetTerm())
-	for _, e := range entries {
-		s.Entries = append(s.Entries, entry{Term: e.GetTerm(), Data: e.Data})
-	}
-	if hard.GetTerm() == 0 || hard.GetCommit() > s.lastIndex() {
-		return errors.New("entries are missing")
-	}
-	return nil
 }
 
 // panickingLogger is silent, and turns etcd's exits into panics for catch.

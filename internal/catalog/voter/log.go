@@ -1,0 +1,82 @@
+package voter
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+var errLogGap = errors.New("entries are missing")
+
+// readLog adds to a checkpoint the entries that follow it, confirmed or not:
+// a member often does not know yet that an entry it holds was confirmed. After
+// an error, the checkpoint has those that came before the damage.
+//
+// etcd's own reader will not do. It misses that an entry before its starting
+// point has replaced the entries after it.
+func readLog(data string, s *state) (err error) {
+	defer catch(&err)
+	dir := datadir.ToWALDir(data)
+	names, err := os.ReadDir(dir) // sorted, which is the log's order
+	if err != nil {
+		return err
+	}
+	var segments []fileutil.FileReader
+	for _, name := range names {
+		if !strings.HasSuffix(name.Name(), ".wal") {
+			continue
+		}
+		file, err := os.Open(filepath.Join(dir, name.Name()))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		segments = append(segments, fileutil.NewFileReader(file))
+	}
+	return replay(wal.NewDecoder(segments...), s)
+}
+
+func replay(decoder wal.Decoder, s *state) error {
+	var hard *raftpb.HardState
+	for {
+		var record walpb.Record
+		// A record cut short by a power loss was never acknowledged.
+		if err := decoder.Decode(&record); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		} else if err != nil {
+			return err
+		}
+		switch record.GetType() {
+		case wal.CrcType: // each segment begins with the checksum of all before it
+			if sum := decoder.LastCRC(); sum != 0 && record.Validate(sum) != nil {
+				return wal.ErrCRCMismatch
+			}
+			decoder.UpdateCRC(record.GetCrc())
+		case wal.StateType:
+			hard = wal.MustUnmarshalState(record.Data)
+			s.Term = max(s.Term, hard.GetTerm())
+		case wal.EntryType: // an entry replaces any from its index on
+			switch e := wal.MustUnmarshalEntry(record.Data); {
+			case e.GetIndex() <= s.DBIndex:
+				s.Entries = nil
+			case e.GetIndex() > s.lastIndex()+1:
+				return errLogGap
+			default:
+				s.Entries = append(s.Entries[:e.GetIndex()-s.DBIndex-1], entry{Term: e.GetTerm(), Data: e.Data})
+				s.Term = max(s.Term, e.GetTerm())
+			}
+		}
+	}
+	if hard == nil || hard.GetCommit() > s.lastIndex() {
+		return errLogGap
+	}
+	return nil
+}

@@ -1,0 +1,140 @@
+package voter
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// The tests with whole processes are in the catalog package.
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// logOf returns a disk of cluster 1 whose entries after genesis have these terms.
+func logOf(terms ...uint64) *state {
+	s := &state{Cluster: 1, Voters: 3, Term: 1, DB: []byte("db"), DBIndex: genesisIndex, DBTerm: 1}
+	for _, term := range terms {
+		s.Entries, s.Term = append(s.Entries, entry{Term: term, Data: []byte("x")}), term
+	}
+	return s
+}
+
+func with(s *state, change func(*state)) *state { change(s); return s }
+
+func TestChoose(t *testing.T) {
+	empty, damaged := &state{}, &state{Damage: "unreadable"}
+	foreign := with(logOf(9, 9, 9), func(s *state) { s.Cluster = 2 })
+	for name, test := range map[string]struct {
+		disks []*state
+		force bool
+		want  *state // nil for a refusal
+	}{
+		"the longest log":          {disks: []*state{logOf(2), logOf(2, 2), empty}, want: logOf(2, 2)},
+		"a later term, not length": {disks: []*state{logOf(2, 2, 2), logOf(2, 3), damaged}, want: logOf(2, 3)},
+		"the term of any disk": {
+			disks: []*state{logOf(2, 2), with(logOf(2), func(s *state) { s.Term = 7 }), empty},
+			want:  with(logOf(2, 2), func(s *state) { s.Term = 7 }),
+		},
+		"a newborn cluster":        {disks: []*state{logOf(), empty, empty}, want: logOf()},
+		"another cluster's disk":   {disks: []*state{logOf(2), logOf(2), foreign}, want: logOf(2)},
+		"two clusters, one each":   {disks: []*state{logOf(2), foreign, empty}},
+		"two bad disks":            {disks: []*state{logOf(2), empty, damaged}},
+		"damage is not emptiness":  {disks: []*state{empty, empty, damaged}},
+		"nor is it a new cluster":  {disks: []*state{logOf(), empty, damaged}},
+		"founded with other count": {disks: []*state{with(logOf(), func(s *state) { s.Voters = 1 }), empty, empty}},
+		"forced": {
+			disks: []*state{logOf(2), empty}, force: true,
+			want: with(logOf(2), func(s *state) { s.Term += forcedTerms }),
+		},
+	} {
+		got, err := choose(test.disks, 3, test.force)
+		if !reflect.DeepEqual(got, test.want) || errors.Is(err, errAllEmpty) {
+			t.Errorf("%s: got %+v and %v, want %+v", name, got, err, test.want)
+		}
+	}
+	if _, err := choose([]*state{empty, empty, empty}, 3, false); !errors.Is(err, errAllEmpty) {
+		t.Errorf("empty disks: %v", err)
+	}
+}
+
+func installed(t testing.TB, s *state) *folder {
+	f, err := openFolder(t.TempDir())
+	must(t, err)
+	t.Cleanup(f.close)
+	must(t, f.install(s, 2))
+	return f
+}
+
+func TestDiskKeepsUnconfirmedEntries(t *testing.T) {
+	f := installed(t, logOf(5))
+	want := logOf(2, 2, 3)
+	must(t, f.install(want, 2))
+	if got := f.read(); !reflect.DeepEqual(got, want) {
+		t.Fatalf("read %+v, want %+v", got, want)
+	}
+}
+
+// A new leader replaced entries 2 to 4 with its own entry 2, and a checkpoint
+// was taken there. The file still holds the old 3 and 4.
+func TestOverwrittenEntriesStayDead(t *testing.T) {
+	for _, terms := range [][2]uint64{{2, 3}, {3, 2}} {
+		old, replacement := terms[0], terms[1]
+		f := installed(t, logOf(old, old, old))
+		log, err := wal.Open(panickingLogger(), datadir.ToWALDir(f.current()), &walpb.Snapshot{Index: new(uint64(1)), Term: new(uint64(1))})
+		must(t, err)
+		_, _, _, err = log.ReadAll()
+		must(t, err)
+		two := new(uint64(2))
+		must(t, log.Save(&raftpb.HardState{Term: new(uint64(4)), Commit: two}, []*raftpb.Entry{{Index: two, Term: &replacement}}))
+		must(t, log.Close())
+		must(t, writeCheckpoint(f.current(), with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 2, replacement })))
+		if got := f.read(); got.lastIndex() != 2 || got.Term != 4 || got.Damage != "" {
+			t.Fatalf("read %+v", got)
+		}
+	}
+}
+
+func FuzzUnseal(f *testing.F) {
+	sealed := logOf(2, 3).seal()
+	f.Add(sealed[:len(sealed)-32])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		unseal(body)
+		if s, err := unseal(withHash(body)); err == nil {
+			choose([]*state{s, logOf(2), {}}, 3, false)
+		}
+	})
+}
+
+// Whatever happens to the log, what is read is a prefix of what was written.
+func FuzzDamagedLog(f *testing.F) {
+	want := logOf(2, 2, 3)
+	folder := installed(f, want)
+	paths, err := filepath.Glob(filepath.Join(datadir.ToWALDir(folder.current()), "*.wal"))
+	must(f, err)
+	original, err := os.ReadFile(paths[0])
+	must(f, err)
+	original = original[:512] // the rest is reserved space
+	f.Add(uint16(100), []byte{0xff})
+	f.Add(uint16(0), []byte{1, 2, 3, 4, 5, 6, 7, 8})
+	f.Fuzz(func(t *testing.T, offset uint16, patch []byte) {
+		content := append([]byte(nil), original...)
+		copy(content[int(offset)%len(content):], patch)
+		must(t, os.WriteFile(paths[0], content, 0o600))
+		got := folder.read()
+		if n := len(got.Entries); n > 3 || n > 0 && !reflect.DeepEqual(got.Entries, want.Entries[:n]) {
+			t.Fatalf("read %+v", got)
+		}
+	})
+}
