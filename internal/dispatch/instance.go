@@ -159,9 +159,8 @@ func (p *Pool) end(in *instance, startErr error) {
 	defer p.mu.Unlock()
 	if startErr != nil {
 		p.starting--
-		in.retired, p.failure = startErr.Error(), startErr.Error()
-		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
-		p.forkAt = time.Now().Add(p.backoff)
+		in.retired = startErr.Error()
+		p.fail(startErr)
 	}
 	p.retire(in, "its process died")
 	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })
@@ -169,6 +168,15 @@ func (p *Pool) end(in *instance, startErr error) {
 	p.log(in, event.Event{Kind: event.InstanceGone, Reason: in.retired})
 	p.reconcile()
 	p.node.Changed()
+}
+
+// fail holds further forks back for a while, with mu held. Forks that fail
+// together count once.
+func (p *Pool) fail(err error) {
+	if time.Now().After(p.forkAt) {
+		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
+	}
+	p.failure, p.forkAt = err.Error(), time.Now().Add(p.backoff)
 }
 
 func (p *Pool) log(in *instance, e event.Event) {

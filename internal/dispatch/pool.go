@@ -63,7 +63,7 @@ type Source struct {
 	Whole    bool
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
-	Load func()
+	Load func() error
 	// How the image came here. The instances that it came for are labelled so.
 	Mode, Parent string
 }
@@ -147,7 +147,10 @@ func (p *Pool) Status() Status {
 		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len(),
 		Rights: p.purse.Held(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
-		Failure: p.failure, Executed: p.executed.Load(),
+		Executed: p.executed.Load(),
+	}
+	if time.Now().Before(p.forkAt) {
+		s.Failure = p.failure
 	}
 	for _, in := range p.instances {
 		s.PrivateMemoryCeiling += in.dirtyBudget
@@ -191,7 +194,9 @@ func (p *Pool) reconcile() {
 		}
 	}
 	if want > p.ready+p.starting && p.source.Load != nil {
-		p.source.Load()
+		if err := p.source.Load(); err != nil {
+			p.fail(err)
+		}
 		return
 	}
 	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.node.Room.take() {

@@ -21,8 +21,8 @@ type Parcel struct {
 // Nobody is the recipient of rights that are destroyed, after a quota is lowered.
 const Nobody = ""
 
-// MaxRecipients is the most that one ledger transaction can serve.
-const MaxRecipients = 100
+// The most that one ledger transaction can take.
+const MaxRecipients, maxSpend = 100, 100
 
 // A Gift is one ledger transaction. It takes effect only if every parcel in
 // Spend still exists.
@@ -73,24 +73,24 @@ func (p *Purse) Give(to map[string]int, inUse int) (Gift, bool) {
 	if p.gift != nil {
 		return Gift{}, false
 	}
-	gift := Gift{Keep: p.Held(), To: map[string]int{}}
+	gift := Gift{To: map[string]int{}}
+	for _, parcel := range p.parcels[:min(maxSpend, len(p.parcels))] {
+		gift.Spend, gift.Keep = append(gift.Spend, parcel.ID), gift.Keep+parcel.Count
+	}
+	given := 0
 	for _, name := range slices.Sorted(maps.Keys(to)) {
-		spare := gift.Keep - inUse
-		if name == Nobody {
-			spare = gift.Keep
+		count := min(to[name], gift.Keep)
+		if name != Nobody {
+			count = min(count, p.Held()-given-inUse)
 		}
-		if count := min(to[name], spare); count > 0 && len(gift.To) < MaxRecipients {
-			gift.To[name] = count
-			gift.Keep -= count
+		if count > 0 && len(gift.To) < MaxRecipients {
+			gift.To[name], gift.Keep, given = count, gift.Keep-count, given+count
 		}
 	}
-	if len(gift.To) == 0 {
+	if given == 0 {
 		return Gift{}, false
 	}
-	for _, parcel := range p.parcels {
-		gift.Spend = append(gift.Spend, parcel.ID)
-	}
-	p.gift, p.given = &gift, p.Held()-gift.Keep
+	p.gift, p.given = &gift, given
 	return gift, true
 }
 

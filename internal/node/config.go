@@ -1,0 +1,57 @@
+package node
+
+import (
+	"log/slog"
+	"net/http"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/transport"
+)
+
+// Config describes one node.
+type Config struct {
+	Name, Site string
+	Dir        string // private to the node
+	Token      string // the cluster's join token
+
+	// Addresses to listen on, as host:port.
+	GatewayListen, PeerListen, ControlListen string
+	// Advertise is the host by which others reach this node. By default it is
+	// the one listened on, or the machine's name if that is a wildcard.
+	Advertise string
+	Network   transport.Network // between nodes; default TCP
+
+	// Where the catalog lives; see catalog.Config.
+	Join     []string
+	Voters   map[string]string
+	External catalog.External
+	Recover  bool
+
+	Room        int           // instances, of all functions together
+	Slots       int           // lazy links
+	MemoryLimit int64         // bytes, for images and instances' private memory; 0 is none
+	LazyLatency time.Duration // added to each lazy fetch
+	Waiting     int           // blank processes kept ready to become instances
+
+	Log   *slog.Logger
+	Hooks Hooks
+}
+
+// Hooks let the lab swap policies and inject faults. No flag or request can set
+// them, so a production node has none.
+type Hooks struct {
+	Policy      *plan.Policy
+	Depot       depot.Hooks
+	HeatStale   func() bool // reports of free resources are dropped while it is true
+	PublishStep func(label string)
+	WrapRuntime func(runtime.Runtime) runtime.Runtime
+	WrapGateway func(http.Handler) http.Handler
+	// ExtraRights breaks the quota, to show that the checker notices.
+	ExtraRights int
+	// Started is called once the node has caught up, before it serves.
+	Started func(*catalog.Catalog, *depot.Depot)
+}

@@ -1,0 +1,235 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A function is one deployed function's parts on this node.
+type function struct {
+	name  string
+	pool  *dispatch.Pool
+	front *gateway.Function
+
+	// The rest belongs to the loop.
+	record    catalog.Function
+	snapshot  snapshot.ID
+	copy      plan.Copy
+	parents   []string
+	preloaded bool // the stored copy has been brought into memory once
+	outlook   plan.Outlook
+	giving    bool
+	retired   []snapshot.ID // older snapshots whose images may still be here
+}
+
+func (l *loop) function(name string) *function {
+	for _, f := range *l.functions.Load() {
+		if f.name == name {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *loop) syncMembers(view *catalog.View) {
+	if len(l.members) > 0 && len(view.Members) == len(l.members) && &view.Members[0] == &l.members[0] {
+		return
+	}
+	siteOf := map[string]string{l.Name: l.Site}
+	for _, m := range view.Members {
+		siteOf[m.Name] = m.Site
+	}
+	l.members, l.fleet = view.Members, plan.NewFleet(siteOf)
+}
+
+func (l *loop) syncCatalog() {
+	view := l.catalog.View()
+	l.syncMembers(view)
+	l.agent.SetFleet(l.fleet)
+
+	var functions []*function
+	var planned []*plan.Function
+	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
+		record := view.Functions[name]
+		f := l.function(name)
+		if f == nil {
+			f = &function{name: name, pool: dispatch.New(l.shared, name)}
+			f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
+		}
+		if record.Generation != f.record.Generation {
+			if f.record.Generation != 0 {
+				f.retired = append(f.retired, f.snapshot)
+			}
+			f.snapshot, f.preloaded = record.Snapshot.ID(), false
+			f.front.SetSpec(record.Spec)
+			l.agent.Wake(l.now())
+		}
+		f.record = record
+		l.syncRights(f, view)
+		functions = append(functions, f)
+		planned = append(planned, &plan.Function{
+			Name: name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
+			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
+			Quota: record.Spec.Quota, Minted: record.Minted, Min: record.Spec.Min, Idle: record.Spec.Idle,
+		})
+	}
+	l.functions.Store(&functions)
+	l.agent.SetFunctions(planned)
+	l.syncImages()
+	l.syncScaleOuts(view)
+}
+
+func (l *loop) syncRights(f *function, view *catalog.View) {
+	var parcels []quota.Parcel
+	for _, p := range view.Parcels {
+		if p.Function == f.name {
+			parcels = append(parcels, quota.Parcel{ID: p.ID, Count: p.Count})
+		}
+	}
+	if l.Hooks.ExtraRights > 0 {
+		parcels = append(parcels, quota.Parcel{ID: "forged", Count: l.Hooks.ExtraRights})
+	}
+	before := f.pool.Status().Rights
+	if f.pool.SetRights(parcels); f.pool.Status().Rights != before {
+		l.agent.Stir(l.now())
+	}
+}
+
+// syncImages tells each pool what it can fork from.
+func (l *loop) syncImages() {
+	images, stored := l.depot.Images(), l.depot.Stored()
+	for _, f := range *l.functions.Load() {
+		var from *dispatch.Source
+		f.copy, f.parents = plan.None, nil
+		if slices.Contains(stored, f.snapshot) {
+			f.copy, from = plan.Stored, l.storedSource(f)
+		}
+		if at := slices.IndexFunc(images, func(s depot.ImageStatus) bool { return s.ID == f.snapshot }); at >= 0 {
+			status := images[at]
+			f.copy, f.parents = max(f.copy, plan.Arriving), status.Parents
+			if status.Whole {
+				f.copy, f.parents = plan.Whole, nil
+			}
+			if status.Startable {
+				from = memorySource(f, status)
+			}
+		}
+		f.pool.SetSource(f.snapshot, from)
+		if f.copy == plan.Stored && !f.preloaded {
+			f.preloaded = true // a first request should not wait for the disk
+			l.depot.Fetch(f.record.Snapshot, source.Feed{})
+		}
+		l.dropRetired(f)
+	}
+}
+
+func (l *loop) storedSource(f *function) *dispatch.Source {
+	manifest := f.record.Snapshot
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Load: func() error {
+		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
+	}}
+}
+
+func memorySource(f *function, status depot.ImageStatus) *dispatch.Source {
+	from := &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Whole: status.Whole}
+	switch {
+	case status.FromDisk:
+	case status.Lazy:
+		from.Mode, from.Parent = "lazy", status.LazyParent
+	case len(status.Parents) > 0:
+		// Each stripe has a tree of its own; the first stands for them all.
+		from.Mode, from.Parent = "full", cmp.Or(status.Parents...)
+	}
+	return from
+}
+
+// dropRetired frees older snapshots' images once no instance runs on them.
+func (l *loop) dropRetired(f *function) {
+	f.retired = slices.DeleteFunc(f.retired, func(id snapshot.ID) bool {
+		if id == f.snapshot {
+			return true
+		}
+		name := id.String()
+		if slices.ContainsFunc(f.pool.Instances(), func(in dispatch.Info) bool { return in.Snapshot == name }) {
+			return false
+		}
+		l.depot.Drop(id)
+		return true
+	})
+}
+
+func (l *loop) observe() plan.Observation {
+	l.syncImages()
+	var seen plan.Observation
+	var private int64
+	for _, f := range *l.functions.Load() {
+		status, counters := f.pool.Status(), f.front.Counters()
+		private += status.PrivateMemoryCeiling
+		seen.Functions = append(seen.Functions, plan.Local{
+			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
+			Serving: status.Serving, Slow: status.Slow, Ready: status.Ready, Live: status.Live,
+			Rights: status.Rights, Limit: status.Limit, Capacity: status.Capacity,
+			Service: status.Service, StartTime: status.StartTime,
+			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,
+		})
+		if status.Failure != "" {
+			l.agent.Refuse(l.now(), f.name, status.Failure)
+		}
+	}
+	l.depot.Reserve(private)
+	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
+		stats := l.depot.Stats()
+		seen.Heat = &heat.Report{
+			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
+			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
+		}
+		if stats.LazyUnsupported != nil {
+			seen.Heat.FreeSlots = 0
+		}
+	}
+	return seen
+}
+
+// obey carries out as much of an order as the node's own resources allow.
+func (l *loop) obey(f *function, order plan.Order) {
+	f.outlook = order.Outlook
+	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
+		l.fetch(f, fetch.Feed)
+	}
+	f.pool.SetTarget(order.Instances)
+	f.front.SetRoutes(order.Routes)
+	if len(order.Routes.Peers)+len(order.Routes.Sites) > 0 {
+		l.markOrdered()
+	}
+	if len(order.Give) > 0 && !f.giving {
+		f.giving = true
+		go l.give(f, order.Give)
+	}
+}
+
+func (l *loop) fetch(f *function, feed source.Feed) {
+	var refusal string
+	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
+		refusal = "the node has no room"
+	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
+		refusal = err.Error()
+	}
+	if refusal != "" {
+		l.agent.Refuse(l.now(), f.name, refusal)
+		l.events.Add(event.Event{Kind: event.Refused, Function: f.name, Snapshot: f.snapshot.String(), Reason: refusal})
+	}
+	l.syncImages()
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/plan"
+)
+
+// inboxSize holds several rounds of messages from a few hundred sites. Beyond
+// it messages are dropped, which planning is built to survive.
+const inboxSize = 1024
+
+// A loop owns the node's agent. Other goroutines reach it only through the
+// channels and atomics at the top.
+type loop struct {
+	*node
+	inbox     chan letter
+	calls     chan func()
+	urgent    chan struct{}
+	notable   chan struct{}
+	ordered   chan struct{} // closed once a planner has said where requests go
+	functions atomic.Pointer[[]*function]
+	roles     atomic.Pointer[roles]
+
+	born        time.Time
+	agent       *plan.Agent
+	fleet       *plan.Fleet
+	members     []catalog.Member // that fleet was made from
+	shared      *dispatch.Node
+	cpu         cpuMeter
+	markOrdered func()
+	watches     []*watch
+}
+
+type letter struct {
+	from    string
+	message *plan.Message
+}
+
+type roles struct {
+	planner string
+	leads   bool
+}
+
+func newLoop(n *node) *loop {
+	l := &loop{
+		node: n, inbox: make(chan letter, inboxSize), calls: make(chan func()), born: time.Now(),
+		urgent: make(chan struct{}, 1), notable: make(chan struct{}, 1), ordered: make(chan struct{}),
+	}
+	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
+	l.functions.Store(&[]*function{})
+	l.roles.Store(&roles{})
+	return l
+}
+
+func (l *loop) now() time.Duration { return time.Since(l.born) }
+
+// wake asks for a report at once, and changed for one soon. Neither blocks.
+func (l *loop) wake()    { signal(l.urgent) }
+func (l *loop) changed() { signal(l.notable) }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// deliver takes a note from the mesh.
+func (l *loop) deliver(from string, payload []byte) {
+	message, err := plan.Decode(payload)
+	if err != nil {
+		l.Log.Warn("dropped a planning message", "from", from, "err", err)
+		return
+	}
+	select {
+	case l.inbox <- letter{from, message}:
+	default:
+	}
+}
+
+// do runs f on the loop, and waits for it.
+func (l *loop) do(f func()) {
+	done := make(chan struct{})
+	select {
+	case l.calls <- func() { f(); close(done) }:
+		<-done
+	case <-l.catalog.Done():
+	}
+}
+
+// awaitOrders keeps a restarted node from taking requests before it knows where
+// to send them. It does not wait long: some planner always answers, if only the
+// node's own.
+func (l *loop) awaitOrders(ctx context.Context) {
+	if len(*l.functions.Load()) == 0 {
+		return
+	}
+	select {
+	case <-l.ordered:
+	case <-time.After(2 * time.Second):
+	case <-ctx.Done():
+	}
+}
+
+// start runs the loop until the catalog is closed, so that a node that is
+// draining still has its instances and its routes.
+func (l *loop) start(shared *dispatch.Node) {
+	policy := plan.DefaultPolicy()
+	if l.Hooks.Policy != nil {
+		policy = *l.Hooks.Policy
+	}
+	shared.Automatic = policy.Automatic
+	l.shared = shared
+	l.syncMembers(l.catalog.View())
+	l.agent = plan.NewAgent(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	l.syncCatalog()
+	go l.run()
+}
+
+func (l *loop) run() {
+	timer := time.NewTimer(0)
+	for {
+		select {
+		case <-timer.C:
+		case letter := <-l.inbox:
+			l.agent.Receive(l.now(), letter.from, letter.message)
+		case <-l.urgent:
+			l.syncImages()
+			l.agent.Wake(l.now())
+		case <-l.notable:
+			l.agent.Stir(l.now())
+		case call := <-l.calls:
+			call()
+		case <-l.catalog.Changed():
+			l.syncCatalog()
+		case <-l.catalog.Done():
+			for _, f := range *l.functions.Load() {
+				f.pool.Close()
+			}
+			return
+		}
+		// Hear everyone out before judging who has been silent.
+		for range len(l.inbox) {
+			letter := <-l.inbox
+			l.agent.Receive(l.now(), letter.from, letter.message)
+		}
+		if now := l.now(); now >= l.agent.Due() {
+			l.agent.Tick(now, l.observe)
+		}
+		l.act(l.agent.Take())
+		l.checkWatches()
+		timer.Reset(l.agent.Due() - l.now())
+	}
+}
+
+func (l *loop) act(actions plan.Actions) {
+	for _, envelope := range actions.Send {
+		payload := plan.Encode(envelope.Message)
+		l.controlMessages.Add(1)
+		l.controlBytes.Add(uint64(len(payload)))
+		l.mesh.Send(envelope.To, payload)
+	}
+	for _, order := range actions.Orders {
+		if f := l.function(order.Function); f != nil {
+			l.obey(f, order)
+		}
+	}
+	for _, e := range actions.Events {
+		l.events.Add(e)
+	}
+	if now := (roles{l.agent.Planner(), l.agent.Leads()}); now != *l.roles.Load() {
+		l.roles.Store(&now)
+		l.syncScaleOuts(l.catalog.View())
+		l.Log.Info("planning", "planner", now.planner, "leads", now.leads)
+	}
+}

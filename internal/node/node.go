@@ -1,0 +1,181 @@
+// Package node joins the parts of one forktree server. It decides nothing: one
+// loop shows package plan what the parts see, and passes its orders back.
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/transport"
+)
+
+type node struct {
+	Config
+	events    event.Log
+	transport *transport.Transport
+	catalog   *catalog.Catalog
+	depot     *depot.Depot
+	runtime   runtime.Runtime
+	mesh      *mesh.Mesh
+	gateway   *gateway.Gateway
+	loop      *loop
+
+	controlMessages, controlBytes atomic.Uint64
+}
+
+// Run runs a node until ctx ends or the node must stop. It opens its gateway
+// and its control port only once it has caught up with the catalog.
+func Run(ctx context.Context, config Config) error {
+	n := &node{Config: config}
+	n.Log = cmp.Or(n.Log, slog.Default())
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	unlock, err := lockDir(n.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	credentials, err := identity.New(n.Token, n.Name)
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.New(transport.Config{Listen: n.PeerListen, Network: n.Network, Credentials: credentials, Log: n.Log})
+	if err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	if n.catalog, err = n.join(ctx); err != nil {
+		return err
+	}
+	defer n.catalog.Close()
+
+	n.loop = newLoop(n)
+	if n.depot, err = n.openDepot(); err != nil {
+		return err
+	}
+	defer n.depot.Close()
+	if n.runtime, err = wasm.New(wasm.Config{Waiting: n.Waiting, Log: n.Log}); err != nil {
+		return err
+	}
+	defer n.runtime.Close()
+	if n.Hooks.WrapRuntime != nil {
+		n.runtime = n.Hooks.WrapRuntime(n.runtime)
+	}
+	n.mesh = mesh.New(mesh.Config{
+		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver,
+		Serve: func(from string, payload []byte) []byte { return n.gateway.ServePeer(from, payload) },
+	})
+	defer n.mesh.Close()
+	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake)
+	n.loop.start(&dispatch.Node{
+		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
+		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,
+	})
+	n.transport.Handle(transport.Pages, n.depot.ServeConn)
+	n.transport.Handle(mesh.Protocol, n.mesh.Accept)
+	if n.Hooks.Started != nil {
+		n.Hooks.Started(n.catalog, n.depot)
+	}
+	return n.serve(ctx)
+}
+
+func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
+	self := catalog.Member{
+		Name: n.Name, Site: n.Site, Room: n.Room, PeerAddr: n.advertised(n.transport.Addr()),
+		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen),
+	}
+	if isLoopback(n.ControlListen) {
+		self.ControlURL = "http://" + n.ControlListen
+	}
+	return catalog.Open(ctx, catalog.Config{
+		Self: self, Dir: filepath.Join(n.Dir, "catalog"), Transport: n.transport,
+		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, Log: n.Log,
+	})
+}
+
+func (n *node) openDepot() (*depot.Depot, error) {
+	hooks := n.Hooks.Depot
+	if hooks.AtStep == nil {
+		hooks.AtStep = n.Hooks.PublishStep
+	}
+	d, err := depot.Open(depot.Config{
+		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, LazyLatency: n.LazyLatency,
+		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders,
+		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if why := d.Stats().LazyUnsupported; why != nil {
+		n.Log.Warn("this node cannot use userfaultfd, so it makes full forks only", "why", why)
+	}
+	return d, nil
+}
+
+func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, name string) (net.Conn, error) {
+		member, ok := n.catalog.View().Member(name)
+		if !ok {
+			return nil, fmt.Errorf("%s is not a member of the cluster", name)
+		}
+		return n.transport.Dial(ctx, name, member.PeerAddr, protocol)
+	}
+}
+
+// possibleHolders lists this site's nodes, then those with a stored copy, then
+// the rest. Each node starts the rest at a different place.
+func (n *node) possibleHolders(id snapshot.ID) []string {
+	view := n.catalog.View()
+	var stored, near, publishers, far []string
+	for _, fn := range view.Functions {
+		for _, publication := range fn.History() {
+			if publication.Snapshot == id {
+				stored = publication.Stored
+			}
+		}
+	}
+	self := slices.IndexFunc(view.Members, func(m catalog.Member) bool { return m.Name == n.Name })
+	for i := 1; i < len(view.Members); i++ {
+		switch m := view.Members[(max(self, 0)+i)%len(view.Members)]; {
+		case m.Site == n.Site:
+			near = append(near, m.Name)
+		case slices.Contains(stored, m.Name):
+			publishers = append(publishers, m.Name)
+		default:
+			far = append(far, m.Name)
+		}
+	}
+	return slices.Concat(near, publishers, far)
+}
+
+// advertised returns the address by which others reach one that is listened on.
+func (n *node) advertised(listen string) string {
+	host, port, _ := net.SplitHostPort(listen)
+	if ip := net.ParseIP(host); host == "" || ip != nil && ip.IsUnspecified() {
+		host, _ = os.Hostname()
+	}
+	return net.JoinHostPort(cmp.Or(n.Advertise, host), port)
+}
+
+func isLoopback(listen string) bool {
+	host, _, _ := net.SplitHostPort(listen)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}

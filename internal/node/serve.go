@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/forktree/forktree/internal/api"
+	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/web"
+)
+
+const (
+	// drainTime is how long a stopping node waits for the requests that it has.
+	drainTime     = 3 * time.Second
+	headerTimeout = 10 * time.Second
+)
+
+// serve opens the node's HTTP ports, and returns when the node must stop.
+func (n *node) serve(ctx context.Context) error {
+	peers := api.NewPeers(n.dialer(api.Protocol))
+	publisher := publish.New(publish.Config{
+		Name: n.Name, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
+		Peers: peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
+	})
+	go publisher.Run(ctx)
+	control := api.NewServer(api.Config{
+		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
+		Publisher: publisher, Peers: peers, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
+	})
+
+	failed := make(chan error, 3)
+	start := func(server *http.Server, listener net.Listener) *http.Server {
+		go func() { failed <- server.Serve(listener) }()
+		return server
+	}
+	defer start(&http.Server{Handler: control.Peer(), ReadHeaderTimeout: headerTimeout}, n.transport.Listener(api.Protocol)).Close()
+
+	n.loop.awaitOrders(ctx)
+	listener, err := transport.TCP{}.Listen(n.GatewayListen)
+	if err != nil {
+		return fmt.Errorf("opening the gateway: %w", err)
+	}
+	var handler http.Handler = n.gateway
+	if n.Hooks.WrapGateway != nil {
+		handler = n.Hooks.WrapGateway(handler)
+	}
+	front := start(gateway.NewServer(handler), listener)
+	defer front.Close()
+
+	if listener, err = n.listenControl(); err != nil {
+		return fmt.Errorf("opening the control port: %w", err)
+	}
+	defer start(&http.Server{Handler: control.Control(), ReadHeaderTimeout: headerTimeout}, listener).Close()
+	n.Log.Info("serving", "site", n.Site, "gateway", n.GatewayListen, "control", n.ControlListen)
+
+	select {
+	case err := <-failed:
+		return err
+	case <-n.catalog.Done():
+		return n.catalog.Err()
+	case <-ctx.Done():
+		drain, cancel := context.WithTimeout(context.Background(), drainTime)
+		defer cancel()
+		front.Shutdown(drain)
+		return nil
+	}
+}
+
+func (n *node) listenControl() (net.Listener, error) {
+	config, err := identity.APIServerTLS(n.Token)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := transport.TCP{}.Listen(n.ControlListen)
+	if err != nil || isLoopback(n.ControlListen) {
+		return listener, err
+	}
+	return tls.NewListener(listener, config), nil
+}
+
+// State implements api.Backend.
+func (n *node) State() api.NodeState {
+	roles := n.loop.roles.Load()
+	state := api.NodeState{
+		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
+		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
+	}
+	for _, f := range *n.loop.functions.Load() {
+		status, counters := f.pool.Status(), f.front.Counters()
+		state.Functions[f.name] = api.FunctionState{
+			Rights: status.Rights, Queued: status.Queued, Executed: status.Executed,
+			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
+			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
+		}
+		for _, info := range f.pool.Instances() {
+			state.Instances = append(state.Instances, api.Instance(info))
+		}
+	}
+	return state
+}
