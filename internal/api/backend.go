@@ -27,6 +27,8 @@ type NodeState struct {
 	Functions map[string]FunctionState
 	// Control-plane messages sent since the node started.
 	ControlMessages, ControlBytes uint64
+	// Memory kept touched for a spike, and what is still to be touched.
+	ReserveBytes, ReserveMissingBytes int64
 }
 
 // An Instance is a process that counts against its function's quota.

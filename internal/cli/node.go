@@ -19,7 +19,7 @@ import (
 // nodeLimits are the settings that `up` passes on to its nodes.
 type nodeLimits struct {
 	room, slots, waiting int
-	memoryMB             int64
+	memoryMB, reserveMB  int64
 	lazyLatency          time.Duration
 	logLevel             slog.Level
 }
@@ -31,6 +31,7 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
 	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
+	flags.Int64Var(&l.reserveMB, "reserve-mb", 2048, "most memory to keep touched for a spike, which the kernel may take back; worth it on virtual machines")
 	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
 	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
 	return flags
@@ -48,8 +49,8 @@ func changedFlags(flags *pflag.FlagSet) (args []string) {
 
 func (l nodeLimits) validate() error {
 	switch {
-	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.lazyLatency < 0:
-		return usagef("--room, --waiting, --memory-limit-mb and --lazy-latency cannot be negative")
+	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.reserveMB < 0 || l.lazyLatency < 0:
+		return usagef("--room, --waiting, --memory-limit-mb, --reserve-mb and --lazy-latency cannot be negative")
 	case l.slots < 1:
 		return usagef("--slots must be at least 1")
 	}
@@ -59,6 +60,7 @@ func (l nodeLimits) validate() error {
 func (l nodeLimits) apply(config *node.Config) {
 	config.Room, config.Slots, config.Waiting = l.room, l.slots, l.waiting
 	config.MemoryLimit, config.LazyLatency = l.memoryMB<<20, l.lazyLatency
+	config.MaxReserve = l.reserveMB << 20
 	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: l.logLevel}))
 }
 

@@ -35,6 +35,7 @@ type Config struct {
 	Slots       int           // lazy links
 	MemoryLimit int64         // bytes, for images and instances' private memory; 0 is none
 	LazyLatency time.Duration // added to each lazy fetch
+	MaxReserve  int64         // bytes kept touched for a spike; see package reserve
 	Waiting     int           // blank processes kept ready to become instances
 
 	Log   *slog.Logger

@@ -190,8 +190,9 @@ func (l *loop) observe() plan.Observation {
 		}
 	}
 	l.depot.Reserve(private)
+	stats := l.depot.Stats()
+	l.reserve.Keep(min(l.spikeBytes(), l.MaxReserve, stats.MemoryFree))
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
-		stats := l.depot.Stats()
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
 			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
@@ -201,6 +202,19 @@ func (l *loop) observe() plan.Observation {
 		}
 	}
 	return seen
+}
+
+// spikeBytes is the most new memory that one function's spike would take here.
+func (l *loop) spikeBytes() int64 {
+	var most int64
+	for _, f := range *l.functions.Load() {
+		bytes := int64(l.shared.Room.Free()) * f.record.Spec.DirtyBudgetBytes
+		if f.copy == plan.None {
+			bytes += image.Footprint(f.record.Snapshot)
+		}
+		most = max(most, bytes)
+	}
+	return most
 }
 
 // obey carries out as much of an order as the node's own resources allow.
@@ -221,6 +235,7 @@ func (l *loop) obey(f *function, order plan.Order) {
 }
 
 func (l *loop) fetch(f *function, feed source.Feed) {
+	l.reserve.Release(image.Footprint(f.record.Snapshot))
 	var refusal string
 	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
 		refusal = "the node has no room"

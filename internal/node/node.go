@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/reserve"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -33,6 +34,7 @@ type node struct {
 	catalog   *catalog.Catalog
 	depot     *depot.Depot
 	runtime   runtime.Runtime
+	reserve   *reserve.Reserve
 	mesh      *mesh.Mesh
 	gateway   *gateway.Gateway
 	loop      *loop
@@ -67,7 +69,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer n.catalog.Close()
 
-	n.loop = newLoop(n)
+	n.loop, n.reserve = newLoop(n), reserve.New(ctx)
 	if n.depot, err = n.openDepot(); err != nil {
 		return err
 	}

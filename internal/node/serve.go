@@ -92,6 +92,7 @@ func (n *node) State() api.NodeState {
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
+	state.ReserveBytes, state.ReserveMissingBytes = n.reserve.Bytes()
 	for _, f := range *n.loop.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		state.Functions[f.name] = api.FunctionState{

@@ -26,7 +26,7 @@ import (
 const (
 	stagingPatience = 5 * time.Minute
 	// Rights count as settled once none has moved for rightsQuiet.
-	rightsQuiet, rightsPatience = time.Second, 15 * time.Second
+	rightsQuiet, rightsPatience = time.Second, 40 * time.Second
 )
 
 // setUp brings the fleet to the state in which the scenario begins.
@@ -225,7 +225,8 @@ func (r *run) startInstances(ctx context.Context) error {
 }
 
 // awaitRights lets the fleet come to rest, as one that has run for long would
-// be: quota rights have stopped moving, and no image is on its way.
+// be: quota rights have stopped moving, no image is on its way, and the nodes
+// have touched their reserves of memory.
 func (r *run) awaitRights(ctx context.Context) error {
 	r.console.step("letting quota rights settle")
 	var last map[[2]string]int32
@@ -236,7 +237,7 @@ func (r *run) awaitRights(ctx context.Context) error {
 			for function, state := range status.Functions {
 				rights[[2]string{node, function}] = state.Rights
 			}
-			if slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }) {
+			if status.ReserveMissingBytes > 0 || slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }) {
 				changed = time.Now()
 			}
 		}
