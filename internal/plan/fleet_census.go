@@ -21,6 +21,8 @@ type fleetFunction struct {
 	snapshot    string
 	imports     map[string]*importing // by site
 	rebalanceAt time.Duration
+	floorTotal  int
+	floorMetAt  time.Duration // or when floorTotal was set
 }
 
 // A census is one function in the whole fleet during one step.
@@ -85,7 +87,8 @@ func (c *census) decide(plans [][]SitePlan) {
 }
 
 // divideFloor shares out a hold or the minimum: first where there is demand,
-// then evenly where the rights already are, then wherever there is room.
+// then to the instances that are running, then evenly. Rights follow; if they
+// seem not to, the rest goes where they are.
 func (c *census) divideFloor(hold Hold) {
 	if pins := hold.pinned(func(string) bool { return true }); pins != nil {
 		bySite := map[string]int{}
@@ -101,6 +104,10 @@ func (c *census) divideFloor(hold Hold) {
 	if total == 0 {
 		return
 	}
+	if c.outlook.FleetReady >= total || c.floorTotal != total {
+		c.floorTotal, c.floorMetAt = total, c.now
+	}
+	stuck := c.now > c.floorMetAt+2*rightsPatience
 	// The odd instances stay where they are, or go where the image is.
 	sites := slices.Clone(c.counted)
 	slices.SortStableFunc(sites, func(a, b *counted) int {
@@ -108,7 +115,8 @@ func (c *census) divideFloor(hold Hold) {
 	})
 	tiers := []func(*counted) (limit, weight int){
 		func(s *counted) (int, int) { return min(s.Want, s.Rights, s.Room) * btoi(s.Useful > 0), s.Want },
-		func(s *counted) (int, int) { return min(s.Rights, s.Room), s.Room },
+		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
+		func(s *counted) (int, int) { return min(s.Rights, s.Room) * btoi(stuck), s.Room },
 		func(s *counted) (int, int) { return s.Room, s.Room },
 	}
 	claims := make([]share.Claim, len(sites))

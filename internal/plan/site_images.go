@@ -25,10 +25,15 @@ const (
 // turns out to be down.
 func (s *survey) counted(n *surveyed) float64 {
 	expected := float64(n.Rights)
-	if s.starvedSince == 0 || s.now < s.starvedSince+rightsPatience {
+	if !s.starved() {
 		expected = max(expected, float64(n.room)/2)
 	}
 	return min(expected, max(min(1, float64(n.room)), s.policy.Fill*float64(n.room)))
+}
+
+// starved says that the nodes with the image have been waiting for rights.
+func (s *survey) starved() bool {
+	return s.starvedSince != 0 && s.now >= s.starvedSince+rightsPatience
 }
 
 func (s *survey) covered() float64 {

@@ -63,7 +63,13 @@ func (s *survey) assignInstances() {
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
 	}
 	if s.pins == nil {
-		raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.Limit })
+		raise(s.plan.Outlook.Floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
+		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
+			if s.starved() {
+				return n.Limit
+			}
+			return n.room
+		})
 	}
 	for _, n := range nodes {
 		n.target = max(n.target, s.pins[n.name])
