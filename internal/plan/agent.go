@@ -144,7 +144,8 @@ func (a *Agent) Tick(now time.Duration, observe func() Observation) {
 		a.member.report(now, observe())
 	}
 	if a.planner != nil && a.Planner() != a.self {
-		a.planner = nil // its open scale-outs live on in the members' reports
+		a.planner.stepDown(now)
+		a.planner = nil
 	}
 	if a.planner != nil && now >= a.planner.due {
 		a.planner.step(now)

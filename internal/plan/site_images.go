@@ -129,10 +129,10 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 		switch {
 		case !n.eligible():
 			return ""
-		case s.pins[n.name] > 0:
-			return "a scale request names the node"
 		case n.Copy == Stored:
 			return "" // it loads its own copy when it is asked for an instance
+		case s.pins[n.name] > 0:
+			return "a scale request names the node"
 		case n.Serving:
 			return "the node runs an older snapshot"
 		case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):

@@ -172,6 +172,21 @@ func (s *survey) trackScaleOut() {
 	s.scaleOut, s.lastClosed = nil, open.ID
 }
 
+// stepDown ends the open scale-outs. Those of a planner that dies are taken
+// over from its members' reports instead.
+func (p *planner) stepDown(now time.Duration) {
+	for _, fn := range p.functions {
+		f := p.function(fn.Name)
+		if f.scaleOut != nil {
+			p.log(event.Event{
+				Kind: event.ScaleOutFailed, Function: fn.Name, ScaleOut: f.scaleOut.ID, Wanted: f.scaleOut.Wanted,
+				Took: now - f.openedAt, Reason: "planning went back to " + p.Planner() + ", which asks anew",
+			})
+		}
+		p.member.function(fn.Name).order.ScaleOut = nil
+	}
+}
+
 func (s *survey) obstacle(wanted int) string {
 	if rights := s.total(func(n *surveyed) int { return n.Rights }); rights < wanted {
 		return fmt.Sprintf("the site could get only %d of the function's %d quota rights", rights, s.fn.Quota)
