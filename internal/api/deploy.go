@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -30,6 +31,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	progress := progressStream{stream: stream}
 	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, progress.send)
 	if err != nil {
+		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
 	return stream.Send(&apiv1.DeployResponse{Published: describeFunction(published)})

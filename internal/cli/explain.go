@@ -99,7 +99,7 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 func printWhy(w io.Writer, why *apiv1.Why) {
 	fmt.Fprintf(w, "  need:     %s\n  mode:     %s\n", why.Need, why.Mode)
 	if len(why.Parents) > 0 {
-		fmt.Fprintf(w, "  parents:  %s\n", strings.Join(why.Parents, ", "))
+		fmt.Fprintf(w, "  parents:  %s\n", strings.Join(slices.Compact(slices.Clone(why.Parents)), ", "))
 	}
 	if why.LazyParent != "" {
 		fmt.Fprintf(w, "  faults:   %s\n", why.LazyParent)
@@ -128,7 +128,11 @@ func printWhy(w io.Writer, why *apiv1.Why) {
 	}
 	row("heat:", func(r *apiv1.Rating) string { return r.Node })
 	for _, name := range names {
-		row("  "+name, func(r *apiv1.Rating) string { return fmt.Sprintf("%+.2f", values[[2]string{r.Node, name}]) })
+		row("  "+name, func(r *apiv1.Rating) string { return signed(values[[2]string{r.Node, name}]) })
 	}
-	row("  = score", func(r *apiv1.Rating) string { return fmt.Sprintf("%+.2f", r.Score) })
+	row("  = score", func(r *apiv1.Rating) string { return signed(r.Score) })
+}
+
+func signed(value float64) string {
+	return strings.Replace(fmt.Sprintf("%+.2f", value), "-0.00", "+0.00", 1)
 }

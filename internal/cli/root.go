@@ -38,7 +38,11 @@ func usagef(format string, args ...any) error { return usageError{fmt.Errorf(for
 // extra, and returns the exit code. A command's context ends on the first
 // interrupt; a second ends the program.
 func Main(extra ...*cobra.Command) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	interrupts := []os.Signal{os.Interrupt, syscall.SIGTERM}
+	if !signal.Ignored(syscall.SIGHUP) { // as it is under nohup
+		interrupts = append(interrupts, syscall.SIGHUP)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), interrupts...)
 	defer stop()
 	context.AfterFunc(ctx, stop)
 	root := newRoot()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -45,7 +46,11 @@ func Down(t testing.TB, cluster *local.Cluster) {
 // the named node if there is one.
 func Deploy(t testing.TB, cluster *local.Cluster, fn manifest.Function, module []byte, via ...string) *apiv1.Function {
 	t.Helper()
-	published, err := cluster.Client(via...).Deploy(t.Context(), fn, module, nil)
+	api := cluster.Client()
+	if len(via) > 0 {
+		api = client.New(cluster.APIToken(), cluster.Node(via[0]).ControlURL())
+	}
+	published, err := api.Deploy(t.Context(), fn, module, nil)
 	if err != nil {
 		t.Fatalf("deploy %s: %v", fn.Name, err)
 	}

@@ -23,7 +23,7 @@ type Cluster struct {
 	state     state
 	joinToken string
 	detach    bool
-	ports     portClaim
+	ports     PortClaim
 }
 
 // Home is the cluster's FORKTREE_HOME.
@@ -110,7 +110,7 @@ func (c *Cluster) Down() error {
 	if err := c.each((*Node).Kill); err != nil {
 		return err
 	}
-	c.ports.release()
+	c.ports.Release()
 	if token, err := os.ReadFile(c.path(tokenFile)); err == nil && string(token) != c.joinToken {
 		return nil // this cluster was deleted before, and the home holds a new one
 	}

@@ -34,11 +34,11 @@ func TestVotersSpreadOverSites(t *testing.T) {
 func TestClaimedPortsAreNotHandedOutAgain(t *testing.T) {
 	taken := map[int]bool{}
 	for range 20 {
-		ports, claim, err := claimPorts(blockPorts + 1)
+		ports, claim, err := ClaimPorts(blockPorts + 1)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer claim.release()
+		defer claim.Release()
 		for _, port := range ports {
 			if taken[port] {
 				t.Fatalf("port %d was handed out twice", port)

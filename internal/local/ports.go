@@ -15,15 +15,15 @@ const (
 	blockCount = (32768 - firstPort) / blockPorts
 )
 
-// A portClaim keeps other clusters off some blocks of ports. It is a set of
+// A PortClaim keeps other clusters off some blocks of ports. It is a set of
 // abstract sockets, which leave no file and end with the process. After that a
 // detached cluster's own listeners keep its blocks from looking free.
-type portClaim []net.Listener
+type PortClaim []net.Listener
 
-// claimPorts returns count ports on which nothing listens.
-func claimPorts(count int) ([]int, portClaim, error) {
+// ClaimPorts returns count loopback ports on which nothing listens.
+func ClaimPorts(count int) ([]int, PortClaim, error) {
 	var ports []int
-	var claim portClaim
+	var claim PortClaim
 	for _, block := range rand.Perm(blockCount) {
 		base := firstPort + block*blockPorts
 		lock, err := net.Listen("unix", fmt.Sprintf("@forktree-ports-%d", base))
@@ -42,7 +42,7 @@ func claimPorts(count int) ([]int, portClaim, error) {
 			return ports[:count], claim, nil
 		}
 	}
-	claim.release()
+	claim.Release()
 	return nil, nil, errors.New("too few loopback ports are free; start fewer nodes, or stop other local clusters")
 }
 
@@ -58,7 +58,8 @@ func blockIsFree(base int) bool {
 	return true
 }
 
-func (c portClaim) release() {
+// Release lets other clusters have the ports, once nothing listens on them.
+func (c PortClaim) Release() {
 	for _, lock := range c {
 		lock.Close()
 	}

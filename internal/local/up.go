@@ -30,7 +30,10 @@ func Up(ctx context.Context, config Config) (*Cluster, error) {
 
 	old, err := Open(config.Home)
 	if err == nil {
-		return old, old.revive(ctx, config)
+		if err := old.revive(ctx, config); err != nil {
+			return nil, err
+		}
+		return old, nil
 	} else if !errors.Is(err, ErrNoCluster) {
 		return nil, err
 	}
@@ -79,7 +82,7 @@ func (c *Cluster) create(config Config) (err error) {
 		return err
 	}
 	var ports []int
-	if ports, c.ports, err = claimPorts(3 * config.nodeCount()); err != nil {
+	if ports, c.ports, err = ClaimPorts(3 * config.nodeCount()); err != nil {
 		return err
 	}
 	c.state.Sites, c.state.Nodes, c.state.Modelled = config.Sites, config.nodeSpecs(ports), config.Links != nil

@@ -39,33 +39,38 @@ func newKeeper(p *Publisher, d duty) *keeper {
 	return &keeper{Publisher: p, duty: d, missing: map[string]absence{}, nextVerify: time.Now().Add(jitter(p.timing.verify))}
 }
 
+// run starts with a pause on a node that stands by, since a whole fleet
+// becomes holders within a second or two of a spike.
 func (k *keeper) run(ctx context.Context) {
-	for {
+	for ctx.Err() == nil {
 		view := k.config.Catalog.View()
-		fn := view.Functions[k.function]
-		if fn.Snapshot.ID() != k.snapshot {
-			return
-		}
-		pause := k.timing.tick
-		if slices.Contains(fn.Stored, k.config.Name) {
+		switch fn := view.Functions[k.function]; {
+		case fn.Snapshot.ID() != k.snapshot:
+			sleep(ctx, k.timing.tick) // until it is stopped, or the snapshot is published again
+		case slices.Contains(fn.Stored, k.config.Name):
 			k.report(ctx, k.keep(ctx, view, fn))
-		} else if k.report(ctx, k.standBy(ctx, view, fn)); len(k.missing) < len(fn.Stored) {
-			pause = jitter(max(2*pause, standbyPeriodPerMember*time.Duration(len(view.Members))))
-		}
-		if !k.sleepUnlessRelisted(ctx, pause, fn.Stored) {
-			return
+			sleep(ctx, k.timing.tick)
+		case k.sleepUnlessRelisted(ctx, k.standbyPause(view, fn), fn.Stored):
+			k.report(ctx, k.standBy(ctx, k.config.Catalog.View(), fn))
 		}
 	}
 }
 
-// sleepUnlessRelisted wakes early if the snapshot's listed nodes change.
+func (k *keeper) standbyPause(view *catalog.View, fn catalog.Function) time.Duration {
+	if len(k.missing) >= len(fn.Stored) {
+		return k.timing.tick
+	}
+	return jitter(max(2*k.timing.tick, standbyPeriodPerMember*time.Duration(len(view.Members))))
+}
+
+// sleepUnlessRelisted returns false early if the snapshot's listed nodes change.
 func (k *keeper) sleepUnlessRelisted(ctx context.Context, pause time.Duration, stored []string) bool {
 	for end := time.Now().Add(pause); time.Now().Before(end); {
 		if !sleep(ctx, min(k.timing.tick, time.Until(end))) {
 			return false
 		}
 		if !slices.Equal(stored, k.config.Catalog.View().Functions[k.function].Stored) {
-			break
+			return false
 		}
 	}
 	return true
@@ -145,8 +150,8 @@ func (k *keeper) relist(ctx context.Context, fn catalog.Function) error {
 	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
 		return err
 	}
-	if now := k.config.Catalog.View().Functions[k.function]; !slices.Equal(now.Stored, fn.Stored) {
-		return nil // another holder was quicker
+	if now := k.config.Catalog.View().Functions[k.function]; now.Generation != fn.Generation || !slices.Equal(now.Stored, fn.Stored) {
+		return nil // a deploy or another holder was quicker
 	}
 	if err := k.mendOwnCopy(ctx, fn); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 )
 
 func TestOneNodeCannotPublish(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	sh.up(1, 1)
 	sh.fails("stored on two nodes", "deploy", sh.smallCheckout("checkout", 4))
@@ -21,6 +22,7 @@ func TestOneNodeCannotPublish(t *testing.T) {
 }
 
 func TestNoRootIsNeeded(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	if os.Getuid() == 0 {
 		const nobody = 65534
@@ -39,6 +41,7 @@ func TestNoRootIsNeeded(t *testing.T) {
 }
 
 func TestUpInFrontEndsItsNodes(t *testing.T) {
+	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			sh := newShell(t)
@@ -74,6 +77,7 @@ func TestUpInFrontEndsItsNodes(t *testing.T) {
 }
 
 func TestUpRevivesACrashedCluster(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	before, cluster := sh.up(2, 2)
 	sh.run("deploy", sh.smallCheckout("checkout", 4))
@@ -93,6 +97,7 @@ func TestUpRevivesACrashedCluster(t *testing.T) {
 // The request asks for an instance on a frozen node, so that it is still under
 // way when the node that took it is lost.
 func TestScaleOutlivesTheNodeThatTookIt(t *testing.T) {
+	t.Parallel()
 	for name, lose := range map[string]func(*local.Node) error{"killed": (*local.Node).Kill, "frozen": (*local.Node).Pause} {
 		t.Run(name, func(t *testing.T) {
 			sh := newShell(t)

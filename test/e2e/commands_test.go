@@ -21,6 +21,7 @@ import (
 
 // TestCommands follows one cluster from up to down.
 func TestCommands(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	up, cluster := sh.up(2, 2, "--room", "4")
 	if len(up.Gateways) != 4 {
@@ -154,6 +155,7 @@ func testPrivateFiles(t *testing.T, home string) {
 }
 
 func TestScale(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	sh.up(2, 2, "--room", "4")
 	// Twelve instances need three nodes, and only two store the snapshot.

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
@@ -56,6 +57,7 @@ func mustServe(t *testing.T, node *local.Node, snapshotID string, version int) {
 }
 
 func TestCrashAtEveryStepOfPublishing(t *testing.T) {
+	t.Parallel()
 	// The second copy goes to the other site's only node, or else to the witness.
 	cluster := clustertest.Start(t, local.Config{
 		Sites:     []int{2, 1},
@@ -77,13 +79,13 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 			clustertest.Restart(t, victim)
 			version++
 			fn, module = checkoutVersion(t, version)
-			_, err := cluster.Client(first.Name).Deploy(t.Context(), fn, module, nil)
+			_, err := client.New(cluster.APIToken(), first.ControlURL()).Deploy(t.Context(), fn, module, nil)
 			if (err == nil) != (victim == second) {
 				t.Fatalf("deploy: %v; want it to survive the second node's crash alone", err)
 			}
 			clustertest.Eventually(t, func() error {
 				if victim.Running() {
-					return fmt.Errorf("%s has not crashed", victim.Name)
+					return fmt.Errorf("%s has not crashed, and deploy returned: %v", victim.Name, err)
 				}
 				return nil
 			})
@@ -125,6 +127,7 @@ func copiesOfAll(t *testing.T, cluster *local.Cluster) map[string][]string {
 }
 
 func TestStoredCopiesAreRebuilt(t *testing.T) {
+	t.Parallel()
 	sh := newShell(t)
 	// The victim embeds no etcd, so that it can be removed.
 	cluster := clustertest.Start(t, local.Config{Home: sh.home(), Sites: []int{1, 2, 2, 1}})
