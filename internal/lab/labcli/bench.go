@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/cli"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
@@ -81,7 +82,11 @@ func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "\nreport: %s\n", filepath.Join(o.Out, "report.html"))
+	return summarize(cmd, result, o.Out)
+}
+
+func summarize(cmd *cobra.Command, result *report.Report, out string) error {
+	fmt.Fprintf(cmd.OutOrStdout(), "\nreport: %s\n", filepath.Join(out, "report.html"))
 	if err := result.WriteSummary(cmd.OutOrStdout()); err != nil {
 		return err
 	}

@@ -1,5 +1,5 @@
-// Package labcli holds the commands that measure forktree: bench, demo, and the
-// hidden ones that a run starts as its nodes and its load generator.
+// Package labcli holds the commands that measure forktree: bench, sim, demo, and
+// the hidden ones that a run starts as its nodes and its load generator.
 package labcli
 
 import (
@@ -16,7 +16,7 @@ import (
 func Commands() []*cobra.Command {
 	lab := &cobra.Command{Use: "lab", Short: "Processes that a bench run starts", Hidden: true}
 	lab.AddCommand(nodeCommand(), loadCommand())
-	return []*cobra.Command{benchCommand(), demoCommand(), lab}
+	return []*cobra.Command{benchCommand(), simCommand(), demoCommand(), lab}
 }
 
 func nodeCommand() *cobra.Command {

@@ -1,0 +1,113 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/lab/sim"
+)
+
+type simFlags struct {
+	policy, out, costs string
+	seed               uint64
+	trace              bool
+}
+
+func simCommand() *cobra.Command {
+	var flags simFlags
+	cmd := &cobra.Command{
+		Use:   "sim SCENARIO.yaml",
+		Short: "Run a scenario on a simulated fleet, and check the promises",
+		Long: `Plays the scenario with forktree's own decision code on modelled nodes and links.
+The same seed always gives the same report.
+
+The output folder gets report.json, report.html and costs.yaml, which holds what
+was assumed of the hardware; change a copy and pass it to --costs. The last line
+printed is lost_pct=<number>. The exit status is 1 if a promise was broken or
+the run was invalid.
+
+Policies:
+` + policyList(),
+		Example: "  forktree sim scenarios/onsale-800.yaml --trace",
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return runSim(cmd, args[0], flags) },
+	}
+	cmd.Flags().StringVar(&flags.policy, "policy", policy.Default, "how to meet the load")
+	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
+	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED-sim)")
+	cmd.Flags().StringVar(&flags.costs, "costs", "fleet", "fleet (a machine for each node), one-machine (as in bench), or a YAML file")
+	cmd.Flags().BoolVar(&flags.trace, "trace", false, "also write events.jsonl, and trace.csv with each site's state every 100 ms")
+	return cmd
+}
+
+func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
+	var o sim.Options
+	if o.Scenario, err = scenario.Load(path); err != nil {
+		return err
+	}
+	if cmd.Flags().Changed("seed") {
+		o.Scenario.Seed = flags.seed
+	}
+	if o.Policy, err = policy.Named(flags.policy); err != nil {
+		return err
+	}
+	if o.Costs, err = sim.LoadCosts(flags.costs); err != nil {
+		return err
+	}
+	if flags.out == "" {
+		flags.out = filepath.Join("out", fmt.Sprintf("%s-%s-%d-sim", filepath.Base(o.Scenario.Name), o.Policy.Name, o.Scenario.Seed))
+	}
+	if err := writeCosts(o.Costs, flags.out); err != nil {
+		return err
+	}
+	if o.Policy.Knative {
+		checkout, err := bench.FindCheckout(path)
+		if err != nil {
+			return err
+		}
+		if o.Decider, err = policy.BuildDecider(cmd.Context(), checkout, flags.out); err != nil {
+			return err
+		}
+		defer os.Remove(o.Decider)
+	}
+	if flags.trace {
+		trace, traceErr := os.Create(filepath.Join(flags.out, "trace.csv"))
+		defer trace.Close()
+		events, eventsErr := os.Create(filepath.Join(flags.out, "events.jsonl"))
+		defer events.Close()
+		if err := errors.Join(traceErr, eventsErr); err != nil {
+			return err
+		}
+		o.Trace, o.Events = trace, events
+	}
+
+	debug.SetGCPercent(400) // requests are garbage within milliseconds, and little else is kept
+	result, err := sim.Run(cmd.Context(), o)
+	if err != nil {
+		return err
+	}
+	if err := result.Write(flags.out); err != nil {
+		return fmt.Errorf("write the report: %w", err)
+	}
+	return summarize(cmd, result, flags.out)
+}
+
+func writeCosts(costs sim.Costs, dir string) error {
+	text, err := yaml.Marshal(costs)
+	if err == nil {
+		err = os.MkdirAll(dir, 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, "costs.yaml"), text, 0o644)
+}

@@ -1,0 +1,126 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/route"
+)
+
+// maxSilence is how long a client keeps sending to a node that says nothing.
+const maxSilence = 100 * time.Millisecond
+
+// A buyer is one arrival, from when it is due until it is scored.
+type buyer struct {
+	scenario.Arrival
+	visit    visit // at the node where the present attempt entered
+	sentAt   time.Duration
+	overhead time.Duration // CPU time on its way, and waits for a core
+	place    int           // in its node's clients
+	attempts int
+	runs     int
+}
+
+// A buyerSet holds buyers in no particular order, and removes one at once.
+type buyerSet []*buyer
+
+func (s *buyerSet) add(b *buyer) { b.place, *s = len(*s), append(*s, b) }
+
+func (s *buyerSet) remove(b *buyer) {
+	last := (*s)[len(*s)-1]
+	(*s)[b.place], last.place = last, b.place
+	*s = (*s)[:len(*s)-1]
+}
+
+// offerLoad plays the scenario's traffic, or as much as comes before stop says so.
+func (w *world) offerLoad(stop func() bool) {
+	arrivals := w.Scenario.Arrivals(scenario.Share{}, nil)
+	for count := 0; count%4096 != 0 || !stop(); count++ {
+		arrival, ok := arrivals.Next()
+		if !ok {
+			w.advance(w.zero + w.Scenario.Duration())
+			return
+		}
+		w.advance(w.zero + arrival.Due)
+		w.unscored++
+		w.functions[arrival.Function].step(w.sites[arrival.Site]).offered++
+		w.sendAttempt(&buyer{Arrival: arrival})
+	}
+}
+
+func (w *world) sendAttempt(b *buyer) {
+	b.attempts++
+	b.sentAt = w.now
+	n := w.entry(b)
+	if n == nil {
+		w.attemptEnded(b, entryLost)
+		return
+	}
+	n.clients.add(b)
+	if n.paused {
+		n.after(0, func() { n.admit(b) })
+	} else {
+		n.admit(b)
+	}
+}
+
+// entry is the buyer's own node if that is healthy. Otherwise it is the next in
+// turn, and in another site only if no node of its own takes connections.
+func (w *world) entry(b *buyer) *node {
+	healthy := func(n *node) bool { return n != nil && n.open && (!n.paused || w.now < n.pausedAt+maxSilence) }
+	if n := w.machines[b.Node].node; healthy(n) {
+		return n
+	}
+	home := w.sites[b.Site]
+	for _, ring := range [...][]*machine{home.machines, w.machines} {
+		for _, orSilent := range [...]bool{false, true} {
+			for range ring {
+				home.nextEntry++
+				if n := ring[home.nextEntry%len(ring)].node; healthy(n) || orSilent && n != nil && n.open {
+					return n
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (n *node) admit(b *buyer) {
+	d := n.deployments[b.Function]
+	work := n.Costs.GatewayCPU
+	if n.Costs.SharedCores {
+		work += n.Costs.GeneratorCPU
+	}
+	b.overhead = work + n.compute(n.machine, work)
+	b.visit = visit{buyer: b, here: d, origin: route.Client, worst: noRoute, due: n.now + n.Scenario.Deadline}
+	d.count(&d.entered)
+	b.visit.serve()
+}
+
+// attemptEnded has the buyer try again, or counts it.
+func (w *world) attemptEnded(b *buyer, r result) {
+	f := w.functions[b.Function]
+	f.requestTime += w.now - b.sentAt
+	outcome := report.Failed
+	if r == answered {
+		outcome = report.Good
+	} else if r.refusal() {
+		outcome = report.Refused
+		f.refused++
+		if b.runs > 0 {
+			w.broke(&w.seen.Promises.OneResponse, "a request was refused although it had run")
+		}
+		if retry := f.Traffic.Retry; b.attempts <= retry.Max && w.now+retry.After < w.zero+w.Scenario.Duration() {
+			w.after(retry.After, func() { w.sendAttempt(b) })
+			return
+		}
+	}
+	latency := w.now + b.overhead - w.zero - b.Due
+	if r == answered && latency > w.Scenario.Deadline {
+		r = late
+	}
+	f.stepAt(b.Due, b.Site).results[r]++
+	w.tally.Add(b.Function, b.Site, b.Due, latency, outcome)
+	w.unscored--
+}

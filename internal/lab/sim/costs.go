@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"reflect"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// Costs are all that the simulator assumes of hardware and of the code that it
+// does not run. journal/simulator.md says where each figure was measured. In a
+// file, durations are written as in "150us".
+type Costs struct {
+	// Cores is each node's own, or with SharedCores the whole fleet's, as in a
+	// bench run. The load generator then runs on them too.
+	Cores       float64 `yaml:"cores"`
+	SharedCores bool    `yaml:"shared_cores"`
+	// CrowdedWake is how long a thread waits for a core when none is idle.
+	CrowdedWake time.Duration `yaml:"crowded_wake"`
+
+	// CPU time for one request.
+	GatewayCPU   time.Duration `yaml:"gateway_cpu"`   // HTTP, at the node where it enters
+	ForwardCPU   time.Duration `yaml:"forward_cpu"`   // at each end of a hop between nodes
+	InstanceCPU  time.Duration `yaml:"instance_cpu"`  // the hand-over and the function's own work
+	GeneratorCPU time.Duration `yaml:"generator_cpu"` // counts only with SharedCores
+	// HandOver is how much longer than its service time a request holds an instance.
+	HandOver     time.Duration `yaml:"hand_over"`
+	RequestBytes float64       `yaml:"request_bytes"` // between nodes, without padding
+	ReplyBytes   float64       `yaml:"reply_bytes"`
+
+	// A fork takes Fork until it can run its sample, or ForkUnprepared if it
+	// finds none of the Waiting blank processes. Replacing one takes Spawn.
+	Fork           time.Duration `yaml:"fork"`
+	ForkUnprepared time.Duration `yaml:"fork_unprepared"`
+	Waiting        int           `yaml:"waiting"`
+	Spawn          time.Duration `yaml:"spawn"`
+	ForkCPU        time.Duration `yaml:"fork_cpu"` // the blank process included
+	Exit           time.Duration `yaml:"exit"`     // from a kill until the right is free
+	PrivateMB      float64       `yaml:"private_mb"`
+
+	// An image is its heap, OverheadMB of other memory and CodeMB of code. All
+	// but the heap's random bytes shrink to Packed of their size.
+	OverheadMB float64 `yaml:"overhead_mb"`
+	CodeMB     float64 `yaml:"code_mb"`
+	Packed     float64 `yaml:"packed"`
+	// CPU time for a megabyte: on the wire to send and to receive (TLS and
+	// hashes), and in memory to unpack and to fill fresh pages.
+	SendMB    time.Duration `yaml:"send_mb"`
+	ReceiveMB time.Duration `yaml:"receive_mb"`
+	UnpackMB  time.Duration `yaml:"unpack_mb"`
+	FillMB    time.Duration `yaml:"fill_mb"`
+	// FetchThreads is how many cores one image's arrival can keep busy.
+	FetchThreads float64 `yaml:"fetch_threads"`
+
+	// A lazy clone's first request touches HotChunks, which are sent first, and
+	// every request one more for each lookup. A missing one costs Fault, beside
+	// the round trip and its time on the wire.
+	HotChunks int           `yaml:"hot_chunks"`
+	Fault     time.Duration `yaml:"fault"`
+
+	HandshakeCPU time.Duration `yaml:"handshake_cpu"` // TLS, at each end
+	// A connection's window starts at InitialWindow bytes, and doubles with each
+	// round trip up to MaxWindow.
+	InitialWindow float64 `yaml:"initial_window"`
+	MaxWindow     float64 `yaml:"max_window"`
+	// StandingQueue is the wait at a link that bulk streams keep full.
+	StandingQueue time.Duration `yaml:"standing_queue"`
+	NoteBytes     float64       `yaml:"note_bytes"` // one planning message
+	NoteCPU       time.Duration `yaml:"note_cpu"`   // at each end
+
+	// Links that were measured on a real fleet replace the scenario's. Zero and
+	// empty keep those. SiteRTTs has a row and a column for each site.
+	NodeMbit float64           `yaml:"node_mbit"`
+	SiteMbit float64           `yaml:"site_mbit"`
+	NodeRTT  time.Duration     `yaml:"node_rtt"`
+	SiteRTTs [][]time.Duration `yaml:"site_rtts,omitempty"`
+
+	// A transaction takes LedgerSync beside its round trips, and LedgerTurn of
+	// the leader's time alone. Without a leader nothing commits for Election.
+	LedgerSync time.Duration `yaml:"ledger_sync"`
+	LedgerTurn time.Duration `yaml:"ledger_turn"`
+	Election   time.Duration `yaml:"election"`
+
+	Restart   time.Duration `yaml:"restart"`    // until a node asks the catalog for its state
+	PublishMB time.Duration `yaml:"publish_mb"` // to warm, seal and store a megabyte of heap
+}
+
+// FleetCosts describe a fleet in which each node is a machine of its own.
+func FleetCosts() Costs {
+	const us, ms = time.Microsecond, time.Millisecond
+	return Costs{
+		Cores: 8, CrowdedWake: 500 * us,
+		GatewayCPU: 60 * us, ForwardCPU: 40 * us, InstanceCPU: 200 * us, GeneratorCPU: 30 * us,
+		HandOver: 100 * us, RequestBytes: 300, ReplyBytes: 900,
+		Fork: 3700 * us, ForkUnprepared: 13 * ms, Waiting: 2, Spawn: 10 * ms, ForkCPU: 15 * ms, Exit: 3 * ms, PrivateMB: 38,
+		OverheadMB: 8, CodeMB: 12, Packed: 0.3,
+		SendMB: 400 * us, ReceiveMB: 600 * us, UnpackMB: 700 * us, FillMB: 500 * us, FetchThreads: 8,
+		HotChunks: 60, Fault: 150 * us,
+		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6, StandingQueue: 800 * us,
+		NoteBytes: 600, NoteCPU: 30 * us,
+		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
+		Restart: 500 * ms, PublishMB: 7 * ms,
+	}
+}
+
+// OneMachineCosts describe a bench run, in which all nodes share 32 cores.
+func OneMachineCosts() Costs {
+	c := FleetCosts()
+	c.Cores, c.SharedCores = 32, true
+	return c
+}
+
+// LoadCosts takes "fleet", "one-machine", or a YAML file of the figures that
+// differ from the fleet's.
+func LoadCosts(name string) (Costs, error) {
+	costs := FleetCosts()
+	switch name {
+	case "fleet":
+		return costs, nil
+	case "one-machine":
+		return OneMachineCosts(), nil
+	}
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return costs, fmt.Errorf("the costs must be fleet, one-machine or a file: %w", err)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	if err = decoder.Decode(&costs); err == nil {
+		err = costs.validate()
+	}
+	if err != nil {
+		return costs, fmt.Errorf("%s: %w", name, err)
+	}
+	return costs, nil
+}
+
+func (c Costs) validate() error {
+	for field, value := range reflect.ValueOf(c).Fields() {
+		if value.CanInt() && value.Int() < 0 || value.CanFloat() && !(value.Float() >= 0) {
+			return fmt.Errorf("%s must not be negative", field.Tag.Get("yaml"))
+		}
+	}
+	if c.Cores == 0 || c.FetchThreads == 0 || c.InitialWindow == 0 || c.MaxWindow < c.InitialWindow || c.Packed == 0 {
+		return fmt.Errorf("cores, fetch_threads, packed and initial_window must be above 0, and max_window at least initial_window")
+	}
+	for _, row := range c.SiteRTTs {
+		if len(row) != len(c.SiteRTTs) {
+			return fmt.Errorf("site_rtts has %d rows, so each must have %[1]d entries", len(c.SiteRTTs))
+		}
+	}
+	return nil
+}

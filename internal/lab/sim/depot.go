@@ -1,0 +1,265 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/source"
+)
+
+// The behaviour in this file mirrors package depot.
+
+var (
+	errNoRoom   = errors.New("the node has no room")
+	errNoMemory = errors.New("the image does not fit in the node's memory")
+)
+
+// unlimited is the memory of a node that has no limit.
+const unlimited = 1 << 46
+
+// An image is a node's copy of a snapshot in memory. Every holder sends chunks
+// in the same order, so what it has of each stripe is a share from the start.
+type image struct {
+	node     *node
+	snapshot *snapshot
+	have     []float64 // by stripe, from 0 to 1
+	began    time.Duration
+
+	whole, lost, dropped bool
+	pins, feeding        int
+	lastUse              time.Duration
+
+	fromDisk, staged bool
+	lazy             bool // faults have, or had, a fast way to be resolved
+	announced        bool // as startable
+	hotFetched       int
+	threads          resource
+	steering         *source.Machine // while it fills from other nodes
+	streams          []*stream
+	received         map[*machine]float64 // bytes
+}
+
+func (m *machine) stores(s *snapshot) bool { return slices.Contains(m.stored, s) }
+
+func (n *node) image(s *snapshot) *image {
+	for _, img := range n.images {
+		if img.snapshot == s {
+			return img
+		}
+	}
+	return nil
+}
+
+// has is how much of one stripe of so many the image can send. Nil stands for
+// a stored copy.
+func (img *image) has(stripe, stripes int) float64 {
+	switch {
+	case img == nil:
+		return 1
+	case stripes == len(img.have):
+		return img.have[stripe]
+	}
+	return slices.Min(img.have)
+}
+
+func (img *image) startable() bool {
+	return img.whole || img.lazy && slices.Min(img.have) >= img.snapshot.codeShare
+}
+
+func (img *image) mode() string {
+	if img.lazy {
+		return "lazy"
+	}
+	return "full"
+}
+
+// forkMode labels the instances that the image came for.
+func (img *image) forkMode() string {
+	if img.fromDisk || img.staged {
+		return ""
+	}
+	return img.mode()
+}
+
+func (img *image) idle() bool { return img.pins == 0 && img.feeding == 0 && img.whole }
+
+func (n *node) loadLazily(s *snapshot) error { return n.fetch(s, source.Feed{Lazy: []string{n.name}}) }
+
+// fetch starts to bring an image into memory, from the node's disk if it can.
+func (n *node) fetch(s *snapshot, feed source.Feed) error {
+	if img := n.image(s); img != nil {
+		img.dropped, img.lastUse = false, n.now
+		if img.steering != nil && len(feed.Lazy) > 0 {
+			img.steering.AddLazy(n.now, feed.Lazy)
+			img.act()
+		} else if len(feed.Lazy) > 0 && !img.whole && !img.lazy {
+			img.lazy = true
+			img.progressed()
+		}
+		return nil
+	}
+	if free, idle := n.memory(); free+idle < s.memoryBytes {
+		return errNoMemory
+	}
+	n.evict(s.memoryBytes)
+	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
+	n.images = append(n.images, img)
+	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
+	if img.fromDisk {
+		img.lazy, started.Reason = len(feed.Lazy) > 0, "from the stored copy"
+		img.load()
+	} else {
+		if len(feed.Stripes) > 0 && len(feed.Stripes[0]) > 0 {
+			started.Parent = feed.Stripes[0][0]
+		}
+		img.download(feed)
+	}
+	n.logAbout(s, started)
+	n.wake()
+	return nil
+}
+
+// stage puts a whole image on the node, free of charge.
+func (n *node) stage(s *snapshot) {
+	if n.image(s) == nil {
+		n.images = append(n.images, &image{node: n, snapshot: s, have: []float64{1}, whole: true, staged: true})
+		n.wake()
+	}
+}
+
+// progressed tells the node when the image has become startable, or whole.
+func (img *image) progressed() {
+	n := img.node
+	if !img.announced && img.startable() {
+		img.announced = true
+		n.wake()
+	}
+	if img.whole || slices.Min(img.have) < 1 {
+		return
+	}
+	img.whole, img.lastUse = true, n.now
+	img.stopFetching()
+	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began}
+	most := 0.0
+	for from, bytes := range img.received {
+		if bytes > most || bytes == most && from.name < done.Parent {
+			done.Parent, most = from.name, bytes
+		}
+	}
+	n.logAbout(img.snapshot, done)
+	n.wake()
+}
+
+// discard frees the image, which kills its clones and cuts off its children.
+func (img *image) discard() {
+	n := img.node
+	img.lost = true
+	img.stopFetching()
+	n.images = slices.DeleteFunc(n.images, func(other *image) bool { return other == img })
+	for _, s := range slices.Clone(n.served) {
+		if s.stock == img {
+			s.end(source.NoSnapshot)
+		}
+	}
+	for _, in := range n.deployments[img.snapshot.fn.index].instances {
+		if in.image == img {
+			in.die("its image was lost", instanceFailed)
+		}
+	}
+	n.wake()
+}
+
+// memory returns what is free under the limit, which may be less than nothing,
+// and what evicting every idle image would add.
+func (n *node) memory() (free, idle float64) {
+	free = unlimited
+	if limit := n.Scenario.Fleet.NodeMemoryMB; limit > 0 && !n.Policy.Staged {
+		free = float64(limit) * 1e6
+	}
+	free -= float64(n.Scenario.Fleet.InstancesPerNode-n.freeRoom) * n.Costs.PrivateMB * 1e6
+	for _, img := range n.images {
+		if free -= img.snapshot.memoryBytes; img.idle() {
+			idle += img.snapshot.memoryBytes
+		}
+	}
+	return free, idle
+}
+
+// tidy frees the images that are dropped or over the limit.
+func (n *node) tidy() {
+	for i := len(n.images) - 1; i >= 0; i-- {
+		if img := n.images[i]; img.dropped && img.pins == 0 && img.feeding == 0 {
+			img.discard()
+		}
+	}
+	n.evict(0)
+}
+
+// evict frees idle images, least recently used first, until need bytes are free.
+func (n *node) evict(need float64) {
+	for free, idle := n.memory(); free < need && idle > 0; free, idle = n.memory() {
+		candidates := slices.DeleteFunc(slices.Clone(n.images), func(img *image) bool { return !img.idle() })
+		oldest := slices.MinFunc(candidates, func(a, b *image) int { return cmp.Compare(a.lastUse, b.lastUse) })
+		oldest.discard()
+		n.logAbout(oldest.snapshot, event.Event{Kind: event.Evicted, Reason: "the node is short of memory"})
+	}
+}
+
+// A spot is a chunk's place in the sending order.
+type spot struct {
+	stripe, stripes int
+	share           float64
+	hot             int // its rank among the hot chunks, from 1; 0 for any other
+}
+
+// drawSpot picks the chunk that a run touches next. Lookups are scattered.
+func (img *image) drawSpot(hotLeft int) *spot {
+	n, s := img.node, img.snapshot
+	at := &spot{stripe: n.random.IntN(len(img.have)), stripes: len(img.have), share: n.random.Float64()}
+	if hotLeft > 0 {
+		at.hot = n.Costs.HotChunks - hotLeft + 1
+		at.share = min(1, s.codeShare+float64(at.hot)/float64(s.chunks))
+	}
+	return at
+}
+
+// maxFaultHops bounds a fault's way up a chain of lazy links, which may be a ring.
+const maxFaultHops = 16
+
+// fault returns how long a touch of the chunk takes, unless only a bulk stream
+// can bring it. A fetched chunk is one that the bulk streams need not carry, so
+// it is charged to neither the links nor the image's progress.
+func (img *image) fault(at spot, now time.Duration) (wait time.Duration, resolved bool) {
+	if at.hot > 0 && at.hot <= img.hotFetched {
+		return 0, true
+	}
+	costs := &img.node.Costs
+	for holder, hops := img, 0; holder.has(at.stripe, at.stripes) < at.share; hops++ {
+		if wait += costs.Fault; holder.fromDisk {
+			break
+		}
+		i := slices.IndexFunc(holder.streams, func(s *stream) bool { return s.role == source.Lazy && s.accepted })
+		if i < 0 || hops == maxFaultHops {
+			return 0, false
+		}
+		link, child := holder.streams[i], holder.node
+		if !link.flowing() || !child.passes(child.machine, link.from) {
+			return 0, false
+		}
+		var slowest time.Duration
+		for _, r := range path(nil, link.from, child.machine) {
+			crossing := seconds(img.snapshot.wireBytes / float64(img.snapshot.chunks) / r.perSecond)
+			if now < r.fullUntil {
+				crossing += costs.StandingQueue
+			}
+			slowest = max(slowest, crossing)
+		}
+		wait += child.roundTrip(link.from) + slowest + child.compute(child.machine, 0) + child.compute(link.from, 0)
+		holder = link.stock
+	}
+	img.hotFetched = max(img.hotFetched, at.hot)
+	return wait, true
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/quota"
+	chunked "github.com/forktree/forktree/internal/snapshot"
+)
+
+// A function is one of the scenario's, across the whole fleet.
+type function struct {
+	scenario.Function
+	world *world
+	index int
+
+	// What the ledger holds.
+	published *snapshot
+	record    *plan.Function
+	parcels   [][]quota.Parcel // by machine
+	movedAt   time.Duration    // when rights last did
+	versions  int
+
+	// What the harness has seen.
+	live        int
+	census      []report.InstanceSample
+	executions  int64
+	staged      int
+	requestTime time.Duration
+	refused     uint64
+	steps       [][]siteStep // by step, then site
+}
+
+// A snapshot is the sizes of one published state, in bytes.
+type snapshot struct {
+	id                     string
+	fn                     *function
+	memoryBytes, wireBytes float64
+	packedBytes            float64 // of memoryBytes, those that travel compressed
+	chunks                 int
+	codeShare              float64
+	storedOn               []string
+
+	// Chunk bytes since the traffic began.
+	intoSite, outOfNode []float64
+}
+
+func (f *function) newSnapshot() *snapshot {
+	w := f.world
+	f.versions++
+	random := float64(f.HeapMB) * f.Incompressible * 1e6
+	s := &snapshot{
+		id: fmt.Sprint(f.Name, "-", f.versions), fn: f, memoryBytes: (float64(f.HeapMB) + w.Costs.OverheadMB + w.Costs.CodeMB) * 1e6,
+		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
+	}
+	s.packedBytes = s.memoryBytes - random
+	s.wireBytes = random + s.packedBytes*w.Costs.Packed
+	s.chunks = int(math.Ceil(s.memoryBytes / chunked.ChunkSize))
+	s.codeShare = w.Costs.CodeMB * 1e6 * w.Costs.Packed / s.wireBytes
+	w.snapshots = append(w.snapshots, s)
+	return s
+}
+
+// setRecord is the transaction that publishes a snapshot, or says where it is stored.
+func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
+	s.storedOn = nil
+	for _, m := range storedOn {
+		s.storedOn = append(s.storedOn, m.name)
+	}
+	f.published, f.record = s, &plan.Function{
+		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
+		Quota: f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
+	}
+	f.world.notifyAll()
+}
+
+// secondHome is where a snapshot's other copy goes: the nearest other site, if
+// one can be reached. It is nil if no node can.
+func (w *world) secondHome(first *machine) *machine {
+	var best *machine
+	distance := func(m *machine) time.Duration {
+		if m.site == first.site {
+			return time.Hour
+		}
+		return m.roundTrip(first)
+	}
+	for _, m := range w.machines {
+		if m != first && (m.running() || m.lives == 0) && w.joined(first, m) && (best == nil || distance(m) < distance(best)) {
+			best = m
+		}
+	}
+	return best
+}
+
+func (w *world) copyTime(s *snapshot) time.Duration {
+	return seconds(s.wireBytes * 8 / 1e6 / min(w.machines[0].mbit, w.sites[0].mbit))
+}
+
+// publish deploys the function with new data. Storing is a delay here, and uses
+// no link: the real path has tests of its own.
+func (w *world) publish(f *function) {
+	n, began := w.firstRunning(), w.now-w.zero
+	failed := func(why string) { w.note("the publish of %s at %v failed: %s", f.Name, began, why) }
+	if n == nil {
+		failed("no node was running")
+		return
+	}
+	s := f.newSnapshot()
+	n.after(time.Duration(f.HeapMB)*w.Costs.PublishMB+w.copyTime(s), func() {
+		second := w.secondHome(n.machine)
+		if second == nil {
+			failed("no second node could store it")
+			return
+		}
+		n.stored, second.stored = append(n.stored, s), append(second.stored, s)
+		n.transact(func() { f.setRecord(s, n.machine, second) }, func() {
+			w.note("the publish of %s at %v ended at %.1f s, on %s and %s", f.Name, began, (w.now - w.zero).Seconds(), n.name, second.name)
+			w.stageAll()
+		})
+	})
+}
+
+// repair gives a snapshot its second stored copy back, some time after one was lost.
+func (w *world) repair(f *function) {
+	const noticeAfter = 2 * time.Second
+	w.after(noticeAfter+w.copyTime(f.published), func() {
+		s := f.published
+		kept := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return !m.stores(s) })
+		if len(kept) > 1 {
+			return
+		}
+		at := slices.IndexFunc(w.machines, func(m *machine) bool {
+			if !m.running() || !w.reachesLedger(m) {
+				return false
+			}
+			img := m.node.image(s)
+			return m.stores(s) || len(kept) == 0 && img != nil && img.whole
+		})
+		if at < 0 || w.secondHome(w.machines[at]) == nil {
+			w.repair(f)
+			return
+		}
+		homes := []*machine{w.machines[at], w.secondHome(w.machines[at])}
+		for _, m := range homes {
+			if !m.stores(s) {
+				m.stored = append(m.stored, s)
+			}
+		}
+		f.setRecord(s, homes...)
+	})
+}

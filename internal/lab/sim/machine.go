@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan"
+)
+
+// A link is the wire of a machine or of a site.
+type link struct {
+	in, out resource
+	mbit    float64
+	slowed  []float64 // Mbit/s, once for each fault
+}
+
+func (l *link) setRate() {
+	mbit := l.mbit
+	if len(l.slowed) > 0 {
+		mbit = slices.Min(l.slowed)
+	}
+	l.in.perSecond, l.out.perSecond = mbit*1e6/8, mbit*1e6/8
+}
+
+type site struct {
+	link
+	name       string
+	index      int
+	machines   []*machine
+	roundTrips []time.Duration // by site
+	nextEntry  int             // the load balancer's turn
+}
+
+// A machine is what outlives a node's process: its wires, cores and disk, and
+// the faults that are being done to it.
+type machine struct {
+	link
+	name   string
+	index  int
+	site   *site
+	cores  *resource
+	stored []*snapshot
+	node   *node // nil while no process serves
+	lives  int
+
+	staleHeat, slotsFilled int // faults in force
+	sentBytes              float64
+}
+
+// A partition separates some machines from the rest.
+type partition struct {
+	inside map[*machine]bool
+	oneWay bool // what the rest send still arrives
+}
+
+func (w *world) layOut() error {
+	fleet, costs := w.Scenario.Fleet, &w.Costs
+	roundTrips := w.Scenario.SiteRTTs()
+	if costs.SiteRTTs != nil {
+		if len(costs.SiteRTTs) != len(fleet.Sites) {
+			return fmt.Errorf("the costs give round trips for %d sites, and the scenario has %d", len(costs.SiteRTTs), len(fleet.Sites))
+		}
+		roundTrips = costs.SiteRTTs
+	}
+	for i := range fleet.Sites {
+		s := &site{name: scenario.SiteName(i), index: i, roundTrips: slices.Clone(roundTrips[i])}
+		s.mbit, s.roundTrips[i] = cmp.Or(costs.SiteMbit, fleet.SiteLinkMbit), cmp.Or(costs.NodeRTT, fleet.NodeRTT)
+		s.setRate()
+		w.sites = append(w.sites, s)
+	}
+	siteOf := map[string]string{}
+	for i, n := range fleet.Nodes() {
+		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex]}
+		m.mbit = cmp.Or(costs.NodeMbit, fleet.NodeLinkMbit)
+		m.setRate()
+		if i == 0 || !costs.SharedCores {
+			w.cores = append(w.cores, &resource{perSecond: costs.Cores})
+		}
+		m.cores = w.cores[len(w.cores)-1]
+		m.site.machines, w.machines = append(m.site.machines, m), append(w.machines, m)
+		w.named[m.name], siteOf[m.name] = m, n.Site
+	}
+	w.fleet = plan.NewFleet(siteOf)
+	return nil
+}
+
+// running reports whether the machine's node would answer.
+func (m *machine) running() bool { return m.node != nil && !m.node.paused }
+
+func (m *machine) roundTrip(to *machine) time.Duration {
+	if m == to {
+		return 0
+	}
+	return m.site.roundTrips[to.site.index]
+}
+
+// passes reports whether what one machine sends reaches the other.
+func (w *world) passes(from, to *machine) bool {
+	for _, p := range w.partitions {
+		if p.inside[from] != p.inside[to] && (p.inside[from] || !p.oneWay) {
+			return false
+		}
+	}
+	return true
+}
+
+func (w *world) joined(a, b *machine) bool { return w.passes(a, b) && w.passes(b, a) }
+
+// path appends the links from one machine to another.
+func path(links []*resource, from, to *machine) []*resource {
+	if from.site != to.site {
+		links = append(links, &from.site.out, &to.site.in)
+	}
+	return append(links, &from.out, &to.in)
+}
+
+// carry returns how long a small message takes from one machine to another.
+func (w *world) carry(from, to *machine, bytes float64) time.Duration {
+	var longest time.Duration
+	for _, r := range path(make([]*resource, 0, 4), from, to) {
+		wait, full := r.queue(w.now, bytes)
+		if wait += seconds(bytes / r.perSecond); full {
+			wait += w.Costs.StandingQueue
+		}
+		longest = max(longest, wait)
+	}
+	return longest + from.roundTrip(to)/2
+}
+
+// compute charges a job to the machine's cores, and returns how long it waits for one.
+func (w *world) compute(m *machine, work time.Duration) time.Duration {
+	wait, full := m.cores.queue(w.now, work.Seconds())
+	if full {
+		wait += w.Costs.CrowdedWake
+	}
+	return wait
+}
+
+// dialPoll is how often a dial that hangs looks again.
+const dialPoll = 20 * time.Millisecond
+
+// dial opens a connection: a round trip for TCP and one for TLS. While the other
+// end is paused or cut off it hangs, for as long as it is wanted. done gets nil
+// if nothing listens there.
+func (n *node) dial(to *machine, wanted func() bool, done func(*node)) {
+	roundTrip := n.roundTrip(to)
+	var attempt func()
+	attempt = func() {
+		switch peer := to.node; {
+		case !wanted():
+		case !n.joined(n.machine, to) || peer != nil && peer.paused:
+			n.after(dialPoll, attempt)
+		case peer == nil:
+			done(nil)
+		default:
+			work := n.Costs.HandshakeCPU
+			n.after(roundTrip+2*work+n.compute(n.machine, work)+n.compute(to, work), func() {
+				if wanted() {
+					done(peer)
+				}
+			})
+		}
+	}
+	n.after(roundTrip, attempt)
+}

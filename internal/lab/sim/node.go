@@ -1,0 +1,292 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/source"
+)
+
+// These, and the behaviour in this file, mirror package node.
+const (
+	ordersPatience = 2 * time.Second // before a new node opens its gateway anyway
+	cpuWindow      = 250 * time.Millisecond
+)
+
+const never = time.Duration(math.MaxInt64)
+
+// A node is one life of the process on a machine.
+type node struct {
+	*world
+	*machine
+	life   int // counts from 1 on each machine
+	born   time.Duration
+	random *rand.Rand
+
+	dead, paused bool
+	pausedAt     time.Duration
+	postponed    []task // what came due while it was paused
+
+	agent            *plan.Agent
+	timerAt          time.Duration
+	woken, stirred   bool
+	deployments      []*deployment // in the scenario's order
+	watches          []*watch
+	knownRequests    int // of the ledger's
+	syncing          bool
+	freeRoom         int
+	blankAt          []time.Duration // when each waiting process is ready
+	cpuAt            time.Duration
+	cpuUsed, idleCPU float64
+
+	open    bool // to clients
+	clients buyerSet
+	peers   map[string]*peer
+	conns   []*conn
+
+	images    []*image
+	served    []*stream
+	slotsUsed int
+}
+
+// start gives the machine a node that has caught up with the ledger.
+func (w *world) start(m *machine) *node {
+	m.lives++
+	n := &node{
+		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
+		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blankAt: make([]time.Duration, w.Costs.Waiting),
+		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.small + m.cores.bulk,
+	}
+	m.node = n
+	n.agent = plan.NewAgent(m.name, w.fleet, w.Policy.Plan, n.random)
+	for _, f := range w.functions {
+		n.deployments = append(n.deployments, &deployment{
+			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic},
+			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
+		})
+	}
+	n.syncCatalog()
+	n.after(ordersPatience, func() { n.open = true })
+	// Nodes do not start in step.
+	n.after(time.Duration(n.random.Int64N(int64(25*time.Millisecond))), n.turn)
+	return n
+}
+
+// age is the time on the node's own clock.
+func (n *node) age() time.Duration { return n.now - n.born }
+
+func (n *node) after(d time.Duration, f func()) { n.schedule(n.now+d, n, taskFunc(f)) }
+
+// wake asks for a report at once, and stir for one soon.
+func (n *node) wake() {
+	if !n.woken {
+		n.woken = true
+		n.after(0, func() {
+			n.woken = false
+			n.syncImages()
+			n.agent.Wake(n.age())
+			n.turn()
+		})
+	}
+}
+
+func (n *node) stir() {
+	if !n.stirred {
+		n.stirred = true
+		n.after(0, func() {
+			n.stirred = false
+			n.agent.Stir(n.age())
+			n.turn()
+		})
+	}
+}
+
+func (n *node) receive(from string, m *plan.Message) {
+	n.agent.Receive(n.age(), from, m)
+	n.turn()
+}
+
+// run is the node's timer.
+func (n *node) run() {
+	if n.now >= n.timerAt {
+		n.timerAt = never
+		n.turn()
+	}
+}
+
+// turn is the end of each pass through the node's loop.
+func (n *node) turn() {
+	if n.age() >= n.agent.Due() {
+		n.agent.Tick(n.age(), n.observe)
+	}
+	actions := n.agent.Take()
+	for _, envelope := range actions.Send {
+		n.sendNote(envelope.To, envelope.Message)
+	}
+	for _, order := range actions.Orders {
+		n.deployments[n.Scenario.FunctionIndex(order.Function)].obey(order)
+	}
+	for _, e := range actions.Events {
+		n.log(e)
+	}
+	n.checkWatches()
+	if due := n.born + n.agent.Due(); due < n.timerAt {
+		n.timerAt = due
+		n.schedule(due, n, n)
+	}
+}
+
+// syncCatalog takes in what the ledger holds now.
+func (n *node) syncCatalog() {
+	planned := make([]*plan.Function, len(n.deployments))
+	for i, d := range n.deployments {
+		if newest := d.fn.published; newest != d.newest {
+			if d.newest != nil {
+				d.retired = append(d.retired, d.newest)
+				n.agent.Wake(n.age())
+			}
+			d.newest, d.preloaded = newest, false
+		}
+		planned[i] = d.fn.record
+		before := d.purse.Held()
+		d.purse.Sync(d.fn.parcels[n.index])
+		if d.reconcile(); d.purse.Held() != before {
+			n.agent.Stir(n.age())
+		}
+	}
+	n.agent.SetFunctions(planned)
+	n.syncImages()
+	for _, request := range n.ledger.requests[n.knownRequests:] {
+		n.agent.Hold(n.age(), request.hold(n.now))
+	}
+	n.knownRequests = len(n.ledger.requests)
+}
+
+// syncImages tells each pool what it can fork from.
+func (n *node) syncImages() {
+	for _, d := range n.deployments {
+		var from forkSource
+		d.copy = plan.None
+		if n.stores(d.newest) {
+			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true}
+		}
+		if img := n.image(d.newest); img != nil {
+			if d.copy = max(d.copy, plan.Arriving); img.whole {
+				d.copy = plan.Whole
+			}
+			if img.startable() {
+				from = forkSource{snapshot: d.newest, whole: img.whole, mode: img.forkMode()}
+			}
+		}
+		d.setSource(from)
+		if d.copy == plan.Stored && !d.preloaded {
+			d.preloaded = true
+			_ = n.fetch(d.newest, source.Feed{}) // as on a real node, a first request would try again
+		}
+		d.dropRetired()
+	}
+}
+
+func (n *node) observe() plan.Observation {
+	n.syncImages()
+	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments))}
+	for i, d := range n.deployments {
+		serving := d.source.snapshot != nil
+		seen.Functions[i] = plan.Local{
+			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
+			Serving: serving, Slow: serving && !d.source.whole, Ready: d.ready, Live: len(d.instances),
+			Rights: d.purse.Held(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
+			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
+			Entered: d.entered, FromOtherSites: d.fromOtherSites,
+		}
+		if img := n.image(d.newest); img != nil && img.steering != nil {
+			seen.Functions[i].Parents = img.steering.Parents()
+		}
+		if n.now < d.forkAt {
+			n.agent.Refuse(n.age(), d.fn.Name, d.failure)
+		}
+	}
+	n.tidy()
+	if n.staleHeat == 0 {
+		free, idle := n.memory()
+		seen.Heat = &heat.Report{
+			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, IdleCPU: n.idleShare(), FreeMemory: int64(free + idle),
+			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(),
+		}
+	}
+	return seen
+}
+
+func (n *node) idleShare() float64 {
+	if cores, elapsed := n.machine.cores, n.now-n.cpuAt; elapsed >= cpuWindow {
+		used := cores.small + cores.bulk
+		n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.perSecond/elapsed.Seconds())
+		n.cpuAt, n.cpuUsed = n.now, used
+	}
+	return n.idleCPU
+}
+
+// obey carries out as much of an order as the node's own resources allow.
+func (d *deployment) obey(order plan.Order) {
+	d.outlook = order.Outlook
+	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == d.newest.id && d.copy != plan.Arriving && d.copy != plan.Whole {
+		refusal := errNoRoom
+		if d.freeRoom+len(d.instances) > 0 {
+			refusal = d.fetch(d.newest, fetch.Feed)
+		}
+		if refusal != nil {
+			d.agent.Refuse(d.age(), d.fn.Name, refusal.Error())
+			d.logAbout(d.newest, event.Event{Kind: event.Refused, Reason: refusal.Error()})
+		}
+		d.syncImages()
+	}
+	d.sizer.Target = order.Instances
+	d.reconcile()
+	d.setRoutes(order.Routes)
+	d.open = d.open || len(order.Routes.Peers)+len(order.Routes.Sites) > 0
+	if len(order.Give) > 0 && !d.giving {
+		d.give(order.Give)
+	}
+}
+
+// kill ends the node's process, and with it all that the node runs.
+func (n *node) kill() {
+	n.dead, n.machine.node, n.postponed = true, nil, nil
+	n.excuseScaleOuts()
+	for _, b := range n.clients {
+		n.attemptEnded(b, entryLost)
+	}
+	for _, d := range n.deployments {
+		d.fn.countInstances(n.now-n.zero, -len(d.instances))
+	}
+	for len(n.conns) > 0 {
+		n.conns[0].close()
+	}
+	for len(n.served) > 0 {
+		n.served[0].end(source.Crashed)
+	}
+	for _, img := range n.images {
+		img.stopFetching()
+	}
+}
+
+func (n *node) pause() {
+	n.paused, n.pausedAt = true, n.now
+	n.excuseScaleOuts()
+	n.watchMesh()
+}
+
+func (n *node) resume() {
+	n.paused = false
+	for _, t := range n.postponed {
+		n.schedule(n.now, n, t)
+	}
+	n.postponed = nil
+}

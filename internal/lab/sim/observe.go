@@ -1,0 +1,193 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/report"
+)
+
+// A loggedEvent is one node's event, at a time on the world's clock.
+type loggedEvent struct {
+	event.Event
+	at time.Duration
+	by *machine
+}
+
+func (n *node) log(e event.Event) {
+	n.events = append(n.events, loggedEvent{e, n.now, n.machine})
+	if e.ScaleOut != "" {
+		n.followScaleOut(e)
+	}
+}
+
+func (n *node) logAbout(s *snapshot, e event.Event) {
+	e.Function, e.Snapshot = s.fn.Name, s.id
+	n.log(e)
+}
+
+func (w *world) note(format string, args ...any) {
+	w.seen.Notes = append(w.seen.Notes, fmt.Sprintf(format, args...))
+}
+
+// rounded gives seconds to a tenth of a millisecond, for files that people read.
+func rounded(d time.Duration) float64 { return float64(d.Microseconds()/100) / 1e4 }
+
+func (w *world) countTransfer(from, to *machine, s *snapshot, bytes float64) {
+	if from.sentBytes += bytes; w.now < w.zero {
+		return
+	}
+	if s.outOfNode[from.index] += bytes; from.site != to.site {
+		s.intoSite[to.site.index] += bytes
+	}
+}
+
+// beginObserving arranges the samples that are taken while the traffic runs.
+func (w *world) beginObserving() {
+	w.roots = make([][]bool, len(w.functions))
+	for i, f := range w.functions {
+		w.roots[i] = make([]bool, len(w.machines))
+		for n := range w.nodes {
+			w.roots[i][n.index] = n.holdsWhole(f)
+		}
+	}
+	var cpuBefore float64
+	w.after(w.Scenario.Score.From, func() {
+		cpuBefore = w.cpuSeconds()
+		for _, f := range w.functions {
+			for n := range w.nodes {
+				if n.holdsWhole(f) {
+					f.staged++
+				}
+			}
+		}
+	})
+	w.after(w.Scenario.Score.To, func() {
+		available := float64(len(w.cores)) * w.Costs.Cores * (w.Scenario.Score.To - w.Scenario.Score.From).Seconds()
+		w.seen.CPUPct = 100 * (w.cpuSeconds() - cpuBefore) / available
+	})
+	w.sampleLinks()
+	w.seen.Network.Links = nil // that sample was of the set-up
+	w.every(report.Step, nil, func() bool {
+		if w.now-w.zero <= w.Scenario.Duration() {
+			w.sampleLinks()
+			w.sampleSites()
+		}
+		w.judgeOpenScaleOuts()
+		return true
+	})
+}
+
+func (n *node) holdsWhole(f *function) bool {
+	return slices.ContainsFunc(n.images, func(img *image) bool { return img.whole && img.snapshot.fn == f })
+}
+
+func (w *world) cpuSeconds() (total float64) {
+	for _, cores := range w.cores {
+		total += cores.small + cores.bulk
+	}
+	return total
+}
+
+func (w *world) sampleLinks() {
+	mbit := func(r *resource) float64 {
+		bytes := r.small + r.bulk - r.sampled
+		r.sampled = r.small + r.bulk
+		return float64(int(bytes * 8 / 1e6 / report.Step.Seconds()))
+	}
+	sample := report.LinkSample{AtS: rounded(w.now - w.zero)}
+	for _, s := range w.sites {
+		sample.SiteInMbit, sample.SiteOutMbit = max(sample.SiteInMbit, mbit(&s.in)), max(sample.SiteOutMbit, mbit(&s.out))
+	}
+	for _, m := range w.machines {
+		sample.NodeOutMbit = max(sample.NodeOutMbit, mbit(&m.out))
+	}
+	w.seen.Network.Links = append(w.seen.Network.Links, sample)
+}
+
+func (w *world) report() *report.Report {
+	o := w.seen
+	o.Policy, o.Testbed = w.Policy.Name, report.Simulated
+	o.Hardware = fmt.Sprintf("simulated nodes with %g cores each", w.Costs.Cores)
+	if w.Costs.SharedCores {
+		o.Hardware = fmt.Sprintf("simulated nodes that share %g cores", w.Costs.Cores)
+	}
+	for _, s := range w.snapshots {
+		o.Network.MaxImagesIntoSite = max(o.Network.MaxImagesIntoSite, slices.Max(s.intoSite)/s.wireBytes)
+		o.Network.MaxImagesOutOfNode = max(o.Network.MaxImagesOutOfNode, slices.Max(s.outOfNode)/s.wireBytes)
+	}
+	o.Network.SiteLinkMbit = w.sites[0].mbit
+	o.Functions = map[string]report.FunctionObservations{}
+	for _, f := range w.functions {
+		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}
+		seen.Forks, seen.Orphans = w.countEvents(f)
+		o.Functions[f.Name] = seen
+		for r, count := range f.results() {
+			if count > 0 && result(r) != answered {
+				o.Notes = append(o.Notes, fmt.Sprintf("%d buyers of %s ended as %s", count, f.Name, resultNames[r]))
+			}
+		}
+	}
+	return report.Build(w.Scenario, w.tally, o)
+}
+
+// countEvents covers the scored window. It counts a node's image as one orphan,
+// however many of its stripes lost a parent.
+func (w *world) countEvents(f *function) (forks report.Forks, orphans report.Orphans) {
+	started, fate := map[string]int{}, map[[2]string]event.Kind{}
+	for _, e := range w.events {
+		if e.Function != f.Name || !w.Scenario.Score.Contains(e.at-w.zero) {
+			continue
+		}
+		image := [2]string{e.by.name, e.Snapshot}
+		switch {
+		case e.Kind == event.InstanceStarted:
+			started[e.Mode]++
+		case fate[image] == event.ImageLost:
+		case e.Kind == event.Orphaned || e.Kind == event.ImageLost || e.Kind == event.Rescued && fate[image] != "":
+			fate[image] = e.Kind
+		}
+	}
+	fates := map[event.Kind]int{}
+	for _, last := range fate {
+		fates[last]++
+	}
+	return report.Forks{Local: started["local"], Lazy: started["lazy"], Full: started["full"]},
+		report.Orphans{Seen: len(fate), Rescued: fates[event.Rescued], Killed: fates[event.ImageLost]}
+}
+
+// tree shows how each node first got an image of the function. Those that had
+// one before the load are its roots.
+func (w *world) tree(f *function) []report.Holder {
+	holders, live := make([]report.Holder, len(w.machines)), make([]int, len(w.machines))
+	holds, settled := slices.Clone(w.roots[f.index]), slices.Clone(w.roots[f.index])
+	for _, e := range w.events {
+		at, i := e.at-w.zero, e.by.index
+		h := &holders[i]
+		switch {
+		case e.Function != f.Name || at >= w.Scenario.Score.To:
+		case e.Kind == event.InstanceStarted:
+			live[i]++
+			h.Instances = min(max(h.Instances, live[i]), w.Scenario.Fleet.InstancesPerNode)
+		case e.Kind == event.InstanceGone:
+			live[i]--
+		case settled[i]:
+		case e.Kind == event.FetchStarted:
+			h.Parent, h.Mode, h.StartS, holds[i] = e.Parent, e.Mode, rounded(at), true
+		case e.Kind == event.FetchDone:
+			h.Parent, h.Mode, h.WholeS, settled[i] = e.Parent, e.Mode, rounded(at), true
+		}
+	}
+	var tree []report.Holder
+	for i, h := range holders {
+		if h.Node, h.Site = w.machines[i].name, w.machines[i].site.name; h.Parent == "" {
+			h.Mode = ""
+		}
+		if holds[i] {
+			tree = append(tree, h)
+		}
+	}
+	return tree
+}

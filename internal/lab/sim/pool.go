@@ -1,0 +1,200 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/route"
+)
+
+// These, and the behaviour in this file and instance.go, mirror package dispatch.
+const (
+	maxQueue               = 4096
+	startLimit             = 25 * time.Second
+	sampleTries            = 5
+	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
+)
+
+// A deployment is one function on one node.
+type deployment struct {
+	*node
+	fn *function
+
+	newest    *snapshot // that the node knows of
+	retired   []*snapshot
+	copy      plan.Copy
+	preloaded bool
+	outlook   plan.Outlook
+	giving    bool
+
+	router                  *route.Router
+	entered, fromOtherSites uint64
+	lastRequest             time.Duration
+
+	sizer           pool.Sizer
+	purse           quota.Purse
+	source          forkSource
+	forkedFor       *snapshot
+	instances, idle []*instance
+	ready, starting int
+	queue           []*visit
+	sweepAt         time.Duration // no queued request's time is up before this
+	failure         string
+	backoff, forkAt time.Duration
+}
+
+// A forkSource is what a pool can fork from. The zero value is nothing.
+type forkSource struct {
+	snapshot      *snapshot
+	whole, onDisk bool
+	mode          string
+}
+
+func (d *deployment) setSource(from forkSource) {
+	old := d.source
+	if stillRuns := old.whole && old.snapshot != d.newest && d.ready > 0; !stillRuns || from.whole {
+		d.source = from
+	}
+	if d.source.snapshot == nil {
+		d.forkedFor = nil
+	}
+	d.reconcile()
+}
+
+func (d *deployment) dropRetired() {
+	d.retired = slices.DeleteFunc(d.retired, func(s *snapshot) bool {
+		if slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {
+			return false
+		}
+		if img := d.image(s); img != nil {
+			img.dropped = true
+			d.tidy()
+		}
+		return true
+	})
+}
+
+func (d *deployment) allowed() int {
+	if d.now < d.forkAt {
+		return min(d.purse.Usable(), len(d.instances))
+	}
+	return min(d.purse.Usable(), len(d.instances)+d.freeRoom)
+}
+
+func (d *deployment) state() pool.State {
+	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue)}
+	if d.source.snapshot != nil {
+		s.Limit = d.allowed()
+	}
+	return s
+}
+
+func (d *deployment) wait() time.Duration { return d.sizer.Wait(d.state()) }
+
+// reconcile forks or retires towards the wanted count.
+func (d *deployment) reconcile() {
+	want := d.sizer.Want(d.now, d.state())
+	for d.ready > want && len(d.idle) > 0 {
+		d.idle[0].retire("no longer needed")
+	}
+	if d.source.snapshot == nil {
+		return
+	}
+	if len(d.retired) > 0 && d.source.whole && d.ready == len(d.instances) {
+		if at := slices.IndexFunc(d.instances, func(in *instance) bool { return in.snapshot != d.source.snapshot }); at >= 0 {
+			d.instances[at].retire("a newer snapshot was published")
+		}
+	}
+	if want > d.ready+d.starting && d.source.onDisk {
+		if err := d.loadLazily(d.source.snapshot); err != nil {
+			d.fail(err.Error())
+		}
+		return
+	}
+	for d.ready+d.starting < want && len(d.instances) < d.allowed() && d.freeRoom > 0 {
+		d.fork()
+	}
+}
+
+func (d *deployment) fail(why string) {
+	if d.now > d.forkAt {
+		d.backoff = min(maxBackoff, max(minBackoff, 2*d.backoff))
+	}
+	d.failure, d.forkAt = why, d.now+d.backoff
+}
+
+// enqueue gives the request to the first instance that is free before its startBy.
+func (d *deployment) enqueue(v *visit) {
+	if last := len(d.idle) - 1; last >= 0 {
+		in := d.idle[last]
+		d.idle = d.idle[:last]
+		in.begin(v)
+		return
+	}
+	if len(d.queue) >= maxQueue {
+		v.end(queuedOut)
+		return
+	}
+	d.queue = append(d.queue, v)
+	d.sweepBy(v.startBy)
+	d.reconcile()
+}
+
+func (d *deployment) sweepBy(at time.Duration) {
+	if at < d.sweepAt {
+		d.sweepAt = at
+		d.schedule(at, d.node, d)
+	}
+}
+
+// run refuses the queued requests whose time is up. One timer serves them all.
+func (d *deployment) run() {
+	if d.now < d.sweepAt {
+		return
+	}
+	var expired []*visit
+	next := never
+	d.queue = slices.DeleteFunc(d.queue, func(v *visit) bool {
+		if v.startBy <= d.now {
+			expired = append(expired, v)
+			return true
+		}
+		next = min(next, v.startBy)
+		return false
+	})
+	d.sweepAt = never
+	d.sweepBy(next)
+	for _, v := range expired {
+		v.end(queuedOut)
+	}
+}
+
+func (d *deployment) parked() bool { return d.ready+d.starting == 0 && len(d.queue) > 0 }
+
+// recheck sends parked requests back to be routed again.
+func (d *deployment) recheck() {
+	parked := d.queue
+	d.queue = nil
+	for _, v := range parked {
+		v.serve()
+	}
+}
+
+// release finds an instance that has nothing to do its next job.
+func (d *deployment) release(in *instance) {
+	switch {
+	case in.retiredFor != "":
+		in.kill()
+	case len(d.queue) > 0 && d.ready <= d.purse.Usable():
+		v := d.queue[0]
+		d.queue[0], d.queue = nil, d.queue[1:]
+		in.begin(v)
+		return
+	default:
+		d.idle = append(d.idle, in)
+	}
+	d.reconcile()
+}

@@ -1,0 +1,216 @@
+// Package sim plays a scenario on a simulated fleet, on one thread and with no
+// clock but its own, so that a seed always gives the same report.
+//
+// Every decision is made by the product's own code, from package plan and those
+// below it. What carries decisions out (a node's loop, its gateway, pools, mesh
+// and depot, and the catalog) is modelled here, each in a file that names the
+// package it mirrors. Requests are simulated one by one, and images as fluid
+// streams that share links and cores. Costs holds all that is assumed of speed.
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/quota"
+)
+
+// Options describe one run.
+type Options struct {
+	Scenario *scenario.Scenario
+	Policy   policy.Policy
+	Costs    Costs
+	// Decider is the program from policy.BuildDecider, if the policy needs it.
+	Decider string
+	// Trace, if set, gets a CSV table of each site in each 100 ms, and Events a
+	// line of JSON for each event. They are written even if set-up fails.
+	Trace, Events io.Writer
+}
+
+// A world is everything in one run.
+type world struct {
+	Options
+	clock
+	zero time.Duration // the scenario's second 0; far ahead during set-up
+
+	fleet     *plan.Fleet
+	sites     []*site
+	machines  []*machine
+	named     map[string]*machine
+	cores     []*resource
+	functions []*function
+	snapshots []*snapshot
+	ledger    ledger
+	deciders  []*policy.Decider
+
+	partitions   []*partition
+	watchingMesh bool
+	flows        []*stream
+	flowing      bool
+	claims       []*claim
+	forks        int
+
+	tally      *report.Tally
+	seen       report.Observations
+	events     []loggedEvent
+	roots      [][]bool // by function and machine: it held a whole image at zero
+	automatics []*automatic
+	unscored   int // buyers
+	unfinished int // events
+}
+
+// Run plays the scenario. An error means that there is no report; the report's
+// Err says whether the run was sound.
+func Run(ctx context.Context, o Options) (*report.Report, error) {
+	w := newWorld(o)
+	err := w.play(ctx)
+	for _, decider := range w.deciders {
+		err = errors.Join(err, decider.Close())
+	}
+	if o.Trace != nil {
+		err = errors.Join(err, w.writeTrace(o.Trace))
+	}
+	if o.Events != nil {
+		w.zero = min(w.zero, w.now)
+		err = errors.Join(err, w.writeEvents(o.Events))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return w.report(), nil
+}
+
+func newWorld(o Options) *world {
+	return &world{Options: o, zero: forGood, named: map[string]*machine{}, tally: report.NewTally(o.Scenario)}
+}
+
+// nodes yields the processes that exist, paused ones too.
+func (w *world) nodes(yield func(*node) bool) {
+	for _, m := range w.machines {
+		if m.node != nil && !yield(m.node) {
+			return
+		}
+	}
+}
+
+func (w *world) play(ctx context.Context) error {
+	if err := w.setUp(ctx); err != nil {
+		return err
+	}
+	w.zero = w.now
+	w.beginObserving()
+	for i, e := range w.Scenario.Events {
+		w.after(e.At, func() { w.fire(i) })
+	}
+	for _, f := range w.functions {
+		if err := w.handOver(f); err != nil {
+			return err
+		}
+	}
+	w.offerLoad(func() bool { return ctx.Err() != nil })
+	w.await(ctx, scenario.Settle+report.Step, func() bool {
+		return w.unscored == 0 && w.unfinished == 0 && !slices.ContainsFunc(w.automatics, func(a *automatic) bool { return !a.excused })
+	})
+	w.judgeEnd()
+	return ctx.Err()
+}
+
+// await lets time pass until the condition holds, and reports whether it did.
+func (w *world) await(ctx context.Context, patience time.Duration, condition func() bool) bool {
+	for until := w.now + patience; w.now < until && ctx.Err() == nil; w.advance(w.now + report.Step) {
+		if condition() {
+			return true
+		}
+	}
+	return false
+}
+
+// These mirror package bench: the fleet is at rest once no right has moved and
+// no image has been on its way for rightsQuiet.
+const rightsQuiet, rightsPatience = time.Second, 15 * time.Second
+
+// setUp brings the fleet to the state in which the scenario begins.
+func (w *world) setUp(ctx context.Context) error {
+	if err := w.layOut(); err != nil {
+		return err
+	}
+	w.openLedger()
+	publishers := w.deployAll()
+	for _, m := range w.machines {
+		w.start(m)
+	}
+	w.stageAll()
+	w.advance(ordersPatience)
+
+	for i, nodes := range w.Policy.Start(w.Scenario, publishers) {
+		if len(nodes) == 0 {
+			continue
+		}
+		var err error
+		request := &scaleRequest{fn: w.functions[i], instances: len(nodes), nodes: nodes, done: func(ready int, failure string) {
+			if failure != "" {
+				err = fmt.Errorf("only %d of the %d starting instances of %s became ready: %s", ready, len(nodes), w.functions[i].Name, failure)
+			}
+		}}
+		w.scale(request, forGood)
+		if w.await(ctx, 2*scaleLimit, func() bool { return request.ended }); err != nil {
+			return err
+		}
+	}
+	changed := w.now
+	atRest := w.await(ctx, rightsPatience, func() bool {
+		for _, f := range w.functions {
+			changed = max(changed, f.movedAt)
+		}
+		if w.flowing {
+			changed = w.now
+		}
+		return w.now >= changed+rightsQuiet
+	})
+	if !atRest {
+		w.note("rights or images were still moving after %v with no load", rightsPatience)
+	}
+	return ctx.Err()
+}
+
+// deployAll gives each function a different first publisher, which gets all its rights.
+func (w *world) deployAll() (publishers [][]string) {
+	for i, at := range w.Scenario.Fleet.SpreadNodes(len(w.Scenario.Functions)) {
+		f := &function{Function: w.Scenario.Functions[i], world: w, index: i, parcels: make([][]quota.Parcel, len(w.machines))}
+		for range (w.Scenario.Duration() + report.Step - 1) / report.Step {
+			f.steps = append(f.steps, make([]siteStep, len(w.sites)))
+		}
+		w.functions = append(w.functions, f)
+		homes := []*machine{w.machines[at]}
+		if second := w.secondHome(homes[0]); second != nil {
+			homes = append(homes, second)
+		}
+		s := f.newSnapshot()
+		for _, m := range homes {
+			m.stored = append(m.stored, s)
+		}
+		f.setRecord(s, homes...)
+		w.grant(f, homes[0], f.Quota)
+		publishers = append(publishers, s.storedOn)
+	}
+	return publishers
+}
+
+// stageAll gives every node every image, under a policy that asks for it.
+func (w *world) stageAll() {
+	for n := range w.nodes {
+		for _, f := range w.functions {
+			if w.Policy.Staged {
+				n.stage(f.published)
+			}
+		}
+	}
+}
