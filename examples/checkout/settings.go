@@ -11,7 +11,8 @@ import (
 
 type settings struct {
 	offers      uint64
-	randomWords uint64 // in each offer
+	sealWords   uint64 // random words in each offer
+	randomWords uint64 // those of them that a checkout may read
 	lookups     uint64
 	writes      uint64
 	seed        uint64
@@ -43,15 +44,19 @@ func readSettings(getenv func(string) string) (settings, error) {
 		}
 		return value
 	}
+	heapMB, randomShare := whole("HEAP_MB", 600, 4000), real("INCOMPRESSIBLE", 0.3, 1)
 	s := settings{
-		offers:        470 * (max(whole("HEAP_MB", 600, 4000), 7) - 6),
-		randomWords:   uint64(min(max(math.Floor(real("INCOMPRESSIBLE", 0.3, 1)*275+0.5), 1), 256)),
+		offers:        470 * (max(heapMB, 7) - 6),
+		randomWords:   uint64(min(max(math.Floor(randomShare*275+0.5), 1), 256)),
 		lookups:       whole("LOOKUPS", 20, 100_000),
 		writes:        whole("WRITES", 2, 100_000),
 		seed:          whole("DATA_SEED", 1, math.MaxUint64),
 		version:       whole("DATA_VERSION", 1, math.MaxUint64),
 		serviceMillis: real("SERVICE_MS", 0, 600_000),
 	}
+	// The Go runtime's part of the heap is not random, so offers make up for it.
+	wordsEach := math.Ceil(randomShare * float64(heapMB<<20) / float64(s.offers*wordBytes))
+	s.sealWords = min(max(uint64(wordsEach), s.randomWords), detailBytes/wordBytes)
 	if p99 := real("SERVICE_P99_MS", 0, 600_000); p99 > s.serviceMillis && s.serviceMillis > 0 {
 		// Solves ln(p99/mean) = z*sigma - sigma²/2. No log-normal has a ratio
 		// above about 15, so a larger one gets that.

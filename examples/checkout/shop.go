@@ -49,12 +49,12 @@ func newShop(settings settings) *shop {
 	// Stepping by a large prime visits every offer once, and scatters neighbours.
 	const step = 1_000_003
 	writer, dataKey := newTermsWriter(), mix(mix(s.seed)^s.version)
-	sealBytes := s.randomWords * wordBytes
+	sealBytes := s.sealWords * wordBytes
 	var buffer [detailBytes + wordBytes]byte
 	for n := range s.offers {
 		i := n * step % s.offers
 		base := mix(dataKey ^ i)
-		for j := range s.randomWords {
+		for j := range s.sealWords {
 			binary.LittleEndian.PutUint64(buffer[j*wordBytes:], mix(base+j))
 		}
 		writer.fill(buffer[sealBytes:], ^base)

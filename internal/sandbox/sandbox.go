@@ -51,7 +51,7 @@ func Confine() error {
 func Seal() error {
 	return install(seccomp.Policy{
 		DefaultAction: seccomp.ActionAllow,
-		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: []string{"openat", "statx", "newfstatat", "seccomp"}}},
+		Syscalls:      []seccomp.SyscallGroup{{Action: seccomp.ActionErrno, Names: []string{"openat", "statx", "seccomp"}}},
 	})
 }
 
@@ -76,7 +76,7 @@ var allowed = []string{
 	// signals, which carry traps
 	"rt_sigaction", "rt_sigprocmask", "rt_sigreturn", "sigaltstack",
 	// until Seal
-	"statx", "newfstatat", "seccomp",
+	"statx", "seccomp",
 }
 
 func allowedWithArguments() []seccomp.NameWithConditions {

@@ -2,8 +2,6 @@ package wasm_test
 
 import (
 	"fmt"
-	"io"
-	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -98,22 +96,21 @@ func TestAThousandClonesMakeNoEqualOrderIDs(t *testing.T) {
 // Benchmarks are only as honest as the heap that they move.
 func TestCheckoutHeapIsWhatItsSettingsSay(t *testing.T) {
 	encoder := value(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression)))
-	for _, share := range []float64{0, 0.3, 0.9} {
-		const heapMB = 200
-		fn, module := wasmtest.Checkout(t, heapMB)
+	for share, heapMB := range map[float64]float64{0: 200, 0.3: 200, 0.9: 600} {
+		fn, module := wasmtest.Checkout(t, int(heapMB))
 		fn.Env["INCOMPRESSIBLE"] = fmt.Sprint(share)
 		contents := wasmtest.Warm(t, fn, module)
 		var raw, packed float64
-		for i, chunk := range slices.Collect(slices.Chunk(value(io.ReadAll(contents.Memory)), snapshot.ChunkSize)) {
-			if i%8 == 0 {
-				raw, packed = raw+float64(len(chunk)), packed+float64(len(encoder.EncodeAll(chunk, nil)))
-			}
+		chunk := make([]byte, snapshot.ChunkSize)
+		for offset := int64(0); offset < contents.Memory.Size(); offset += 7 * snapshot.ChunkSize { // a sample will do
+			value(contents.Memory.ReadAt(chunk, offset))
+			raw, packed = raw+float64(len(chunk)), packed+float64(len(encoder.EncodeAll(chunk, nil)))
 		}
 		sizeMB := float64(contents.Memory.Size() >> 20)
-		packedMB, leastMB := sizeMB*packed/raw, heapMB*(share+(1-share)/4)
+		packedMB, leastMB := sizeMB*packed/raw, 0.99*heapMB*(share+(1-share)/4) // 1% for the sampling
 		t.Logf("INCOMPRESSIBLE=%v: %.0f MiB, and %.0f MiB after zstd", share, sizeMB, packedMB)
 		if sizeMB < heapMB || sizeMB > heapMB*1.06 || packedMB < leastMB {
-			t.Errorf("want about %d MiB, and at least %.0f MiB after zstd", heapMB, leastMB)
+			t.Errorf("want about %.0f MiB, and at least %.0f MiB after zstd", heapMB, leastMB)
 		}
 		if chunks := contents.Memory.Size() / snapshot.ChunkSize; len(contents.Hot) == 0 || int64(len(contents.Hot)) > chunks/10 {
 			t.Errorf("%d of %d chunks are called hot", len(contents.Hot), chunks)

@@ -6,23 +6,23 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
-	"syscall"
-	"net/http"
-	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/snapshot"
 	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 func TestRequestAndResponseCrossIntact(t *testing.T) {
@@ -134,12 +134,16 @@ func TestGarbageIsNeitherCollectedNorLeaked(t *testing.T) {
 // A function may turn its collector back on. A cycle must then be able to end,
 // though no goroutine runs between requests.
 func TestCollectorDoesNotStall(t *testing.T) {
-	s := unruly(t)
-	s.fn.DirtyBudgetBytes = s.fn.MemoryLimitBytes // never reborn
-	clone := s.clone(t)
-	for range 2 * s.fn.MemoryLimitBytes / (64 << 10) {
-		get(t, clone, "/garbage?kb=64&collect=yes")
+	fn, module := wasmtest.Unruly(t)
+	fn.Env["START"] = "holes"                 // enough objects for a cycle to span many requests
+	fn.DirtyBudgetBytes = fn.MemoryLimitBytes // never reborn
+	fn.Timeout = patience
+	clone := newSubject(t, fn, module).clone(t)
+	get(t, clone, "/collect")
+	for range fn.MemoryLimitBytes / (64 << 10) { // it runs out of memory unless cycles end
+		get(t, clone, "/garbage?kb=64")
 	}
+	t.Log("collections, and bytes of memory:", get(t, clone, "/memory"))
 }
 
 func TestSmallObjectsDoNotDirtyTheOldHeap(t *testing.T) {

@@ -37,20 +37,31 @@ func lazyCheckout(t *testing.T) (subject, *imagetest.Feeder) {
 	return subject{fn, feeder.Image}, feeder
 }
 
-func TestLazyCloneAnswersAndIsRebornWithMostPagesAbsent(t *testing.T) {
+func TestLazyCloneAnswersWithMostPagesAbsent(t *testing.T) {
 	s, feeder := lazyCheckout(t)
-	s.fn.DirtyBudgetBytes = 1 << 20
 	feeder.FeedFaults()
-	clone := s.clone(t)
-	for range 3000 { // several lives
-		buy(t, s.fn, clone, 7)
-	}
+	buy(t, s.fn, s.clone(t), 7)
 	m := s.image.Manifest()
-	if have, all := s.image.Count()-m.CodeChunks(), m.Chunks()-m.CodeChunks(); have > all/2 {
-		t.Errorf("one key needed %d of %d chunks", have, all)
+	if have, all := s.image.Count()-m.CodeChunks(), m.Chunks()-m.CodeChunks(); have > all/4 {
+		t.Errorf("one checkout needed %d of %d chunks", have, all)
 	}
-	for key := range uint64(300) { // a later life's faults are served too
-		buy(t, s.fn, clone, key)
+}
+
+func TestRebornCloneStillFetchesPages(t *testing.T) {
+	testenv.Need(t, image.LazySupported() == nil, "userfaultfd")
+	fn, module := wasmtest.Unruly(t)
+	fn.Timeout = patience
+	feeder := imagetest.Empty(t, wasmtest.Warm(t, fn, module))
+	feeder.FeedCode()
+	feeder.FeedFaults()
+	clone := subject{fn, feeder.Image}.clone(t)
+	wearOut(t, clone)
+	wearOut(t, clone)
+	before := feeder.Image.Faults()
+	get(t, clone, "/collect")
+	get(t, clone, "/garbage?kb=16384") // a collection reads what requests have not
+	if feeder.Image.Faults() == before {
+		t.Error("the third life fetched nothing")
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 type meter struct {
 	statm    int // opened before the sandbox closes
 	buffer   [128]byte
-	baseline int64 // bytes that a newborn clone holds
+	baseline int64 // bytes that are not the guest's doing
 	budget   int64 // 0 until start
 	limit    int64 // for this life
 
@@ -29,7 +29,10 @@ func newMeter() (*meter, error) {
 }
 
 func (m *meter) start(budget int64) {
-	m.baseline, m.budget = m.privateBytes(), budget
+	// The worker's own heap grows to this before Go collects it, and no rebirth
+	// gives it back.
+	const workerHeapBytes = 4 << 20
+	m.baseline, m.budget = m.privateBytes()+workerHeapBytes, budget
 	m.drawLimit()
 }
 

@@ -3,8 +3,8 @@
 //	/spin  /panic  /trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //
 // These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
-// /crumbs, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other path
-// echoes the request.
+// /crumbs, /collect, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other
+// path echoes the request.
 //
 // START=panic, spin or hog spoils the warm-up, START=bad-clone the after-clone
 // hook, and START=holes leaves a heap full of small gaps.
@@ -50,7 +50,7 @@ var misdeeds = map[string]func(){
 	"panic":   func() { panic("on purpose") },
 	"trap":    func() { *(*byte)(unsafe.Add(unsafe.Pointer(&requests), 3<<30)) = 1 },
 	"exit":    func() { os.Exit(3) },
-	"recurse": func() { recurse(0) },
+	"recurse": func() { requests = recurse(0) },
 	"flood": func() {
 		for range 2000 {
 			fmt.Println(strings.Repeat("x", 4000))
@@ -66,7 +66,12 @@ var misdeeds = map[string]func(){
 	},
 }
 
-func recurse(depth int) int { return recurse(depth+1) + 1 }
+func recurse(depth int) int {
+	if depth < 0 {
+		return 0
+	}
+	return recurse(depth+1) + 1
+}
 
 func init() {
 	if misdeed := misdeeds[os.Getenv("START")]; misdeed != nil {
@@ -102,12 +107,11 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)
 		fmt.Fprintln(w, stats.NumGC, stats.Sys)
+	case "collect":
+		debug.SetGCPercent(10)
 	case "garbage":
-		if r.FormValue("collect") != "" {
-			debug.SetGCPercent(10)
-		}
 		for range number("kb") {
-			garbage = append(make([]byte, 0, 1<<10), 1)
+			garbage = append(make([]byte, 0, 1<<10), byte(len(garbage)))
 		}
 	case "crumbs":
 		for range 8192 {
