@@ -169,8 +169,10 @@ func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
 	}
 	cmd := exec.CommandContext(ctx, r.Binary, "lab", "load")
 	cmd.Stderr = os.Stderr
-	// Ctrl-C is for the harness to handle. The generator ends with its input.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	// Where the kernel shares CPU between sessions (autogroup), a session of its
+	// own keeps the fleet's hundreds of threads from starving the generator's
+	// one. It needs no signal from the terminal, since it ends with its input.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	generator, err := load.Launch(cmd, job)
 	if err != nil {
 		return nil, err

@@ -79,9 +79,12 @@ func (m *cpuMeter) read(groups []int) cpuReading {
 // since returns seconds by kind of process, and how busy the machine was.
 func (r cpuReading) since(earlier cpuReading) (seconds map[string]float64, busyPct float64) {
 	seconds = map[string]float64{}
+	others := r.busy - earlier.busy
 	for kind, ticks := range r.byKind {
 		seconds[kind] = float64(ticks-earlier.byKind[kind]) / ticksPerSecond
+		others -= ticks - earlier.byKind[kind]
 	}
+	seconds["other"] = float64(max(0, others)) / ticksPerSecond // whatever else the machine did
 	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
 }
 

@@ -18,9 +18,11 @@ func ThisMachine() Machine {
 	var info unix.Sysinfo_t
 	unix.Sysinfo(&info)
 	memory := uint64(info.Totalram) * uint64(info.Unit)
-	text, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-		memory = min(memory, limit)
+	for _, path := range []string{"/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"} {
+		text, _ := os.ReadFile(path)
+		if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			memory = min(memory, limit)
+		}
 	}
 	return Machine{Cores: runtime.GOMAXPROCS(0), MemoryMB: int(memory >> 20)}
 }
