@@ -45,7 +45,9 @@ func (w *world) offerLoad(stop func() bool) {
 		w.advance(w.zero + arrival.Due)
 		w.unscored++
 		w.functions[arrival.Function].step(w.sites[arrival.Site]).offered++
-		w.sendAttempt(&buyer{Arrival: arrival})
+		b := w.spareBuyers.take()
+		*b = buyer{Arrival: arrival}
+		w.sendAttempt(b)
 	}
 }
 
@@ -123,4 +125,21 @@ func (w *world) attemptEnded(b *buyer, r result) {
 	f.stepAt(b.Due, b.Site).results[r]++
 	w.tally.Add(b.Function, b.Site, b.Due, latency, outcome)
 	w.unscored--
+	if outcome != report.Failed { // after a failure some node may still be working on it
+		w.spareBuyers = append(w.spareBuyers, b)
+	}
+}
+
+// spares are values that are done with. Using them again keeps requests in the
+// processor's cache, which bounds the simulator's speed.
+type spares[T any] []*T
+
+func (s *spares[T]) take() *T {
+	last := len(*s) - 1
+	if last < 0 {
+		return new(T)
+	}
+	spare := (*s)[last]
+	*s = (*s)[:last]
+	return spare
 }

@@ -121,7 +121,8 @@ func (v *visit) attempted(r result) {
 func (v *visit) forward(to route.Choice) {
 	d := v.here
 	c := d.peers[to.Node].conn
-	v.callee = &visit{buyer: v.buyer, origin: route.SameSite, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
+	v.callee = d.spareVisits.take()
+	*v.callee = visit{buyer: v.buyer, origin: route.SameSite, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
 	if to.Remote {
 		v.callee.origin = route.OtherSite
 		d.fn.step(d.site).exported++
@@ -138,6 +139,7 @@ func (v *visit) run() {
 	if v.ended {
 		if v.from.other.hear() && v.caller.callee == v {
 			v.caller.replied(v.worst, v.quote)
+			v.here.spareVisits = append(v.here.spareVisits, v)
 		}
 		return
 	}

@@ -57,6 +57,8 @@ type world struct {
 	flowing      bool
 	claims       []*claim
 	forks        int
+	spareBuyers  spares[buyer]
+	spareVisits  spares[visit]
 
 	tally      *report.Tally
 	seen       report.Observations
