@@ -70,6 +70,7 @@ type Fetch struct {
 	stripes int
 	began   time.Time
 	streams map[source.ConnID]*stream
+	spares  [source.MaxStripes]*spare
 	status  Status
 }
 
@@ -136,7 +137,7 @@ func (f *Fetch) Run(ctx context.Context) error {
 			if r.fatal != nil {
 				return r.fatal
 			}
-			f.tell(r)
+			f.tell(ctx, r)
 		case parents := <-f.addLazy:
 			if whole != nil {
 				f.machine.AddLazy(f.now(), parents)
@@ -173,7 +174,7 @@ func (f *Fetch) tick() {
 	f.machine.Tick(now)
 }
 
-func (f *Fetch) tell(r report) {
+func (f *Fetch) tell(ctx context.Context, r report) {
 	s, now := r.stream, f.now()
 	if f.streams[s.id] == nil {
 		return // the machine closed it first
@@ -191,6 +192,7 @@ func (f *Fetch) tell(r report) {
 	default:
 		if s.role == source.Bulk {
 			f.bulk[s.stripe].Store(s)
+			f.dialSpare(ctx, s.stripe, s.node)
 		}
 		f.machine.Accepted(now, s.id)
 	}
@@ -233,6 +235,9 @@ func (f *Fetch) open(ctx context.Context, a source.Action) {
 	}
 	if a.Role == source.Bulk {
 		s.have = make(chan int, maxQueuedRequests)
+		if ahead := f.spares[a.Stripe]; ahead != nil && ahead.node == a.Node {
+			s.spare = ahead
+		}
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	f.streams[a.Conn] = s

@@ -29,6 +29,7 @@ type stream struct {
 	ctx      context.Context
 	cancel   func()
 	giveBack func()   // the slot
+	spare    *spare   // dialled ahead for this node; may be nil
 	have     chan int // chunks that came by the lazy link, to tell a bulk parent of
 
 	// What the next sample will report.
@@ -107,7 +108,7 @@ func (s *stream) run() {
 
 func (s *stream) connect() error {
 	f := s.fetch
-	conn, err := f.client.Dial(s.ctx, s.node, s.role == source.Lazy)
+	conn, err := s.dial(s.role == source.Lazy)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"lukechampine.com/blake3"
 )
@@ -11,28 +10,13 @@ const hashSize = 32
 
 type digest = [hashSize]byte
 
-// hashStep is the most that is hashed in one call. Given 64 KiB or more at
-// once the library allocates and may fan out to goroutines, which only costs
-// CPU when chunks are already verified in parallel.
-const hashStep = 32 << 10
-
-var hashers = sync.Pool{New: func() any { return blake3.New(hashSize, nil) }}
-
 // leafHash covers the payload as it travels, so nothing unverified ever
 // reaches a decompressor.
 func leafHash(index int, c codec, payload []byte) digest {
-	h := hashers.Get().(*blake3.Hasher)
-	defer hashers.Put(h)
-	h.Reset()
-	for ; len(payload) > hashStep; payload = payload[hashStep:] {
-		h.Write(payload[:hashStep])
-	}
-	h.Write(payload)
-
 	// A leaf's input is 37 bytes and an inner node's is 64, so neither can
 	// pass for the other.
 	var leaf [hashSize + 5]byte
-	h.Sum(leaf[:0])
+	*(*digest)(leaf[:]) = blake3.Sum256(payload) // at this size it starts no goroutines
 	binary.BigEndian.PutUint32(leaf[hashSize:], uint32(index))
 	leaf[hashSize+4] = byte(c)
 	return blake3.Sum256(leaf[:])
