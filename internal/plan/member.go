@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/heat"
 )
 
 const (
@@ -20,6 +21,7 @@ type member struct {
 	schedule
 	follower     *follow.Follower
 	plannerStamp uint64
+	lastHeat     heat.Report
 	alertUntil   time.Duration
 	states       map[string]*memberFunction
 }
@@ -41,6 +43,13 @@ func (m *member) function(name string) *memberFunction {
 	return f
 }
 
+// typical is a guess at a node whose heat has never arrived: like this one, but empty.
+func (m *member) typical() heat.Report {
+	guess := m.lastHeat
+	guess.FreeRoom, guess.FreeSlots, guess.Streams = guess.Room, guess.Slots, 0
+	return guess
+}
+
 func (m *member) wake(now time.Duration) {
 	m.alertUntil = now + staysAlert
 	m.hurry(now)
@@ -53,6 +62,9 @@ func (m *member) stir(now time.Duration) {
 
 func (m *member) report(now time.Duration, seen Observation) {
 	report := &Report{Heat: seen.Heat, Functions: make([]NodeReport, len(seen.Functions))}
+	if seen.Heat != nil {
+		m.lastHeat = *seen.Heat
+	}
 	busy := now < m.alertUntil
 	for i, local := range seen.Functions {
 		f := m.function(local.Function)
@@ -88,8 +100,12 @@ func (m *member) report(now time.Duration, seen Observation) {
 }
 
 func (m *member) hearOrders(now time.Duration, from string, orders *Orders) {
+	before := m.follower.Leader()
 	if !m.follower.Heard(now, from, orders.Next) {
 		return
+	}
+	if from != before {
+		m.wake(now)
 	}
 	m.plannerStamp = orders.HoldStamp
 	for _, order := range orders.Functions {

@@ -62,7 +62,7 @@ func (p *planner) function(name string) *siteFunction {
 func (p *planner) hearReport(now time.Duration, from string, report *Report) {
 	n := p.nodes[from]
 	if n == nil {
-		n = &nodeState{name: from, heatAt: now - time.Minute}
+		n = &nodeState{name: from, heat: p.member.typical(), heatAt: now - time.Minute}
 		p.nodes[from] = n
 	}
 	if n.report == nil || report.Next < n.report.Next || gainedImage(n.report, report) {
@@ -111,18 +111,20 @@ func (p *planner) reportSoon(now time.Duration) {
 }
 
 func (p *planner) step(now time.Duration) {
-	// If this node was held up, its members only seem to have been silent.
-	stalled := p.last > 0 && now > p.due+siteSlack/2
+	if p.last > 0 && now > p.due+siteSlack/2 {
+		p.since = now // this node was held up, so its members only seem to be silent
+	}
 	period := idlePeriod
 	var live []*nodeState
 	for _, name := range p.fleet.nodes[p.site] {
 		n := p.nodes[name]
-		if n != nil && stalled {
-			n.heardAt += now - max(p.due, n.heardAt)
-		}
-		if n != nil && now <= n.heardAt+n.report.Next+siteSlack {
+		switch {
+		case n != nil && now <= n.heardAt+n.report.Next+siteSlack:
 			live = append(live, n)
 			period = min(period, n.report.Next)
+		case now < p.since+plannerWarmUp:
+			// Call back those that have gone over to a stand-in.
+			p.send(now, name, &Message{Orders: &Orders{Beat: Beat{Next: sitePeriod}}})
 		}
 	}
 	warm := len(live) == len(p.fleet.nodes[p.site]) || now >= p.since+plannerWarmUp

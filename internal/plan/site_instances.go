@@ -189,7 +189,7 @@ func (p *planner) stepDown(now time.Duration) {
 
 func (s *survey) obstacle(wanted int) string {
 	if rights := s.total(func(n *surveyed) int { return n.Rights }); rights < wanted {
-		return fmt.Sprintf("the site could get only %d of the function's %d quota rights", rights, s.fn.Quota)
+		return fmt.Sprintf("the function's quota is %d, and the site has %d of those rights", s.fn.Quota, rights)
 	}
 	if room := s.total(func(n *surveyed) int { return n.room }); room < wanted {
 		return fmt.Sprintf("the site's reachable nodes have room for only %d", room)

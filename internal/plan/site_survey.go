@@ -107,11 +107,7 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 		n := &nodes[len(nodes)-1]
 		s.members = append(s.members, n)
 		s.notePending(n)
-		// Heat may be old, but what the node says it can run is a reply.
-		n.room = max(r.Limit, min(state.heat.Room, r.Live+state.heat.FreeRoom))
-		if r.Limit < r.Rights && now-state.heatAt > siteSlack {
-			n.room = r.Limit
-		}
+		n.room = state.roomFor(now, r)
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		if r.Service > 0 {
 			s.service += r.Service * time.Duration(r.Ready+1)
@@ -131,6 +127,19 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 		s.activeAt = now
 	}
 	return s
+}
+
+// roomFor is the instances of a function that the node has room for. When heat
+// is old, a node that has the image corrects it by saying what it can run.
+func (n *nodeState) roomFor(now time.Duration, r *NodeReport) int {
+	room := min(n.heat.Room, r.Live+n.heat.FreeRoom)
+	switch {
+	case now-n.heatAt <= siteSlack || r.Copy == None:
+		return room
+	case r.Limit < r.Rights:
+		return r.Limit
+	}
+	return max(room, r.Limit)
 }
 
 // orderLasts is how long an unconfirmed fetch is repeated before it is planned anew.

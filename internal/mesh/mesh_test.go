@@ -1,0 +1,93 @@
+package mesh
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+)
+
+// connect returns a mesh that is connected, over TCP, to whatever accept does.
+func connect(t *testing.T, accept func(net.Conn)) *Mesh {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			accept(conn)
+		}
+	}()
+	m := New(Config{Dial: func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }})
+	t.Cleanup(m.Close)
+	if _, err := m.Call("peer", time.Minute); !errors.Is(err, ErrNotSent) {
+		t.Fatalf("a call with no connection gave %v", err)
+	}
+	for m.Send("peer", []byte("hello")); m.conn("peer") == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	return m
+}
+
+func TestEachCallGetsItsOwnReply(t *testing.T) {
+	notes := make(chan string, 1)
+	server := New(Config{
+		Note:  func(_ string, payload []byte) { notes <- string(payload) },
+		Serve: func(_ string, payload []byte) []byte { return bytes.ToUpper(payload) },
+	})
+	defer server.Close()
+	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
+	if note := <-notes; note != "hello" {
+		t.Fatalf("the note sent while dialling arrived as %q", note)
+	}
+	var calls sync.WaitGroup
+	for i := range 500 {
+		calls.Go(func() {
+			reply, err := m.Call("peer", time.Minute, []byte("call "), fmt.Append(nil, i))
+			if want := fmt.Sprint("CALL ", i); err != nil || string(reply) != want {
+				t.Errorf("got %q, %v; want %q", reply, err, want)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func TestASlowFunctionIsNotADeadNode(t *testing.T) {
+	server := New(Config{Note: func(string, []byte) {}, Serve: func(string, []byte) []byte {
+		time.Sleep(deadAfter + time.Second)
+		return nil
+	}})
+	defer server.Close()
+	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
+	if _, err := m.Call("peer", time.Minute); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCallsToASilentPeerEnd(t *testing.T) {
+	for name, accept := range map[string]func(net.Conn){
+		"it reads":     func(conn net.Conn) { io.Copy(io.Discard, conn) },
+		"it is frozen": func(conn net.Conn) { t.Cleanup(func() { conn.Close() }) },
+	} {
+		m := connect(t, accept)
+		if _, err := m.Call("peer", time.Hour, make([]byte, 32<<20)); !errors.Is(err, ErrNoReply) || m.Usable("peer") {
+			t.Errorf("%s: got %v, and usable is %v", name, err, m.Usable("peer"))
+		}
+	}
+}
+
+func FuzzFrame(f *testing.F) {
+	f.Add(appendFrame(nil, kindCall, 7, []byte("payload")))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if got, err := readFrame(bufio.NewReader(bytes.NewReader(b))); err == nil && !bytes.HasPrefix(b, appendFrame(nil, got.kind, got.id, got.payload)) {
+			t.Fatalf("%x was read as %+v", b, got)
+		}
+	})
+}

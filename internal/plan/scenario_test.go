@@ -1,0 +1,288 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/heat"
+)
+
+// The scenarios in testdata run real agents on toy nodes: messages and local
+// forks take a millisecond, and an image takes toyTransfer. Run with -rewrite
+// to turn a change of behaviour into a diff.
+//
+//	fleet sites=(4,4) quota=N holders=(a0,b0)   nodes are a0, a1... b0...
+//	load SITE rps=N [over=1s]                    ramp to that rate
+//	hold N [mode=lazy] [via=NODE]
+//	run DURATION                                 prints what was placed and ended
+//	kill|revive|stale-heat|fill-slots|fill-room NODE...
+//	show
+func TestScenarios(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		var w *toyFleet
+		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
+			if d.Cmd == "fleet" {
+				w = newToyFleet(t, d)
+				w.run(3 * time.Second)
+				return ""
+			}
+			return w.command(t, d)
+		})
+	})
+}
+
+const (
+	toyTransfer = 400 * time.Millisecond
+	toyRoom     = 8
+)
+
+type toyFleet struct {
+	now     time.Duration
+	nodes   []*toyNode
+	mail    []toyLetter
+	ramps   map[string]toyRamp
+	history strings.Builder
+}
+
+type toyLetter struct {
+	from string
+	Envelope
+}
+
+type toyRamp struct {
+	from, to     float64
+	began, lasts time.Duration
+}
+
+func (r toyRamp) at(now time.Duration) float64 {
+	return r.from + (r.to-r.from)*min(1, float64(now-r.began+1)/float64(r.lasts+1))
+}
+
+type toyNode struct {
+	*Agent
+	local               Local
+	entered             float64
+	wholeAt             time.Duration
+	target, room, slots int
+	dead, staleHeat     bool
+}
+
+func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
+	var sizes []int
+	var holders []string
+	fn := &Function{Name: "f", Snapshot: "v1", ImageBytes: 600 << 20, WireBytes: 500 << 20, Idle: 5 * time.Second}
+	d.ScanArgs(t, "sites", &sizes)
+	d.ScanArgs(t, "holders", &holders)
+	d.ScanArgs(t, "quota", &fn.Quota)
+	fn.Publishers, fn.Minted = holders, fn.Quota
+	siteOf := map[string]string{}
+	var names []string
+	for i, size := range sizes {
+		for j := range size {
+			names = append(names, fmt.Sprintf("%c%d", 'a'+i, j))
+			siteOf[names[len(names)-1]] = string(rune('a' + i))
+		}
+	}
+	w, fleet := &toyFleet{ramps: map[string]toyRamp{}}, NewFleet(siteOf)
+	for i, name := range names {
+		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16}
+		n.SetFunctions([]*Function{fn})
+		n.local = Local{Function: fn.Name, Snapshot: fn.Snapshot}
+		if slices.Contains(holders, name) {
+			n.local.Copy = Whole
+		}
+		w.nodes = append(w.nodes, n)
+	}
+	w.node(holders[0]).local.Rights = fn.Quota
+	return w
+}
+
+func (w *toyFleet) node(name string) *toyNode {
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *toyNode) bool { return n.self == name })]
+}
+
+func (w *toyFleet) command(t *testing.T, d *datadriven.TestData) string {
+	first := ""
+	if len(d.CmdArgs) > 0 {
+		first = d.CmdArgs[0].Key
+	}
+	switch d.Cmd {
+	case "load":
+		ramp := toyRamp{from: w.ramps[first].at(w.now), began: w.now}
+		d.ScanArgs(t, "rps", &ramp.to)
+		d.MaybeScanArgs(t, "over", &ramp.lasts)
+		w.ramps[first] = ramp
+	case "hold":
+		hold, via := Hold{Function: "f", Order: int64(w.now), Remaining: 10 * time.Second}, w.nodes[0].self
+		fmt.Sscan(first, &hold.Instances)
+		d.MaybeScanArgs(t, "mode", &hold.Mode)
+		d.MaybeScanArgs(t, "via", &via)
+		w.node(via).Hold(w.now, hold)
+	case "run":
+		duration, err := time.ParseDuration(first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return w.run(duration)
+	case "show":
+		return w.show()
+	default:
+		for _, arg := range d.CmdArgs {
+			w.node(arg.Key).suffer(t, d.Cmd)
+		}
+	}
+	return ""
+}
+
+func (n *toyNode) suffer(t *testing.T, fault string) {
+	switch fault {
+	case "kill", "revive":
+		n.dead = fault == "kill"
+	case "stale-heat":
+		n.staleHeat = true
+	case "fill-slots":
+		n.slots = 0
+	case "fill-room":
+		n.room = 0
+	default:
+		t.Fatalf("unknown command %q", fault)
+	}
+}
+
+func (w *toyFleet) run(duration time.Duration) string {
+	w.history.Reset()
+	for began := w.now; w.now < began+duration; w.now += time.Millisecond {
+		mail := w.mail
+		w.mail = nil
+		for _, letter := range mail {
+			if to := w.node(letter.To); !to.dead {
+				message, _ := Decode(Encode(letter.Message))
+				to.Receive(w.now, letter.from, message)
+			}
+		}
+		for _, n := range w.nodes {
+			if !n.dead {
+				w.step(n, w.now-began)
+			}
+		}
+	}
+	return w.history.String()
+}
+
+func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
+	l := &n.local
+	rate := w.ramps[n.site].at(w.now) / float64(len(n.fleet.nodes[n.site]))
+	if rate > 0 && !n.member.function("f").entry.Observe(0, 0).Active() {
+		n.Wake(w.now)
+	}
+	n.entered += rate / 1000
+	if l.Copy == Arriving && w.now >= n.wholeAt {
+		l.Copy, l.Parents = Whole, nil
+	}
+	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights, n.room)
+	l.Capacity = l.Limit * btoi(l.Serving)
+	l.Ready = min(n.target, l.Capacity)
+	l.Live, l.Service = l.Ready, 3*time.Millisecond*time.Duration(btoi(l.Ready > 0))
+	if w.now >= n.Due() {
+		n.Tick(w.now, func() Observation {
+			seen := Observation{Functions: []Local{*l}}
+			if !n.staleHeat {
+				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: 4 << 30}
+			}
+			return seen
+		})
+	}
+	actions := n.Take()
+	for _, envelope := range actions.Send {
+		w.mail = append(w.mail, toyLetter{n.self, envelope})
+	}
+	for _, order := range actions.Orders {
+		w.obey(n, order, elapsed)
+	}
+	for _, e := range actions.Events {
+		switch e.Kind {
+		case event.Placed:
+			fmt.Fprintf(&w.history, "%6v %s places %s, %s from %v\n", elapsed, n.self, e.Node, e.Mode, e.Why.Parents)
+		case event.ScaleOutFailed:
+			fmt.Fprintf(&w.history, "%6v %s fails a scale-out to %d: %s\n", elapsed, n.self, e.Wanted, e.Reason)
+		}
+	}
+}
+
+func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
+	l := &n.local
+	n.target = order.Instances
+	switch {
+	case order.Fetch == nil || l.Copy != None:
+	case n.room == 0:
+		fmt.Fprintf(&w.history, "%6v %s refuses\n", elapsed, n.self)
+		n.Refuse(w.now, "f", "no room")
+	default:
+		l.Copy, n.wholeAt = Arriving, w.now+toyTransfer
+		for _, lineage := range order.Fetch.Feed.Stripes {
+			l.Parents = append(l.Parents, lineage[0])
+		}
+	}
+	for _, to := range w.nodes {
+		if count := min(order.Give[to.self], l.Rights-l.Live); count > 0 {
+			l.Rights, to.local.Rights = l.Rights-count, to.local.Rights+count
+		}
+	}
+}
+
+// show prints each node as instances/rights, with * if it has the image.
+func (w *toyFleet) show() string {
+	var b strings.Builder
+	for i, n := range w.nodes {
+		switch {
+		case n.dead:
+			fmt.Fprintf(&b, "%s:dead", n.self)
+		default:
+			fmt.Fprintf(&b, "%s:%d/%d%s", n.self, n.local.Ready, n.local.Rights, strings.Repeat("*", btoi(n.local.Serving)))
+		}
+		if i+1 < len(w.nodes) && w.nodes[i+1].site == n.site {
+			b.WriteString(" ")
+		} else {
+			fmt.Fprintf(&b, " (planner %s)\n", n.Planner())
+		}
+	}
+	return b.String()
+}
+
+// FuzzMessage gives whatever decodes to a member, a planner and the lead.
+func FuzzMessage(f *testing.F) {
+	build := func(t testing.TB) *toyFleet {
+		return newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+			{Key: "sites", Vals: []string{"2", "2"}}, {Key: "holders", Vals: []string{"a0"}}, {Key: "quota", Vals: []string{"16"}},
+		}})
+	}
+	w := build(f)
+	w.node("a0").Hold(0, Hold{Function: "f", Order: 1, Instances: 12, Remaining: time.Second})
+	for range 100 {
+		w.run(time.Millisecond)
+		for _, letter := range w.mail {
+			f.Add(Encode(letter.Message))
+		}
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		message, err := Decode(payload)
+		if err != nil {
+			return
+		}
+		w := build(t)
+		w.run(100 * time.Millisecond)
+		for _, n := range w.nodes {
+			for _, from := range w.nodes {
+				n.Receive(w.now, from.self, message)
+			}
+		}
+		w.run(100 * time.Millisecond)
+	})
+}

@@ -1,0 +1,55 @@
+package tree
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestStripedOverloadsNobodyAndHasNoCycles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		r := Request{
+			Stripes: rapid.IntRange(1, 8).Draw(t, "stripes"), Transfer: time.Second,
+			Hop: func(string, string) time.Duration { return time.Microsecond },
+		}
+		for i := range rapid.IntRange(0, 3).Draw(t, "sources") {
+			r.Sources = append(r.Sources, Member{Name: fmt.Sprint("source", i)})
+		}
+		for i := range rapid.IntRange(1, 60).Draw(t, "joiners") {
+			r.Joiners = append(r.Joiners, Member{Name: fmt.Sprint("joiner", i)})
+		}
+		grown, streams := Striped(r), map[string]int{}
+		for stripe, edges := range grown {
+			attached := []string{Outside, "source0", "source1", "source2"}
+			for _, edge := range edges {
+				for _, elder := range grown.Lineage(stripe, edge.Child) {
+					if !slices.Contains(attached, elder) {
+						t.Fatalf("%s may wait on %s, which was attached after it", edge.Child, elder)
+					}
+				}
+				attached = append(attached, edge.Child)
+				streams[edge.Parent]++
+			}
+			if len(edges) != len(r.Joiners) {
+				t.Fatalf("stripe %d reaches %d of %d joiners", stripe, len(edges), len(r.Joiners))
+			}
+		}
+		for name, count := range streams {
+			if count > r.Stripes {
+				t.Fatalf("%q sends %d streams, which is more than one image of %d", name, count, r.Stripes)
+			}
+		}
+	})
+}
+
+func TestOrphansFormAChain(t *testing.T) {
+	grown := Tree{{{"root", "parent"}, {"parent", "a"}, {"parent", "b"}, {"parent", "c"}}}
+	for child, want := range map[string][]string{"a": {"parent", "root"}, "b": {"parent", "a", "root"}, "c": {"parent", "b", "root"}} {
+		if got := grown.Lineage(0, child); !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", child, got, want)
+		}
+	}
+}
