@@ -235,12 +235,13 @@ func (l *loop) obey(f *function, order plan.Order) {
 }
 
 func (l *loop) fetch(f *function, feed source.Feed) {
-	l.reserve.Release(image.Footprint(f.record.Snapshot))
 	var refusal string
 	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
 		refusal = "the node has no room"
 	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
 		refusal = err.Error()
+	} else {
+		l.reserve.Release(image.Footprint(f.record.Snapshot))
 	}
 	if refusal != "" {
 		l.agent.Refuse(l.now(), f.name, refusal)

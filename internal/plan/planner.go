@@ -65,7 +65,7 @@ func (p *planner) hearReport(now time.Duration, from string, report *Report) {
 		n = &nodeState{name: from, heat: p.member.typical(), heatAt: now - time.Minute}
 		p.nodes[from] = n
 	}
-	if n.report == nil || report.Next < n.report.Next || gainedImage(n.report, report) {
+	if n.report == nil || report.Next < n.report.Next || pressing(n.report, report) {
 		p.reportSoon(now)
 	}
 	n.report, n.heardAt = report, now
@@ -75,10 +75,11 @@ func (p *planner) hearReport(now time.Duration, from string, report *Report) {
 	p.within(now, report.Next)
 }
 
-func gainedImage(before, after *Report) bool {
+// pressing reports whether a node has gained an image, or refused one.
+func pressing(before, after *Report) bool {
 	for i := range min(len(before.Functions), len(after.Functions)) {
-		if before.Functions[i].Capacity == 0 && after.Functions[i].Capacity > 0 ||
-			before.Functions[i].Slow && !after.Functions[i].Slow {
+		was, is := &before.Functions[i], &after.Functions[i]
+		if was.Capacity == 0 && is.Capacity > 0 || was.Slow && !is.Slow || was.Refusal == "" && is.Refusal != "" {
 			return true
 		}
 	}
