@@ -63,9 +63,11 @@ func BenchmarkJoin(b *testing.B) {
 			b.ReportMetric((nodes+etcds).Seconds()/3, "join-cpu-s/voter")
 			const idle = 5 * time.Second
 			time.Sleep(idle)
-			_, etcdsLater := c.cpu()
+			own = ownCPU() - own
+			nodesLater, etcdsLater := c.cpu()
+			b.ReportMetric(100*float64(nodesLater-nodes)/float64(idle)/3, "idle-cpu-%/voter-node")
 			b.ReportMetric(100*float64(etcdsLater-etcds)/float64(idle)/3, "idle-cpu-%/etcd")
-			b.ReportMetric(100*float64(ownCPU()-own)/float64(idle)/float64(size), "idle-cpu-%/client")
+			b.ReportMetric(100*float64(own)/float64(idle)/float64(size), "idle-cpu-%/client")
 		})
 	}
 }

@@ -58,7 +58,7 @@ func runNodeProcess(text string) error {
 		return err
 	}
 	fmt.Println("open")
-	for leads := false; c.Err() == nil; time.Sleep(50 * time.Millisecond) {
+	for leads := false; c.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if leads != c.IsLeader() {
 			leads = !leads
 			fmt.Println("leads", leads)
@@ -135,11 +135,18 @@ func newCluster(t testing.TB, voters int, rtt time.Duration, clients ...string) 
 // freeAddr uses a loopback address of its own, so that nothing takes the port
 // while its node is down.
 func freeAddr(t testing.TB) string {
-	l, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
-	must(t, err)
-	defer l.Close()
-	return l.Addr().String()
+	for {
+		l, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254)))
+		must(t, err)
+		l.Close()
+		if _, taken := usedPorts.LoadOrStore(l.Addr().(*net.TCPAddr).Port, true); !taken {
+			return l.Addr().String()
+		}
+	}
 }
+
+// The link model tells nodes apart by port.
+var usedPorts sync.Map
 
 func (c *cluster) start() *cluster {
 	c.t.Helper()

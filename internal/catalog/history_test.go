@@ -254,9 +254,10 @@ func TestLedgerIsLinearizableUnderFaults(t *testing.T) {
 	defer workers.Wait()
 	defer stop.Store(true)
 	var nodes []client
-	for me, name := range ledgerNodes[:drifter] {
-		node := c.join(name)
-		nodes = append(nodes, node)
+	for _, name := range ledgerNodes[:drifter] { // the model takes these for members from the start
+		nodes = append(nodes, c.join(name))
+	}
+	for me, node := range nodes {
 		workers.Go(func() { h.work(node, me, rand.New(rand.NewPCG(*historySeed, uint64(me))), &stop) })
 	}
 	workers.Go(func() { h.drift(c, nodes[0], &stop) })

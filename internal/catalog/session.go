@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -23,6 +24,8 @@ const (
 	// A server that is frozen or has lost its leader is left within
 	// probeInterval + minPatience. gRPC's own keepalive needs 10 s at least.
 	probeInterval = 500 * time.Millisecond
+	// electionPause lets an election finish before a leaderless server is left.
+	electionPause = 300 * time.Millisecond
 	// Patience doubles with each session that fails young, so that a fleet does
 	// not bury slow servers under reconnections.
 	minPatience = time.Second
@@ -42,6 +45,9 @@ type session struct {
 	patience time.Duration // the longest wait for one answer
 	life     context.Context
 	end      context.CancelCauseFunc
+	// term ends when a new leader is noticed. Requests then start again, since
+	// etcd says nothing of those that it had passed on to the old one.
+	term atomic.Pointer[context.Context]
 }
 
 // currentSession hands the working session to those who wait for one.
@@ -138,6 +144,7 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	s := &session{patience: patience}
 	s.life, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.life))
 	defer s.end(nil)
+	endTerm := s.beginTerm()
 	seen := c.current.furthest()
 	ctx, cancel := context.WithTimeout(s.life, patience)
 	defer cancel()
@@ -160,28 +167,41 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	c.current.set(s, nil)
 
 	var prober sync.WaitGroup
-	prober.Go(func() { s.end(s.probe()) })
+	prober.Go(func() { s.end(s.probe(first.Header.RaftTerm, endTerm)) })
 	s.end(c.follow(s))
 	prober.Wait()
 	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.life))
 }
 
-// probe returns when the server is silent or has no leader. It asks for no
-// quorum, so that its cost to the leader does not grow with the fleet.
-func (s *session) probe() error {
-	ticker := time.NewTicker(probeInterval)
-	defer ticker.Stop()
-	for {
+func (s *session) beginTerm() (end func()) {
+	term, end := context.WithCancel(s.life)
+	s.term.Store(&term)
+	return end
+}
+
+// probe returns when the server is silent or stays without a leader. It asks
+// for no quorum, so that its cost to the leader does not grow with the fleet.
+func (s *session) probe(term uint64, endTerm func()) error {
+	for wait := probeInterval; ; {
 		select {
 		case <-s.life.Done():
 			return nil
-		case <-ticker.C:
+		case <-time.After(wait):
 		}
 		ctx, cancel := context.WithTimeout(s.life, s.patience)
-		_, err := s.kv.Get(ctx, root, clientv3.WithSerializable(), clientv3.WithCountOnly())
+		response, err := s.kv.Get(ctx, root, clientv3.WithSerializable(), clientv3.WithCountOnly())
 		cancel()
+		if errors.Is(err, rpctypes.ErrNoLeader) && wait == probeInterval {
+			wait = electionPause
+			continue
+		}
 		if err != nil {
 			return err
+		}
+		if wait = probeInterval; response.Header.RaftTerm != term {
+			endOld := endTerm
+			term, endTerm = response.Header.RaftTerm, s.beginTerm()
+			endOld()
 		}
 	}
 }
@@ -189,9 +209,9 @@ func (s *session) probe() error {
 // commit sends a transaction once. One that gets no answer ends the session:
 // the server may hear its leader and yet be unable to reach it.
 func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
-	timer := time.AfterFunc(s.patience*3/2, func() { s.end(errors.New("a request got no answer")) })
+	timer := time.AfterFunc(2*s.patience, func() { s.end(errors.New("a request got no answer")) })
 	defer timer.Stop()
-	attempt, cancel := context.WithCancel(s.life)
+	attempt, cancel := context.WithCancel(*s.term.Load())
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	return s.kv.Txn(attempt).If(conditions...).Then(then...).Else(otherwise...).Commit()

@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -158,12 +159,20 @@ func BenchmarkStream(b *testing.B) {
 			}()
 			message := make([]byte, 256<<10)
 			b.SetBytes(int64(len(message)))
+			before := cpuTime()
 			for b.Loop() {
 				_, err := dialled.Write(message)
 				must(b, err)
 			}
+			b.ReportMetric((cpuTime()-before).Seconds()/float64(b.N*len(message))*1e9, "cpu-s/GB")
 		})
 	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func BenchmarkHandshake(b *testing.B) {

@@ -28,7 +28,7 @@ import (
 const (
 	// A silent leader is replaced after 0.5 to 1 s, which is eight round trips
 	// at least between the furthest sites.
-	heartbeatMs = 50
+	heartbeatMs = 100
 	electionMs  = 500
 
 	quotaBytes = 1 << 30
