@@ -120,6 +120,9 @@ func (c *census) outlets(s *counted, hold Hold) []string {
 		joining = max(joining, 1)
 	}
 	outlets := slices.Concat(s.Arriving, doors[:min(len(doors), int(joining))])
+	if c.policy.Outlets != nil {
+		outlets = c.policy.Outlets(s.Holders, s.Arriving, doors)
+	}
 	if len(outlets) == 0 {
 		outlets = s.Holders
 	}

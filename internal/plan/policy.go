@@ -32,6 +32,10 @@ type Policy struct {
 	// Mode chooses between a lazy and a full fork, and says why.
 	Mode func(ModeFacts) (lazy bool, why string)
 
+	// Outlets, if set, names the nodes that send a site's image to other sites,
+	// given those that hold it, are receiving it, and will get it next.
+	Outlets func(holders, arriving, next []string) []string
+
 	// Amend, if set, has the last word on a node's feed.
 	Amend func(node string, feed source.Feed, publishers []string) source.Feed
 }

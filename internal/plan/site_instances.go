@@ -32,7 +32,7 @@ func (s *survey) size() {
 		return s.policy.Staff(load.Forecast(ahead) * s.service.Seconds())
 	}
 	room := s.total(func(n *surveyed) int { return n.room })
-	s.want = s.steady.Update(s.now, min(staffFor(reactionTime+s.startTime), float64(room)))
+	s.want = s.steady.Update(s.now, min(staffFor(reactionTime+s.startTime), float64(room)), s.startTime)
 	if s.now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}

@@ -37,7 +37,7 @@ func TestNoiseIsNotARamp(t *testing.T) {
 	for _, rate := range []float64{30, 300, 30_000} {
 		rising, steps := 0, 0
 		replay(time.Minute, func(float64) float64 { return rate }, func(now time.Duration, trend Trend) {
-			if steps++; now > 3*time.Second && trend.Slope() > 0 {
+			if steps++; trend.Slope() > 0 {
 				rising++
 			}
 		})
@@ -51,7 +51,7 @@ func TestSteadyDoesNotFlap(t *testing.T) {
 	var steady Steady
 	last, changes := 0, 0
 	replay(time.Minute, func(float64) float64 { return 5000 }, func(now time.Duration, trend Trend) {
-		count := steady.Update(now, trend.Forecast(0)*0.004)
+		count := steady.Update(now, trend.Forecast(0)*0.004, 0)
 		if count != last && now > 6*time.Second {
 			changes++
 		}
@@ -60,9 +60,7 @@ func TestSteadyDoesNotFlap(t *testing.T) {
 	if changes > 10 {
 		t.Errorf("the count changed %d times in a minute of steady load", changes)
 	}
-	steady.Update(time.Minute, 0)
-	steady.Update(time.Minute+patience, 0)
-	if count := steady.Update(time.Minute+2*patience, 0); count != 0 {
+	if count := steady.Update(time.Minute+time.Second, 0, 0); count != 0 {
 		t.Errorf("%d instances are kept for no load", count)
 	}
 }

@@ -5,33 +5,42 @@ import (
 	"time"
 )
 
-const (
-	// patience is how long need must stay low before a count shrinks.
-	patience = 2 * time.Second
-	// slack is how far below the count it must stay, beyond one instance.
-	slack = 0.03
-)
+// A count shrinks once need has stayed below one instance fewer, by some margin,
+// for some time. Noise passes neither test; a real fall passes the second soon.
+var falls = [...]struct {
+	margin   float64
+	patience time.Duration
+}{
+	{0.03, 2 * time.Second},
+	{0.20, 200 * time.Millisecond},
+}
 
 // Steady turns a noisy need into a whole number that rises at once and falls
 // only after a while, so that instances do not flap. Its zero value is ready
 // to use.
 type Steady struct {
-	count    int
-	lowSince time.Duration // the last time that need justified count
-	lowPeak  float64       // the highest need since then
+	count int
+	lows  [len(falls)]struct {
+		since time.Duration
+		peak  float64 // the highest need since then
+	}
 }
 
 // Update takes the present need, in instances, and returns the count to keep.
-func (s *Steady) Update(now time.Duration, need float64) int {
-	if need > float64(s.count-1)*(1-slack) {
-		s.count = max(s.count, int(math.Ceil(need)))
-		s.lowSince, s.lowPeak = now, 0
-		return s.count
-	}
-	s.lowPeak = max(s.lowPeak, need)
-	if now-s.lowSince >= patience {
-		s.count = int(math.Ceil(s.lowPeak))
-		s.lowSince, s.lowPeak = now, 0
+// The longer an instance takes to start, the longer one is kept.
+func (s *Steady) Update(now time.Duration, need float64, startTime time.Duration) int {
+	s.count = max(s.count, int(math.Ceil(need)))
+	for i, fall := range falls {
+		low := &s.lows[i]
+		low.peak = max(low.peak, need)
+		isLow := need <= float64(s.count-1)*(1-fall.margin)
+		if isLow && now-low.since < fall.patience+4*startTime {
+			continue
+		}
+		if isLow {
+			s.count = min(s.count, int(math.Ceil(low.peak)))
+		}
+		low.since, low.peak = now, 0
 	}
 	return s.count
 }

@@ -54,7 +54,15 @@ type Meter struct {
 	count   uint64
 	at      time.Duration
 	started bool
+
+	// When requests began after a silence, and the count then.
+	onsetAt    time.Duration
+	onsetCount uint64
 }
+
+// onset is how long the first requests after a silence are simply averaged. The
+// filters would take any steady load that begins for a very steep ramp.
+const onset = 150 * time.Millisecond
 
 // Observe takes the counter's value, at any interval, and returns the trend.
 func (m *Meter) Observe(now time.Duration, count uint64) Trend {
@@ -66,7 +74,15 @@ func (m *Meter) Observe(now time.Duration, count uint64) Trend {
 	}
 	elapsed := (now - m.at).Seconds()
 	rate := float64(count-m.count) / elapsed
+	if !m.trend.Active() {
+		m.onsetAt, m.onsetCount = max(m.at, now-onset/6), m.count
+	}
 	m.count, m.at = count, now
+	if since := now - m.onsetAt; since <= onset {
+		rate = float64(count-m.onsetCount) / max(since, onset/6).Seconds()
+		m.trend = Trend{rate, rate}
+		return m.trend
+	}
 
 	// The filters' exact response to a rate that was constant since last time.
 	steps := elapsed / smoothing.Seconds()
