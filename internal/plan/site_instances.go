@@ -88,13 +88,17 @@ func (s *survey) moveRights() {
 		return
 	}
 	equipped := max(1, len(s.where((*surveyed).equipped)))
+	evenShare := (s.prepare + equipped - 1) / equipped
+	if slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.target > n.Rights }) {
+		evenShare = 0 // an instance that is asked for comes before one that may be
+	}
 	accounts := make([]quota.Account, len(s.members))
 	byName := make(map[string]*surveyed, len(s.members))
 	for i, n := range s.members {
 		accounts[i] = quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
 		if n.equipped() {
 			accounts[i].Useful = n.room
-			accounts[i].Needed = min(n.room, max(n.target, (s.prepare+equipped-1)/equipped))
+			accounts[i].Needed = min(n.room, max(n.target, evenShare))
 		}
 		byName[n.name] = n
 	}
