@@ -41,11 +41,13 @@ type Costs struct {
 	Exit           time.Duration `yaml:"exit"`     // from a kill until the right is free
 	PrivateMB      float64       `yaml:"private_mb"`
 
-	// An image is its heap, OverheadMB of other memory and CodeMB of code. All
-	// but the heap's random bytes shrink to Packed of their size.
+	// An image is its heap, OverheadMB of other memory and CodeMB of code. The
+	// heap's compressible part shrinks to HeapPacked of its size, and the other
+	// two to RestPacked.
 	OverheadMB float64 `yaml:"overhead_mb"`
 	CodeMB     float64 `yaml:"code_mb"`
-	Packed     float64 `yaml:"packed"`
+	HeapPacked float64 `yaml:"heap_packed"`
+	RestPacked float64 `yaml:"rest_packed"`
 	// CPU time for a megabyte: on the wire to send and to receive (TLS and
 	// hashes), and in memory to unpack and to fill fresh pages.
 	SendMB    time.Duration `yaml:"send_mb"`
@@ -93,13 +95,13 @@ func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
 		Cores: 8, CrowdedWake: 500 * us,
-		GatewayCPU: 60 * us, ForwardCPU: 40 * us, InstanceCPU: 200 * us, GeneratorCPU: 30 * us,
-		HandOver: 100 * us, RequestBytes: 300, ReplyBytes: 900,
-		Fork: 3700 * us, ForkUnprepared: 13 * ms, Waiting: 2, Spawn: 10 * ms, ForkCPU: 15 * ms, Exit: 3 * ms, PrivateMB: 38,
-		OverheadMB: 8, CodeMB: 12, Packed: 0.3,
-		SendMB: 400 * us, ReceiveMB: 600 * us, UnpackMB: 700 * us, FillMB: 500 * us, FetchThreads: 8,
-		HotChunks: 60, Fault: 150 * us,
-		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6, StandingQueue: 800 * us,
+		GatewayCPU: 200 * us, ForwardCPU: 100 * us, InstanceCPU: 600 * us, GeneratorCPU: 44 * us,
+		HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
+		Fork: 3700 * us, ForkUnprepared: 13 * ms, Waiting: 2, Spawn: 10 * ms, ForkCPU: 15 * ms, Exit: 3 * ms, PrivateMB: 42,
+		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,
+		SendMB: 650 * us, ReceiveMB: 1080 * us, UnpackMB: 330 * us, FillMB: 900 * us, FetchThreads: 8,
+		HotChunks: 60, Fault: 260 * us,
+		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6, StandingQueue: 1300 * us,
 		NoteBytes: 600, NoteCPU: 30 * us,
 		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
 		Restart: 500 * ms, PublishMB: 7 * ms,
@@ -144,8 +146,8 @@ func (c Costs) validate() error {
 			return fmt.Errorf("%s must not be negative", field.Tag.Get("yaml"))
 		}
 	}
-	if c.Cores == 0 || c.FetchThreads == 0 || c.InitialWindow == 0 || c.MaxWindow < c.InitialWindow || c.Packed == 0 {
-		return fmt.Errorf("cores, fetch_threads, packed and initial_window must be above 0, and max_window at least initial_window")
+	if c.Cores == 0 || c.FetchThreads == 0 || c.InitialWindow == 0 || c.MaxWindow < c.InitialWindow || c.HeapPacked == 0 {
+		return fmt.Errorf("cores, fetch_threads, heap_packed and initial_window must be above 0, and max_window at least initial_window")
 	}
 	for _, row := range c.SiteRTTs {
 		if len(row) != len(c.SiteRTTs) {

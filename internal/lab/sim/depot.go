@@ -101,10 +101,10 @@ func (n *node) fetch(s *snapshot, feed source.Feed) error {
 		}
 		return nil
 	}
-	if free, idle := n.memory(); free+idle < s.memoryBytes {
+	if free, idle := n.memory(); free+idle < s.footprint {
 		return errNoMemory
 	}
-	n.evict(s.memoryBytes)
+	n.evict(s.footprint)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
@@ -181,8 +181,8 @@ func (n *node) memory() (free, idle float64) {
 	}
 	free -= float64(n.Scenario.Fleet.InstancesPerNode-n.freeRoom) * n.Costs.PrivateMB * 1e6
 	for _, img := range n.images {
-		if free -= img.snapshot.memoryBytes; img.idle() {
-			idle += img.snapshot.memoryBytes
+		if free -= img.snapshot.footprint; img.idle() {
+			idle += img.snapshot.footprint
 		}
 	}
 	return free, idle

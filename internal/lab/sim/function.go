@@ -43,6 +43,7 @@ type snapshot struct {
 	fn                     *function
 	memoryBytes, wireBytes float64
 	packedBytes            float64 // of memoryBytes, those that travel compressed
+	footprint              float64 // on a node, which keeps compressed chunks to pass them on
 	chunks                 int
 	codeShare              float64
 	storedOn               []string
@@ -54,15 +55,20 @@ type snapshot struct {
 func (f *function) newSnapshot() *snapshot {
 	w := f.world
 	f.versions++
-	random := float64(f.HeapMB) * f.Incompressible * 1e6
+	heap, rest := float64(f.HeapMB)*1e6, (w.Costs.OverheadMB+w.Costs.CodeMB)*1e6
 	s := &snapshot{
-		id: fmt.Sprint(f.Name, "-", f.versions), fn: f, memoryBytes: (float64(f.HeapMB) + w.Costs.OverheadMB + w.Costs.CodeMB) * 1e6,
+		id: fmt.Sprint(f.Name, "-", f.versions), fn: f, memoryBytes: heap + rest,
+		packedBytes: rest, wireBytes: heap + rest*w.Costs.RestPacked, footprint: heap + rest + rest*w.Costs.RestPacked,
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
 	}
-	s.packedBytes = s.memoryBytes - random
-	s.wireBytes = random + s.packedBytes*w.Costs.Packed
+	// Random bytes are in every chunk, and a chunk that would shrink by under an eighth stays raw.
+	if ratio := f.Incompressible + (1-f.Incompressible)*w.Costs.HeapPacked; ratio < 7.0/8 {
+		s.packedBytes += heap
+		s.wireBytes -= heap * (1 - ratio)
+		s.footprint += heap * ratio
+	}
 	s.chunks = int(math.Ceil(s.memoryBytes / chunked.ChunkSize))
-	s.codeShare = w.Costs.CodeMB * 1e6 * w.Costs.Packed / s.wireBytes
+	s.codeShare = w.Costs.CodeMB * 1e6 * w.Costs.RestPacked / s.wireBytes
 	w.snapshots = append(w.snapshots, s)
 	return s
 }
@@ -74,28 +80,25 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 		s.storedOn = append(s.storedOn, m.name)
 	}
 	f.published, f.record = s, &plan.Function{
-		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
+		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.footprint), WireBytes: int64(s.wireBytes),
 		Quota: f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
 	}
 	f.world.notifyAll()
 }
 
-// secondHome is where a snapshot's other copy goes: the nearest other site, if
-// one can be reached. It is nil if no node can.
-func (w *world) secondHome(first *machine) *machine {
-	var best *machine
-	distance := func(m *machine) time.Duration {
-		if m.site == first.site {
-			return time.Hour
+// secondHome is where a snapshot's other copy goes: any node that can be reached,
+// in another site if there is one. It is nil if no node can.
+func (w *world) secondHome(s *snapshot, first *machine) (home *machine) {
+	for _, i := range w.Scenario.Rand("second copy of " + s.id).Perm(len(w.machines)) {
+		m := w.machines[i]
+		if m == first || !m.running() && m.lives > 0 || !w.joined(first, m) {
+			continue
 		}
-		return m.roundTrip(first)
-	}
-	for _, m := range w.machines {
-		if m != first && (m.running() || m.lives == 0) && w.joined(first, m) && (best == nil || distance(m) < distance(best)) {
-			best = m
+		if home = m; m.site != first.site {
+			break
 		}
 	}
-	return best
+	return home
 }
 
 func (w *world) copyTime(s *snapshot) time.Duration {
@@ -113,7 +116,7 @@ func (w *world) publish(f *function) {
 	}
 	s := f.newSnapshot()
 	n.after(time.Duration(f.HeapMB)*w.Costs.PublishMB+w.copyTime(s), func() {
-		second := w.secondHome(n.machine)
+		second := w.secondHome(s, n.machine)
 		if second == nil {
 			failed("no second node could store it")
 			return
@@ -142,11 +145,11 @@ func (w *world) repair(f *function) {
 			img := m.node.image(s)
 			return m.stores(s) || len(kept) == 0 && img != nil && img.whole
 		})
-		if at < 0 || w.secondHome(w.machines[at]) == nil {
+		if at < 0 || w.secondHome(s, w.machines[at]) == nil {
 			w.repair(f)
 			return
 		}
-		homes := []*machine{w.machines[at], w.secondHome(w.machines[at])}
+		homes := []*machine{w.machines[at], w.secondHome(s, w.machines[at])}
 		for _, m := range homes {
 			if !m.stores(s) {
 				m.stored = append(m.stored, s)

@@ -90,6 +90,7 @@ func (n *node) dialPeer(p *peer, to *machine) {
 		}
 		here, there := &conn{node: n}, &conn{node: other}
 		here.other, there.other = there, here
+		n.conns, other.conns = append(n.conns, here), append(other.conns, there)
 		here.send(0, taskFunc(there.accept))
 		here.accept()
 	}
@@ -102,11 +103,13 @@ func (n *node) dialPeer(p *peer, to *machine) {
 }
 
 func (c *conn) accept() {
+	if c.closed {
+		return
+	}
 	n := c.node
 	p := n.peer(c.other.node.name)
 	waiting := p.waiting
 	p.conn, p.waiting, p.redial, c.heardAt = c, nil, 0, n.now
-	n.conns = append(n.conns, c)
 	for _, m := range waiting {
 		c.note(m)
 	}

@@ -191,11 +191,10 @@ func (w *world) deployAll() (publishers [][]string) {
 			f.steps = append(f.steps, make([]siteStep, len(w.sites)))
 		}
 		w.functions = append(w.functions, f)
-		homes := []*machine{w.machines[at]}
-		if second := w.secondHome(homes[0]); second != nil {
+		s, homes := f.newSnapshot(), []*machine{w.machines[at]}
+		if second := w.secondHome(s, homes[0]); second != nil {
 			homes = append(homes, second)
 		}
-		s := f.newSnapshot()
 		for _, m := range homes {
 			m.stored = append(m.stored, s)
 		}
