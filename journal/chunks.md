@@ -22,7 +22,8 @@ One node forks from a neighbour; 90% of the heap is random.
 We expected small pages to win on faults. They did not. The hot memory is sent first, so what is left is lookups at
 random places, about one fault each at any size. And a fault's time is mostly the queue behind bulk data, not its own
 bytes: 0.26 ms on bare loopback, 1.8 ms on a full 10 Gbit/s link (`BenchmarkFaultDuringBulk`). At 4 KiB the proofs alone
-add 14%. 256 KiB is as good here, but each fault would cost 2 ms more at 1 Gbit/s.
+add 14%. 256 KiB is as good here, but each fault would cost 1.5 ms more at 1 Gbit/s. (Every variant used the
+same list of hot 64 KiB chunks, which flatters the small ones' fault counts.)
 
 Laziness buys only the first moments: twenty requests in a row ended at 503 ms lazily and at 525 ms after a full fork.
 Fetching a chunk both by fault and in bulk is rare: a node faulting without pause received 1.003-1.011 images.
@@ -38,7 +39,7 @@ Fetching a chunk both by fault and in bulk is rare: a node faulting without paus
 | lz4 HC, level 1 | 430 MB | 366 ms | 1.9 s | 5.4 s | 0.24 s |
 | s2 | 471 MB | 418 ms | 2.3 s | 1.7 s | 0.40 s |
 | zstd, fastest (commit f236276) | 485 MB | 427 ms | 3.1 s | 3.3 s | 0.72 s |
-| zstd, default | about 400 MB | not run | not run | 17 s | 0.81 s |
+| zstd, default | 381 MB without the code | not run | not run | 17 s | 0.81 s |
 
 The two lz4 rows decompress alike, so the gap between their CPU figures shows the noise. On synthetic data fast zstd had
 been 60% ahead of lz4; on the real heap it is behind. Default zstd would save a tenth of the wire time, for four times
@@ -65,7 +66,7 @@ of the benchmarks. In return any chunk from anybody verifies by itself.
 
 ## Filling memory: UFFDIO_COPY
 
-One 600 MB in-memory file, 64 KiB at a time, median of three, on a quiet machine:
+One 600 MB in-memory file, 64 KiB at a time, median of three:
 
 | | 1 thread | 4 threads | CPU with 4 |
 |---|---|---|---|
@@ -92,6 +93,9 @@ mean of three, load average 4-9:
 | 12 nodes, chain, no cap | 1.20 s | 2.7 s |
 | one hop, 1 stripe (the first to run) | 0.96 s | 2.5 s |
 | from the node's own stored copy | 0.10 s | |
+
+Beside other work (load average about 40) the 10 Gbit/s chain took 1.06-1.12 s. One receiving goroutine for each stripe
+in place of two (1.03-1.08 s), or writes of 11 chunks in place of 3 (1.10 s), made no clear difference.
 
 The profile: creating pages 36%, AES-GCM 14%, copies in Go 14%, sockets 14%, hashing 9%. The largest part is the kernel
 finding and clearing pages. This VM hands free memory back to its host, which probably explains the two slow rows; we
