@@ -3,17 +3,20 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -35,7 +38,7 @@ const (
 )
 
 // randomSchedule writes a scenario: a small fleet, with a load that it has
-// ample room and quota for, and faults that all end.
+// ample room and quota for, and faults that end, but perhaps for one death.
 func randomSchedule(seed uint64) string {
 	r := rand.New(rand.NewPCG(seed, 0))
 	var sites []string
@@ -69,6 +72,9 @@ functions:
 	fmt.Fprintf(&text, "deadline_ms: 250\nscore: [%g, %g]\nevents:\n", runFor-scoredFor, runFor)
 	for range 1 + r.IntN(8) {
 		fmt.Fprintf(&text, "  - {at_s: %.2f, %s}\n", r.Float64()*faultsFor, randomEvent(r, names, nodes*room))
+	}
+	if nodes >= 6 && r.IntN(3) == 0 {
+		fmt.Fprintf(&text, "  - {at_s: %.2f, do: kill, target: %s}\n", r.Float64()*faultsFor, pick(r, "planner", "leader", "busiest-parent", "any-node"))
 	}
 	return text.String()
 }
@@ -123,40 +129,103 @@ func randomEvent(r *rand.Rand, functions []string, room int) string {
 
 func pick[T any](r *rand.Rand, options ...T) T { return options[r.IntN(len(options))] }
 
+// situations are those that the schedules exist to bring about.
+var situations = map[string]func(*world) bool{
+	"two planners in a site": func(w *world) bool {
+		planners := map[*site]bool{}
+		for n := range w.nodes {
+			if n.agent.Planner() == n.name && planners[n.site] {
+				return true
+			}
+			planners[n.site] = planners[n.site] || n.agent.Planner() == n.name
+		}
+		return false
+	},
+	"two leads": func(w *world) bool {
+		leads := 0
+		for n := range w.nodes {
+			if n.agent.Leads() {
+				leads++
+			}
+		}
+		return leads > 1
+	},
+	"no quorum": func(w *world) bool { return !slices.ContainsFunc(w.ledger.voters, w.hasQuorum) },
+	"a gift caught by an outage": func(w *world) bool {
+		for n := range w.nodes {
+			if d := n.deployments[0]; d.purse.Usable() < d.purse.Held() && !w.reachesLedger(n.machine) {
+				return true
+			}
+		}
+		return false
+	},
+	"an orphan":    func(w *world) bool { return justLogged(w, event.Orphaned) },
+	"a lost image": func(w *world) bool { return justLogged(w, event.ImageLost) },
+}
+
+func justLogged(w *world, kind event.Kind) bool {
+	for i := len(w.events) - 1; i >= 0 && w.events[i].at >= w.now-report.Step; i-- {
+		if w.events[i].Kind == kind {
+			return true
+		}
+	}
+	return false
+}
+
 // flaws runs a schedule, and lists the promises that were broken and the ways in
-// which the fleet had not recovered by the end.
-func flaws(t *testing.T, s *scenario.Scenario) (found []string) {
+// which the fleet had not recovered by the end. It adds the situations that
+// arose to met.
+func flaws(t *testing.T, s *scenario.Scenario, met map[string]bool) (found []string) {
 	defer func() {
 		if p := recover(); p != nil {
 			found = append(found, fmt.Sprintf("panic: %v\n%s", p, debug.Stack()))
 		}
 	}()
 	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+	w.every(report.Step, nil, func() bool {
+		for name, holds := range situations {
+			met[name] = met[name] || w.now > w.zero && holds(w)
+		}
+		return true
+	})
 	if err := w.play(t.Context()); err != nil {
 		return []string{err.Error()}
 	}
 	r := w.report()
-	found = slices.Clone(r.Violations)
 	for n := range w.nodes {
-		if first := slices.MinFunc(n.site.machines, func(a, b *machine) int { return strings.Compare(a.name, b.name) }); n.agent.Planner() != first.name {
+		if first := slices.IndexFunc(n.site.machines, (*machine).running); n.agent.Planner() != n.site.machines[first].name {
 			found = append(found, fmt.Sprintf("planners: %s still follows %s", n.name, n.agent.Planner()))
 		}
 	}
 	for _, f := range w.functions {
-		if !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.stores(f.published) }) {
-			continue // the faults destroyed every copy, which no design survives
+		// No design survives the loss of every copy.
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.running() && m.stores(f.published) }) {
+			found = slices.Concat(found, unrecovered(f, r.Functions[f.Name]), stuckRights(t, f))
 		}
-		found = append(found, unrecovered(f, r.Functions[f.Name])...)
-		// Filling the quota takes every right, so none may be stuck.
-		request := &scaleRequest{fn: f, instances: f.Quota, done: func(ready int, failure string) {
-			if failure != "" {
-				found = append(found, fmt.Sprintf("quota: %s gets only %d of %d instances: %s", f.Name, ready, f.Quota, failure))
-			}
-		}}
-		w.scale(request, time.Minute)
-		w.await(t.Context(), time.Minute, func() bool { return request.ended })
 	}
-	return append(found, w.seen.Violations[len(r.Violations):]...)
+	return append(found, w.seen.Violations...)
+}
+
+// stuckRights asks for as many instances as the living nodes have rights and room for.
+func stuckRights(t *testing.T, f *function) (found []string) {
+	w := f.world
+	rights, room := 0, 0
+	for n := range w.nodes {
+		room += n.freeRoom + len(n.deployments[f.index].instances)
+		for _, parcel := range f.parcels[n.index] {
+			rights += parcel.Count
+		}
+	}
+	request := &scaleRequest{fn: f, instances: min(rights, room)}
+	request.done = func(ready int, failure string) {
+		if failure != "" {
+			found = append(found, fmt.Sprintf("rights: %s gets only %d of %d instances: %s", f.Name, ready, request.instances, failure))
+		}
+	}
+	w.scale(request, time.Minute)
+	w.await(t.Context(), time.Minute, func() bool { return request.ended })
+	w.advance(w.now + 2*time.Second) // so that the room is settled for the next function
+	return found
 }
 
 func unrecovered(f *function, figures *report.Function) (found []string) {
@@ -176,26 +245,33 @@ func unrecovered(f *function, figures *report.Function) (found []string) {
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
-	var next atomic.Uint64
-	var workers sync.WaitGroup
-	for range flag.Lookup("test.parallel").Value.(flag.Getter).Get().(int) {
-		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
-				trySeed(t, *firstSeed+i)
-			}
+	met := make([]map[string]bool, *seeds)
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range met {
+		met[i] = map[string]bool{}
+		workers.Go(func() error {
+			trySeed(t, *firstSeed+uint64(i), met[i])
+			return nil
 		})
 	}
 	workers.Wait()
+	for _, name := range slices.Sorted(maps.Keys(situations)) {
+		count := len(slices.DeleteFunc(slices.Clone(met), func(in map[string]bool) bool { return !in[name] }))
+		if t.Logf("%d of %d runs had %s", count, len(met), name); count == 0 && len(met) >= 300 {
+			t.Errorf("no run had %s, so the schedules no longer test it", name)
+		}
+	}
 }
 
-func trySeed(t *testing.T, seed uint64) {
+func trySeed(t *testing.T, seed uint64, met map[string]bool) {
 	name, text := fmt.Sprintf("schedule-%d.yaml", seed), []byte(randomSchedule(seed))
 	s, err := scenario.Parse(name, text)
 	if err != nil {
 		t.Errorf("%v\n%s", err, text)
 		return
 	}
-	found := flaws(t, s)
+	found := flaws(t, s, met)
 	if len(found) == 0 {
 		return
 	}
@@ -214,7 +290,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			for _, flaw := range flaws(t, load(t, path)) {
+			for _, flaw := range flaws(t, load(t, path), map[string]bool{}) {
 				t.Error(flaw)
 			}
 		})
