@@ -131,6 +131,7 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 	defer r.tasks.Wait()
 	defer cancel()
 
+	r.console.step("opening the load generator's connections")
 	generator, err := r.launchGenerator(ctx)
 	if err != nil {
 		return nil, nil, err

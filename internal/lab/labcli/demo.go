@@ -1,10 +1,12 @@
 package labcli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -63,8 +65,12 @@ func runDemo(cmd *cobra.Command, out string) error {
 }
 
 func showDemo(w io.Writer, out string, results []*report.Report) error {
-	fmt.Fprintln(w)
-	err := errors.Join(report.WriteLoadChart(w, results...), report.WriteComparison(w, results...))
+	var chart bytes.Buffer
+	err := errors.Join(
+		report.WriteComparison(w, results...),
+		report.WriteLoadChart(&chart, results...),
+		os.WriteFile(filepath.Join(out, "load.svg"), chart.Bytes(), 0o644),
+	)
 	fmt.Fprintln(w)
 	for _, result := range results {
 		fmt.Fprintf(w, "%-9s lost %5.2f%% of the checkouts   %s\n", result.Policy, result.LostPct, filepath.Join(out, result.Policy, "report.html"))
@@ -107,7 +113,7 @@ func demoScenario(m bench.Machine) (*scenario.Scenario, error) {
 	}
 	// Fewer buyers each hold an instance for longer, as if waiting for a
 	// payment provider, so that a small machine still needs many instances.
-	peak := min(mostRPS, float64(rpsPerCore*m.Cores))
+	peak := min(mostRPS, float64(rpsPerCore*max(1, m.Cores-1))) // one core is for moving images
 	quota := 6 * nodes
 	service := time.Duration(utilisation * float64(quota) / peak * float64(time.Second)).Round(time.Millisecond)
 	steady := math.Round(peak / jump)

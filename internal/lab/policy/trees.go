@@ -35,6 +35,15 @@ func star(p *plan.Policy) {
 func doubling(p *plan.Policy) {
 	streams := p.Stripes
 	p.Stripes, p.Sites, p.Nodes, p.Mode = 1, binomial, binomial, always(false)
+	// The product exports through nodes that are still receiving. Here that would
+	// cost a round, so a site exports through whoever is whole first.
+	p.Outlets = func(holders, arriving, next []string) []string {
+		if len(holders) > 0 {
+			return holders
+		}
+		soonest := slices.Concat(arriving, next)
+		return soonest[:min(1, len(soonest))]
+	}
 	p.Amend = func(_ string, feed source.Feed, _ []string) source.Feed {
 		return source.Feed{Stripes: slices.Repeat(feed.Stripes, streams)}
 	}
@@ -54,12 +63,12 @@ func binomial(r tree.Request) tree.Tree {
 	}
 	byName := func(a, b tree.Member) int { return strings.Compare(a.Name, b.Name) }
 	var edges []tree.Edge
-	for _, j := range slices.SortedFunc(slices.Values(r.Joiners), byName) {
-		if len(holders) == 0 {
-			edges = append(edges, tree.Edge{Parent: tree.Outside, Child: j.Name})
-			holders = append(holders, &holder{name: j.Name})
-			continue
-		}
+	joiners := r.Joiners
+	if len(holders) == 0 && len(joiners) > 0 { // other sites count on the first joiner
+		edges = append(edges, tree.Edge{Parent: tree.Outside, Child: joiners[0].Name})
+		holders, joiners = append(holders, &holder{name: joiners[0].Name}), joiners[1:]
+	}
+	for _, j := range slices.SortedFunc(slices.Values(joiners), byName) {
 		parent := slices.MinFunc(holders, func(a, b *holder) int {
 			return cmp.Compare(a.free+r.Hop(a.name, j.Name), b.free+r.Hop(b.name, j.Name))
 		})
