@@ -13,8 +13,10 @@ const (
 	// Silence from a peer that owes an answer, beyond its round trip.
 	suspectAfter = 60 * time.Millisecond
 	deadAfter    = 2 * time.Second
-	// noteSilence is how long notes go unanswered before the peer is pinged.
-	noteSilence = time.Second
+	// A peer that owes nothing is pinged after pingAfter of silence, if this node
+	// has a use for it. After staleAfter it gets no call until it has answered,
+	// since a call into an old partition would be lost.
+	pingAfter, staleAfter = time.Second, 2 * time.Second
 
 	// maxBacklog bounds what is waiting to be written, but for one last frame.
 	maxBacklog = 8 << 20
@@ -103,9 +105,16 @@ func (c *conn) serve(call frame) {
 
 func (c *conn) note(payload []byte) {
 	c.sendLater(kindNote, 0, payload)
-	if c.age()-time.Duration(c.heardAt.Load()) > noteSilence {
+	c.keepInTouch()
+}
+
+// keepInTouch returns how long the peer has been silent.
+func (c *conn) keepInTouch() time.Duration {
+	silent := c.age() - time.Duration(c.heardAt.Load())
+	if silent > pingAfter {
 		c.ping()
 	}
+	return silent
 }
 
 func (c *conn) ping() {

@@ -79,14 +79,17 @@ func (m *Mesh) Close() {
 // Usable reports whether the node is connected and has not gone quiet.
 func (m *Mesh) Usable(node string) bool {
 	c := m.conn(node)
-	return c != nil && !c.suspect.Load()
+	return c != nil && !c.suspect.Load() && c.keepInTouch() < staleAfter
 }
 
-// Connect starts dialling the node, unless it is connected.
+// Connect starts dialling the node, unless it is connected. Called twice a
+// second, it keeps an idle connection usable.
 func (m *Mesh) Connect(node string) {
-	if m.conn(node) == nil {
-		m.dial(node, nil)
+	if c := m.conn(node); c != nil {
+		c.keepInTouch()
+		return
 	}
+	m.dial(node, nil)
 }
 
 // Send passes a note on, or drops it. It never blocks.
