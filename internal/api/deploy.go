@@ -34,7 +34,24 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	if published.Generation == 1 {
+		s.awaitGateways(ctx, fn.Name)
+	}
 	return stream.Send(&apiv1.DeployResponse{Published: describeFunction(published)})
+}
+
+// awaitGateways gives every node a moment to hear of a new function, so that
+// one that is well does not answer 404 after the deploy has returned.
+func (s *Server) awaitGateways(ctx context.Context, function string) {
+	fanOut(ctx, s, s.config.Catalog.View().Members, func(ctx context.Context, node apiv1.NodeServiceClient) (bool, error) {
+		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			status, err := node.NodeStatus(ctx, &apiv1.NodeStatusRequest{})
+			if err != nil || status.Functions[function] != nil {
+				return err == nil, err
+			}
+		}
+		return false, ctx.Err()
+	})
 }
 
 // A progressStream sends every new step, and ten updates a second within one.
