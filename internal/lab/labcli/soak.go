@@ -1,0 +1,71 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/cli"
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/soak"
+)
+
+type soakFlags struct {
+	seed   uint64
+	length time.Duration
+	rate   float64
+	out    string
+}
+
+func soakCommand() *cobra.Command {
+	var flags soakFlags
+	cmd := &cobra.Command{
+		Use:   "soak",
+		Short: "Strike real processes with random faults, and check the promises",
+		Long: `Runs two functions on nine nodes under load. Every 15 seconds brings a spike, a
+publish, a scale request and six or seven overlapping faults, and then a calm.
+The seed fixes all of it, and a shorter run is the beginning of a longer one.
+
+It needs what bench needs, and writes the same files. The exit status is 1 if a
+promise was broken, an answer was wrong, or the fleet did not come back whole.`,
+		Example: "  forktree soak --seed 7 --for 30m",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runSoak(cmd, flags) },
+	}
+	cmd.Flags().Uint64Var(&flags.seed, "seed", 1, "draw everything from this seed")
+	cmd.Flags().DurationVar(&flags.length, "for", 2*time.Minute, "how long the load lasts")
+	cmd.Flags().Float64Var(&flags.rate, "rps", 3000, "the mean requests a second")
+	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/soak-SEED)")
+	return cmd
+}
+
+func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
+	if !(flags.rate >= 1 && flags.rate <= 1e6) || flags.length <= 0 || flags.length > 24*time.Hour {
+		return errors.New("--rps takes 1 to 1000000, and --for up to 24h")
+	}
+	o := bench.Options{Scenario: soak.Draw(flags.seed, flags.length, flags.rate), Out: flags.out, Progress: cmd.ErrOrStderr()}
+	if o.Out == "" {
+		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))
+	}
+	if o.Policy, err = policy.Named(policy.Default); err != nil {
+		return err
+	}
+	if o.Checkout, err = bench.FindCheckout(); err != nil {
+		return err
+	}
+	report, err := bench.Run(cmd.Context(), o)
+	if err != nil {
+		return err
+	}
+	result := soak.Judge(report)
+	fmt.Fprintf(cmd.OutOrStdout(), "\nreport: %s\n", filepath.Join(o.Out, "report.html"))
+	result.Write(cmd.OutOrStdout())
+	if len(result.Failures) > 0 {
+		return cli.Exit(1)
+	}
+	return nil
+}

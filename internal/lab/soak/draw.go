@@ -1,0 +1,163 @@
+// Package soak draws a long run of random faults from a seed, as a scenario for
+// package bench, and judges its report.
+//
+// A seed fixes the traffic and the schedule. It cannot fix how real processes
+// interleave, nor whom a target such as "leader" finds.
+package soak
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+const (
+	// A run is made of rounds. Events begin in a round's storm, and overlap. All
+	// have ended by longestFault after it, and the rest of the round is calm.
+	Round        = 15 * time.Second
+	storm        = 7 * time.Second
+	longestFault = 4 * time.Second
+
+	faultsPerRound = 6
+	// diskEvery is the rounds between two spoilt disks. The promises assume that
+	// one is repaired before the next is lost.
+	diskEvery = 2
+)
+
+// A kind is an action and one of the targets that it can have.
+type kind struct {
+	do     scenario.Action
+	target scenario.Target
+}
+
+func everyKind() []kind {
+	nodes := []scenario.Target{
+		scenario.BusiestParent, scenario.Publisher, scenario.AnyNode, scenario.AnySite,
+		scenario.BusiestSite, scenario.Leader, scenario.Planner,
+	}
+	var kinds []kind
+	for _, target := range nodes {
+		for _, do := range []scenario.Action{scenario.Kill, scenario.Pause, scenario.Partition, scenario.SlowLink} {
+			kinds = append(kinds, kind{do, target})
+		}
+	}
+	for _, do := range []scenario.Action{scenario.StaleHeat, scenario.FillSlots} {
+		kinds = append(kinds, kind{do, scenario.All}, kind{do, scenario.AnyNode}, kind{do, scenario.BusiestParent})
+	}
+	return append(kinds,
+		kind{scenario.Kill, scenario.AnyInstance}, kind{scenario.Pause, scenario.AnyInstance},
+		kind{scenario.Kill, scenario.All}, kind{scenario.Pause, scenario.All})
+}
+
+// Draw returns a run of whole rounds that lasts at least as long as asked, at
+// about the given requests a second. A shorter run with the same seed is the
+// beginning of a longer one.
+func Draw(seed uint64, length time.Duration, rate float64) *scenario.Scenario {
+	// Each function keeps this many instances busy at its mean rate, whatever that is.
+	service := func(busy, share float64) time.Duration {
+		return min(50*time.Millisecond, time.Duration(busy/(share*rate)*float64(time.Second)))
+	}
+	function := func(name string, service time.Duration, quota int) scenario.Function {
+		return scenario.Function{
+			Name: name, HeapMB: 24, Incompressible: 0.9, ColdStart: time.Second, Service: service, Lookups: 20, Writes: 2,
+			Quota: quota, Start: scenario.Start{Instances: 2, Where: scenario.Publishers},
+			Traffic: scenario.Traffic{KeySkew: 1.1, SiteSkew: 0.8},
+		}
+	}
+	s := &scenario.Scenario{
+		Name: "soak", Seed: seed, Deadline: 250 * time.Millisecond,
+		Fleet: scenario.Fleet{
+			// An image takes about half a second on these links, so faults find some on their way.
+			Sites: []int{3, 3, 3}, SiteLinkMbit: 400, NodeLinkMbit: 400,
+			MinSiteRTT: 5 * time.Millisecond, MaxSiteRTT: 30 * time.Millisecond, NodeRTT: 200 * time.Microsecond,
+			LinkSlots: 4, InstancesPerNode: 6,
+		},
+		Functions: []scenario.Function{function("checkout", service(8, 0.85), 30), function("search", service(2, 0.15), 10)},
+	}
+	d := dealer{Scenario: s, random: s.Rand("soak")}
+	rounds := max(1, int((length+Round-1)/Round))
+	for round := range rounds {
+		d.from = time.Duration(round) * Round
+		d.traffic(&s.Functions[0].Traffic, 0.85*rate)
+		d.traffic(&s.Functions[1].Traffic, 0.15*rate)
+		d.faults(round%diskEvery == 0)
+		d.requests()
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	s.Score = scenario.Window{To: s.Duration()}
+	return s
+}
+
+// A dealer adds one round at a time.
+type dealer struct {
+	*scenario.Scenario
+	random *rand.Rand
+	from   time.Duration
+	deck   []kind // dealt without replacement, so that a short run has every kind too
+}
+
+func (d *dealer) between(least, most time.Duration) time.Duration {
+	return (least + time.Duration(d.random.Int64N(int64(most-least)))).Round(time.Millisecond)
+}
+
+// traffic adds a lull, a spike at some time in the storm, and the mean for the calm.
+func (d *dealer) traffic(t *scenario.Traffic, mean float64) {
+	if d.from == 0 {
+		t.RPS = []scenario.Point{{Rate: mean}}
+	}
+	spike := d.from + d.between(2*time.Second, storm-2*time.Second)
+	t.RPS = append(t.RPS,
+		scenario.Point{At: d.from + time.Second, Rate: mean / 5}, scenario.Point{At: spike, Rate: mean / 5},
+		scenario.Point{At: spike + time.Second, Rate: 2 * mean}, scenario.Point{At: spike + 3*time.Second, Rate: 2 * mean},
+		scenario.Point{At: spike + 4*time.Second, Rate: mean}, scenario.Point{At: d.from + Round, Rate: mean})
+	t.HotSetMovesAt = append(t.HotSetMovesAt, spike)
+}
+
+func (d *dealer) faults(spoilDisk bool) {
+	for range faultsPerRound {
+		if len(d.deck) == 0 {
+			d.deck = everyKind()
+			d.random.Shuffle(len(d.deck), func(i, j int) { d.deck[i], d.deck[j] = d.deck[j], d.deck[i] })
+		}
+		e := d.fault(d.deck[0])
+		d.deck = d.deck[1:]
+		if e.Target == scenario.AnyNode || e.Target == scenario.AnyInstance {
+			e.Count += d.random.IntN(3)
+		}
+		d.Events = append(d.Events, e)
+	}
+	if spoilDisk {
+		e := d.fault(kind{scenario.Kill, pick(d.random, scenario.Publisher, scenario.Leader, scenario.AnyNode)})
+		e.Disk = pick(d.random, scenario.DiskEmpty, scenario.DiskOld, scenario.DiskCorrupt)
+		d.Events = append(d.Events, e)
+	}
+}
+
+func (d *dealer) fault(k kind) scenario.Event {
+	e := scenario.Event{
+		At: d.from + d.between(0, storm), For: d.between(50*time.Millisecond, longestFault),
+		Do: k.do, Target: k.target, Count: 1,
+	}
+	switch k.do {
+	case scenario.Kill:
+		e.Disk = scenario.DiskKept
+	case scenario.Partition:
+		e.OneWay = d.random.IntN(2) == 0
+	case scenario.SlowLink:
+		e.Mbit = pick(d.random, 1.0, 10, 50)
+	}
+	return e
+}
+
+func (d *dealer) requests() {
+	published, scaled := pick(d.random, d.Functions...), pick(d.random, d.Functions...)
+	d.Events = append(d.Events,
+		scenario.Event{At: d.from + d.between(0, storm), Do: scenario.Publish, Function: published.Name},
+		// Some ask for more than the quota.
+		scenario.Event{At: d.from + d.between(0, storm), Do: scenario.Scale, Function: scaled.Name, Instances: 1 + d.random.IntN(scaled.Quota*5/4)})
+}
+
+func pick[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -1,0 +1,81 @@
+package soak
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// A Result sums up a soak.
+type Result struct {
+	Length         time.Duration
+	Requests, Good int64
+	// Faults hit something. Missed ones found their target already down.
+	Faults, Missed int
+	ScaleOuts      int
+	// Rounds are counted as recovered if 99% of their last second was good.
+	Rounds, Recovered int
+	// Failures are why the soak did not pass. Slowness is not among them.
+	Failures []string
+}
+
+// Judge reads the report of a run that Draw made. Unlike a benchmark, a soak
+// stands even if a fault found no target or the generator fell behind.
+func Judge(r *report.Report) Result {
+	result := Result{Length: time.Duration(r.DurationS) * time.Second, ScaleOuts: len(r.ScaleOuts), Failures: r.Violations}
+	for _, e := range r.Events {
+		if len(e.Hit) > 0 {
+			result.Faults++
+		} else if scenario.Action(e.Do).IsFault() {
+			result.Missed++
+		}
+	}
+	for _, reason := range r.InvalidBecause {
+		if !strings.HasSuffix(reason, "hit nothing") && !strings.HasPrefix(reason, "the load generator fell") {
+			result.Failures = append(result.Failures, reason)
+		}
+	}
+	for _, note := range r.Notes {
+		if strings.Contains(note, "exited by itself") || strings.HasPrefix(note, "the fleet had not settled") {
+			result.Failures = append(result.Failures, note)
+		}
+	}
+	for name, f := range r.Functions {
+		result.Requests, result.Good = result.Requests+f.Offered, result.Good+f.Good
+		if f.WrongInRun > 0 {
+			result.Failures = append(result.Failures, fmt.Sprintf("%d answers of %s were wrong", f.WrongInRun, name))
+		}
+	}
+	for end := Round; end <= result.Length; end += Round {
+		var offered, good int64
+		for _, f := range r.Functions {
+			last := f.Seconds[end/time.Second-1]
+			offered, good = offered+last.Offered, good+last.Good
+		}
+		if result.Rounds++; 100*good >= 99*offered {
+			result.Recovered++
+		}
+	}
+	// A fleet that refuses everything breaks no promise, and proves nothing.
+	if result.Good*10 < result.Requests {
+		result.Failures = append(result.Failures, "under a tenth of the requests got a good answer")
+	}
+	return result
+}
+
+// Write prints the result for people.
+func (r Result) Write(w io.Writer) {
+	fmt.Fprintf(w, "%v, %d requests (%d good), %d faults (%d more found no target), %d scale requests\n",
+		r.Length, r.Requests, r.Good, r.Faults, r.Missed, r.ScaleOuts)
+	fmt.Fprintf(w, "%d of %d rounds ended with 99%% good answers\n", r.Recovered, r.Rounds)
+	for _, failure := range r.Failures {
+		fmt.Fprintln(w, "FAILED:", failure)
+	}
+	if len(r.Failures) == 0 {
+		fmt.Fprintln(w, "no promise was broken")
+	}
+}
