@@ -40,7 +40,12 @@ func (n *Node) LogPath() string { return n.path("log") }
 func (n *Node) GatewayURL() string { return "http://" + n.GatewayAddr }
 
 // ControlURL is where the node serves the control API and the dashboard.
-func (n *Node) ControlURL() string { return "http://" + n.ControlAddr }
+func (n *Node) ControlURL() string {
+	if strings.HasPrefix(n.ControlAddr, "127.") {
+		return "http://" + n.ControlAddr
+	}
+	return "https://" + n.ControlAddr // Customize has moved it off loopback
+}
 
 // Client talks to this node alone.
 func (n *Node) Client() *client.Node { return client.NewNode(n.ControlURL(), n.cluster.APIToken()) }

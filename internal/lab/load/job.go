@@ -36,6 +36,9 @@ type Job struct {
 	Patience time.Duration `json:"patience_ns,omitempty"`
 	// MaxConnections is what the descriptor limit allows if zero.
 	MaxConnections int `json:"max_connections,omitempty"`
+	// Enough ends the traffic early when it is closed. Requests that are open
+	// still get their answers and their records. It is for Run alone.
+	Enough <-chan struct{} `json:"-"`
 }
 
 // Progress is the state of a run, reported four times a second.

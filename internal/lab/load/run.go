@@ -101,7 +101,14 @@ func run(ctx context.Context, job Job, start func() (time.Time, error), progress
 	}
 	g.refill = refillDuring
 	cpuBefore, lastPoint := cpuTime(), g.zero+job.Scenario.Duration()
-	if err := g.until(ctx, func() bool { return g.next == nil && g.progress.Waiting == 0 && g.now() >= lastPoint }); err != nil {
+	if err := g.until(ctx, func() bool {
+		select {
+		case <-job.Enough:
+			g.next, lastPoint = nil, 0
+		default:
+		}
+		return g.next == nil && g.progress.Waiting == 0 && g.now() >= lastPoint
+	}); err != nil {
 		return nil, err
 	}
 	g.summary.CPU = cpuTime() - cpuBefore

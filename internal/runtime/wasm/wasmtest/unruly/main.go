@@ -1,6 +1,7 @@
 // Unruly is a function for tests. These paths misbehave:
 //
 //	/spin  /panic  /trap  /exit  /hog (memory)  /recurse  /flood (the log)
+//	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
 // /crumbs, /collect, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other
@@ -119,6 +120,10 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 	case "sleep":
 		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
+	case "forge":
+		w.Header().Set("Forktree-Instance", "forged")
+		w.Header().Set("Forktree-Request-Id", "forged")
+		r.Header.Write(w)
 	case "bytes":
 		w.Write(make([]byte, number("n")))
 	case "fetch":

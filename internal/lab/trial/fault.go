@@ -1,0 +1,86 @@
+package trial
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/local"
+)
+
+// Struck tells the checker of a fault that is about to hit. Call over when it has ended.
+func (tr *Trial) Struck(kind check.FaultKind, nodes ...string) (over func()) {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	i := len(tr.faults)
+	tr.faults = append(tr.faults, check.Fault{Kind: kind, Nodes: nodes, Began: time.Now()})
+	return func() {
+		tr.mu.Lock()
+		defer tr.mu.Unlock()
+		tr.faults[i].Ended = time.Now()
+	}
+}
+
+// down reports whether a node is killed or paused.
+func (tr *Trial) down(node string) bool {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return slices.ContainsFunc(tr.faults, func(f check.Fault) bool {
+		return (f.Kind == check.Kill || f.Kind == check.Pause) && f.Ended.IsZero() && slices.Contains(f.Nodes, node)
+	})
+}
+
+// Kill crashes the nodes together. restart returns once they are ready again.
+func (tr *Trial) Kill(names ...string) (restart func()) {
+	tr.t.Helper()
+	over := tr.Struck(check.Kill, names...)
+	var nodes []*local.Node
+	for _, name := range names {
+		nodes = append(nodes, tr.Node(name))
+		tr.must(syscall.Kill(-tr.Node(name).PID(), syscall.SIGKILL))
+	}
+	for _, n := range nodes {
+		tr.must(n.Kill())
+	}
+	return func() {
+		tr.t.Helper()
+		over()
+		clustertest.Restart(tr.t, nodes...)
+	}
+}
+
+// Pause freezes a node and its instances.
+func (tr *Trial) Pause(name string) (resume func()) {
+	tr.t.Helper()
+	over := tr.Struck(check.Pause, name)
+	tr.must(tr.Node(name).Pause())
+	return func() {
+		tr.must(tr.Node(name).Resume())
+		over()
+	}
+}
+
+// Partition cuts the nodes off from the others, on modelled links. With oneWay
+// they still hear the others.
+func (tr *Trial) Partition(oneWay bool, names ...string) (heal func()) {
+	tr.t.Helper()
+	over := tr.Struck(check.Partition, names...)
+	id, err := tr.Links.Partition(names, oneWay)
+	tr.must(err)
+	return func() {
+		tr.Links.Heal(id)
+		over()
+	}
+}
+
+// Names returns the nodes of the given sites, or of all.
+func (tr *Trial) Names(sites ...string) (names []string) {
+	for _, n := range tr.Nodes {
+		if len(sites) == 0 || slices.Contains(sites, n.Site) {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,162 @@
+package faults_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/load"
+	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// nodesMemoryMB sums the memory of the nodes' own processes, images left out.
+func nodesMemoryMB(t *testing.T, tr *trial.Trial) (sum int) {
+	for _, n := range tr.Nodes {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		kB, _ := strconv.Atoi(string(regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(status)[1]))
+		sum += kB >> 10
+	}
+	return sum
+}
+
+// The service time is long and spent asleep, so the quota is the limit and not
+// the machine. Requests are large, so that any that were kept would show.
+func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
+	const (
+		quota, service, deadline = 8, 200 * time.Millisecond, 2 * time.Second
+		capacity                 = quota * float64(time.Second) / float64(service)
+		from, to                 = 5 * time.Second, 15 * time.Second
+		requestKB                = 200
+	)
+	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: quota, Service: service, Deadline: deadline, RequestKB: requestKB})
+	tr.Deploy(checkout)
+	tr.Scale(trial.Hold(checkout, quota))
+	buyers := tr.Offer(checkout, 3*capacity)
+	time.Sleep(from)
+	before := nodesMemoryMB(t, tr)
+	time.Sleep(to - from)
+	grownMB := nodesMemoryMB(t, tr) - before
+
+	var good float64
+	var refusals []time.Duration
+	for _, r := range buyers.Stop() {
+		switch {
+		case r.Verdict != load.Correct && r.Code != "overloaded":
+			t.Fatalf("overload must end in an answer or a refusal: %+v", r)
+		case r.Done < from || r.Done >= to:
+		case r.Verdict != load.Correct:
+			refusals = append(refusals, r.Done-r.Sent)
+		case r.Done-r.Due <= deadline:
+			good++
+		}
+	}
+	slices.Sort(refusals)
+	share, refusedIn := good/(to-from).Seconds()/capacity, refusals[len(refusals)*9/10]
+	refusedMB := len(refusals) * requestKB >> 10
+	t.Logf("good answers at %.1f%% of capacity; nine in ten refusals within %v; memory grew by %d MB while %d MB were refused", 100*share, refusedIn, grownMB, refusedMB)
+	if share <= 0.9 {
+		t.Error("good answers should stay above 90% of capacity")
+	}
+	if refusedIn > deadline/4 {
+		t.Error("the excess should be refused early")
+	}
+	if grownMB > refusedMB/2 {
+		t.Error("memory should stay bounded")
+	}
+}
+
+// Each node has memory for two of the four images, and the fleet has room for
+// under half of the quotas' sum.
+func TestFunctionsShareRoomAndEvictIdleImages(t *testing.T) {
+	const room, limitMB = 3, 200
+	cluster := fleet(3)
+	cluster.Args = []string{fmt.Sprint("--room=", room), fmt.Sprint("--memory-limit-mb=", limitMB)}
+	names := []string{"north", "east", "south", "west"}
+	var functions []trial.Function
+	for _, name := range names {
+		functions = append(functions, trial.Function{Name: name, Quota: 6, HeapMB: 48, Adjust: func(fn *manifest.Function) {
+			fn.Idle, fn.DirtyBudgetBytes = time.Second, 8<<20
+		}})
+	}
+	tr := start(t, cluster, functions...)
+	for _, name := range names {
+		tr.Deploy(name)
+	}
+	withinLimits := func() {
+		for _, node := range tr.Names() {
+			if status := tr.Status(node); len(status.Instances) > room || status.Depot.ImageBytes > limitMB<<20 {
+				t.Fatalf("%s has %d instances and %d MB of images", node, len(status.Instances), status.Depot.ImageBytes>>20)
+			}
+		}
+	}
+	// Two are busy at a time. The older gives way to the next, and the first comes back.
+	older := tr.Offer(names[0], 100)
+	for _, name := range append(names[1:], names[0]) {
+		newer := tr.Offer(name, 100)
+		for range 4 {
+			newer.AwaitGood(50)
+			withinLimits()
+		}
+		older.AwaitGood(50)
+		t.Log(older.Stop().Endings())
+		older = newer
+	}
+	if len(tr.Events(event.Evicted)) == 0 {
+		t.Error("no image was evicted")
+	}
+}
+
+func TestScalesInToMinAndToZeroAndBackUnderCurlAndWrk(t *testing.T) {
+	curl, wrk := testenv.Tool(t, "curl"), testenv.Tool(t, "wrk")
+	const order = `{"key": 42, "quantity": 2}`
+	least := 2
+	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: 16, Unrecorded: true, Adjust: func(fn *manifest.Function) {
+		fn.Min, fn.Idle = least, 2*time.Second
+	}})
+	url := tr.Node("s1-n1").GatewayURL() + "/function/checkout/"
+	script := filepath.Join(t.TempDir(), "order.lua")
+	if err := os.WriteFile(script, []byte("wrk.method = 'POST'\nwrk.body = '"+order+"'\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run := func(program string, args ...string) string {
+		out, err := exec.Command(program, args...).CombinedOutput()
+		if err != nil {
+			t.Fatalf("%s: %v\n%s", program, err, out)
+		}
+		return string(out)
+	}
+	var rushes []time.Time
+	for _, least = range []int{2, 0} {
+		snapshot := tr.Deploy(checkout).Snapshot
+		tr.AwaitInstances(checkout, least)
+		for range 2 {
+			if out := run(curl, "--silent", "--include", "--noproxy", "*", "--data", order, url); !strings.Contains(out, "Forktree-Snapshot: "+snapshot) {
+				t.Errorf("with %d instances, curl got:\n%s", least, out)
+			}
+			rushes = append(rushes, time.Now())
+			if out := run(wrk, "-t1", "-c12", "-d2s", "--timeout=20s", "-s", script, url); strings.Contains(out, "Non-2xx") || strings.Contains(out, "Socket errors") {
+				t.Errorf("wrk saw errors:\n%s", out)
+			}
+			tr.AwaitInstances(checkout, least)
+		}
+	}
+	census := tr.Verdict().Instances[checkout]
+	for _, began := range rushes {
+		if peak := census.Peak(began, began.Add(3*time.Second)); peak <= 2 {
+			t.Errorf("wrk's twelve connections brought only %d instances", peak)
+		}
+	}
+}

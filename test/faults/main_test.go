@@ -1,0 +1,45 @@
+// Package faults_test strikes clusters of real processes while they are under
+// load. Package trial has the checker judge every test against all the
+// promises; what a test asserts itself comes on top of that.
+package faults_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/local"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+const checkout = "checkout"
+
+// fleet has modelled links, so that it can be partitioned.
+func fleet(sites ...int) local.Config {
+	return local.Config{Sites: sites, Links: &linkmodel.Spec{
+		SiteMbit: 2000, NodeMbit: 2000, NodeRTT: 200 * time.Microsecond,
+		SiteRTT: func(string, string) time.Duration { return 10 * time.Millisecond },
+	}}
+}
+
+func start(t *testing.T, cluster local.Config, functions ...trial.Function) *trial.Trial {
+	t.Helper()
+	t.Parallel()
+	return trial.Start(t, trial.Config{Config: cluster, Functions: functions})
+}
+
+// saturated returns a cluster with a full quota and twice the load that this
+// can serve, so that every planner wants every right that it can get.
+func saturated(t *testing.T, cluster local.Config, quota int) (*trial.Trial, *trial.Load) {
+	t.Helper()
+	const service = 100 * time.Millisecond
+	tr := start(t, cluster, trial.Function{Name: checkout, Quota: quota, Service: service, Deadline: time.Second})
+	tr.Deploy(checkout)
+	buyers := tr.Offer(checkout, 2*float64(quota)/service.Seconds())
+	tr.AwaitInstances(checkout, quota)
+	buyers.AwaitGood(50)
+	return tr, buyers
+}
