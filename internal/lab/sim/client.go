@@ -94,7 +94,7 @@ func (n *node) admit(b *buyer) {
 	if n.Costs.SharedCores {
 		work += n.Costs.GeneratorCPU
 	}
-	b.overhead = work + n.compute(n.machine, work)
+	b.overhead = work + n.compute(n.machine, work, gatewayWakes)
 	b.visit = visit{buyer: b, here: d, origin: route.Client, worst: noRoute, due: n.now + n.Scenario.Deadline}
 	d.count(&d.entered)
 	b.visit.serve()

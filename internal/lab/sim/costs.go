@@ -31,15 +31,14 @@ type Costs struct {
 	RequestBytes float64       `yaml:"request_bytes"` // between nodes, without padding
 	ReplyBytes   float64       `yaml:"reply_bytes"`
 
-	// A fork takes Fork until it can run its sample, or ForkUnprepared if it
-	// finds none of the Waiting blank processes. Replacing one takes Spawn.
-	Fork           time.Duration `yaml:"fork"`
-	ForkUnprepared time.Duration `yaml:"fork_unprepared"`
-	Waiting        int           `yaml:"waiting"`
-	Spawn          time.Duration `yaml:"spawn"`
-	ForkCPU        time.Duration `yaml:"fork_cpu"` // the blank process included
-	Exit           time.Duration `yaml:"exit"`     // from a kill until the right is free
-	PrivateMB      float64       `yaml:"private_mb"`
+	// A fork takes Fork until it can run its sample, once it has one of the
+	// Waiting blank processes. Those are started one at a time, each in Spawn.
+	Fork      time.Duration `yaml:"fork"`
+	Waiting   int           `yaml:"waiting"`
+	Spawn     time.Duration `yaml:"spawn"`
+	ForkCPU   time.Duration `yaml:"fork_cpu"` // the blank process included
+	Exit      time.Duration `yaml:"exit"`     // from a kill until the right is free
+	PrivateMB float64       `yaml:"private_mb"`
 
 	// An image is its heap, OverheadMB of other memory and CodeMB of code. The
 	// heap's compressible part shrinks to HeapPacked of its size, and the other
@@ -94,10 +93,10 @@ type Costs struct {
 func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
-		Cores: 8, CrowdedWake: 500 * us,
-		GatewayCPU: 200 * us, ForwardCPU: 100 * us, InstanceCPU: 600 * us, GeneratorCPU: 44 * us,
+		Cores: 8, CrowdedWake: 1200 * us,
+		GatewayCPU: 250 * us, ForwardCPU: 100 * us, InstanceCPU: 590 * us, GeneratorCPU: 44 * us,
 		HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
-		Fork: 3700 * us, ForkUnprepared: 13 * ms, Waiting: 2, Spawn: 10 * ms, ForkCPU: 15 * ms, Exit: 3 * ms, PrivateMB: 42,
+		Fork: 4 * ms, Waiting: 2, Spawn: 7 * ms, ForkCPU: 15 * ms, Exit: 3 * ms, PrivateMB: 42,
 		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,
 		SendMB: 650 * us, ReceiveMB: 1080 * us, UnpackMB: 330 * us, FillMB: 900 * us, FetchThreads: 8,
 		HotChunks: 60, Fault: 260 * us,

@@ -38,7 +38,9 @@ type image struct {
 	hotFetched       int
 	threads          resource
 	steering         *source.Machine // while it fills from other nodes
+	feed             source.Feed
 	streams          []*stream
+	spares           map[int]*node        // connections dialled ahead, by stripe
 	received         map[*machine]float64 // bytes
 }
 
@@ -257,7 +259,7 @@ func (img *image) fault(at spot, now time.Duration) (wait time.Duration, resolve
 			}
 			slowest = max(slowest, crossing)
 		}
-		wait += child.roundTrip(link.from) + slowest + child.compute(child.machine, 0) + child.compute(link.from, 0)
+		wait += child.roundTrip(link.from) + slowest + child.compute(child.machine, 0, faultWakes-1) + child.compute(link.from, 0, 1)
 		holder = link.stock
 	}
 	img.hotFetched = max(img.hotFetched, at.hot)

@@ -45,7 +45,7 @@ type stream struct {
 // download has a source.Machine steer the image's fetch.
 func (img *image) download(feed source.Feed) {
 	n := img.node
-	img.received = map[*machine]float64{}
+	img.feed, img.spares, img.received = feed, map[int]*node{}, map[*machine]float64{}
 	img.steering = source.New(source.Config{
 		Self: n.name, Feed: feed, Chunks: img.snapshot.chunks, Patient: n.Policy.Doubling,
 		Holders: func() []string { return n.possibleHolders(img.snapshot) },
@@ -135,7 +135,7 @@ func (img *image) open(a source.Action) {
 	}
 	s := &stream{image: img, id: a.Conn, role: a.Role, stripe: a.Stripe, from: n.named[a.Node]}
 	img.streams = append(img.streams, s)
-	n.dial(s.from, func() bool { return !s.closed }, func(parent *node) {
+	hello := func(parent *node) {
 		if parent == nil {
 			s.failed(source.Crashed)
 			return
@@ -148,7 +148,25 @@ func (img *image) open(a source.Action) {
 				parent.after(0, func() { parent.greet(s) })
 			}
 		})
-	})
+	}
+	if spare := img.spares[a.Stripe]; a.Role == source.Bulk && spare != nil && spare.machine == s.from && n.passes(n.machine, s.from) {
+		delete(img.spares, a.Stripe)
+		hello(spare)
+		return
+	}
+	n.dial(s.from, func() bool { return !s.closed }, hello)
+}
+
+// dialSpare connects ahead to the source that follows a stripe's new parent.
+func (img *image) dialSpare(s *stream) {
+	if s.role != source.Bulk || s.stripe >= len(img.feed.Stripes) {
+		return
+	}
+	delete(img.spares, s.stripe)
+	sources := img.feed.Stripes[s.stripe]
+	if next := slices.Index(sources, s.from.name) + 1; next > 0 && next < len(sources) {
+		img.node.dial(img.node.named[sources[next]], func() bool { return img.steering != nil }, func(spare *node) { img.spares[s.stripe] = spare })
+	}
 }
 
 // tellChild runs f on the child once word from the parent can have reached it.
@@ -223,6 +241,7 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 		s.tellChild(func() {
 			img := s.image
 			s.accepted, img.lazy = true, img.lazy || s.role == source.Lazy
+			img.dialSpare(s)
 			img.steering.Accepted(n.now, s.id)
 			img.act()
 			img.node.wake()

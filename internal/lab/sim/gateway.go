@@ -130,7 +130,7 @@ func (v *visit) forward(to route.Choice) {
 	v.call = c
 	c.calls.add(v)
 	d.router.Sent(to.Node)
-	v.buyer.overhead += d.Costs.ForwardCPU + d.compute(d.machine, d.Costs.ForwardCPU)
+	v.buyer.overhead += d.Costs.ForwardCPU + d.compute(d.machine, d.Costs.ForwardCPU, messageWakes)
 	c.send(d.Costs.RequestBytes+d.fn.RequestKB*1024, v.callee)
 }
 
@@ -151,7 +151,7 @@ func (v *visit) run() {
 	if v.origin == route.OtherSite {
 		v.here.count(&v.here.fromOtherSites)
 	}
-	v.buyer.overhead += n.Costs.ForwardCPU + n.compute(n.machine, n.Costs.ForwardCPU)
+	v.buyer.overhead += n.Costs.ForwardCPU + n.compute(n.machine, n.Costs.ForwardCPU, messageWakes)
 	v.serve()
 }
 

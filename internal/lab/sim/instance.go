@@ -64,16 +64,16 @@ func (d *deployment) fork() {
 	})
 }
 
-// cloneTime takes a waiting process if there is one.
+// cloneTime takes the next blank process, and starts another.
 func (d *deployment) cloneTime() time.Duration {
 	if d.Policy.Cold && d.now >= d.zero {
 		return d.fn.ColdStart
 	}
-	took := d.Costs.ForkUnprepared
-	if at := slices.IndexFunc(d.blankAt, func(ready time.Duration) bool { return ready <= d.now }); at >= 0 {
-		took, d.blankAt[at] = d.Costs.Fork, d.now+d.Costs.Spawn
-	}
-	return took + d.compute(d.machine, d.Costs.ForkCPU)
+	d.spawnedAt = max(d.spawnedAt, d.now) + d.Costs.Spawn + d.compute(d.machine, d.Costs.ForkCPU, forkWakes)
+	d.blankAt = append(d.blankAt, d.spawnedAt)
+	wait := max(0, d.blankAt[0]-d.now)
+	d.blankAt = d.blankAt[1:]
+	return wait + d.Costs.Fork + d.compute(d.machine, 0, forkWakes)
 }
 
 // begin starts a request, or with nil the sample.
@@ -108,7 +108,7 @@ func (in *instance) run() {
 	took := in.nextFault()
 	if took == 0 {
 		in.finishing = true
-		took = d.serviceTime() + d.Costs.HandOver + d.compute(d.machine, d.Costs.InstanceCPU)
+		took = d.serviceTime() + d.Costs.HandOver + d.compute(d.machine, d.Costs.InstanceCPU, instanceWakes)
 	}
 	d.schedule(d.now+took, d.node, in)
 }

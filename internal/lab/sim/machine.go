@@ -130,11 +130,20 @@ func (w *world) carry(from, to *machine, bytes float64) time.Duration {
 	return longest + from.roundTrip(to)/2
 }
 
-// compute charges a job to the machine's cores, and returns how long it waits for one.
-func (w *world) compute(m *machine, work time.Duration) time.Duration {
+// How often a thread is woken in the course of each kind of job.
+const (
+	gatewayWakes  = 2 // the gateway, then the client
+	instanceWakes = 3 // the worker twice, as it sleeps out its service time, then the node
+	faultWakes    = 4 // the fault's handler, the parent, the receiver and the worker
+	forkWakes     = 4 // two exchanges with the worker before the sample
+	messageWakes  = 1
+)
+
+// compute charges a job to the machine's cores, and returns how long it waits for them.
+func (w *world) compute(m *machine, work time.Duration, wakes int) time.Duration {
 	wait, full := m.cores.queue(w.now, work.Seconds())
 	if full {
-		wait += w.Costs.CrowdedWake
+		wait += time.Duration(wakes) * w.Costs.CrowdedWake
 	}
 	return wait
 }
@@ -157,7 +166,7 @@ func (n *node) dial(to *machine, wanted func() bool, done func(*node)) {
 			done(nil)
 		default:
 			work := n.Costs.HandshakeCPU
-			n.after(roundTrip+2*work+n.compute(n.machine, work)+n.compute(to, work), func() {
+			n.after(roundTrip+2*work+n.compute(n.machine, work, messageWakes)+n.compute(to, work, messageWakes), func() {
 				if wanted() {
 					done(peer)
 				}

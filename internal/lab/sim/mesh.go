@@ -15,7 +15,7 @@ const (
 	watchTick            = 20 * time.Millisecond
 	suspectAfter         = 60 * time.Millisecond
 	deadAfter            = 2 * time.Second
-	noteSilence          = time.Second
+	pingAfter            = time.Second
 )
 
 // A peer is what a node knows of another.
@@ -62,7 +62,7 @@ func (n *node) connect(name string) { n.sendNote(name, nil) }
 func (n *node) sendNote(name string, m *plan.Message) {
 	p := n.peer(name)
 	if p.conn != nil {
-		if m != nil {
+		if p.conn.keepInTouch(); m != nil {
 			p.conn.note(m)
 		}
 		return
@@ -117,14 +117,28 @@ func (c *conn) accept() {
 
 func (c *conn) note(m *plan.Message) {
 	n, to := c.node, c.other.node
-	n.compute(n.machine, n.Costs.NoteCPU)
-	c.pinged = c.pinged || n.now-c.heardAt > noteSilence
+	n.compute(n.machine, n.Costs.NoteCPU, 0)
 	c.send(n.Costs.NoteBytes, taskFunc(func() {
 		if c.other.hear() {
-			to.compute(to.machine, to.Costs.NoteCPU)
+			to.compute(to.machine, to.Costs.NoteCPU, 0)
 			to.receive(n.name, m)
 		}
 	}))
+}
+
+// keepInTouch pings a peer that has been silent for long.
+func (c *conn) keepInTouch() {
+	switch now := c.node.now; {
+	case now-c.heardAt <= pingAfter:
+	case c.answersPings():
+		c.heardAt = now
+	default:
+		c.pinged = true
+	}
+}
+
+func (c *conn) answersPings() bool {
+	return !c.other.node.paused && c.node.joined(c.node.machine, c.other.node.machine)
 }
 
 // hear notes that something has arrived, and reports whether it is read.
@@ -214,7 +228,7 @@ func (c *conn) watch() {
 	if n.paused {
 		return
 	}
-	if !to.paused && n.joined(n.machine, to.machine) {
+	if c.answersPings() {
 		c.silence, c.suspect, c.pinged = 0, false, false
 		return
 	}

@@ -43,6 +43,7 @@ type node struct {
 	syncing          bool
 	freeRoom         int
 	blankAt          []time.Duration // when each waiting process is ready
+	spawnedAt        time.Duration
 	cpuAt            time.Duration
 	cpuUsed, idleCPU float64
 
