@@ -2,6 +2,8 @@ package bench
 
 import (
 	"bufio"
+	"bytes"
+	"encoding/json"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -64,8 +67,12 @@ func TestEveryPolicy(t *testing.T) {
 	t.Parallel()
 	for _, p := range policy.All() {
 		t.Run(p.Name, func(t *testing.T) {
-			result := mustRun(t, options(t, "spike", p.Name))
+			o := options(t, "spike", p.Name)
+			result := mustRun(t, o)
 			requireSound(t, result)
+			if p.Cold {
+				requireColdStarts(t, o)
+			}
 			f := result.Functions["checkout"]
 			if f.PeakInstances <= 2 {
 				t.Errorf("it never had more than %d instances", f.PeakInstances)
@@ -77,6 +84,27 @@ func TestEveryPolicy(t *testing.T) {
 				t.Errorf("it made %d lazy forks", f.Forks.Lazy)
 			}
 		})
+	}
+}
+
+// requireColdStarts checks that no instance begun under load was ready early.
+func requireColdStarts(t *testing.T, o Options) {
+	t.Helper()
+	lines, err := os.ReadFile(filepath.Join(o.Out, eventsFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range bytes.Lines(lines) {
+		var e struct {
+			AtS float64 `json:"at_s"`
+			event.Event
+		}
+		if err := json.Unmarshal(line, &e); err != nil {
+			t.Fatal(err)
+		}
+		if e.Kind == event.InstanceReady && e.AtS > 0 && e.Took < o.Scenario.Functions[0].ColdStart {
+			t.Errorf("%s was ready after %v", e.Instance, e.Took)
+		}
 	}
 }
 

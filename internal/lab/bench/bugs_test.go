@@ -9,32 +9,39 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
-// Each scenario also runs without its bug, to show that the bug is what is caught.
+// A catch is a bug, and the count that it must raise.
+type catch struct {
+	bug        labnode.Bug
+	violations func(report.Promises) int
+}
+
+// Each setting also runs with no bug, to show that the bug is what is caught.
 func TestCheckerCatchesPlantedBugs(t *testing.T) {
 	t.Parallel()
-	for _, test := range []struct {
-		bug        labnode.Bug
-		policy     string
-		prepare    func(*scenario.Scenario)
-		violations func(report.Promises) int
+	for _, setting := range []struct {
+		name, policy string
+		prepare      func(*scenario.Scenario)
+		catches      []catch
 	}{
-		{labnode.TornCopy, "full-only", nil, func(p report.Promises) int { return p.PublishedTwice }},
-		{labnode.OldMemory, "full-only", republish, func(p report.Promises) int { return p.OneSnapshot }},
-		{labnode.DroppedResponse, "full-only", nil, func(p report.Promises) int { return p.OneResponse }},
-		{labnode.PhantomInstances, "full-only", nil, func(p report.Promises) int { return p.ScaleOutEnds }},
-		{labnode.ExtraRights, "full-only", overload, func(p report.Promises) int { return p.Quota }},
-		{labnode.ExtraSlots, "lazy-only", nil, func(p report.Promises) int { return p.LinkSlots }},
+		{"scale-out", "lazy-only", func(*scenario.Scenario) {}, []catch{
+			{labnode.TornCopy, func(p report.Promises) int { return p.PublishedTwice }},
+			{labnode.DroppedResponse, func(p report.Promises) int { return p.OneResponse }},
+			{labnode.PhantomInstances, func(p report.Promises) int { return p.ScaleOutEnds }},
+			{labnode.ExtraSlots, func(p report.Promises) int { return p.LinkSlots }},
+		}},
+		{"republish", "full-only", republish, []catch{{labnode.OldMemory, func(p report.Promises) int { return p.OneSnapshot }}}},
+		{"overload", "full-only", overload, []catch{{labnode.ExtraRights, func(p report.Promises) int { return p.Quota }}}},
 	} {
-		for name, bug := range map[string]labnode.Bug{"planted": test.bug, "absent": ""} {
-			t.Run(string(test.bug)+"/"+name, func(t *testing.T) {
-				o := options(t, "bugs", test.policy)
-				if o.Bug = bug; test.prepare != nil {
-					test.prepare(o.Scenario)
-				}
-				result := mustRun(t, o)
-				if bug == "" {
-					requireSound(t, result)
-				} else if test.violations(result.Promises) == 0 || result.Err() == nil {
+		runWith := func(t *testing.T, bug labnode.Bug) *report.Report {
+			o := options(t, "bugs", setting.policy)
+			o.Bug = bug
+			setting.prepare(o.Scenario)
+			return mustRun(t, o)
+		}
+		t.Run(setting.name+"/no-bug", func(t *testing.T) { requireSound(t, runWith(t, "")) })
+		for _, c := range setting.catches {
+			t.Run(setting.name+"/"+string(c.bug), func(t *testing.T) {
+				if result := runWith(t, c.bug); c.violations(result.Promises) == 0 || result.Err() == nil {
 					t.Errorf("the checker missed it: %+v", result.Promises)
 				}
 			})

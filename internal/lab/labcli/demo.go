@@ -103,7 +103,7 @@ func demoScenario(m bench.Machine) (*scenario.Scenario, error) {
 	)
 	sites := []int{4, 4, 4, 4}
 	for _, smaller := range [][]int{{3, 3, 3}, {2, 2, 2}, {2, 2}, {2, 1}} {
-		if nodes := (scenario.Fleet{Sites: sites}).NodeCount(); nodes*nodeMB+spareMB > m.MemoryMB || nodes > max(4, m.Cores) {
+		if nodes := (scenario.Fleet{Sites: sites}).NodeCount(); nodes*nodeMB+spareMB > m.MemoryMB || nodes > m.Cores {
 			sites = smaller
 		}
 	}
