@@ -253,6 +253,7 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 	}
 	lazy, why := s.policy.Mode(ModeFacts{
 		Asked: s.hold.Mode, Serving: n.Serving,
+		Urgent:     max(s.want, s.plan.Outlook.Floor) > s.total(func(n *surveyed) int { return n.room * btoi(n.Serving) }),
 		NearParent: len(holders) > 0, FreeSlots: len(near) > 0 && n.heat.FreeSlots > 0,
 	})
 	if !lazy {

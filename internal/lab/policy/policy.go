@@ -45,7 +45,7 @@ func All() []Policy {
 		return p
 	}
 	manual := with(func(p *plan.Policy) { p.Automatic = false })
-	return []Policy{
+	return append([]Policy{
 		{Name: Default, Summary: "the product as shipped", Plan: shipped},
 		{Name: "cold", Summary: "our decisions, with cold starts", Plan: shipped, Staged: true, Cold: true},
 		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual, Staged: true, Cold: true, Knative: true},
@@ -57,7 +57,7 @@ func All() []Policy {
 		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Destination, p.Parent = unrated, unrated })},
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
-	}
+	}, trials()...)
 }
 
 // Named finds a policy.
