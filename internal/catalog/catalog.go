@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/forktree/forktree/internal/catalog/voter"
 	"github.com/forktree/forktree/internal/identity"
@@ -131,11 +132,26 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	}
 	select {
 	case <-c.cache.loaded:
-		return c.Err()
 	case <-c.Done():
-		return c.Err()
 	case <-ctx.Done():
 		return c.current.explain(ctx.Err())
+	}
+	if c.voter != nil {
+		c.awaitOwnVoter(ctx)
+	}
+	return c.Err()
+}
+
+// awaitOwnVoter keeps a rolling restart from moving on while this node, which
+// may have joined through the other voters, still has a bad disk. The wait is
+// bounded: a node whose voter cannot start, on a full disk say, can still serve.
+func (c *Catalog) awaitOwnVoter(ctx context.Context) {
+	select {
+	case <-c.voter.Recovered():
+	case <-c.Done():
+	case <-ctx.Done():
+	case <-time.After(10 * time.Second):
+		c.log.Warn("serving without this node's voter, which has not recovered yet; do not restart another voter")
 	}
 }
 

@@ -157,6 +157,7 @@ func (c *cluster) start() *cluster {
 	}
 	for _, p := range c.voters {
 		p.await("open")
+		p.await("starting etcd")
 	}
 	return c
 }

@@ -128,7 +128,7 @@ func (v *Voter) hear(ctx context.Context, node string, seen Seen) error {
 	case objects:
 		v.end()
 		v.config.Fail(fmt.Errorf("the only voter's disk is older than what node %s has seen; "+
-			"restore it, or accept the loss by forcing recovery or stopping every node", node))
+			"restore it, or accept the loss with --recover-catalog", node))
 	}
 	select {
 	case <-time.After(wait):

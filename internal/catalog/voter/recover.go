@@ -63,7 +63,7 @@ func (v *Voter) findState(waited time.Duration, force bool) (s *state, source st
 	others, missing := v.pollOthers()
 	if missing != nil && (!force || len(others) == 0) {
 		return nil, "", fmt.Errorf("a voter needs both others to check its disk against; start them, "+
-			"on new machines if need be, or force this one's recovery: %w", missing)
+			"on new machines if need be, or if one is gone for good, restart this one with --recover-catalog: %w", missing)
 	}
 	running := 0
 	for _, other := range others {
@@ -141,10 +141,10 @@ func choose(disks []*state, voters int, force bool) (*state, error) {
 		best.Term += forcedTerms
 	case sound > voters/2 || newborn:
 	case voters == 1:
-		return nil, stuckError{fmt.Errorf("the only voter's disk is damaged (%w); restore it, or force recovery to keep what is readable", damage)}
+		return nil, stuckError{fmt.Errorf("the only voter's disk is damaged (%w); restore it, or start with --recover-catalog to keep what is readable", damage)}
 	default:
 		return nil, errors.Join(errors.New("two of the three voters' disks are empty or damaged, so confirmed writes may be lost; "+
-			"restore one, or force this voter's recovery"), damage)
+			"restore one, or restart this voter with --recover-catalog"), damage)
 	}
 	if voters == 1 {
 		// A term of its own for each run lets clients tell runs apart, even

@@ -64,9 +64,10 @@ type Voter struct {
 	end     context.CancelFunc
 	workers sync.WaitGroup
 
-	mu    sync.Mutex            // held to use the disk, and to start or stop the child
-	child atomic.Pointer[child] // nil while recovering; written under mu
-	died  chan error            // a child ended unasked
+	mu        sync.Mutex            // held to use the disk, and to start or stop the child
+	child     atomic.Pointer[child] // nil while recovering; written under mu
+	recovered chan struct{}         // closed after the first recovery
+	died      chan error            // a child ended unasked
 }
 
 // Start returns at once. The voter answers clients when it has caught up.
@@ -76,6 +77,7 @@ func Start(config Config) (*Voter, error) {
 		return nil, err
 	}
 	v := &Voter{config: config, names: slices.Sorted(maps.Keys(config.Voters)), folder: folder, died: make(chan error, 1)}
+	v.recovered = make(chan struct{})
 	v.id = uint64(slices.Index(v.names, config.Name) + 1)
 	v.life, v.end = context.WithCancel(context.Background())
 	if err := v.openTunnels(); err != nil {
@@ -88,6 +90,10 @@ func Start(config Config) (*Voter, error) {
 	v.workers.Go(v.supervise)
 	return v, nil
 }
+
+// Recovered is closed once this voter's disk is sound again, so that another
+// may fail.
+func (v *Voter) Recovered() <-chan struct{} { return v.recovered }
 
 // IsLeader reports whether this member leads, as far as it knows.
 func (v *Voter) IsLeader() bool { return v.child.Load().status().Leader == v.id }
@@ -112,6 +118,7 @@ func (v *Voter) Close() {
 // supervise recovers and starts the member, and does so again whenever it dies.
 func (v *Voter) supervise() {
 	force := v.config.Recover
+	announce := sync.OnceFunc(func() { close(v.recovered) })
 	for crashes := 0; ; crashes++ {
 		if err := v.recoverAndStart(force); err != nil {
 			if v.life.Err() == nil {
@@ -120,6 +127,7 @@ func (v *Voter) supervise() {
 			return
 		}
 		force = false
+		announce()
 		started := time.Now()
 		select {
 		case <-v.life.Done():
