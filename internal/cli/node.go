@@ -31,7 +31,7 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
 	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
-	flags.Int64Var(&l.reserveMB, "reserve-mb", 2048, "most memory to keep touched for a spike, which the kernel may take back; worth it on virtual machines")
+	flags.Int64Var(&l.reserveMB, "reserve-mb", 2048, "most memory to keep touched for the next image, which then arrives far more cheaply; 0 keeps none")
 	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
 	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
 	return flags

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
 	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/reserve"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 	Dir         string        // the node's data folder; stored copies go in Dir/snapshots
 	Slots       int           // lazy links, at both ends together; 0 means DefaultSlots
 	MemoryLimit int64         // bytes of images and reserved memory; 0 means no limit
+	MaxReserve  int64         // bytes of touched memory kept for the next image; see Expect
 	LazyLatency time.Duration // modelled extra latency of each fetch on a lazy link
 
 	// Dial connects to a node's ServeConn, and gives up when ctx is cancelled.
@@ -83,11 +85,12 @@ func (h Hooks) hold() func(context.Context, string, <-chan struct{}) func() {
 
 // A Depot is safe for concurrent use.
 type Depot struct {
-	config Config
-	store  *snapshot.Store
-	slots  *link.Slots
-	server *link.Server
-	client *link.Client
+	config  Config
+	store   *snapshot.Store
+	slots   *link.Slots
+	server  *link.Server
+	client  *link.Client
+	reserve *reserve.Reserve
 
 	ctx     context.Context // cancelled by Close
 	cancel  context.CancelCauseFunc
@@ -99,6 +102,7 @@ type Depot struct {
 	copies   map[snapshot.ID]*storedCopy
 	writing  map[snapshot.ID]chan struct{} // see lockCopy
 	reserved int64
+	expected image.Size
 	uses     uint64 // orders the images' last uses
 	orphans  Orphans
 }
@@ -127,6 +131,7 @@ func Open(config Config) (*Depot, error) {
 		LazyLatency: config.LazyLatency, Patient: d.server.Hold != nil,
 	}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
+	d.reserve = reserve.New(d.ctx, config.Log)
 	if err := d.openStore(); err != nil {
 		d.cancel(err)
 		return nil, err

@@ -21,7 +21,8 @@ const diskLoaders = 8
 
 // Fetch starts to bring a snapshot's image into memory, from the node's stored
 // copy if it has one and otherwise along the feed, and returns at once. If the
-// image is already on its way, all that the feed can do is add a lazy link.
+// image is already on its way, all that the feed can do is add a lazy link,
+// and not even that if the image is dense.
 func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 	if len(feed.Stripes) > source.MaxStripes {
 		return fmt.Errorf("a feed may have %d stripes, not %d", source.MaxStripes, len(feed.Stripes))
@@ -53,7 +54,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	if e := d.images[id]; e != nil && e.image.Err() == nil {
 		e.dropped = false
 		d.touchLocked(e)
-		if !e.filling || len(feed.Lazy) == 0 {
+		if !e.filling || len(feed.Lazy) == 0 || e.image.Dense() {
 			return nil, false, nil
 		}
 		e.lazyParents = feed.Lazy
@@ -71,7 +72,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	if evicted, err = d.makeRoomLocked(m); err != nil {
 		return nil, false, err
 	}
-	img, err := image.New(m)
+	img, err := d.newImage(m, len(feed.Lazy) > 0)
 	if err != nil {
 		return evicted, false, err
 	}
@@ -83,8 +84,16 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	ctx, e.stop = context.WithCancel(d.ctx)
 	d.images[id] = e
 	d.touchLocked(e)
+	d.fitReserveLocked()
 	d.running.Go(func() { d.fill(ctx, e, stored, feed) })
 	return evicted, true, nil
+}
+
+func (d *Depot) newImage(m snapshot.Manifest, lazy bool) (*image.Image, error) {
+	if blank := d.reserve.Take(image.SizeOf(m)); blank != nil {
+		return image.NewFromBlank(m, blank, lazy)
+	}
+	return image.New(m)
 }
 
 // fill sees an image through to being whole or lost.

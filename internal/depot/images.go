@@ -69,6 +69,23 @@ func (d *Depot) Reserve(bytes int64) {
 	d.tidyAndUnlock()
 }
 
+// Expect says how large an image may be fetched next. The depot keeps touched
+// memory ready for it, if that fits under the limits without evicting anything.
+func (d *Depot) Expect(size image.Size) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.expected = size
+	d.fitReserveLocked()
+}
+
+func (d *Depot) fitReserveLocked() {
+	if free, _ := d.memoryLocked(); d.expected.Bytes() <= min(free, d.config.MaxReserve) {
+		d.reserve.Keep(d.expected)
+	} else {
+		d.reserve.Keep(image.Size{})
+	}
+}
+
 func (d *Depot) unpin(e *entry, count *int) {
 	d.mu.Lock()
 	*count--
@@ -110,6 +127,7 @@ func (d *Depot) tidyAndUnlock() {
 		}
 	}
 	evicted := d.evictLocked(0)
+	d.fitReserveLocked()
 	changed := len(d.images) < before
 	d.mu.Unlock()
 	d.noteEvicted(evicted, "the node is over its memory limit")

@@ -70,6 +70,8 @@ type Stats struct {
 	MemoryFree int64 // under the limit, counting what evicting idle images would give; huge without a limit
 	ImageBytes int64 // what the images take once whole
 
+	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
+
 	BytesSent, BytesReceived map[snapshot.ID]map[string]int64 // of sealed chunks, by snapshot and peer
 	Orphans                  Orphans
 }
@@ -80,6 +82,7 @@ func (d *Depot) Stats() Stats {
 		LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(),
 		BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals(),
 	}
+	s.ReserveBytes, s.ReserveMissingBytes = d.reserve.Bytes()
 	s.SlotsUsed, s.SlotsFree, s.PeakSlots = d.slots.Count()
 	for i, child := range s.Feeding {
 		if i == 0 || child.Node != s.Feeding[i-1].Node {

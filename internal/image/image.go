@@ -5,6 +5,10 @@
 // The rule that everything here serves: a page of the image is either absent or
 // holds verified bytes. A clone that touches an absent page waits, and if the
 // page never comes it goes on waiting until it is killed.
+//
+// That is a sparse image. A dense one is made of a Blank, whose pages all exist
+// beforehand, and is far cheaper to fill. It keeps the rule another way: no
+// clone can get at its memory until it is whole.
 package image
 
 import (
@@ -13,8 +17,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -31,6 +33,7 @@ var (
 type Image struct {
 	manifest     snapshot.Manifest
 	id           snapshot.ID
+	dense        bool
 	code, memory *region
 	arena        []byte // seals and compressed payloads, kept to pass them on
 
@@ -60,30 +63,32 @@ func Footprint(m snapshot.Manifest) int64 { return m.CodeBytes + m.MemoryBytes +
 
 func arenaSize(m snapshot.Manifest) int64 { return m.PackedBytes + int64(m.Chunks()*m.SealSize()) }
 
-// New returns an empty image. Memory is taken only as chunks arrive.
-func New(m snapshot.Manifest) (*Image, error) {
+// New returns an empty, sparse image. Memory is taken only as chunks arrive.
+func New(m snapshot.Manifest) (*Image, error) { return newImage(m, nil, false) }
+
+// NewFromBlank returns an empty image made of a blank, which it uses up. The
+// image is dense, unless lazy clones are wanted. Those need holes, so the blank's
+// pages are freed, for the kernel to hand out again as the chunks arrive.
+func NewFromBlank(m snapshot.Manifest, b *Blank, lazy bool) (*Image, error) {
+	defer func() { go b.Close() }() // freeing small pages takes long
+	if b.size.Union(SizeOf(m)) != b.size {
+		return nil, errors.New("the blank is too small for the image")
+	}
+	return newImage(m, b, !lazy)
+}
+
+func newImage(m snapshot.Manifest, blank *Blank, dense bool) (*Image, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
 	n := m.Chunks()
 	img := &Image{
-		manifest: m, id: m.ID(), holds: 1, codeMissing: m.CodeChunks(),
+		manifest: m, id: m.ID(), dense: dense, holds: 1, codeMissing: m.CodeChunks(),
 		codeReady: make(chan struct{}), whole: make(chan struct{}), lost: make(chan struct{}),
 		claimed: snapshot.NewBitmap(n), present: snapshot.NewBitmap(n), wanted: snapshot.NewBitmap(n),
 		kept: make([]kept, n), sleepers: make(map[int][]*watch),
 	}
-	useUffd := LazySupported() == nil
-	var err error
-	if img.code, err = newRegion("forktree-code:"+img.id.String(), m.CodeBytes, useUffd); err != nil {
-		return nil, err
-	}
-	if img.memory, err = newRegion("forktree:"+img.id.String(), m.MemoryBytes, useUffd); err != nil {
-		img.code.close()
-		return nil, err
-	}
-	if img.arena, err = newArena(arenaSize(m)); err != nil {
-		img.code.close()
-		img.memory.close()
+	if err := img.allocate(blank); err != nil {
 		return nil, err
 	}
 	if img.codeMissing == 0 {
@@ -94,6 +99,35 @@ func New(m snapshot.Manifest) (*Image, error) {
 	}
 	return img, nil
 }
+
+// allocate makes the regions and the arena. The blank may be nil.
+func (img *Image) allocate(blank *Blank) (err error) {
+	// The name shows in /proc/PID/maps, which tells from outside what an instance
+	// runs. Both files have it if they can, as a blank's was named beforehand.
+	m, name, useUffd := img.manifest, "forktree:"+img.id.String(), LazySupported() == nil
+	if img.code, err = newRegion(name, m.CodeBytes, useUffd); err != nil {
+		return err
+	}
+	if img.dense {
+		img.memory, err = blank.takeRegion(m.MemoryBytes)
+	} else {
+		img.memory, err = newRegion(name, m.MemoryBytes, useUffd)
+	}
+	if err != nil {
+		img.code.close()
+		return err
+	}
+	if blank != nil {
+		img.arena = blank.takeArena(arenaSize(m))[:arenaSize(m)]
+	} else if img.arena, err = newArena(arenaSize(m)); err != nil {
+		img.code.close()
+		img.memory.close()
+	}
+	return err
+}
+
+// Dense reports whether the image has no holes, so that no clone can be lazy.
+func (img *Image) Dense() bool { return img.dense }
 
 // Manifest returns the snapshot's manifest.
 func (img *Image) Manifest() snapshot.Manifest { return img.manifest }
@@ -106,11 +140,23 @@ func (img *Image) ID() snapshot.ID { return img.id }
 func (img *Image) CodeFile() *os.File { return img.code.file }
 
 // MemoryFile returns a read-only descriptor of the memory, which the image
-// owns. Until the image is whole it may only be used through a lazy MapPrivate.
-func (img *Image) MemoryFile() *os.File { return img.memory.file }
+// owns. Until the image is whole it may only be used through a lazy MapPrivate,
+// and for a dense image it is nil.
+func (img *Image) MemoryFile() *os.File {
+	if img.dense && img.Count() < len(img.kept) {
+		return nil
+	}
+	return img.memory.file
+}
 
-// CodeReady is closed once all of the code is here.
-func (img *Image) CodeReady() <-chan struct{} { return img.codeReady }
+// CodeReady is closed once a clone can start: when all of the code is here, or
+// for a dense image when everything is.
+func (img *Image) CodeReady() <-chan struct{} {
+	if img.dense {
+		return img.whole
+	}
+	return img.codeReady
+}
 
 // Whole is closed once every chunk is here.
 func (img *Image) Whole() <-chan struct{} { return img.whole }
@@ -299,6 +345,6 @@ func (img *Image) release() {
 	if last {
 		img.code.close()
 		img.memory.close()
-		unix.Munmap(img.arena)
+		unmap(img.arena[:cap(img.arena)])
 	}
 }

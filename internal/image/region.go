@@ -9,50 +9,57 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A region is one sparse in-memory file, and the only way to write to it.
+// A region is one in-memory file, and the only way to write to it.
 type region struct {
 	file *os.File // read-only, for clones
 	mem  []byte   // the node's shared mapping, in whole pages
-	uffd int      // registered on mem; -1 without userfaultfd
+	uffd int      // registered on mem; -1 if no clone can be lazy
 }
 
+// newRegion returns a region that is all holes.
 func newRegion(name string, size int64, useUffd bool) (_ *region, err error) {
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	fd, err := newMemoryFile(name, size)
 	if err != nil {
-		return nil, fmt.Errorf("creating an in-memory file: %w", err)
+		return nil, err
 	}
 	defer unix.Close(fd)
 	r := &region{uffd: -1}
-	defer func() {
-		if err != nil {
-			r.close()
-		}
-	}()
-	if err := unix.Ftruncate(fd, size); err != nil {
-		return nil, fmt.Errorf("sizing an in-memory file: %w", err)
-	}
 	if size > 0 {
-		if r.mem, err = unix.Mmap(fd, 0, int(roundToPages(size)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED); err != nil {
-			return nil, fmt.Errorf("mapping an in-memory file: %w", err)
-		}
-		// A core dump would read the holes, and so fill them with zeros.
-		_ = unix.Madvise(r.mem, unix.MADV_DONTDUMP)
+		r.mem, err = mapShared(fd, roundToPages(size))
 	}
-	if size > 0 && useUffd {
-		if r.uffd, err = registerMissing(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem))); err != nil {
-			return nil, err
-		}
+	if err == nil && size > 0 && useUffd {
+		r.uffd, err = registerMissing(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem)))
 	}
-	// From here on only the mapping above can write, even if a clone reopens
-	// its descriptor for writing.
+	if err == nil {
+		r.file, err = sealAndReopen(fd)
+	}
+	if err != nil {
+		r.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func newMemoryFile(name string, size int64) (int, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return -1, fmt.Errorf("creating an in-memory file: %w", err)
+	}
+	if err := unix.Ftruncate(fd, size); err != nil {
+		unix.Close(fd)
+		return -1, fmt.Errorf("sizing an in-memory file: %w", err)
+	}
+	return fd, nil
+}
+
+// sealAndReopen returns a read-only descriptor. From here on only the mappings
+// that exist can write, even if a clone reopens its descriptor for writing.
+func sealAndReopen(fd int) (*os.File, error) {
 	const seals = unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | unix.F_SEAL_FUTURE_WRITE | unix.F_SEAL_SEAL
 	if _, err := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, seals); err != nil {
 		return nil, fmt.Errorf("sealing an in-memory file: %w", err)
 	}
-	if r.file, err = os.Open(fmt.Sprintf("/proc/self/fd/%d", fd)); err != nil {
-		return nil, err
-	}
-	return r, nil
+	return os.Open(fmt.Sprintf("/proc/self/fd/%d", fd))
 }
 
 // fill makes the pages at offset appear, holding data.
@@ -77,9 +84,7 @@ func (r *region) fill(offset int64, data []byte) error {
 }
 
 func (r *region) close() {
-	if r.mem != nil {
-		unix.Munmap(r.mem)
-	}
+	unmap(r.mem)
 	if r.uffd >= 0 {
 		unix.Close(r.uffd)
 	}
@@ -91,10 +96,38 @@ func (r *region) close() {
 // newArena returns memory outside the Go heap, where it neither delays the
 // collector nor doubles the heap's allowance, and is freed with the image.
 func newArena(size int64) ([]byte, error) {
-	arena, err := unix.Mmap(-1, 0, int(max(size, 1)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	size = max(size, 1)
+	start, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("mapping memory for compressed chunks: %w", err)
 	}
+	arena := unsafe.Slice((*byte)(start), size)
 	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // only saves page faults
 	return arena, nil
+}
+
+// mapShared maps a file for writing, on a huge page's boundary.
+func mapShared(fd int, size int64) ([]byte, error) {
+	const nothing = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
+	room, err := unix.MmapPtr(-1, 0, nil, uintptr(size+hugePageSize), unix.PROT_NONE, nothing)
+	if err != nil {
+		return nil, fmt.Errorf("finding addresses for an in-memory file: %w", err)
+	}
+	all, skip := unsafe.Slice((*byte)(room), size+hugePageSize), int64(-uintptr(room)%hugePageSize)
+	mem := all[skip:][:size:size]
+	if _, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&mem[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+		unmap(all)
+		return nil, fmt.Errorf("mapping an in-memory file: %w", err)
+	}
+	unmap(all[:skip])
+	unmap(all[skip+size:])
+	// A core dump would read the holes, and so fill them with zeros.
+	_ = unix.Madvise(mem, unix.MADV_DONTDUMP)
+	return mem, nil
+}
+
+func unmap(mapping []byte) {
+	if len(mapping) > 0 {
+		_ = unix.MunmapPtr(unsafe.Pointer(&mapping[0]), uintptr(len(mapping))) // fails only on bad arguments
+	}
 }

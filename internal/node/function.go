@@ -190,8 +190,8 @@ func (l *loop) observe() plan.Observation {
 		}
 	}
 	l.depot.Reserve(private)
+	l.depot.Expect(l.nextImage())
 	stats := l.depot.Stats()
-	l.reserve.Keep(min(l.spikeBytes(), l.MaxReserve, stats.MemoryFree))
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
@@ -204,17 +204,14 @@ func (l *loop) observe() plan.Observation {
 	return seen
 }
 
-// spikeBytes is the most new memory that one function's spike would take here.
-func (l *loop) spikeBytes() int64 {
-	var most int64
+// nextImage returns a size that would hold any image that a spike could bring.
+func (l *loop) nextImage() (size image.Size) {
 	for _, f := range *l.functions.Load() {
-		bytes := int64(l.shared.Room.Free()) * f.record.Spec.DirtyBudgetBytes
-		if f.copy == plan.None {
-			bytes += image.Footprint(f.record.Snapshot)
+		if f.copy == plan.None && l.Room > 0 {
+			size = size.Union(image.SizeOf(f.record.Snapshot))
 		}
-		most = max(most, bytes)
 	}
-	return most
+	return size
 }
 
 // obey carries out as much of an order as the node's own resources allow.
@@ -240,8 +237,6 @@ func (l *loop) fetch(f *function, feed source.Feed) {
 		refusal = "the node has no room"
 	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
 		refusal = err.Error()
-	} else {
-		l.reserve.Release(image.Footprint(f.record.Snapshot))
 	}
 	if refusal != "" {
 		l.agent.Refuse(l.now(), f.name, refusal)

@@ -20,7 +20,6 @@ import (
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/mesh"
-	"github.com/forktree/forktree/internal/reserve"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -34,7 +33,6 @@ type node struct {
 	catalog   *catalog.Catalog
 	depot     *depot.Depot
 	runtime   runtime.Runtime
-	reserve   *reserve.Reserve
 	mesh      *mesh.Mesh
 	gateway   *gateway.Gateway
 	loop      *loop
@@ -69,7 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	defer n.catalog.Close()
 
-	n.loop, n.reserve = newLoop(n), reserve.New(ctx)
+	n.loop = newLoop(n)
 	if n.depot, err = n.openDepot(); err != nil {
 		return err
 	}
@@ -119,7 +117,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		hooks.AtStep = n.Hooks.PublishStep
 	}
 	d, err := depot.Open(depot.Config{
-		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, LazyLatency: n.LazyLatency,
+		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, MaxReserve: n.MaxReserve, LazyLatency: n.LazyLatency,
 		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders,
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})

@@ -92,7 +92,8 @@ func (n *node) State() api.NodeState {
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
-	state.ReserveBytes, state.ReserveMissingBytes = n.reserve.Bytes()
+	held := n.depot.Stats()
+	state.ReserveBytes, state.ReserveMissingBytes = held.ReserveBytes, held.ReserveMissingBytes
 	for _, f := range *n.loop.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		state.Functions[f.name] = api.FunctionState{

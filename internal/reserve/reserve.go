@@ -1,76 +1,79 @@
-// Package reserve keeps memory touched ahead of a spike.
+// Package reserve keeps a blank image touched ahead of a spike.
 //
-// On a virtual machine, memory that has never been used, or was handed back to
-// the host, takes several times longer to fill, and every page of it stops the
-// processor that touches it. A reserve pays that price beforehand. It holds
-// nothing but zeros, and the kernel may take it back whenever it is short. When
-// an image is about to arrive the reserve is freed, and the kernel hands the
-// same pages out again first.
+// Creating pages is the largest cost of taking in an image. On a virtual
+// machine it is worse: memory that has never been used, or was handed back to
+// the host, stops the processor at every first touch. A reserve pays for both
+// while the node is calm. It holds nothing but zeros, and suits any snapshot.
 package reserve
 
 import (
 	"context"
-	"os"
+	"log/slog"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/forktree/forktree/internal/image"
 )
 
-const (
-	blockSize = 32 << 20
-	// calm is how long after memory was last needed the reserve is topped up.
-	// Doing so earlier would compete with the spike.
-	calm = 15 * time.Second
-	// rest is how many times as long as a block took is waited before the next.
-	rest = 1
-)
+// calm is how long after a blank was taken the next is begun. Doing so earlier
+// would compete with the spike.
+const calm = 15 * time.Second
 
 // A Reserve is safe for concurrent use.
 type Reserve struct {
+	log     *slog.Logger
 	changed chan struct{}
 
-	mu       sync.Mutex
-	blocks   [][]byte
-	target   int // blocks
-	neededAt time.Time
+	blankMu sync.Mutex // held while a few megabytes are touched; taken before mu
+	blank   *image.Blank
+
+	mu      sync.Mutex // guards the fields below
+	target  image.Size
+	held    int64
+	takenAt time.Time
+	broken  bool // this machine cannot touch memory
 }
 
 // New returns an empty reserve that lasts until ctx ends.
-func New(ctx context.Context) *Reserve {
-	r := &Reserve{changed: make(chan struct{}, 1)}
+func New(ctx context.Context, log *slog.Logger) *Reserve {
+	r := &Reserve{log: log, changed: make(chan struct{}, 1)}
 	go r.run(ctx)
 	return r
 }
 
-// Keep sets how much to hold.
-func (r *Reserve) Keep(bytes int64) {
+// Keep sets the size of the blank to hold. The zero size means none.
+func (r *Reserve) Keep(size image.Size) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if target := blocksFor(bytes); target != r.target {
-		r.target = target
+	if size != r.target && !r.broken {
+		r.target = size
 		r.signal()
 	}
 }
 
-// Release frees up to that much at once, for the caller to use.
-func (r *Reserve) Release(bytes int64) {
+// Take hands over the blank, finished or not, for an image of the given size.
+// It returns nil if there is none, if it is too small, or if it is over twice
+// too large and so better kept for the image that it was made for.
+func (r *Reserve) Take(size image.Size) *image.Blank {
+	r.blankMu.Lock()
+	defer r.blankMu.Unlock()
+	b := r.blank
+	if b == nil || b.Size().Union(size) != b.Size() || size.Bytes() < b.Size().Bytes()/2 {
+		return nil
+	}
 	r.mu.Lock()
-	r.neededAt = time.Now()
-	freed := r.take(blocksFor(bytes))
+	defer r.mu.Unlock()
+	r.blank, r.held, r.takenAt = nil, 0, time.Now()
 	r.signal()
-	r.mu.Unlock()
-	unmap(freed)
+	return b
 }
 
 // Bytes returns what is held, and what is still to be touched.
 func (r *Reserve) Bytes() (held, missing int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return int64(len(r.blocks)) * blockSize, int64(max(0, r.target-len(r.blocks))) * blockSize
+	return r.held, max(0, r.target.Bytes()-r.held)
 }
-
-func blocksFor(bytes int64) int { return int((max(0, bytes) + blockSize - 1) / blockSize) }
 
 func (r *Reserve) signal() {
 	select {
@@ -79,70 +82,76 @@ func (r *Reserve) signal() {
 	}
 }
 
-func (r *Reserve) take(count int) [][]byte {
-	keep := max(0, len(r.blocks)-count)
-	taken := append([][]byte(nil), r.blocks[keep:]...)
-	r.blocks = r.blocks[:keep]
-	return taken
-}
-
 func (r *Reserve) run(ctx context.Context) {
 	for {
 		var again <-chan time.Time
-		changed := r.changed
 		if wait, more := r.step(); more {
-			again, changed = time.After(wait), nil
+			again = time.After(wait)
 		}
 		select {
 		case <-again:
-		case <-changed:
+		case <-r.changed:
 		case <-ctx.Done():
-			r.Release(1 << 50)
+			r.discardUnless(image.Size{})
 			return
 		}
 	}
 }
 
-// step moves one block towards the target, and says whether and when to go on.
+// step moves a little towards the target, and says whether and when to go on.
 func (r *Reserve) step() (wait time.Duration, more bool) {
 	r.mu.Lock()
-	surplus := r.take(max(0, len(r.blocks)-r.target))
-	short, wait := len(r.blocks) < r.target, time.Until(r.neededAt.Add(calm))
+	target, wait := r.target, time.Until(r.takenAt.Add(calm))
 	r.mu.Unlock()
-	unmap(surplus)
-	if !short || wait > 0 {
-		return wait, short
+	r.discardUnless(target)
+	if target.Bytes() == 0 || wait > 0 {
+		return wait, target.Bytes() > 0
 	}
 	began := time.Now()
-	block, err := touch()
+	more, err := r.touch(target)
 	if err != nil {
-		return calm, true
+		r.log.Warn("this node keeps no touched memory, so images will arrive more slowly", "err", err)
+		r.mu.Lock()
+		r.target, r.broken = image.Size{}, true
+		r.mu.Unlock()
+		return 0, true
 	}
+	return time.Since(began), more // so it takes half a core at most
+}
+
+// discardUnless frees a blank of any other size.
+func (r *Reserve) discardUnless(size image.Size) {
+	r.blankMu.Lock()
+	b := r.blank
+	if b == nil || b.Size() == size {
+		r.blankMu.Unlock()
+		return
+	}
+	r.blank = nil
+	r.blankMu.Unlock()
+	b.Close()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.blocks = append(r.blocks, block)
-	return rest * time.Since(began), true
+	r.held = 0
 }
 
-func touch() ([]byte, error) {
-	block, err := unix.Mmap(-1, 0, blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil, err
+func (r *Reserve) touch(target image.Size) (more bool, err error) {
+	r.blankMu.Lock()
+	defer r.blankMu.Unlock()
+	r.mu.Lock()
+	taken := time.Since(r.takenAt) < calm
+	r.mu.Unlock()
+	if taken { // since step looked
+		return true, nil
 	}
-	// Advice only: huge pages are freed in microseconds, and free ones can be reclaimed.
-	_ = unix.Madvise(block, unix.MADV_HUGEPAGE)
-	_ = unix.Madvise(block, unix.MADV_DONTDUMP)
-	if unix.Madvise(block, unix.MADV_POPULATE_WRITE) != nil {
-		for at := 0; at < len(block); at += os.Getpagesize() {
-			block[at] = 0
+	if r.blank == nil {
+		if r.blank, err = image.NewBlank(target); err != nil {
+			return false, err
 		}
 	}
-	_ = unix.Madvise(block, unix.MADV_FREE)
-	return block, nil
-}
-
-func unmap(blocks [][]byte) {
-	for _, block := range blocks {
-		unix.Munmap(block)
-	}
+	err = r.blank.Touch()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.held = r.blank.Touched()
+	return r.held < target.Bytes(), err
 }
