@@ -113,10 +113,17 @@ func (c *census) divideFloor(hold Hold) {
 	slices.SortStableFunc(sites, func(a, b *counted) int {
 		return cmp.Or(cmp.Compare(b.Live, a.Live), cmp.Compare(b.Copy, a.Copy))
 	})
+	// A gift that an outage of the ledger has caught is held, but is of no use.
+	usable := func(s *counted) int {
+		if stuck {
+			return min(s.Limit, s.Room)
+		}
+		return min(s.Rights, s.Room)
+	}
 	tiers := []func(*counted) (limit, weight int){
-		func(s *counted) (int, int) { return min(s.Want, s.Rights, s.Room) * btoi(s.Useful > 0), s.Want },
+		func(s *counted) (int, int) { return min(s.Want, usable(s)) * btoi(s.Useful > 0), s.Want },
 		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
-		func(s *counted) (int, int) { return min(s.Rights, s.Room) * btoi(stuck), s.Room },
+		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
 		func(s *counted) (int, int) { return s.Room, s.Room },
 	}
 	claims := make([]share.Claim, len(sites))
@@ -127,6 +134,9 @@ func (c *census) divideFloor(hold Hold) {
 		}
 		for i, floor := range share.Divide(total, claims) {
 			sites[i].plan.Outlook.Floor = floor
+			// A hold comes with a load, whose forecast would add nodes a moment
+			// later, when every uplink of the tree is taken. Let them join now.
+			sites[i].plan.Prepare = floor + floor/3
 		}
 	}
 }

@@ -36,10 +36,8 @@ func (c *census) planImports(hold Hold) {
 			streams[parent]++
 		}
 	}
-	request := tree.Request{Stripes: c.policy.Stripes, Transfer: c.fn.transfer(), Hop: func(from, to string) time.Duration {
-		// A new connection needs many round trips to fill a long path, which
-		// costs more than the one crossing does.
-		return 2 * c.roundTrips[byName[from].index][byName[to].index]
+	request := tree.Request{Stripes: c.policy.Stripes, Transfer: c.fn.transfer(), RoundTrip: func(from, to string) time.Duration {
+		return c.roundTrips[byName[from].index][byName[to].index]
 	}}
 	for _, s := range c.counted {
 		switch {
@@ -109,7 +107,7 @@ func (c *census) outlets(s *counted, hold Hold) []string {
 	joining := 0.0
 	if short := float64(max(s.plan.Prepare, s.plan.Outlook.Floor)) - s.Covered; short > 0 {
 		nodeRoom := float64(s.Room) / float64(max(1, c.sites[s.index].report.Nodes))
-		joining = math.Floor(short / max(1, nodeRoom*c.policy.Fill))
+		joining = math.Ceil(short / max(1, nodeRoom*c.policy.Fill))
 	}
 	if len(hold.Nodes) > 0 && s.plan.Outlook.Floor > 0 {
 		// No node but those named may be given the image.

@@ -140,6 +140,7 @@ type SiteSummary struct {
 	// Instances.
 	Want, Ready, Live int
 	Rights, Room      int
+	Limit             int     // what its nodes can run now; rights that are on their way out do not count
 	Useful            int     // room on nodes that have or are getting the image
 	Covered           float64 // the part of Useful that the planner counts on
 	Capacity          float64

@@ -45,7 +45,6 @@ type ModeFacts struct {
 	Asked      string // by an explicit request: "lazy", "full" or ""
 	NearParent bool   // a node of the same site holds the whole image
 	FreeSlots  bool   // at both ends, as far as the planner knows
-	Urgent     bool   // the site wants more instances now than its holders can run
 	Serving    bool   // the node runs an older snapshot meanwhile
 }
 
@@ -58,7 +57,7 @@ func DefaultPolicy() Policy {
 		ImageLead:   1500 * time.Millisecond,
 		Destination: heat.Destination,
 		Parent:      heat.Parent,
-		Stripes:     4,
+		Stripes:     8,
 		Sites:       tree.Striped,
 		Nodes:       tree.Striped,
 		Mode:        chooseMode,
@@ -75,8 +74,6 @@ func chooseMode(f ModeFacts) (lazy bool, why string) {
 		return f.Asked == "lazy", "the scale request asked for it"
 	case f.Serving:
 		return false, "the node serves from the older snapshot meanwhile"
-	case !f.Urgent:
-		return false, "the image is moved ahead of need, and a full copy costs the least"
 	case !f.NearParent:
 		return false, "no node of the site has the whole image, and faults between sites are too slow"
 	case !f.FreeSlots:

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// nodeHop is the delay that one relay inside a site adds.
-	nodeHop = time.Millisecond
+	// nodeRoundTrip is the round trip inside a site, with a relay's own delay.
+	nodeRoundTrip = time.Millisecond
 	// doorsLast keeps the choice of doors steady, since the lead builds on it.
 	doorsLast = time.Second
 	// rightsPatience is how long a planner counts on rights that have not come.
@@ -201,7 +201,7 @@ func (s *survey) streams() map[string]int {
 func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 	request := tree.Request{
 		Stripes: s.policy.Stripes, Transfer: s.fn.transfer(),
-		Hop: func(string, string) time.Duration { return nodeHop },
+		RoundTrip: func(string, string) time.Duration { return nodeRoundTrip },
 	}
 	if len(sources) == 0 {
 		request.Stripes = len(s.plan.Import)
@@ -253,7 +253,6 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 	}
 	lazy, why := s.policy.Mode(ModeFacts{
 		Asked: s.hold.Mode, Serving: n.Serving,
-		Urgent:     max(s.want, s.plan.Outlook.Floor) > s.total(func(n *surveyed) int { return n.room * btoi(n.Serving) }),
 		NearParent: len(holders) > 0, FreeSlots: len(near) > 0 && n.heat.FreeSlots > 0,
 	})
 	if !lazy {

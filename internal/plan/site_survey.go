@@ -185,6 +185,7 @@ func (s *survey) summary() SiteSummary {
 	}
 	for _, n := range s.members {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
+		sum.Limit += n.Limit
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.Serving && !n.complete()
 		if n.equipped() {

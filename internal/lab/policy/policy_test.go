@@ -88,7 +88,7 @@ func TestStarDrawsEvenlyOnPublishersAlone(t *testing.T) {
 }
 
 func TestDoublingDoubles(t *testing.T) {
-	request := tree.Request{Stripes: 1, Sources: []tree.Member{{Name: "root"}}, Transfer: time.Second, Hop: func(_, _ string) time.Duration { return 0 }}
+	request := tree.Request{Stripes: 1, Sources: []tree.Member{{Name: "root"}}, Transfer: time.Second, RoundTrip: func(_, _ string) time.Duration { return 0 }}
 	for i := range 31 {
 		request.Joiners = append(request.Joiners, tree.Member{Name: fmt.Sprintf("n%02d", 30-i)})
 	}

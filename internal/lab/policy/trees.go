@@ -70,11 +70,11 @@ func binomial(r tree.Request) tree.Tree {
 	}
 	for _, j := range slices.SortedFunc(slices.Values(joiners), byName) {
 		parent := slices.MinFunc(holders, func(a, b *holder) int {
-			return cmp.Compare(a.free+r.Hop(a.name, j.Name), b.free+r.Hop(b.name, j.Name))
+			return cmp.Compare(a.free+r.RoundTrip(a.name, j.Name), b.free+r.RoundTrip(b.name, j.Name))
 		})
 		parent.free += r.Transfer
 		edges = append(edges, tree.Edge{Parent: parent.name, Child: j.Name})
-		holders = append(holders, &holder{j.Name, parent.free + r.Hop(parent.name, j.Name)})
+		holders = append(holders, &holder{j.Name, parent.free + r.RoundTrip(parent.name, j.Name)})
 	}
 	return slices.Repeat(tree.Tree{edges}, r.Stripes)
 }

@@ -24,10 +24,9 @@ type Request struct {
 	Stripes int
 	// Sources hold the image or are receiving it. With none, each stripe gets
 	// one root among the joiners, whose parent is Outside.
-	Sources []Member
-	Joiners []Member
-	// Hop is the delay that one link adds.
-	Hop func(from, to string) time.Duration
+	Sources   []Member
+	Joiners   []Member
+	RoundTrip func(from, to string) time.Duration
 	// Transfer is the time that a whole image takes on one link.
 	Transfer time.Duration
 }
@@ -48,7 +47,7 @@ type growing struct {
 	Member
 	source bool
 	turn   int           // breaks ties, differently on each stripe
-	delay  time.Duration // until the present stripe starts to reach it
+	delay  time.Duration // until the present stripe reaches it at full speed
 }
 
 // Striped is the product's Grower. It attaches the joiners with the most idle
@@ -77,7 +76,7 @@ func Striped(r Request) Tree {
 			j.delay = 0
 			if parent := r.bestParent(attached, j, stripe); parent != nil {
 				parent.Streams++
-				j.delay = parent.delay + r.Hop(parent.Name, j.Name)
+				j.delay = r.delay(parent, j)
 				edge.Parent = parent.Name
 			}
 			t[stripe] = append(t[stripe], edge)
@@ -85,6 +84,15 @@ func Striped(r Request) Tree {
 		}
 	}
 	return t
+}
+
+// rampUp is the round trips that a new connection takes to reach full speed.
+// All of a tree's connections ramp up at once, so only the longest one counts.
+const rampUp = 10
+
+func (r Request) delay(parent, child *growing) time.Duration {
+	roundTrip := r.RoundTrip(parent.Name, child.Name)
+	return max(parent.delay, rampUp*roundTrip) + roundTrip/2
 }
 
 func (r Request) bestParent(attached []*growing, child *growing, stripe int) *growing {
@@ -98,7 +106,7 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
 		overload := time.Duration(2*max(0, streams-r.Stripes)) * r.Transfer / time.Duration(r.Stripes)
-		cost := p.delay + r.Hop(p.Name, child.Name) + overload
+		cost := r.delay(p, child) + overload
 		if best == nil || cost < bestCost || cost == bestCost && p.Streams < best.Streams {
 			best, bestCost = p, cost
 		}

@@ -13,7 +13,7 @@ func TestStripedOverloadsNobodyAndHasNoCycles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		r := Request{
 			Stripes: rapid.IntRange(1, 8).Draw(t, "stripes"), Transfer: time.Second,
-			Hop: func(string, string) time.Duration { return time.Microsecond },
+			RoundTrip: func(string, string) time.Duration { return time.Microsecond },
 		}
 		for i := range rapid.IntRange(0, 3).Draw(t, "sources") {
 			r.Sources = append(r.Sources, Member{Name: fmt.Sprint("source", i)})
