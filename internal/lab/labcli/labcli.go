@@ -15,7 +15,7 @@ import (
 // Commands returns what to add to the program's own commands.
 func Commands() []*cobra.Command {
 	lab := &cobra.Command{Use: "lab", Short: "Processes that a bench run starts", Hidden: true}
-	lab.AddCommand(nodeCommand(), loadCommand())
+	lab.AddCommand(nodeCommand(), loadCommand(), costsCommand())
 	return []*cobra.Command{benchCommand(), soakCommand(), simCommand(), demoCommand(), lab}
 }
 

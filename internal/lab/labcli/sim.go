@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 
 	"github.com/spf13/cobra"
@@ -12,14 +13,15 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/lab/sim"
 )
 
 type simFlags struct {
-	policy, out, costs string
-	seed               uint64
-	trace              bool
+	policy, out, costs, like string
+	seed                     uint64
+	trace                    bool
 }
 
 func simCommand() *cobra.Command {
@@ -45,6 +47,7 @@ Policies:
 	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED-sim)")
 	cmd.Flags().StringVar(&flags.costs, "costs", "fleet", "fleet (a machine for each node), one-machine (as in bench), or a YAML file")
+	cmd.Flags().StringVar(&flags.like, "like", "", "share this machine's cores, as many as the bench run of this report.json had to itself")
 	cmd.Flags().BoolVar(&flags.trace, "trace", false, "also write events.jsonl, and trace.csv with each site's state every 100 ms")
 	return cmd
 }
@@ -60,7 +63,7 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	if o.Policy, err = policy.Named(flags.policy); err != nil {
 		return err
 	}
-	if o.Costs, err = sim.LoadCosts(flags.costs); err != nil {
+	if o.Costs, err = loadCosts(flags); err != nil {
 		return err
 	}
 	if flags.out == "" {
@@ -99,6 +102,38 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 		return fmt.Errorf("write the report: %w", err)
 	}
 	return summarize(cmd, result, flags.out)
+}
+
+func loadCosts(flags simFlags) (sim.Costs, error) {
+	costs, err := sim.LoadCosts(flags.costs)
+	if err != nil || flags.like == "" {
+		return costs, err
+	}
+	run, err := report.Read(flags.like)
+	if err != nil {
+		return costs, err
+	}
+	return costs.Like(run, runtime.NumCPU())
+}
+
+func costsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "costs IMAGES/report.json REQUESTS/report.json",
+		Short: "Print costs for sim, from bench runs of internal/lab/sim/testdata/calibrate",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			images, imagesErr := report.Read(args[0])
+			requests, requestsErr := report.Read(args[1])
+			if err := errors.Join(imagesErr, requestsErr); err != nil {
+				return err
+			}
+			costs, err := sim.FleetCosts().Calibrate(images, requests)
+			if err != nil {
+				return err
+			}
+			return yaml.NewEncoder(cmd.OutOrStdout()).Encode(costs)
+		},
+	}
 }
 
 func writeCosts(costs sim.Costs, dir string) error {

@@ -29,13 +29,10 @@ func (img *image) load() {
 // beginFlow adds a stream to those that share the links and the cores.
 func (w *world) beginFlow(s *stream) {
 	child, snap, costs := s.image.node, s.image.snapshot, &w.Costs
-	perByte := func(perMB time.Duration, bytes float64) float64 {
-		return perMB.Seconds() * bytes / 1e6 / snap.wireBytes
-	}
-	intake := perByte(costs.ReceiveMB, snap.wireBytes) + perByte(costs.UnpackMB, snap.packedBytes) + perByte(costs.FillMB, snap.memoryBytes)
+	intake := costs.intake(snap.imageSize) / snap.wireBytes
 	s.uses = []use{{child.machine.cores, intake}, {&s.image.threads, intake}}
 	if s.from != nil {
-		s.uses = append(s.uses, use{s.from.cores, perByte(costs.SendMB, snap.wireBytes)})
+		s.uses = append(s.uses, use{s.from.cores, costs.sending(snap.imageSize) / snap.wireBytes})
 		for _, r := range path(nil, s.from, child.machine) {
 			s.uses = append(s.uses, use{r, 1})
 		}

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/quota"
-	chunked "github.com/forktree/forktree/internal/snapshot"
 )
 
 // A function is one of the scenario's, across the whole fleet.
@@ -37,16 +35,12 @@ type function struct {
 	steps       [][]siteStep // by step, then site
 }
 
-// A snapshot is the sizes of one published state, in bytes.
+// A snapshot is one published state.
 type snapshot struct {
-	id                     string
-	fn                     *function
-	memoryBytes, wireBytes float64
-	packedBytes            float64 // of memoryBytes, those that travel compressed
-	footprint              float64 // on a node, which keeps compressed chunks to pass them on
-	chunks                 int
-	codeShare              float64
-	storedOn               []string
+	imageSize
+	id       string
+	fn       *function
+	storedOn []string
 
 	// Chunk bytes since the traffic began.
 	intoSite, outOfNode []float64
@@ -55,20 +49,10 @@ type snapshot struct {
 func (f *function) newSnapshot() *snapshot {
 	w := f.world
 	f.versions++
-	heap, rest := float64(f.HeapMB)*1e6, (w.Costs.OverheadMB+w.Costs.CodeMB)*1e6
 	s := &snapshot{
-		id: fmt.Sprint(f.Name, "-", f.versions), fn: f, memoryBytes: heap + rest,
-		packedBytes: rest, wireBytes: heap + rest*w.Costs.RestPacked, footprint: heap + rest + rest*w.Costs.RestPacked,
+		imageSize: w.Costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), fn: f,
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
 	}
-	// Random bytes are in every chunk, and a chunk that would shrink by under an eighth stays raw.
-	if ratio := f.Incompressible + (1-f.Incompressible)*w.Costs.HeapPacked; ratio < 7.0/8 {
-		s.packedBytes += heap
-		s.wireBytes -= heap * (1 - ratio)
-		s.footprint += heap * ratio
-	}
-	s.chunks = int(math.Ceil(s.memoryBytes / chunked.ChunkSize))
-	s.codeShare = w.Costs.CodeMB * 1e6 * w.Costs.RestPacked / s.wireBytes
 	w.snapshots = append(w.snapshots, s)
 	return s
 }

@@ -66,7 +66,7 @@ func (w *world) beginObserving() {
 	})
 	w.after(w.Scenario.Score.To, func() {
 		available := float64(len(w.cores)) * w.Costs.Cores * (w.Scenario.Score.To - w.Scenario.Score.From).Seconds()
-		w.seen.CPUPct = 100 * (w.cpuSeconds() - cpuBefore) / available
+		w.seen.CPUPct = 100 * min(1, (w.cpuSeconds()-cpuBefore)/available)
 	})
 	w.sampleLinks()
 	w.seen.Network.Links = nil // that sample was of the set-up

@@ -200,6 +200,22 @@ func TestCostsComeFromAFile(t *testing.T) {
 	}
 }
 
+func TestCalibrationTakesUnitCosts(t *testing.T) {
+	o := Options{Scenario: load(t, "testdata/calibrate/images.yaml"), Policy: policy.All()[0], Costs: OneMachineCosts()}
+	if f := o.Scenario.Functions[0]; o.Costs.sizeOf(f) != o.Costs.sizeOf(calibrationImage) {
+		t.Fatal("calibrationImage is not the scenario's function")
+	}
+	images := run(t, o)
+	images.Host.CPUSeconds = map[string]float64{"nodes": 14 * 3}
+	requests := &report.Report{Functions: map[string]*report.Function{"f": {Good: 1000}}}
+	requests.Host.CPUSeconds = map[string]float64{"nodes": 1, "instances": 2}
+	c, err := o.Costs.Calibrate(images, requests)
+	size := c.sizeOf(calibrationImage)
+	if copyCPU := c.sending(size) + c.intake(size); err != nil || math.Abs(copyCPU-3) > 0.01 || c.GatewayCPU+c.InstanceCPU != 3*time.Millisecond {
+		t.Errorf("got %.2f s a copy and %v a request, %v; want 3 s and 3 ms", copyCPU, c.GatewayCPU+c.InstanceCPU, err)
+	}
+}
+
 func BenchmarkOnSale800(b *testing.B) {
 	for b.Loop() {
 		run(b, options(b, "onsale-800", policy.Default))
