@@ -14,6 +14,7 @@ build:
 
 test: lint
 	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 20m $(TEST_FLAGS) ./...
+	cd rivals/knative && go test ./...
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \
