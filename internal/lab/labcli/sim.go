@@ -3,6 +3,7 @@ package labcli
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -83,14 +84,14 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 		defer os.Remove(o.Decider)
 	}
 	if flags.trace {
-		trace, traceErr := os.Create(filepath.Join(flags.out, "trace.csv"))
-		defer trace.Close()
-		events, eventsErr := os.Create(filepath.Join(flags.out, "events.jsonl"))
-		defer events.Close()
-		if err := errors.Join(traceErr, eventsErr); err != nil {
-			return err
+		for name, to := range map[string]*io.Writer{"trace.csv": &o.Trace, "events.jsonl": &o.Events} {
+			file, err := os.Create(filepath.Join(flags.out, name))
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			*to = file
 		}
-		o.Trace, o.Events = trace, events
 	}
 
 	debug.SetGCPercent(400) // requests are garbage within milliseconds, and little else is kept
