@@ -53,6 +53,7 @@ func (n *surveyed) eligible() bool {
 // rank orders the nodes that could be given the image, the promised doors first.
 func (s *survey) rank() []event.Rating {
 	ratings := heat.Rank(s.candidates(s.where((*surveyed).eligible), nil), s.policy.Destination, s.random)
+	ratings = slices.DeleteFunc(ratings, func(r event.Rating) bool { return r.Score < 0 })
 	place := func(r event.Rating) int {
 		if at := slices.Index(s.doors, r.Node); at >= 0 {
 			return at

@@ -119,6 +119,9 @@ func (s *survey) moveRights() {
 func (s *survey) routes() *route.Table {
 	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1}
 	excess, spare := s.entry.Forecast(0)*s.service.Seconds(), 0.0
+	// A request sent to a node without instances makes it fork one, so such nodes
+	// are offered only if there are no others.
+	running := s.total(func(n *surveyed) int { return n.Ready })
 	for _, n := range s.members {
 		t.Expecting = t.Expecting || n.receiving()
 		if n.Capacity == 0 {
@@ -128,8 +131,10 @@ func (s *survey) routes() *route.Table {
 		capacity := utilization * float64(n.Capacity) * n.worth()
 		excess -= capacity
 		spare += max(0, capacity-own)
-		running := utilization * n.worth() * max(0.25, float64(n.Ready), float64(min(n.target, n.Capacity)))
-		t.Peers = append(t.Peers, route.Peer{Node: n.name, Weight: max(running/10, running-own)})
+		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {
+			carries := utilization * n.worth() * float64(instances)
+			t.Peers = append(t.Peers, route.Peer{Node: n.name, Weight: max(carries/10, carries-own)})
+		}
 	}
 	if len(t.Peers) > 0 {
 		t.Export = max(0, excess) / (max(0, excess) + spare + 1e-9)

@@ -29,20 +29,22 @@ func (t Trend) Add(other Trend) Trend {
 }
 
 // Slope is the rise in requests a second each second, less what chance could
-// explain. It is never negative: scaling in follows the level alone.
+// explain.
 func (t Trend) Slope() float64 {
 	tau := smoothing.Seconds()
 	slope := (t.Once - t.Twice) / tau
 	noise := significance * math.Sqrt(max(t.Once, 1/tau)/(4*tau)) / tau
-	if slope <= noise {
+	if math.Abs(slope) <= noise {
 		return 0
 	}
 	return slope - noise*noise/slope
 }
 
-// Forecast is the rate expected after the given time.
+// Forecast is the rate expected after the given time. A fall is not expected to
+// go on; it only corrects the filter's lag, and by half at most.
 func (t Trend) Forecast(ahead time.Duration) float64 {
-	return t.Once + t.Slope()*(smoothing+ahead).Seconds()
+	slope := t.Slope()
+	return max(t.Once/2, t.Once+slope*smoothing.Seconds()+max(0, slope)*ahead.Seconds())
 }
 
 // Active reports whether a request has come within the last second or so.

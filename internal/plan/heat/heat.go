@@ -44,7 +44,8 @@ type Rater func(Candidate) event.Rating
 // The rest of its weight goes to an average guess.
 const halfLife = time.Second
 
-// Destination rates a node as the next holder of an image.
+// Destination rates a node as the next holder of an image. Below zero, the node
+// is not worth asking.
 func Destination(c Candidate) event.Rating {
 	room := max(1, c.Report.Room)
 	return total(c.Node, []event.Term{
@@ -57,7 +58,8 @@ func Destination(c Candidate) event.Rating {
 		{Name: "free memory", Value: 0.10 * c.trust(ratio(c.Report.FreeMemory, 2*c.ImageBytes))},
 		{Name: "free slots", Value: 0.05 * c.trust(c.freeSlots())},
 		{Name: "idle link", Value: 0.10 * c.trust(c.idleLink())},
-		{Name: "already on its way", Value: -0.30 * float64(c.PendingImages)},
+		{Name: "image does not fit", Value: -2 * c.weight() * oneIf(c.Report.FreeMemory < c.ImageBytes)},
+		{Name: "already on its way", Value: 0 - 0.30*float64(min(c.PendingImages, 1))},
 	})
 }
 
@@ -70,10 +72,9 @@ func Parent(c Candidate) event.Rating {
 	})
 }
 
-func (c Candidate) trust(reported float64) float64 {
-	weight := math.Exp2(-c.Age.Seconds() / halfLife.Seconds())
-	return weight*reported + (1-weight)*0.5
-}
+func (c Candidate) weight() float64 { return math.Exp2(-c.Age.Seconds() / halfLife.Seconds()) }
+
+func (c Candidate) trust(reported float64) float64 { return c.weight()*reported + (1-c.weight())*0.5 }
 
 func (c Candidate) freeSlots() float64 {
 	return ratio(c.Report.FreeSlots-c.PendingLinks, c.Report.Slots)

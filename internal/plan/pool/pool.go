@@ -12,7 +12,7 @@ const (
 	// is about what a local fork takes.
 	tolerance = 12 * time.Millisecond
 	// linger is how long an instance outlives the reason for it.
-	linger = 300 * time.Millisecond
+	linger = 200 * time.Millisecond
 	// slowStart is the start time beyond which room for an instance is no
 	// longer as good as an instance.
 	slowStart = 100 * time.Millisecond
