@@ -1,0 +1,66 @@
+package cores
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func TestProcessorsFollowTheLoad(t *testing.T) {
+	g := &governor{all: 32, procs: 32}
+	for _, step := range []struct {
+		what    string
+		ticks   int
+		load    float64
+		waiting int
+		want    int
+	}{
+		{"a short calm", 7, 0.2, 0, 32},
+		{"a long calm", 1, 0.2, 0, 1},
+		{"a steady load", 80, 0.7, 3, 1},
+		{"a full processor", 1, 0.95, 0, 4},
+		{"four full processors", 1, 3.9, 0, 16},
+		{"what that load needs", 8, 3.8, 0, 6},
+		{"more than there is", 3, 31, 0, 32},
+		{"no load", 8, 0, 0, 1},
+		{"one burst", 1, 0.3, 50, 1},
+		{"a queue that stays, on a crowded machine", 1, 0.3, 50, 4},
+	} {
+		for range step.ticks {
+			g.observe(sample{busyTick, step.load, step.waiting})
+		}
+		if g.procs != step.want {
+			t.Fatalf("%s left %d processors; want %d", step.what, g.procs, step.want)
+		}
+	}
+}
+
+func TestHoldGivesEveryProcessorAtOnce(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	go func() {
+		Govern(ctx)
+		close(done)
+	}()
+	awaitOne := func() {
+		for runtime.GOMAXPROCS(0) != 1 {
+			time.Sleep(busyTick)
+		}
+	}
+	expectAll := func(when string) {
+		if got := runtime.GOMAXPROCS(0); got != All() {
+			t.Errorf("%d processors %s; want %d", got, when, All())
+		}
+	}
+	awaitOne()
+	release := Hold()
+	expectAll("at the start of a hold")
+	time.Sleep(3 * calmSpell)
+	expectAll("during a hold")
+	release()
+	awaitOne()
+	cancel()
+	<-done
+	expectAll("after the governor has stopped")
+}

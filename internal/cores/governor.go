@@ -1,0 +1,56 @@
+package cores
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// Processors are added, growth times as many, once each is busier than
+	// tooBusy. They are taken away, at most once a calmSpell, as far as leaves each
+	// no busier than wellUsed.
+	tooBusy, wellUsed = 0.8, 0.65
+	growth            = 4
+	calmSpell         = 200 * time.Millisecond
+
+	// On a crowded machine a thread can be behind without being given much time.
+	// A queue of longQueue goroutines for each processor, twice running, shows it.
+	longQueue = 16
+)
+
+// A sample is what the process did in a span of time.
+type sample struct {
+	span    time.Duration
+	load    float64 // cores
+	waiting int     // goroutines that were ready to run at its end
+}
+
+// A governor chooses a number of processors. Each change stops the world for a
+// moment, so it grows in large steps and shrinks seldom.
+type governor struct {
+	all, procs int
+	wasQueued  bool
+	calm       time.Duration // since the last decision
+	work       float64       // core-seconds in that time
+}
+
+func (g *governor) widen() int { return g.set(g.all) }
+
+func (g *governor) set(procs int) int {
+	g.procs, g.calm, g.work = min(max(procs, 1), g.all), 0, 0
+	return g.procs
+}
+
+func (g *governor) observe(s sample) int {
+	queued := s.waiting >= longQueue*g.procs
+	behind := queued && g.wasQueued
+	g.wasQueued = queued
+	if behind || s.load > tooBusy*float64(g.procs) {
+		return g.set(growth * g.procs)
+	}
+	g.calm, g.work = g.calm+s.span, g.work+s.load*s.span.Seconds()
+	if g.calm < calmSpell {
+		return g.procs
+	}
+	return g.set(min(g.procs, int(math.Ceil(g.work/g.calm.Seconds()/wellUsed))))
+}

@@ -1,0 +1,127 @@
+// Package rawio moves small messages through sockets without telling Go's
+// scheduler.
+//
+// An ordinary system call wakes the runtime's monitor thread, in case it should
+// block. These calls cannot block, and in a process that sleeps between requests
+// the wake-up costs more than the call. Waiting is still done in Go's poller, so
+// deadlines and Close work as usual.
+package rawio
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// SmallBytes is the most that is moved in this way. A longer copy should let
+// other goroutines have the processor.
+const SmallBytes = 64 << 10
+
+// Receive is recv(2) that fails with EAGAIN rather than wait.
+func Receive(fd uintptr, p []byte, flags int) (int, error) {
+	return call(unix.SYS_RECVFROM, fd, p, flags)
+}
+
+// Send is send(2) that fails with EAGAIN rather than wait.
+func Send(fd uintptr, p []byte) (int, error) {
+	return call(unix.SYS_SENDTO, fd, p, unix.MSG_NOSIGNAL)
+}
+
+func call(number, fd uintptr, p []byte, flags int) (int, error) {
+	n, _, errno := unix.RawSyscall6(number, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), uintptr(flags|unix.MSG_DONTWAIT), 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
+
+// A Conn is a TCP connection whose small reads and writes are raw.
+type Conn struct {
+	*net.TCPConn
+	raw     syscall.RawConn
+	in, out transfer
+}
+
+// A transfer is the call in progress in one direction. It lives in the Conn so
+// that a call allocates nothing.
+type transfer struct {
+	mu    sync.Mutex
+	try   func(fd uintptr) (done bool)
+	data  []byte
+	flags int
+	moved int
+	err   error
+}
+
+// Wrap takes over a connection.
+func Wrap(tcp *net.TCPConn) *Conn {
+	raw, _ := tcp.SyscallConn() // fails only for a zero TCPConn
+	c := &Conn{TCPConn: tcp, raw: raw}
+	c.in.try, c.out.try = c.in.receive, c.out.send
+	return c
+}
+
+func (t *transfer) receive(fd uintptr) bool {
+	t.moved, t.err = Receive(fd, t.data, t.flags)
+	return t.err != unix.EAGAIN
+}
+
+func (t *transfer) send(fd uintptr) bool {
+	for t.err = nil; t.err == nil && t.moved < len(t.data); {
+		var n int
+		n, t.err = Send(fd, t.data[t.moved:])
+		t.moved += n
+	}
+	return t.err != unix.EAGAIN
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	if len(p) == 0 || len(p) > SmallBytes {
+		return c.TCPConn.Read(p)
+	}
+	return c.receive(p, 0)
+}
+
+// Await waits until there is something to read, so that an idle connection
+// needs no buffer. It fails as Read would.
+func (c *Conn) Await() error {
+	_, err := c.receive(make([]byte, 1), unix.MSG_PEEK)
+	return err
+}
+
+func (c *Conn) receive(p []byte, flags int) (int, error) {
+	t := &c.in
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.data, t.flags, t.moved = p, flags, 0
+	err := c.raw.Read(t.try)
+	if err == nil && t.err == nil && t.moved == 0 {
+		err = io.EOF
+	}
+	return c.finish(t, "read", err)
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if len(p) > SmallBytes {
+		return c.TCPConn.Write(p)
+	}
+	t := &c.out
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.data, t.moved = p, 0
+	return c.finish(t, "write", c.raw.Write(t.try))
+}
+
+// finish reports the poller's error, or else the socket's, as package net would.
+func (c *Conn) finish(t *transfer, op string, err error) (int, error) {
+	t.data = nil
+	if err == nil && t.err != nil {
+		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.err)}
+	}
+	return t.moved, err
+}
