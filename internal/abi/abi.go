@@ -41,16 +41,54 @@ type Response struct {
 
 // AppendRequest appends the encoded request to dst.
 func AppendRequest(dst []byte, method, uri, host string, header http.Header, body []byte) []byte {
-	dst = appendString(dst, method)
-	dst = appendString(dst, uri)
-	dst = appendString(dst, host)
-	return appendString(appendHeader(dst, header), body)
+	b := BeginRequest(dst, method, uri, host)
+	b.addHeader(header)
+	return b.End(body)
 }
 
 // AppendResponse appends the encoded response to dst.
 func AppendResponse(dst []byte, status int, header http.Header, body []byte) []byte {
-	dst = binary.LittleEndian.AppendUint32(dst, uint32(status))
-	return appendString(appendHeader(dst, header), body)
+	b := beginHeader(binary.LittleEndian.AppendUint32(dst, uint32(status)))
+	b.addHeader(header)
+	return b.End(body)
+}
+
+// A Builder encodes a message one field at a time.
+type Builder struct {
+	encoded         []byte
+	countAt, fields int
+}
+
+// BeginRequest starts to append a request to dst.
+func BeginRequest(dst []byte, method, uri, host string) Builder {
+	return beginHeader(appendString(appendString(appendString(dst, method), uri), host))
+}
+
+func beginHeader(dst []byte) Builder {
+	return Builder{countAt: len(dst), encoded: append(dst, 0, 0, 0, 0)}
+}
+
+// AddField adds one line to the header.
+func (b *Builder) AddField(name, value []byte) {
+	b.encoded = appendString(appendString(b.encoded, name), value)
+	b.fields++
+}
+
+func (b *Builder) addHeader(header http.Header) {
+	for name, values := range header {
+		for _, value := range values {
+			b.AddField([]byte(name), []byte(value))
+		}
+	}
+}
+
+// Fields is how many have been added.
+func (b *Builder) Fields() int { return b.fields }
+
+// End adds the body, and returns dst with the whole message appended.
+func (b *Builder) End(body []byte) []byte {
+	binary.LittleEndian.PutUint32(b.encoded[b.countAt:], uint32(b.fields))
+	return appendString(b.encoded, body)
 }
 
 // ParseRequest decodes a request. Its Body points into b; its strings do not.
@@ -87,19 +125,6 @@ func HTTPHeader(fields []Field) http.Header {
 
 func appendString[S string | []byte](dst []byte, s S) []byte {
 	return append(binary.LittleEndian.AppendUint32(dst, uint32(len(s))), s...)
-}
-
-func appendHeader(dst []byte, header http.Header) []byte {
-	countAt, count := len(dst), uint32(0)
-	dst = append(dst, 0, 0, 0, 0)
-	for name, values := range header {
-		for _, value := range values {
-			dst = appendString(appendString(dst, name), value)
-			count++
-		}
-	}
-	binary.LittleEndian.PutUint32(dst[countAt:], count)
-	return dst
 }
 
 // A decoder yields zero values once it has failed, so callers check only once.

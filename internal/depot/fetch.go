@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
@@ -99,6 +100,7 @@ func (d *Depot) newImage(m snapshot.Manifest, lazy bool) (*image.Image, error) {
 // fill sees an image through to being whole or lost.
 func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed source.Feed) {
 	defer e.stop()
+	defer cores.Hold()()
 	img, began := e.image, time.Now()
 	before := d.client.Received.Totals()[img.ID()]
 	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}

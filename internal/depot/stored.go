@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -45,6 +46,7 @@ func (d *Depot) openStore() (err error) {
 // Save seals a warm function into a snapshot, and returns once its stored copy
 // is synced to disk. progress, which may be nil, gets the bytes written so far.
 func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress func(done, total int64)) (snapshot.Manifest, error) {
+	defer cores.Hold()()
 	sealed, err := snapshot.Seal(ctx, contents)
 	if err != nil {
 		return snapshot.Manifest{}, err
@@ -72,6 +74,7 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 // The chunks come from its own image as far as that goes, then from the given
 // nodes, and then from any holder.
 func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []string) error {
+	defer cores.Hold()()
 	return d.write(ctx, m, func(ctx context.Context, w *snapshot.Writer) error {
 		if img, release, ok := d.Acquire(m.ID()); ok {
 			err := copyImage(ctx, w, img)
@@ -217,6 +220,7 @@ func (d *Depot) listCopies(verified bool) []snapshot.ID {
 func (d *Depot) Verify(id snapshot.ID) error { return d.verify(d.ctx, id) }
 
 func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
+	defer cores.Hold()()
 	d.mu.Lock()
 	c := d.copies[id]
 	d.mu.Unlock()

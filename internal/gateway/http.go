@@ -1,14 +1,9 @@
 package gateway
 
 import (
-	"bytes"
-	"errors"
-	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -17,11 +12,7 @@ import (
 )
 
 const (
-	maxInFlight    = 16384
-	maxHeaderBytes = 32 << 10
-	readTimeout    = 10 * time.Second
-	writeTimeout   = 30 * time.Second
-	idleTimeout    = 10 * time.Minute // load balancers keep connections for a spike
+	maxInFlight = 16384
 
 	// Bodies above smallBody share largeBodyBudget. Small ones are exempt, so
 	// that slow uploads cannot keep buyers out.
@@ -32,46 +23,44 @@ const (
 	requestIDHeader = "Forktree-Request-Id"
 )
 
-// NewServer returns an HTTP server with the limits that a gateway needs.
-func NewServer(handler http.Handler) *http.Server {
-	return &http.Server{Handler: handler, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes}
-}
-
-// ServeHTTP serves /function/<name>/<path>, and /healthz.
-func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	id := g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)
-	w.Header()[requestIDHeader] = []string{id}
-	name, uri, ok := splitURI(r.URL.RequestURI())
+// Handle serves /function/<name>/<path>, and /healthz.
+func (g *Gateway) Handle(x *Exchange) {
+	id := abi.Field{Name: requestIDHeader, Value: g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)}
+	uri, host := x.Target()
+	name, rest, ok := splitURI(uri)
 	f := (*g.functions.Load())[name]
 	switch {
-	case !ok && r.URL.Path == "/healthz":
-		io.WriteString(w, "ok\n")
-		return
+	case x.unreadable != nil:
+		x.unreadable.write(x, id)
+	case uri == "/healthz" || strings.HasPrefix(uri, "/healthz?"):
+		x.answer(abi.Response{Status: http.StatusOK, Body: []byte("ok\n")}, id)
 	case !ok:
-		notFound.write(w, id)
-		return
+		notFound.write(x, id)
 	case f == nil:
-		unknownFunction.write(w, id)
-		return
-	}
-	request, response := takeBuffer(), takeBuffer()
-	defer returnBuffer(request)
-	defer returnBuffer(response)
-	answer, trouble := f.admit(r, uri, id, request, response)
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-	if trouble == nil {
-		trouble = writeAnswer(w, answer)
-	}
-	switch trouble {
-	case nil:
-		f.answered.Add(1)
-		return
-	case overloaded:
-		f.refused.Add(1)
+		unknownFunction.write(x, id)
 	default:
+		f.handle(x, rest, host, id)
+	}
+}
+
+func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
+	answer, trouble := f.admit(x, uri, host, id)
+	if trouble == nil {
+		if response, err := abi.ParseResponse(answer.Response); err == nil {
+			f.answered.Add(1)
+			x.answer(response, id,
+				abi.Field{Name: "Forktree-Instance", Value: answer.Instance},
+				abi.Field{Name: "Forktree-Snapshot", Value: answer.Snapshot})
+			return
+		}
+		trouble = badResponse
+	}
+	if trouble == overloaded {
+		f.refused.Add(1)
+	} else {
 		f.failed.Add(1)
 	}
-	trouble.write(w, id)
+	trouble.write(x, id)
 }
 
 // splitURI cuts /function/<name> off the front.
@@ -91,10 +80,10 @@ func splitURI(uri string) (name, rest string, ok bool) {
 
 // admit reads the request and serves it. The deadline runs from the end of the
 // body, and nothing scarce is held before then.
-func (f *Function) admit(r *http.Request, uri, id string, request, response *[]byte) (dispatch.Answer, *problem) {
+func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
-	size := r.ContentLength
-	if size < 0 {
+	size := int64(x.request.Header.ContentLength())
+	if x.chunked() {
 		size = spec.MaxBodyBytes
 	}
 	if size > spec.MaxBodyBytes {
@@ -106,22 +95,9 @@ func (f *Function) admit(r *http.Request, uri, id string, request, response *[]b
 		}
 		defer g.largeBodies.Release(size)
 	}
-	body, trouble := readBody(*response, r.Body, size)
-	if trouble != nil {
+	if trouble := x.encode(uri, host, id, size); trouble != nil {
 		return dispatch.Answer{}, trouble
 	}
-	fields := 1
-	for name, values := range r.Header {
-		if !passesThrough(name) {
-			delete(r.Header, name)
-		}
-		fields += len(values)
-	}
-	if fields > abi.MaxFields {
-		return dispatch.Answer{}, tooManyHeaders
-	}
-	r.Header[requestIDHeader] = []string{id}
-	*request = abi.AppendRequest(*request, r.Method, uri, r.Host, r.Header, body)
 
 	f.count(&f.entered)
 	admitted := g.inFlight.Add(1) <= maxInFlight
@@ -130,67 +106,36 @@ func (f *Function) admit(r *http.Request, uri, id string, request, response *[]b
 		return dispatch.Answer{}, overloaded
 	}
 	began := time.Now()
-	answer, trouble := f.serve(*response, *request, route.Client, began.Add(spec.Deadline))
+	answer, trouble := f.serve(x.response, x.encoded, route.Client, began.Add(spec.Deadline))
 	f.requestTime.Add(int64(time.Since(began)))
 	return answer, trouble
 }
 
-func readBody(dst []byte, body io.Reader, limit int64) ([]byte, *problem) {
-	buffer := bytes.NewBuffer(dst)
-	n, err := buffer.ReadFrom(io.LimitReader(body, limit+1))
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, tooSlow
-	case err != nil:
-		return nil, malformed
-	case n > limit:
-		return nil, tooLarge
-	}
-	return buffer.Bytes(), nil
-}
-
-func writeAnswer(w http.ResponseWriter, answer dispatch.Answer) *problem {
-	response, err := abi.ParseResponse(answer.Response)
-	if err != nil {
-		return badResponse
-	}
-	header := w.Header()
-	for _, field := range response.Header {
-		if name := http.CanonicalHeaderKey(field.Name); passesThrough(name) {
-			header[name] = append(header[name], field.Value)
+// encode reads the body, and leaves the request in x.encoded.
+func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *problem {
+	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
+	for rawName, value := range x.request.Header.AllInOrder() {
+		if name := string(rawName); passesThrough(name) && !strings.EqualFold(name, "Host") {
+			b.AddField(rawName, value)
 		}
 	}
-	header["Forktree-Instance"] = []string{answer.Instance}
-	header["Forktree-Snapshot"] = []string{answer.Snapshot}
-	header["Content-Length"] = []string{strconv.Itoa(len(response.Body))}
-	w.WriteHeader(response.Status)
-	w.Write(response.Body)
-	return nil
+	if b.AddField([]byte(id.Name), []byte(id.Value)); b.Fields() > abi.MaxFields {
+		return tooManyHeaders
+	}
+	body, trouble := x.readBody(bodyLimit)
+	x.encoded = b.End(body)
+	return trouble
 }
+
+var connectionHeaders = []string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Content-Length"}
 
 // passesThrough keeps clients and functions from forging the platform's headers,
 // and from speaking for the connection.
-func passesThrough(canonicalName string) bool {
-	switch canonicalName {
-	case "Connection", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Content-Length":
-		return false
+func passesThrough(name string) bool {
+	for _, reserved := range connectionHeaders {
+		if len(name) == len(reserved) && strings.EqualFold(name, reserved) {
+			return false
+		}
 	}
-	return !strings.HasPrefix(canonicalName, ownHeaders)
-}
-
-// Buffers that have grown beyond keptBuffer are left to the collector.
-const newBuffer, keptBuffer = 4 << 10, 64 << 10
-
-var buffers = sync.Pool{New: func() any {
-	b := make([]byte, 0, newBuffer)
-	return &b
-}}
-
-func takeBuffer() *[]byte { return buffers.Get().(*[]byte) }
-
-func returnBuffer(b *[]byte) {
-	if cap(*b) <= keptBuffer {
-		*b = (*b)[:0]
-		buffers.Put(b)
-	}
+	return !strings.EqualFold(name[:min(len(name), len(ownHeaders))], ownHeaders)
 }

@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/json"
 	"net/http"
+
+	"github.com/forktree/forktree/internal/abi"
 )
 
 // A problem is one of the platform's own errors. Its code never changes.
@@ -17,9 +19,9 @@ var (
 	notFound        = &problem{"not_found", http.StatusNotFound, false, "Functions are served at /function/<name>/<path>."}
 	unknownFunction = &problem{"unknown_function", http.StatusNotFound, false, "No function of that name is deployed."}
 	tooLarge        = &problem{"request_too_large", http.StatusRequestEntityTooLarge, false, "The body is larger than the function's manifest allows."}
-	tooManyHeaders  = &problem{"too_many_headers", http.StatusRequestHeaderFieldsTooLarge, false, "The request has too many header fields."}
+	tooManyHeaders  = &problem{"too_many_headers", http.StatusRequestHeaderFieldsTooLarge, false, "The request has too many header fields, or too long a header."}
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
-	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The body could not be read."}
+	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	instanceFailed  = &problem{"instance_failed", http.StatusBadGateway, true, "The instance died while it had the request."}
 	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is not well formed."}
@@ -27,14 +29,12 @@ var (
 	timedOut        = &problem{"function_timeout", http.StatusGatewayTimeout, true, "The function ran past its timeout and was killed."}
 )
 
-func (p *problem) write(w http.ResponseWriter, requestID string) {
-	header := w.Header()
-	header.Set("Content-Type", "application/problem+json")
+func (p *problem) write(x *Exchange, requestID abi.Field) {
+	header := []abi.Field{{Name: "Content-Type", Value: "application/problem+json"}}
 	if p == overloaded {
-		header.Set("Retry-After", "1")
+		header = append(header, abi.Field{Name: "Retry-After", Value: "1"})
 	}
-	w.WriteHeader(p.status)
-	json.NewEncoder(w).Encode(struct {
+	body, _ := json.Marshal(struct { // strings, a number and a truth value cannot fail
 		Type       string `json:"type"`
 		Title      string `json:"title"`
 		Status     int    `json:"status"`
@@ -42,5 +42,6 @@ func (p *problem) write(w http.ResponseWriter, requestID string) {
 		Detail     string `json:"detail"`
 		MayHaveRun bool   `json:"may_have_run"`
 		RequestID  string `json:"request_id"`
-	}{"about:blank", http.StatusText(p.status), p.status, p.code, p.detail, p.mayHaveRun, requestID})
+	}{"about:blank", http.StatusText(p.status), p.status, p.code, p.detail, p.mayHaveRun, requestID.Value})
+	x.answer(abi.Response{Status: p.status, Header: header, Body: append(body, '\n')}, requestID)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/dispatch"
@@ -102,6 +103,8 @@ func (f *Function) forward(to route.Choice, request []byte, due time.Time) (disp
 	return reply.answer, reply.problem
 }
 
+var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
+
 // ServePeer answers a request that another node has handed over.
 func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
 	call, ok := parseHandOver(payload)
@@ -114,10 +117,10 @@ func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
 	if call.origin == route.OtherSite {
 		f.count(&f.fromOtherSites)
 	}
-	buffer := takeBuffer()
-	defer returnBuffer(buffer)
+	buffer := peerBuffers.Get().(*[newBuffer]byte)
+	defer peerBuffers.Put(buffer)
 	var reply handBack
-	reply.answer, reply.problem = f.serve(*buffer, call.request, call.origin, time.Now().Add(call.budget))
+	reply.answer, reply.problem = f.serve(buffer[:0], call.request, call.origin, time.Now().Add(call.budget))
 	reply.wait, _ = f.pool.Outlook()
 	return reply.encode()
 }

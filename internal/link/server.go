@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -91,6 +92,7 @@ func (s *Server) Serve(conn net.Conn, peer string) {
 	s.mu.Lock()
 	c.accepted = true
 	s.mu.Unlock()
+	defer cores.Hold()()
 	done(c.run(stock))
 }
 

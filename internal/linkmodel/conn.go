@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/forktree/forktree/internal/rawio"
 )
 
 // linger is how long a closed connection tries to deliver what is left.
@@ -16,7 +18,7 @@ const linger = time.Minute
 // conn is one end of a modelled connection. Reads go straight to the socket;
 // writes go through the outbox.
 type conn struct {
-	socket     *net.TCPConn
+	socket     *rawio.Conn
 	model      *Model
 	self, peer int
 	dialled    bool
@@ -40,7 +42,7 @@ func (n *Network) wrap(socket *net.TCPConn, peer int, kind byte, dialled bool) (
 		socket.Close()
 		return nil, &net.OpError{Op: "open", Net: "tcp", Err: err}
 	}
-	c := &conn{socket: socket, model: n.model, self: n.self, peer: peer, dialled: dialled, opened: now()}
+	c := &conn{socket: rawio.Wrap(socket), model: n.model, self: n.self, peer: peer, dialled: dialled, opened: now()}
 	c.out = outbox{timer: t, flow: flow{path: n.model.path(n.self, peer)}}
 	if kind == kindLazy {
 		c.lazy = &lazyLink{node: &n.model.nodes[n.self]}

@@ -209,7 +209,12 @@ func (c *conn) deliver(n int) {
 	o.parts = o.data.peek(o.parts[:0], n)
 	o.unwritten = o.parts
 	c.mu.Unlock()
-	_, err := o.unwritten.WriteTo(c.socket)
+	var err error
+	if len(o.parts) == 1 {
+		_, err = c.socket.Write(o.parts[0]) // cheaper for a small message
+	} else {
+		_, err = o.unwritten.WriteTo(c.socket.TCPConn)
+	}
 	c.mu.Lock()
 	o.data.discard(n)
 	o.onWire -= int64(n)

@@ -2,11 +2,11 @@ package node
 
 import (
 	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/transport"
@@ -50,7 +50,7 @@ type Hooks struct {
 	HeatStale   func() bool // reports of free resources are dropped while it is true
 	PublishStep func(label string)
 	WrapRuntime func(runtime.Runtime) runtime.Runtime
-	WrapGateway func(http.Handler) http.Handler
+	WrapGateway func(gateway.Handler) gateway.Handler
 	// ExtraRights breaks the quota, to show that the checker notices.
 	ExtraRights int
 	// Started is called once the node has caught up, before it serves.

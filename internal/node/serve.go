@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api"
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/publish"
@@ -30,12 +31,13 @@ func (n *node) serve(ctx context.Context) error {
 		Peers: peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
 	})
 	go publisher.Run(ctx)
+	go cores.Govern(ctx)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
 		Publisher: publisher, Peers: peers, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})
 
-	failed := make(chan error, 3)
+	failed := make(chan error, 2)
 	start := func(server *http.Server, listener net.Listener) *http.Server {
 		go func() { failed <- server.Serve(listener) }()
 		return server
@@ -47,11 +49,12 @@ func (n *node) serve(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("opening the gateway: %w", err)
 	}
-	var handler http.Handler = n.gateway
+	handler := gateway.Handler(n.gateway.Handle)
 	if n.Hooks.WrapGateway != nil {
 		handler = n.Hooks.WrapGateway(handler)
 	}
-	front := start(gateway.NewServer(handler), listener)
+	front := gateway.NewServer(listener, handler, n.Log)
+	go front.Serve()
 	defer front.Close()
 
 	if listener, err = n.listenControl(); err != nil {
@@ -68,7 +71,7 @@ func (n *node) serve(ctx context.Context) error {
 	case <-ctx.Done():
 		drain, cancel := context.WithTimeout(context.Background(), drainTime)
 		defer cancel()
-		front.Shutdown(drain)
+		front.Drain(drain)
 		return nil
 	}
 }

@@ -66,7 +66,7 @@ func install(policy seccomp.Policy) error {
 // allowed is what the Go runtime, libc and wasmtime need.
 var allowed = []string{
 	// descriptors that the process already has
-	"read", "write", "recvmsg", "sendmsg", "pread64", "close", "fstat",
+	"read", "write", "recvmsg", "sendmsg", "ppoll", "pread64", "close", "fstat",
 	// memory
 	"mmap", "munmap", "mprotect", "mremap", "madvise", "brk", "membarrier", "userfaultfd",
 	// threads and time

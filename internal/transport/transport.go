@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/rawio"
 )
 
 // Pages is the protocol that carries images. Only its connections get a large
@@ -187,6 +188,9 @@ func (t *Transport) admit(raw net.Conn) (*Conn, func(net.Conn, string), error) {
 
 // track makes sure that Close closes raw.
 func (t *Transport) track(raw net.Conn) (*wire, error) {
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		raw = rawio.Wrap(tcp)
+	}
 	w := &wire{Conn: raw}
 	w.forget = func() {
 		t.mu.Lock()

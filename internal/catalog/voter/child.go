@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/forktree/forktree/internal/cores"
 )
 
 // childName is the child's first argument, by which it knows what it is. The
@@ -55,7 +57,7 @@ func startChild(f *folder, config childConfig, log *slog.Logger) (*child, error)
 		Dir:  filepath.Join(f.path, socketsDir),
 		// Neither the token nor a proxy setting may reach etcd. A few threads are
 		// enough, and idle more cheaply than one for each core.
-		Env:         []string{fmt.Sprint("GOMAXPROCS=", min(runtime.GOMAXPROCS(0), 8))},
+		Env:         []string{fmt.Sprint("GOMAXPROCS=", min(cores.All(), 8))},
 		ExtraFiles:  []*os.File{f.dir},
 		SysProcAttr: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	}

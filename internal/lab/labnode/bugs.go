@@ -3,7 +3,6 @@ package labnode
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/node"
 	"github.com/forktree/forktree/internal/runtime"
@@ -91,15 +91,14 @@ func (o *oldMemory) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.
 	return o.Runtime.Clone(ctx, spec)
 }
 
-func dropSome(gateway http.Handler) http.Handler {
+func dropSome(handle gateway.Handler) gateway.Handler {
 	const oneIn = 10
 	var requests atomic.Int64
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if strings.HasPrefix(r.URL.Path, "/function/") && requests.Add(1)%oneIn == 0 {
-			panic(http.ErrAbortHandler)
+	return func(x *gateway.Exchange) {
+		if uri, _ := x.Target(); !strings.HasPrefix(uri, "/function/") || requests.Add(1)%oneIn != 0 {
+			handle(x)
 		}
-		gateway.ServeHTTP(w, r)
-	})
+	}
 }
 
 type phantoms struct {

@@ -3,7 +3,6 @@ package wasm
 import (
 	"context"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	goruntime "runtime"
@@ -28,7 +27,7 @@ const workerTimerSlack = 4 * time.Millisecond
 // A process is a worker, seen from the node.
 type process struct {
 	pid    int
-	socket *net.UnixConn
+	socket *socket
 	conn   *wire.Conn
 	output *output
 
@@ -71,10 +70,10 @@ func (p *process) start() (*exec.Cmd, error) {
 		return nil, err
 	}
 	ours, theirs := os.NewFile(uintptr(fds[0]), "node"), os.NewFile(uintptr(fds[1]), "worker")
-	defer ours.Close()
 	defer theirs.Close()
-	conn, err := net.FileConn(ours)
+	conn, err := newSocket(ours)
 	if err != nil {
+		ours.Close()
 		return nil, err
 	}
 	cmd := exec.CommandContext(p.ctx, "/proc/self/exe")
@@ -89,8 +88,8 @@ func (p *process) start() (*exec.Cmd, error) {
 		conn.Close()
 		return nil, err
 	}
-	p.pid, p.socket = cmd.Process.Pid, conn.(*net.UnixConn)
-	p.conn = wire.NewConn(polledSocket{p.socket})
+	p.pid, p.socket = cmd.Process.Pid, conn
+	p.conn = wire.NewConn(p.socket)
 	return cmd, nil
 }
 
@@ -111,19 +110,3 @@ var lastingThreads = sync.OnceValue(func() chan<- func() {
 	}
 	return work
 })
-
-// A polledSocket waits in Go's poller, so it has deadlines and holds no thread.
-type polledSocket struct{ conn *net.UnixConn }
-
-func (s polledSocket) Read(data, control []byte) (n, controlBytes int, err error) {
-	n, controlBytes, _, _, err = s.conn.ReadMsgUnix(data, control)
-	return n, controlBytes, err
-}
-
-func (s polledSocket) Write(data, control []byte) (n int, err error) {
-	if control == nil {
-		return s.conn.Write(data)
-	}
-	n, _, err = s.conn.WriteMsgUnix(data, control, nil)
-	return n, err
-}

@@ -150,6 +150,9 @@ func (w *worker) invoke(request []byte) ([]byte, error) {
 type blockingSocket int
 
 func (s blockingSocket) Read(data, control []byte) (n, controlBytes int, err error) {
+	// A thread that waits in recvmsg is also woken when the node reads an answer.
+	// An error here costs only that.
+	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(s), Events: unix.POLLIN}}, nil, nil)
 	for {
 		if n, controlBytes, _, _, err = unix.Recvmsg(int(s), data, control, 0); err != unix.EINTR {
 			return n, controlBytes, err
