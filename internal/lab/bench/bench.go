@@ -62,7 +62,7 @@ type run struct {
 	switches map[string]*labnode.Switches
 	watcher  *watcher
 	judge    *judge
-	cpu      cpuMeter
+	cpu      CPUMeter
 
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
@@ -178,7 +178,7 @@ func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.cpu.generator = cmd.Process.Pid
+	r.cpu.Generator = cmd.Process.Pid
 	return generator, nil
 }
 

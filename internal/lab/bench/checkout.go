@@ -28,8 +28,8 @@ func FindCheckout(hints ...string) (string, error) {
 	return "", errors.New("a run builds " + example + " from forktree's source, and found none; clone the repository and run this from any folder inside it")
 }
 
-// configure turns the example's manifest into that of a scenario's function.
-func configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
+// Configure turns the example's manifest into that of a scenario's function.
+func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)

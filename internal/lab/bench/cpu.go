@@ -14,25 +14,26 @@ import (
 // ticksPerSecond is USER_HZ, which Linux fixes for all of /proc.
 const ticksPerSecond = 100
 
-// A cpuMeter adds up CPU time by kind of process. A process that is about to
+// A CPUMeter adds up CPU time by kind of process. A process that is about to
 // die must be read first; it then keeps its last reading.
-type cpuMeter struct {
+type CPUMeter struct {
+	Generator int // its pid; set before the first Read
+
 	mu        sync.Mutex
 	nodes     map[int]nodeTicks // by process group
-	generator int               // its pid
 	generated int64
 }
 
 type nodeTicks struct{ node, etcd, instances int64 }
 
-// A cpuReading is in ticks since each process, or the machine, started.
-type cpuReading struct {
+// A CPUReading is in ticks since each process, or the machine, started.
+type CPUReading struct {
 	byKind    map[string]int64
 	busy, all int64 // of the cores that this process may use
 }
 
-// read takes the running nodes' process groups.
-func (m *cpuMeter) read(groups []int) cpuReading {
+// Read takes the running nodes' process groups.
+func (m *CPUMeter) Read(groups []int) CPUReading {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fresh := map[int]nodeTicks{}
@@ -62,11 +63,11 @@ func (m *cpuMeter) read(groups []int) cpuReading {
 		m.nodes = map[int]nodeTicks{}
 	}
 	maps.Copy(m.nodes, fresh)
-	if stat, ok := readProcess(m.generator); ok {
+	if stat, ok := readProcess(m.Generator); ok {
 		m.generated = stat.own
 	}
 	harness, _ := readProcess(os.Getpid())
-	reading := cpuReading{byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
+	reading := CPUReading{byKind: map[string]int64{"generator": m.generated, "harness": harness.own}}
 	for _, ticks := range m.nodes {
 		reading.byKind["nodes"] += ticks.node
 		reading.byKind["etcd"] += ticks.etcd
@@ -76,8 +77,8 @@ func (m *cpuMeter) read(groups []int) cpuReading {
 	return reading
 }
 
-// since returns seconds by kind of process, and how busy the machine was.
-func (r cpuReading) since(earlier cpuReading) (seconds map[string]float64, busyPct float64) {
+// Since returns seconds by kind of process, and how busy the machine was.
+func (r CPUReading) Since(earlier CPUReading) (seconds map[string]float64, busyPct float64) {
 	seconds = map[string]float64{}
 	others := r.busy - earlier.busy
 	for kind, ticks := range r.byKind {

@@ -72,20 +72,21 @@ func (r *run) publishedAs(snapshot string) *apiv1.Function {
 }
 
 func (r *run) observeFunction(name string, s *samples, census check.Census) report.FunctionObservations {
-	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: r.instancesOverTime(census)}
-	var events []loggedEvent
+	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: InstancesOverTime(census, r.zero)}
+	var events []LoggedEvent
 	for _, e := range r.watcher.history() {
 		if e.Function == name || r.publishedAs(e.Snapshot).GetName() == name {
 			events = append(events, e)
 		}
 	}
 	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
-	scored := slices.DeleteFunc(events, func(e loggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
-	o.Forks, o.Orphans = countForks(scored), countOrphans(scored)
+	scored := slices.DeleteFunc(events, func(e LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
+	o.Forks, o.Orphans = CountForks(scored), CountOrphans(scored)
 	return o
 }
 
-func countForks(events []loggedEvent) report.Forks {
+// CountForks counts new instances by how they got their memory.
+func CountForks(events []LoggedEvent) report.Forks {
 	byMode := map[string]int{}
 	for _, e := range events {
 		if e.Kind == event.InstanceStarted {
@@ -95,8 +96,8 @@ func countForks(events []loggedEvent) report.Forks {
 	return report.Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"]}
 }
 
-// countOrphans counts a node's image once, however many of its stripes lost a parent.
-func countOrphans(events []loggedEvent) (orphans report.Orphans) {
+// CountOrphans counts a node's image once, however many of its stripes lost a parent.
+func CountOrphans(events []LoggedEvent) (orphans report.Orphans) {
 	fate := map[[2]string]event.Kind{}
 	for _, e := range events {
 		image := [2]string{e.LoggedBy, e.Snapshot}
@@ -117,13 +118,13 @@ func countOrphans(events []loggedEvent) (orphans report.Orphans) {
 	return orphans
 }
 
-// instancesOverTime has a sample for every change. It counts a process from
+// InstancesOverTime has a sample for every change. It counts a process from
 // when the checker first saw it to when it last did.
-func (r *run) instancesOverTime(census check.Census) []report.InstanceSample {
+func InstancesOverTime(census check.Census, zero time.Time) []report.InstanceSample {
 	change := map[time.Duration]int{}
 	for _, p := range census {
-		change[p.FirstSeen.Sub(r.zero)]++
-		change[p.LastSeen.Sub(r.zero)]--
+		change[p.FirstSeen.Sub(zero)]++
+		change[p.LastSeen.Sub(zero)]--
 	}
 	var samples []report.InstanceSample
 	count := 0
@@ -136,7 +137,7 @@ func (r *run) instancesOverTime(census check.Census) []report.InstanceSample {
 
 // tree shows how each node first got an image of the function. Those that had
 // one before the load are its roots.
-func (r *run) tree(roots map[string]*apiv1.Image, events []loggedEvent, census check.Census) []report.Holder {
+func (r *run) tree(roots map[string]*apiv1.Image, events []LoggedEvent, census check.Census) []report.Holder {
 	var tree []report.Holder
 	for _, n := range r.cluster.Nodes {
 		holder, holds := report.Holder{Node: n.Name, Site: n.Site}, roots[n.Name] != nil

@@ -43,7 +43,7 @@ func (r *run) keepEvents() {
 	for _, e := range r.watcher.history() {
 		out.Encode(struct {
 			AtS float64 `json:"at_s"`
-			loggedEvent
+			LoggedEvent
 		}{seconds(e.Time.Sub(zero)), e})
 	}
 	if err := os.WriteFile(filepath.Join(r.Out, eventsFile), lines.Bytes(), 0o644); err != nil {

@@ -34,14 +34,14 @@ func (r *run) baseline(ctx context.Context) *samples {
 func (r *run) sampleWindow(ctx context.Context, s *samples) {
 	// A little early, since the generator's process may end with the window.
 	const early = 10 * time.Millisecond
-	read := func() (cpuReading, map[string]*apiv1.NodeStatusResponse) {
+	read := func() (CPUReading, map[string]*apiv1.NodeStatusResponse) {
 		var groups []int
 		for _, n := range r.cluster.Nodes {
 			if n.Running() {
 				groups = append(groups, n.PID())
 			}
 		}
-		return r.cpu.read(groups), r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
+		return r.cpu.Read(groups), r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
 	}
 	if !r.until(ctx, r.Scenario.Score.From-early) {
 		return
@@ -55,7 +55,7 @@ func (r *run) sampleWindow(ctx context.Context, s *samples) {
 		return
 	}
 	last, _ := read()
-	s.cpuSeconds, s.cpuPct = last.since(first)
+	s.cpuSeconds, s.cpuPct = last.Since(first)
 	for _, f := range r.Scenario.Functions {
 		s.executions[f.Name] += int64(r.totals(f.Name).executed)
 	}

@@ -167,7 +167,7 @@ func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string)
 	r.mu.Unlock()
 
 	began := time.Now()
-	published, err := r.cluster.Client(prefer...).Deploy(ctx, configure(r.example, r.Scenario, f, version), r.artifact, nil)
+	published, err := r.cluster.Client(prefer...).Deploy(ctx, Configure(r.example, r.Scenario, f, version), r.artifact, nil)
 	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

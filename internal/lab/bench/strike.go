@@ -124,7 +124,7 @@ func (r *run) kill(e scenario.Event, n *local.Node, random *rand.Rand) (mender, 
 	if !n.Running() {
 		return nil, errors.New("the node had already exited")
 	}
-	r.cpu.read([]int{n.PID()})
+	r.cpu.Read([]int{n.PID()})
 	over := r.judge.struck(e, n.Name)
 	if err := syscall.Kill(-n.PID(), syscall.SIGKILL); err != nil {
 		return nil, err

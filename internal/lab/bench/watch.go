@@ -26,7 +26,7 @@ type watcher struct {
 
 	mu     sync.Mutex
 	lives  map[string][]*life // by node, oldest first
-	events []loggedEvent
+	events []LoggedEvent
 }
 
 // A life is one run of a node's process. Counters start again with each.
@@ -38,7 +38,8 @@ type life struct {
 	over      bool
 }
 
-type loggedEvent struct {
+// A LoggedEvent is an event and the node that logged it.
+type LoggedEvent struct {
 	LoggedBy string `json:"logged_by"`
 	event.Event
 }
@@ -130,7 +131,7 @@ func (w *watcher) askEvents(ctx context.Context, n *local.Node) {
 	for _, e := range response.Events {
 		if e.Seq > current.lastEvent {
 			current.lastEvent = e.Seq
-			w.events = append(w.events, loggedEvent{n.Name, e.Native()})
+			w.events = append(w.events, LoggedEvent{n.Name, e.Native()})
 		}
 	}
 }
@@ -180,11 +181,11 @@ func (w *watcher) everyLife() []*apiv1.NodeStatusResponse {
 }
 
 // history returns every event so far, oldest first.
-func (w *watcher) history() []loggedEvent {
+func (w *watcher) history() []LoggedEvent {
 	w.mu.Lock()
 	events := slices.Clone(w.events)
 	w.mu.Unlock()
-	slices.SortStableFunc(events, func(a, b loggedEvent) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(events, func(a, b LoggedEvent) int { return a.Time.Compare(b.Time) })
 	return events
 }
 

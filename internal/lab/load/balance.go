@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -82,6 +83,9 @@ func (g *generator) layOut() error {
 			return fmt.Errorf("gateway of %s: %w", n.name, err)
 		}
 		n.health, n.lastError = healthy, nil
+		if n.name == g.job.Home {
+			g.home = n
+		}
 		g.fleet.nodes = append(g.fleet.nodes, n)
 		g.sites[member.SiteIndex].nodes = append(g.sites[member.SiteIndex].nodes, n)
 	}
@@ -120,6 +124,10 @@ func (g *generator) sizePools() {
 	}
 	// A quarter of the descriptors is left for wherever a fault moves the load.
 	scale := min(1, 0.75*float64(g.job.MaxConnections)/max(total, 1))
+	if g.home != nil {
+		g.home.want = int(math.Ceil(total * scale))
+		return
+	}
 	for site, r := range g.sites {
 		for _, n := range r.nodes {
 			n.want = int(math.Ceil(need[site] * scale / float64(len(r.nodes))))
@@ -131,7 +139,7 @@ func (g *generator) sizePools() {
 // own node if that is healthy, and leaves its site only if no node there takes
 // connections.
 func (g *generator) route(b *buyer) {
-	n := g.nodes[b.Node]
+	n := cmp.Or(g.home, g.nodes[b.Node])
 	if n.health != healthy {
 		n = g.standIn(b.Site)
 	}

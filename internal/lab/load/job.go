@@ -27,6 +27,10 @@ type Job struct {
 	// "s0-n0": "http://127.0.0.1:8080". A node that is left out is never used,
 	// and its buyers go to the rest of its site.
 	Gateways map[string]string `json:"gateways"`
+	// Home, if set, takes all of the share's buyers while it is healthy. A
+	// generator on a node's own machine names that node, and so spares the
+	// network; the other gateways only stand in.
+	Home string `json:"home,omitempty"`
 	// Start is the scenario's second 0. Leave it zero for Launch.
 	Start time.Time `json:"start,omitzero"`
 	// RecordPath is where every attempt's Record goes; empty for nowhere.

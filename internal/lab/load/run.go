@@ -47,7 +47,8 @@ type generator struct {
 	nodes []*node // by the scenario's index
 	sites []ring  // nodes that have a gateway
 	fleet ring
-	heard bool // some node has answered
+	home  *node // of the job, or nil
+	heard bool  // some node has answered
 
 	poller        *poller
 	conns         map[int32]*conn
@@ -260,7 +261,7 @@ func (g *generator) drawBuyer() {
 func (g *generator) dispatch(now time.Duration) {
 	begin := func(b *buyer) {
 		b.sent, b.lag, b.starved = NotSent, g.now()-b.due, false
-		g.noticeSilence(g.nodes[b.Node], now)
+		g.noticeSilence(cmp.Or(g.home, g.nodes[b.Node]), now)
 		g.route(b)
 	}
 	for i := 0; i < maxBurst && g.next != nil && g.next.due <= now; i++ {

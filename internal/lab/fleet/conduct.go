@@ -1,0 +1,215 @@
+package fleet
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+)
+
+const (
+	// startID names the scale request whose deadline is the scenario's second 0.
+	startID = "fleet-run-starts"
+	// scaleHold is how long a scenario's scale event keeps its total.
+	scaleHold = 10 * time.Second
+	// By releaseAt the planners have seen the load, and so have their own reason
+	// to keep the starting instances.
+	releaseAt = 250 * time.Millisecond
+
+	restPatience, stagingPatience = 40 * time.Second, 2 * time.Minute
+	pinAttempts                   = 3
+)
+
+// cluster prefers a node, and falls back on the voters.
+func (m *machine) cluster(prefer int) *client.Client {
+	urls := []string{m.Layout.controlURL(prefer)}
+	for _, voter := range m.Layout.voters() {
+		urls = append(urls, m.Layout.controlURL(voter))
+	}
+	return client.New(m.token, urls...)
+}
+
+// conductSetUp brings the fleet to the state in which the scenario begins, as
+// bench does, and announces the start.
+func (m *machine) conductSetUp(ctx context.Context) error {
+	var publishers [][]string
+	for i, node := range m.Scenario.Fleet.SpreadNodes(len(m.Scenario.Functions)) {
+		published, err := m.deploy(ctx, m.Scenario.Functions[i], node)
+		if err != nil {
+			return fmt.Errorf("deploy %s: %w", m.Scenario.Functions[i].Name, err)
+		}
+		publishers = append(publishers, published.StoredOn)
+	}
+	if m.Policy.Staged {
+		m.awaitRest(ctx, stagingPatience)
+	}
+	var pin *apiv1.ScaleRequest
+	for i, nodes := range m.Policy.Start(m.Scenario, publishers) {
+		pin = &apiv1.ScaleRequest{Function: m.Scenario.Functions[i].Name, Instances: int32(len(nodes)), Nodes: nodes, Hold: durationpb.New(24 * time.Hour)}
+		if err := m.pin(ctx, pin); err != nil {
+			return err
+		}
+	}
+	m.awaitRest(ctx, restPatience)
+	pin.Id, pin.Within = startID, durationpb.New(m.Lead)
+	_, err := m.cluster(0).Scale(ctx, pin)
+	return err
+}
+
+func (m *machine) pin(ctx context.Context, request *apiv1.ScaleRequest) error {
+	for attempt := 1; ; attempt++ {
+		result, err := m.cluster(0).Scale(ctx, request)
+		if err != nil {
+			return fmt.Errorf("start the instances of %s: %w", request.Function, err)
+		}
+		m.Log.Info("starting instances", "ready", result.Ready, "took", result.Took.AsDuration())
+		if result.Outcome == apiv1.OutcomeReady {
+			return nil
+		}
+		err = fmt.Errorf("only %d of the %d starting instances of %s became ready: %s", result.Ready, request.Instances, request.Function, result.Reason)
+		if attempt == pinAttempts {
+			return err
+		}
+		m.note("during set-up, %v", err)
+	}
+}
+
+// deploy publishes the function with data that it has not had before.
+func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*apiv1.Function, error) {
+	example, err := manifest.Load(m.Example)
+	if err != nil {
+		return nil, err
+	}
+	artifact, err := wasm.Build(ctx, m.Example, example)
+	if err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	m.versions[f.Name]++
+	version := m.versions[f.Name]
+	m.mu.Unlock()
+
+	began := time.Now()
+	published, err := m.cluster(node).Deploy(ctx, bench.Configure(example, m.Scenario, f, version), artifact, nil)
+	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
+	if err != nil {
+		return nil, err
+	}
+	m.Log.Info("deployed", "function", f.Name, "took", time.Since(began).Round(time.Millisecond), "wire_mb", published.WireBytes>>20, "on", published.StoredOn)
+	m.update(func(s *Summary) {
+		s.Published = append(s.Published, Published{f.Name, published.Snapshot, published.WireBytes})
+	})
+	return published, nil
+}
+
+// awaitRest lets the fleet come to rest, as one that has run for long would be.
+func (m *machine) awaitRest(ctx context.Context, patience time.Duration) {
+	var last map[[2]string]int32
+	for began := time.Now(); sleep(ctx, time.Second); {
+		status, err := m.near.Status(ctx, &apiv1.StatusRequest{})
+		unrest, rights := m.unrest(status)
+		switch {
+		case err != nil:
+			unrest = err.Error()
+		case unrest == "" && maps.Equal(rights, last):
+			m.Log.Info("at rest", "took", time.Since(began).Round(time.Millisecond), "silent", len(status.Unreachable))
+			return
+		case unrest == "":
+			unrest = "rights were moving"
+		}
+		if last = rights; time.Since(began) > patience {
+			m.note("the fleet had not come to rest after %v: %s", patience, unrest)
+			return
+		}
+	}
+}
+
+// unrest names one thing that is still going on, and returns who holds what rights.
+func (m *machine) unrest(status *apiv1.StatusResponse) (what string, rights map[[2]string]int32) {
+	rights = map[[2]string]int32{}
+	for _, n := range status.GetNodes() {
+		for function, state := range n.Functions {
+			rights[[2]string{n.Name, function}] = state.Rights
+		}
+		switch {
+		case slices.ContainsFunc(n.Images, func(image *apiv1.Image) bool { return !image.Whole }),
+			m.Policy.Staged && len(n.Images) < len(m.Scenario.Functions):
+			what = n.Name + " was waiting for an image"
+		case n.ReserveMissingBytes > 0:
+			what = n.Name + " was touching its reserve of memory"
+		}
+	}
+	return what, rights
+}
+
+// conduct carries out the events that are an operator's actions.
+func (m *machine) conduct(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	cluster := m.cluster(0)
+	cluster.Functions(ctx) // so that no event waits for a handshake
+	for _, f := range m.Scenario.Functions {
+		replacedSoon := slices.ContainsFunc(m.Scenario.Events, func(e scenario.Event) bool {
+			return e.Do == scenario.Scale && e.Function == f.Name && e.At < 3*releaseAt
+		})
+		tasks.Go(func() {
+			if m.Policy.Prestarted || replacedSoon || !m.until(ctx, releaseAt) {
+				return
+			}
+			if _, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Hold: durationpb.New(scaleHold)}); err != nil {
+				m.note("the starting instances of %s stayed pinned: %v", f.Name, err)
+			}
+		})
+	}
+	for _, e := range m.Scenario.Events {
+		switch {
+		case e.Do.IsFault() || !m.until(ctx, e.At):
+		case e.Do == scenario.Scale:
+			tasks.Go(func() { m.scale(ctx, cluster, e) })
+		default:
+			tasks.Go(func() { m.publish(ctx, e) })
+		}
+	}
+}
+
+func (m *machine) scale(ctx context.Context, cluster *client.Client, e scenario.Event) {
+	began := time.Now()
+	result, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scaleHold)})
+	outcome := check.ScaleOut{
+		Function: e.Function, Wanted: e.Instances, Began: began, Ended: time.Now(),
+		Ready: int(result.GetReady()), Outcome: result.GetOutcome(), Reason: result.GetReason(),
+	}
+	if err != nil && ctx.Err() == nil { // else the run ended, over 30 s later, with no result
+		outcome.Outcome, outcome.Reason = apiv1.OutcomeFailed, err.Error()
+	}
+	m.checker.ScaleOut(outcome)
+}
+
+// publish may rightly fail while nodes do, so a failure is only remarked on.
+func (m *machine) publish(ctx context.Context, e scenario.Event) {
+	published, err := m.deploy(ctx, m.Scenario.Functions[m.Scenario.FunctionIndex(e.Function)], 0)
+	if err != nil {
+		m.note("the publish of %s at %v failed at %.1f s: %v", e.Function, e.At, m.now().Seconds(), err)
+		return
+	}
+	m.note("the publish of %s at %v ended at %.1f s, as snapshot %.12s on %s",
+		e.Function, e.At, m.now().Seconds(), published.Snapshot, strings.Join(published.StoredOn, " and "))
+}
+
+func scaleOutReport(s check.ScaleOut) report.ScaleOut {
+	return report.ScaleOut{Function: s.Function, Wanted: s.Wanted, Ready: s.Ready, Outcome: s.Outcome, Reason: s.Reason, TookS: seconds(s.Ended.Sub(s.Began))}
+}

@@ -1,0 +1,98 @@
+// Package fleet runs a scenario on many machines. The operator starts the same
+// command on each; nothing here starts or stops anything on another machine.
+//
+// A machine runs its own node, its share of the load and the promise checker,
+// inflicts on its own node the faults that the scenario aims at it, and writes
+// a small Summary. One machine also conducts: it deploys and scales through the
+// ordinary control API. Merge turns all summaries into the usual report.
+package fleet
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// Ports, from a layout's first.
+const (
+	gatewayPort = iota
+	controlPort
+	peerPort
+	probePort
+)
+
+// A Layout says which machine is which of a scenario's nodes.
+type Layout struct {
+	Nodes []scenario.Node
+	Hosts []string // by node
+	Port  int      // the first of four, the same on every machine
+}
+
+// ReadLayout takes a file with one host for each node, site after site.
+func ReadLayout(s *scenario.Scenario, path string, port int) (Layout, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return Layout{}, fmt.Errorf("read the hosts: %w", err)
+	}
+	l := Layout{Nodes: s.Fleet.Nodes(), Hosts: strings.Fields(string(text)), Port: port}
+	if len(l.Hosts) != len(l.Nodes) {
+		return Layout{}, fmt.Errorf("%s lists %d hosts, but %s has %d nodes", path, len(l.Hosts), s.Name, len(l.Nodes))
+	}
+	return l, nil
+}
+
+// Index returns a host's node, or -1.
+func (l Layout) Index(host string) int { return slices.Index(l.Hosts, host) }
+
+func (l Layout) addr(node, port int) string {
+	return net.JoinHostPort(l.Hosts[node], strconv.Itoa(l.Port+port))
+}
+
+// onLoopback is true in a rehearsal, where each node has an address of 127/8.
+func (l Layout) onLoopback(node int) bool { return net.ParseIP(l.Hosts[node]).IsLoopback() }
+
+func (l Layout) listen(node, port int) string {
+	if l.onLoopback(node) {
+		return l.addr(node, port)
+	}
+	return ":" + strconv.Itoa(l.Port+port)
+}
+
+func (l Layout) controlURL(node int) string {
+	if l.onLoopback(node) {
+		return "http://" + l.addr(node, controlPort)
+	}
+	return "https://" + l.addr(node, controlPort)
+}
+
+// site lists the nodes that share a site with one, itself included.
+func (l Layout) site(node int) (nodes []int) {
+	for i, n := range l.Nodes {
+		if n.Site == l.Nodes[node].Site {
+			nodes = append(nodes, i)
+		}
+	}
+	return nodes
+}
+
+// voters are the nodes that embed etcd: the last of each of the three quietest
+// sites, so that none is its site's first choice of planner.
+func (l Layout) voters() (nodes []int) {
+	const quorumSize = 3
+	last := len(l.Nodes) - 1
+	for i := last; i >= 0 && len(nodes) < quorumSize; i = l.site(i)[0] - 1 {
+		nodes = append(nodes, i)
+	}
+	switch {
+	case len(nodes) == quorumSize:
+		return nodes
+	case len(l.Nodes) >= quorumSize:
+		return []int{last, last - 1, 0}
+	}
+	return []int{last}
+}

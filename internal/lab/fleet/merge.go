@@ -1,0 +1,296 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+const mostNotes = 40
+
+// An OperatorFault is one that was inflicted from outside the run.
+type OperatorFault struct {
+	Do       string // kill, pause and partition excuse what they do in a scenario
+	Nodes    []string
+	From, To time.Duration // To is 0 for never
+}
+
+// ParseFault reads "kill,s0-n1+s2-n0,12.5,14": what was done, to which nodes,
+// and from which second of the run until which, if it ended.
+func ParseFault(text string) (OperatorFault, error) {
+	bad := fmt.Errorf("the fault %q must have the form DO,NODE[+NODE...],FROM_S[,TO_S]", text)
+	fields := strings.Split(text, ",")
+	if len(fields) < 3 || len(fields) > 4 {
+		return OperatorFault{}, bad
+	}
+	var times [2]time.Duration
+	for i, field := range fields[2:] {
+		s, err := strconv.ParseFloat(field, 64)
+		if err != nil || !(math.Abs(s) < 1e6) {
+			return OperatorFault{}, bad
+		}
+		times[i] = time.Duration(s * float64(time.Second))
+	}
+	return OperatorFault{Do: fields[0], Nodes: strings.Split(fields[1], "+"), From: times[0], To: times[1]}, nil
+}
+
+// A merger is the state that the steps of Merge share.
+type merger struct {
+	scenario  *scenario.Scenario
+	summaries []Summary
+	conductor *Summary
+	seen      report.Observations
+}
+
+// Merge judges the promises over the whole fleet, and scores the run.
+func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*report.Report, error) {
+	at := slices.IndexFunc(summaries, func(one Summary) bool { return one.Conducted })
+	if at < 0 {
+		return nil, errors.New("the summary of the machine that conducted is missing")
+	}
+	m := &merger{scenario: s, summaries: summaries, conductor: &summaries[at]}
+	m.seen = report.Observations{Policy: m.conductor.Policy, Testbed: report.ManyMachines, Hardware: m.hardware()}
+	tally, err := m.tally()
+	if err != nil {
+		return nil, err
+	}
+	m.checkCoverage()
+	m.describeMachines()
+	m.events(faults)
+	verdict := m.judge(faults)
+	m.seen.Network = m.network()
+	m.seen.Network.PeakLinks = verdict.PeakLinks
+	m.seen.Functions = map[string]report.FunctionObservations{}
+	for _, f := range s.Functions {
+		m.seen.Functions[f.Name] = m.function(f.Name, verdict.Instances[f.Name])
+	}
+	cpuSeconds := map[string]float64{}
+	for _, one := range summaries {
+		for kind, s := range one.CPUSeconds {
+			cpuSeconds[kind] = math.Round(100*(cpuSeconds[kind]+s)) / 100
+		}
+		m.seen.CPUPct += one.CPUPct / float64(s.Fleet.NodeCount())
+		m.seen.Notes = append(m.seen.Notes, one.Notes...)
+	}
+	if extra := len(m.seen.Notes) - mostNotes; extra > 0 {
+		m.seen.Notes = append(m.seen.Notes[:mostNotes], fmt.Sprintf("and %d more notes", extra))
+	}
+	result := report.Build(s, tally, m.seen)
+	result.Host.CPUSeconds = cpuSeconds
+	return result, nil
+}
+
+func (m *merger) note(format string, args ...any) {
+	m.seen.Notes = append(m.seen.Notes, fmt.Sprintf(format, args...))
+}
+
+func (m *merger) hardware() string {
+	counts := map[string]int{}
+	for _, one := range m.summaries {
+		counts[one.Hardware]++
+	}
+	var kinds []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		kinds = append(kinds, fmt.Sprintf("%d machines of %s", counts[kind], kind))
+	}
+	return strings.Join(kinds, "; ")
+}
+
+func (m *merger) tally() (*report.Tally, error) {
+	tally, causes := report.NewTally(m.scenario), map[string]int64{}
+	for _, one := range m.summaries {
+		if !one.Start.Equal(m.conductor.Start) {
+			return nil, fmt.Errorf("the summary of %q is of another run, which started at %v", one.Node, one.Start)
+		}
+		if one.Load == nil || one.Load.Tally == nil {
+			continue
+		}
+		if err := tally.Merge(one.Load.Tally); err != nil {
+			return nil, fmt.Errorf("the summary of %q: %w", one.Node, err)
+		}
+		for cause, n := range one.Load.Errors {
+			causes[cause] += n
+		}
+	}
+	for _, cause := range slices.Sorted(maps.Keys(causes)) {
+		m.note("%d attempts ended as %s", causes[cause], cause)
+	}
+	return tally, nil
+}
+
+// checkCoverage makes the run invalid unless every node was watched once and
+// all of the traffic was offered once.
+func (m *merger) checkCoverage() {
+	watched, offered := map[string]int{}, make([]float64, len(m.scenario.Fleet.Sites))
+	for _, one := range m.summaries {
+		watched[one.Node]++
+		if one.Rejoined {
+			m.note("%s lost power, and with it the checker's record of its instances until then", one.Node)
+		}
+		for site := range offered {
+			if one.Load != nil {
+				offered[site] += one.Load.Share.Fraction(site)
+			}
+		}
+	}
+	var gaps []string
+	for _, n := range m.scenario.Fleet.Nodes() {
+		if watched[n.Name] != 1 {
+			gaps = append(gaps, fmt.Sprintf("%s has %d summaries", n.Name, watched[n.Name]))
+		}
+	}
+	for site, share := range offered {
+		if math.Abs(share-1) > 1e-6 {
+			gaps = append(gaps, fmt.Sprintf("%.0f%% of %s's traffic was offered", 100*share, scenario.SiteName(site)))
+		}
+	}
+	m.seen.InvalidBecause = append(m.seen.InvalidBecause, gaps[:min(len(gaps), mostNotes)]...)
+}
+
+// describeMachines tells how long joining took, and how busy the machines with
+// a part in the control plane were.
+func (m *merger) describeMachines() {
+	var launches, joins []time.Time
+	busiest := map[string]*Summary{}
+	for i, one := range m.summaries {
+		if !one.Launched.IsZero() && !one.SawAll.IsZero() && !one.Rejoined {
+			launches, joins = append(launches, one.Launched), append(joins, one.SawAll)
+		}
+		for _, role := range append([]string{"node"}, one.Roles...) {
+			if busiest[role] == nil || one.CPUPct > busiest[role].CPUPct {
+				busiest[role] = &m.summaries[i]
+			}
+		}
+	}
+	if len(launches) > 0 {
+		first := slices.MinFunc(launches, time.Time.Compare)
+		m.note("%d nodes were started within %.1f s, and each served and knew of all others %.1f s after the first was",
+			len(launches), slices.MaxFunc(launches, time.Time.Compare).Sub(first).Seconds(), slices.MaxFunc(joins, time.Time.Compare).Sub(first).Seconds())
+	}
+	for _, role := range slices.Sorted(maps.Keys(busiest)) {
+		one := busiest[role]
+		m.note("the busiest %s, %s, had its machine %.0f%% busy in the scored window; the node took %.1f CPU seconds, and etcd %.1f",
+			role, one.Node, one.CPUPct, one.CPUSeconds["nodes"], one.CPUSeconds["etcd"])
+	}
+}
+
+func (m *merger) events(faults []OperatorFault) {
+	for index, e := range m.scenario.Events {
+		done := report.Event{AtS: e.At.Seconds(), ForS: e.For.Seconds(), Do: string(e.Do), Target: string(e.Target) + e.Function}
+		last := done.AtS
+		for _, one := range m.summaries {
+			if at := slices.IndexFunc(one.Hits, func(h Hit) bool { return h.Event == index }); at >= 0 {
+				done.Hit, last = append(done.Hit, one.Node), max(last, one.Hits[at].AtS)
+			}
+		}
+		if slices.Sort(done.Hit); len(done.Hit) > 0 {
+			done.Note = fmt.Sprintf("the last was hit at %.2f s", last)
+		}
+		m.seen.Events = append(m.seen.Events, done)
+	}
+	for _, f := range faults {
+		m.seen.Events = append(m.seen.Events, report.Event{
+			AtS: seconds(f.From), ForS: seconds(max(0, f.To-f.From)), Do: f.Do, Hit: f.Nodes, Note: "by the operator",
+		})
+	}
+	for _, s := range m.conductor.History.ScaleOuts {
+		m.seen.ScaleOuts = append(m.seen.ScaleOuts, scaleOutReport(s))
+	}
+}
+
+func (m *merger) judge(faults []OperatorFault) check.Verdict {
+	start := m.conductor.Start
+	operator := check.History{Config: check.Config{LinkSlots: m.scenario.Fleet.LinkSlots}, Ended: m.conductor.History.Ended}
+	for _, n := range m.scenario.Fleet.Nodes() {
+		operator.Config.Nodes = append(operator.Config.Nodes, check.Node{Name: n.Name, Site: n.Site})
+	}
+	for _, f := range m.scenario.Functions {
+		operator.Config.Functions = append(operator.Config.Functions, check.Function{Name: f.Name, Quota: f.Quota})
+	}
+	for _, f := range faults {
+		fault := check.Fault{Kind: check.FaultKind(f.Do), Nodes: f.Nodes, Began: start.Add(f.From)}
+		if f.To != 0 {
+			fault.Ended = start.Add(f.To)
+		}
+		operator.Faults = append(operator.Faults, fault)
+	}
+	histories := []check.History{operator}
+	for _, one := range m.summaries {
+		histories = append(histories, one.History)
+	}
+	verdict := check.Judge(histories...)
+
+	o := &m.seen
+	o.InvalidBecause = append(o.InvalidBecause, verdict.Unchecked...)
+	o.Promises = report.Promises{
+		PublishedTwice: verdict.Counts[check.PublishedTwice], OneSnapshot: verdict.Counts[check.OneSnapshot],
+		OneResponse: verdict.Counts[check.OneResponse], ScaleOutEnds: verdict.Counts[check.ScaleOutEnds],
+		Quota: verdict.Counts[check.Quota], LinkSlots: verdict.Counts[check.LinkSlots],
+	}
+	for _, violation := range verdict.Violations {
+		o.Violations = append(o.Violations, violation.String())
+	}
+	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
+	return verdict
+}
+
+func (m *merger) network() (network report.Network) {
+	siteOf := map[string]string{}
+	for _, n := range m.scenario.Fleet.Nodes() {
+		siteOf[n.Name] = n.Site
+	}
+	for _, published := range m.conductor.Published {
+		intoSite, size := map[string]float64{}, float64(max(1, published.WireBytes))
+		for _, one := range m.summaries {
+			var out float64
+			for _, f := range one.Flows {
+				if f.Snapshot != published.Snapshot {
+					continue
+				}
+				if out += float64(f.Sent) / size; siteOf[f.Peer] != siteOf[one.Node] {
+					intoSite[siteOf[one.Node]] += float64(f.Received) / size
+				}
+			}
+			network.MaxImagesOutOfNode = max(network.MaxImagesOutOfNode, out)
+		}
+		for _, images := range intoSite {
+			network.MaxImagesIntoSite = max(network.MaxImagesIntoSite, images)
+		}
+	}
+	return network
+}
+
+func (m *merger) function(name string, census check.Census) report.FunctionObservations {
+	start := m.conductor.Start
+	o := report.FunctionObservations{Instances: bench.InstancesOverTime(census, start)}
+	byNode := map[string]check.Census{}
+	for _, p := range census {
+		byNode[p.Node] = append(byNode[p.Node], p)
+	}
+	for _, one := range m.summaries {
+		f := one.Functions[name]
+		o.Executions += one.Executions[name]
+		o.Forks.Local, o.Forks.Lazy, o.Forks.Full = o.Forks.Local+f.Forks.Local, o.Forks.Lazy+f.Forks.Lazy, o.Forks.Full+f.Forks.Full
+		o.Orphans.Seen, o.Orphans.Rescued, o.Orphans.Killed = o.Orphans.Seen+f.Orphans.Seen, o.Orphans.Rescued+f.Orphans.Rescued, o.Orphans.Killed+f.Orphans.Killed
+		if slices.Contains(one.Staged, name) {
+			o.StagedImages++
+		}
+		if f.Holder != nil {
+			holder := *f.Holder
+			holder.Instances = byNode[one.Node].Peak(start, start.Add(m.scenario.Duration()))
+			o.Tree = append(o.Tree, holder)
+		}
+	}
+	slices.SortFunc(o.Tree, func(a, b report.Holder) int { return strings.Compare(a.Node, b.Node) })
+	return o
+}

@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/labnode"
+)
+
+// A nodeProcess is this machine's node, through its restarts.
+type nodeProcess struct {
+	binary, logPath string
+	args            []string
+	latest          atomic.Int64 // its pid, which leads the group of its instances
+
+	mu    sync.Mutex
+	ended chan struct{} // of the latest
+}
+
+func (m *machine) nodeDir() string      { return filepath.Join(m.Data, "node") }
+func (m *machine) switchesPath() string { return filepath.Join(m.Data, "switches") }
+
+// nodeArgs tell the node nothing of traffic, events or seed.
+func (m *machine) nodeArgs() []string {
+	l, self, fleet := m.Layout, m.Node, m.Scenario.Fleet
+	settings := labnode.Settings{Policy: m.Policy.Name, Switches: m.switchesPath(), ColdStart: map[string]time.Duration{}}
+	for _, f := range m.Scenario.Functions {
+		settings.ColdStart[f.Name] = f.ColdStart
+	}
+	if m.Profile {
+		settings.Profile = filepath.Join(m.Data, "node.prof")
+	}
+	args := []string{
+		"lab", "node", settings.Flag(), "--name=" + l.Nodes[self].Name, "--site=" + l.Nodes[self].Site,
+		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.Hosts[self],
+		"--gateway-listen=" + l.listen(self, gatewayPort), "--control-listen=" + l.listen(self, controlPort),
+		"--peer-listen=" + l.listen(self, peerPort),
+		fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots),
+	}
+	if !m.Policy.Staged { // staged images cost a rival no memory
+		args = append(args, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
+	}
+	voters := l.voters()
+	for _, voter := range voters {
+		if slices.Contains(voters, self) {
+			args = append(args, "--voter="+l.Nodes[voter].Name+"="+l.addr(voter, peerPort))
+		} else {
+			args = append(args, "--join="+l.addr(voter, peerPort))
+		}
+	}
+	return append(args, m.NodeArgs...)
+}
+
+func (p *nodeProcess) start() error {
+	log, err := os.OpenFile(p.logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.binary, p.args...)
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start the node: %w", err)
+	}
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		cmd.Wait()
+	}()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ended = ended
+	p.latest.Store(int64(cmd.Process.Pid))
+	return nil
+}
+
+func (p *nodeProcess) pid() int { return int(p.latest.Load()) }
+
+func (p *nodeProcess) gone() <-chan struct{} {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.ended
+}
+
+func (p *nodeProcess) running() bool {
+	select {
+	case <-p.gone():
+		return false
+	default:
+		return true
+	}
+}
+
+// signal reaches the node and its instances.
+func (p *nodeProcess) signal(s syscall.Signal) error {
+	if !p.running() {
+		return os.ErrProcessDone
+	}
+	return syscall.Kill(-p.pid(), s)
+}
+
+func (p *nodeProcess) kill() {
+	p.signal(syscall.SIGKILL)
+	<-p.gone()
+}

@@ -1,0 +1,227 @@
+package fleet
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/load"
+	"github.com/forktree/forktree/internal/lab/report"
+)
+
+const (
+	// mostEvents are kept for people to read. The report and the checker use all.
+	mostEvents = 300
+	// maxFileBytes bounds a summary or a probe when it is unpacked.
+	maxFileBytes = 64 << 20
+)
+
+// A Summary is all that one machine has to say of a run. Its file is under
+// 50 KB for a scenario like those of the repository.
+type Summary struct {
+	Node      string    `json:"node,omitempty"`
+	Policy    string    `json:"policy"`
+	Hardware  string    `json:"hardware"`
+	Roles     []string  `json:"roles,omitempty"` // at the start
+	Conducted bool      `json:"conducted,omitempty"`
+	Rejoined  bool      `json:"rejoined,omitempty"`
+	Launched  time.Time `json:"launched,omitzero"` // the node's process
+	SawAll    time.Time `json:"saw_all,omitzero"`  // when it served, and knew of all members
+	Start     time.Time `json:"start"`
+
+	Load      *load.Summary `json:"load,omitempty"`
+	History   check.History `json:"history"`
+	Published []Published   `json:"published,omitempty"`
+	Hits      []Hit         `json:"hits,omitempty"`
+	Notes     []string      `json:"notes,omitempty"`
+
+	Roots     []string                `json:"roots,omitempty"` // functions whose image was whole at the start
+	Flows     []Flow                  `json:"flows,omitempty"` // they sum to what moved after the start
+	Functions map[string]NodeFunction `json:"functions,omitempty"`
+	Samples   []Sample                `json:"samples,omitempty"`
+	Events    []event.Event           `json:"events,omitempty"`
+
+	// Of the scored window.
+	Staged     []string           `json:"staged,omitempty"`
+	Executions map[string]int64   `json:"executions,omitempty"`
+	CPUPct     float64            `json:"cpu_pct"`
+	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
+}
+
+// Published is a snapshot that a deploy returned.
+type Published struct {
+	Function  string `json:"function"`
+	Snapshot  string `json:"snapshot"`
+	WireBytes int64  `json:"wire_bytes"`
+}
+
+// A Hit says that the scenario's event of that index struck the machine's node.
+type Hit struct {
+	Event int     `json:"event"`
+	AtS   float64 `json:"at_s"`
+}
+
+// A Flow is chunk bytes to and from one peer.
+type Flow struct {
+	Snapshot string `json:"snapshot"`
+	Peer     string `json:"peer"`
+	Sent     int64  `json:"sent"`
+	Received int64  `json:"received"`
+}
+
+// A NodeFunction is what a node did for one function.
+type NodeFunction struct {
+	Forks   report.Forks   `json:"forks"`
+	Orphans report.Orphans `json:"orphans"`
+	Holder  *report.Holder `json:"holder,omitempty"`
+}
+
+// A Sample is a node at one moment. Counters run from the node's start.
+type Sample struct {
+	AtS       float64 `json:"at_s"`
+	CPUPct    int     `json:"cpu_pct"` // of the machine, since the last sample
+	Silent    bool    `json:"silent,omitempty"`
+	Planner   string  `json:"planner"`
+	Instances int     `json:"instances"`
+	Ready     int     `json:"ready"`
+	Rights    int     `json:"rights"`
+	ImagePct  int     `json:"image_pct"`
+	Children  int     `json:"children"`
+	Offered   uint64  `json:"offered"`
+	Spilled   uint64  `json:"spilled"`
+	Refused   uint64  `json:"refused"`
+	Executed  uint64  `json:"executed"`
+}
+
+// summarize ends the watch. No task may be running.
+func (m *machine) summarize(finish func() check.History) {
+	s := &m.summary
+	var events []event.Event
+	for _, l := range m.lives {
+		events = append(events, l.events...)
+		m.checker.PeakLinks(s.Node, int(l.status.GetDepot().GetPeakSlots()), "the node")
+		for _, t := range l.status.GetDepot().GetTraffic() {
+			s.Flows = append(s.Flows, Flow{t.Snapshot, t.Peer, t.SentBytes, t.ReceivedBytes})
+		}
+	}
+	m.checker.Events(s.Node, events)
+	for function, n := range m.executions() {
+		m.checker.Executions(function, n)
+	}
+	for _, f := range m.faults {
+		m.checker.Fault(f)
+	}
+	s.History = finish()
+	m.steadyHistory(&s.History)
+
+	events = slices.DeleteFunc(events, func(e event.Event) bool { return e.Time.Before(s.Start) })
+	s.Events, s.Functions = events[:min(len(events), mostEvents)], map[string]NodeFunction{}
+	for _, f := range m.Scenario.Functions {
+		if m.Node != NoNode {
+			s.Functions[f.Name] = m.observe(f.Name, events)
+		}
+	}
+}
+
+// steadyHistory undoes any setting of the clock in the times that are compared
+// between machines.
+func (m *machine) steadyHistory(h *check.History) {
+	steady := func(times ...*time.Time) {
+		for _, t := range times {
+			*t = m.steady(*t)
+		}
+	}
+	steady(&h.Ended)
+	for i := range h.Processes {
+		p := &h.Processes[i]
+		steady(&p.After, &p.FirstSeen, &p.LastSeen, &p.Before)
+	}
+	for i := range h.Reads {
+		steady(&h.Reads[i].Began, &h.Reads[i].Ended)
+	}
+	for i := range h.Faults {
+		steady(&h.Faults[i].Began, &h.Faults[i].Ended)
+	}
+}
+
+func (m *machine) observe(function string, events []event.Event) (f NodeFunction) {
+	self := m.Layout.Nodes[m.Node]
+	snapshots := map[string]bool{}
+	for _, r := range m.summary.History.Reads {
+		if r.Function == function && r.Snapshot != "" {
+			snapshots[r.Snapshot] = true
+		}
+	}
+	root := slices.Contains(m.summary.Roots, function)
+	if root {
+		f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
+	}
+	var scored []bench.LoggedEvent
+	for _, e := range events {
+		at := e.Time.Sub(m.summary.Start)
+		if e.Function != function && !snapshots[e.Snapshot] || at >= m.Scenario.Score.To {
+			continue
+		}
+		if m.Scenario.Score.Contains(at) {
+			scored = append(scored, bench.LoggedEvent{LoggedBy: self.Name, Event: e})
+		}
+		switch {
+		case root || f.Holder != nil && f.Holder.WholeS > 0:
+		case e.Kind == event.FetchStarted:
+			f.Holder = &report.Holder{Node: self.Name, Site: self.Site, Parent: e.Parent, Mode: e.Mode, StartS: seconds(at)}
+		case e.Kind == event.FetchDone && f.Holder != nil:
+			f.Holder.Parent, f.Holder.Mode, f.Holder.WholeS = e.Parent, e.Mode, seconds(at)
+		}
+	}
+	if h := f.Holder; h != nil && (h.Parent == self.Name || h.Parent == "") { // loaded from its own disk
+		h.Parent, h.Mode = "", ""
+	}
+	f.Forks, f.Orphans = bench.CountForks(scored), bench.CountOrphans(scored)
+	return f
+}
+
+// WriteFile saves a Summary or a Probe as gzipped JSON.
+func WriteFile(path string, value any) error {
+	var packed bytes.Buffer
+	w, _ := gzip.NewWriterLevel(&packed, gzip.BestCompression) // the level is valid
+	if err := json.NewEncoder(w).Encode(value); err != nil {
+		return err
+	}
+	if err := w.Close(); err != nil {
+		return err
+	}
+	return os.WriteFile(path, packed.Bytes(), 0o644)
+}
+
+// ReadFiles loads what WriteFile saved.
+func ReadFiles[T Summary | Probe](paths []string) ([]T, error) {
+	values := make([]T, len(paths))
+	for i, path := range paths {
+		packed, err := os.ReadFile(path)
+		if err == nil {
+			err = decode(packed, &values[i])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+	}
+	return values, nil
+}
+
+func decode(packed []byte, value any) error {
+	r, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return err
+	}
+	decoder := json.NewDecoder(io.LimitReader(r, maxFileBytes))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(value)
+}

@@ -1,0 +1,207 @@
+package labcli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/lab/fleet"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+func fleetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "fleet",
+		Short: "Run a scenario on many machines",
+		Long: `Start "probe" or "run" on every machine, by whatever means you manage them with,
+collect the small file that each writes, and give those to "floor" or "merge".
+docs/fleet.md has the whole procedure.`,
+	}
+	cmd.AddCommand(probeCommand(), floorCommand(), fleetRunCommand(), mergeCommand())
+	return cmd
+}
+
+// place holds the flags that tell a machine where it stands.
+type place struct {
+	hosts, host, out string
+	port             int
+}
+
+func (p *place) register(cmd *cobra.Command, out string) {
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&p.hosts, "hosts", "", "file with one host for each of the scenario's nodes, site after site")
+	flags.StringVar(&p.host, "host", "", "this machine, as that file spells it")
+	flags.IntVar(&p.port, "port", 7700, "the first of the four ports that every machine uses")
+	flags.StringVar(&p.out, "out", out, "the file to write")
+	cmd.MarkFlagRequired("hosts")
+}
+
+func (p *place) resolve(path string) (s *scenario.Scenario, l fleet.Layout, node int, err error) {
+	if s, err = scenario.Load(path); err != nil {
+		return nil, l, 0, err
+	}
+	if l, err = fleet.ReadLayout(s, p.hosts, p.port); err != nil {
+		return nil, l, 0, err
+	}
+	if node = l.Index(p.host); node == fleet.NoNode && p.host != "" {
+		err = fmt.Errorf("%s does not list %s", p.hosts, p.host)
+	}
+	return s, l, node, err
+}
+
+func probeCommand() *cobra.Command {
+	var where place
+	var start int64
+	cmd := &cobra.Command{
+		Use:   "probe SCENARIO.yaml",
+		Short: "Measure this machine's links and memory, while all others do",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, layout, node, err := where.resolve(args[0])
+			if err != nil {
+				return err
+			}
+			if node == fleet.NoNode || time.Now().Unix() > start {
+				return errors.New("a probe needs --host, and a --start that has not yet passed")
+			}
+			probe, err := fleet.RunProbe(cmd.Context(), layout, node, time.Unix(start, 0))
+			if err != nil {
+				return err
+			}
+			return fleet.WriteFile(where.out, probe)
+		},
+	}
+	where.register(cmd, "probe.json.gz")
+	cmd.Flags().Int64Var(&start, "start", 0, "when all machines begin, in seconds since 1970")
+	return cmd
+}
+
+func floorCommand() *cobra.Command {
+	var wireMB, memoryMB float64
+	cmd := &cobra.Command{
+		Use:   "floor PROBE...",
+		Short: "Sum up a fleet's probes, and work out the least time that a fork can take",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			probes, err := fleet.ReadFiles[fleet.Probe](paths)
+			if err != nil {
+				return err
+			}
+			return fleet.WriteFloor(cmd.OutOrStdout(), probes, wireMB, memoryMB)
+		},
+	}
+	cmd.Flags().Float64Var(&wireMB, "wire-mb", 623, "the image's size on the wire; the default is the burst's")
+	cmd.Flags().Float64Var(&memoryMB, "memory-mb", 665, "its size in memory")
+	return cmd
+}
+
+func fleetRunCommand() *cobra.Command {
+	var where place
+	var o fleet.Options
+	var policyName, share string
+	cmd := &cobra.Command{
+		Use:   "run SCENARIO.yaml [-- NODE FLAGS]",
+		Short: "Play this machine's part in a run: its node, its load, its faults and its checks",
+		Long: `Starts this machine's node, waits for the common start time, offers its share of
+the load, and writes a summary when the run has ended. Exactly one machine needs
+--conduct: it deploys, starts the first instances and sets the start time. A
+machine without --host has no node.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			o.NodeArgs, o.Log = args[1:], slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+			if o.Scenario, o.Layout, o.Node, err = where.resolve(args[0]); err != nil {
+				return err
+			}
+			if o.Policy, err = policy.Named(policyName); err != nil {
+				return err
+			}
+			if err = chooseShare(&o, share); err != nil {
+				return err
+			}
+			if o.Binary, err = os.Executable(); err != nil {
+				return err
+			}
+			summary, err := fleet.Run(cmd.Context(), o)
+			if err != nil {
+				return err
+			}
+			return fleet.WriteFile(where.out, summary)
+		},
+	}
+	where.register(cmd, "summary.json.gz")
+	flags := cmd.Flags()
+	flags.StringVar(&o.TokenFile, "token-file", "", "file that holds the join token")
+	flags.StringVar(&o.Data, "data", "", "a new folder, for the node's data and log")
+	flags.StringVar(&policyName, "policy", policy.Default, "how to meet the load")
+	flags.StringVar(&share, "load", "own", "the traffic to offer: own (the node's), none, or `PART/PARTS` of the whole fleet's, from 0")
+	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`")
+	flags.DurationVar(&o.Patience, "patience", 5*time.Minute, "how long to wait for the start time")
+	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
+	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")
+	flags.BoolVar(&o.Rejoin, "rejoin", false, "take up a run again, with the same --data, after losing power")
+	flags.BoolVar(&o.Profile, "cpu-profile", false, "profile the node over the scored window, into --data")
+	cmd.MarkFlagRequired("token-file")
+	cmd.MarkFlagRequired("data")
+	return cmd
+}
+
+func chooseShare(o *fleet.Options, text string) error {
+	switch {
+	case text == "none":
+		return nil
+	case o.Rejoin:
+		return errors.New("a generator's record does not survive a loss of power; use --load none, and offer the load from other machines")
+	case text == "own" && o.Node != fleet.NoNode:
+		o.Load, o.Home = fleet.OwnShare(o.Layout, o.Node), true
+		return nil
+	}
+	o.Load = &scenario.Share{}
+	if _, err := fmt.Sscanf(text, "%d/%d", &o.Load.Part, &o.Load.Parts); err != nil {
+		return fmt.Errorf("--load must be own (with --host), none or PART/PARTS, not %q", text)
+	}
+	return o.Load.Validate(o.Scenario.Fleet)
+}
+
+func mergeCommand() *cobra.Command {
+	var out string
+	var described []string
+	cmd := &cobra.Command{
+		Use:     "merge SCENARIO.yaml SUMMARY...",
+		Short:   "Check the promises over all machines' summaries, and write the report",
+		Example: "  forktree fleet merge scenarios/onsale-100.yaml collected/*/summary.json.gz --out out/onsale-100",
+		Args:    cobra.MinimumNArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			s, err := scenario.Load(args[0])
+			if err != nil {
+				return err
+			}
+			summaries, err := fleet.ReadFiles[fleet.Summary](args[1:])
+			if err != nil {
+				return err
+			}
+			faults := make([]fleet.OperatorFault, len(described))
+			for i, text := range described {
+				if faults[i], err = fleet.ParseFault(text); err != nil {
+					return err
+				}
+			}
+			result, err := fleet.Merge(s, summaries, faults)
+			if err == nil {
+				err = result.Write(out)
+			}
+			if err != nil {
+				return err
+			}
+			return summarize(cmd, result, out)
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "out/fleet", "the output folder")
+	cmd.Flags().StringArrayVar(&described, "fault", nil, "a fault that you inflicted, as `DO,NODE[+NODE],FROM_S[,TO_S]`; a loss of power is a kill")
+	return cmd
+}
