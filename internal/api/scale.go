@@ -87,10 +87,11 @@ func (s *Server) GetScaleOut(ctx context.Context, request *apiv1.GetScaleOutRequ
 			return nil, connect.NewError(connect.CodeUnavailable, err)
 		}
 	}
-	if scaleOut.Result == nil && time.Since(scaleOut.Deadline) > apiv1.ScaleGrace/2 {
+	// A record that has not reached the cache is new, whatever its deadline says.
+	if cached && scaleOut.Result == nil && scaleOut.TimeLeft() < -apiv1.ScaleGrace/2 {
 		result := catalog.ScaleResult{
 			Outcome: catalog.OutcomeFailed, Reason: "no node reported a result by the deadline",
-			Took: scaleOut.Deadline.Sub(scaleOut.Created),
+			Took: max(0, scaleOut.Deadline.Sub(scaleOut.Created)),
 		}
 		if first, err := s.config.Catalog.SettleScaleOut(ctx, scaleOut.ID, result); err == nil {
 			result = first

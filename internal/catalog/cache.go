@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 )
@@ -122,7 +123,7 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 	} else if name, ok := strings.CutPrefix(key, functionsPrefix); ok {
 		err = c.functions.set(name, record, decodeFunction)
 	} else if id, ok := strings.CutPrefix(key, scaleOutsPrefix); ok {
-		err = c.scaleOuts.set(id, record, decodeScaleOut)
+		err = c.setScaleOut(id, record)
 	}
 	if err != nil {
 		c.log.Error("ignoring an unreadable catalog record", "key", key, "err", err)
@@ -134,6 +135,18 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 	case c.changed <- struct{}{}:
 	default:
 	}
+}
+
+func (c *cache) setScaleOut(id string, record *mvccpb.KeyValue) error {
+	before, known := c.scaleOuts.rows[id]
+	if !known && c.fleet.revision > 0 {
+		before.heard = time.Now()
+	}
+	return c.scaleOuts.set(id, record, func(record *mvccpb.KeyValue) (ScaleOut, error) {
+		s, err := decodeScaleOut(record)
+		s.heard = before.heard
+		return s, err
+	})
 }
 
 func (t *table[T]) set(name string, record *mvccpb.KeyValue, decode func(*mvccpb.KeyValue) (T, error)) error {

@@ -35,6 +35,25 @@ type ScaleOut struct {
 
 	// Revision orders recorded requests without a clock. The catalog sets it.
 	Revision int64 `json:"-"`
+
+	heard time.Time // when this node saw it appear; zero if it was there from the start
+}
+
+// scaleOutLimit is the promised time to a result.
+const scaleOutLimit = 30 * time.Second
+
+// TimeLeft is the time until the deadline. That was set by another node's
+// clock, so an open request whose deadline made no sense when it appeared is
+// given its time from then, on this node's monotonic clock.
+func (s ScaleOut) TimeLeft() time.Duration {
+	if s.heard.IsZero() || s.Result != nil {
+		return time.Until(s.Deadline)
+	}
+	allowed := s.Deadline.Sub(s.heard)
+	if allowed <= 0 || allowed > scaleOutLimit {
+		allowed = scaleOutLimit * 5 / 6 // the rest is for recording the result
+	}
+	return allowed - time.Since(s.heard)
 }
 
 // A ScaleResult says how a scale-out ended.

@@ -70,7 +70,7 @@ func (l *loop) takeRequest(request catalog.ScaleOut) (*watch, error) {
 func holdOf(request catalog.ScaleOut) plan.Hold {
 	hold := plan.Hold{
 		Function: request.Function, Order: request.Created.UnixNano(), Instances: request.Instances, Nodes: request.Nodes,
-		Remaining: min(time.Until(request.HoldUntil), request.HoldUntil.Sub(request.Deadline)+scaleLimit+2*time.Second),
+		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(), scaleLimit),
 	}
 	if request.Mode != "auto" {
 		hold.Mode = request.Mode
@@ -88,7 +88,7 @@ func (l *loop) watching(id string) *watch {
 func (l *loop) watch(request catalog.ScaleOut) *watch {
 	w := &watch{request: request, began: time.Now(), ended: make(chan struct{}), Watch: plan.Watch{
 		Hold: holdOf(request), Quota: l.function(request.Function).record.Spec.Quota,
-		Deadline: l.now() + min(time.Until(request.Deadline), scaleLimit),
+		Deadline: l.now() + min(request.TimeLeft(), scaleLimit),
 	}}
 	if request.Result != nil {
 		w.result = *request.Result
