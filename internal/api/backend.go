@@ -45,6 +45,7 @@ type Instance struct {
 // the node's start.
 type FunctionState struct {
 	Rights, Queued int
+	RightsLeaving  int // the part of Rights that is set aside for other nodes
 	// Requests that entered here, and how they ended.
 	Offered, Answered, Refused, Failed uint64
 	Spilled                            uint64 // handed to another node

@@ -36,7 +36,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 	})
 	for name, f := range state.Functions {
 		status.Functions[name] = &apiv1.FunctionState{
-			Rights: int32(f.Rights), Queued: int32(f.Queued),
+			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
 		}

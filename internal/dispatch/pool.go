@@ -131,6 +131,7 @@ type Status struct {
 	Serving, Slow        bool
 	Ready, Live, Queued  int
 	Rights, Limit        int
+	Leaving              int // the rights that a gift has set aside
 	Capacity             int
 	Service, StartTime   time.Duration
 	Failure              string
@@ -145,7 +146,7 @@ func (p *Pool) Status() Status {
 	s := Status{
 		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
 		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len(),
-		Rights: p.purse.Held(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
+		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(),
 	}

@@ -100,7 +100,7 @@ func (n *node) State() api.NodeState {
 	for _, f := range *n.loop.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		state.Functions[f.name] = api.FunctionState{
-			Rights: status.Rights, Queued: status.Queued, Executed: status.Executed,
+			Rights: status.Rights, RightsLeaving: status.Leaving, Queued: status.Queued, Executed: status.Executed,
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 		}

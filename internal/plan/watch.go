@@ -52,7 +52,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	case !seen:
 		end.Failure = "no planner took the request up in time"
 	default:
-		end.Failure = "the instances were not ready in time; the nodes' events say why"
+		end.Failure = "the instances were not ready in time; the nodes' events say why, unless etcd is down with rights on the move"
 	}
 	return end, true
 }

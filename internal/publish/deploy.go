@@ -113,7 +113,7 @@ func (p *Publisher) now(ctx context.Context) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
 	if revision, err = p.config.Catalog.Revision(ctx); err != nil {
-		err = fmt.Errorf("nothing was published, because etcd has no quorum; `forktree status` shows which nodes to bring back: %w", err)
+		err = fmt.Errorf("nothing was published, because etcd has no quorum; `forktree status` shows which nodes to bring back, and if all are up, see whether the voters' disks are full: %w", err)
 	}
 	return revision, err
 }

@@ -371,8 +371,11 @@ type FunctionState struct {
 	Executed uint64 `protobuf:"varint,8,opt,name=executed,proto3" json:"executed,omitempty"`
 	// Its rate is the mean concurrency of the requests that entered here.
 	RequestSeconds float64 `protobuf:"fixed64,9,opt,name=request_seconds,json=requestSeconds,proto3" json:"request_seconds,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The part of rights that is on its way to other nodes. Nobody can use it
+	// until etcd has answered.
+	RightsLeaving int32 `protobuf:"varint,10,opt,name=rights_leaving,json=rightsLeaving,proto3" json:"rights_leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FunctionState) Reset() {
@@ -464,6 +467,13 @@ func (x *FunctionState) GetExecuted() uint64 {
 func (x *FunctionState) GetRequestSeconds() float64 {
 	if x != nil {
 		return x.RequestSeconds
+	}
+	return 0
+}
+
+func (x *FunctionState) GetRightsLeaving() int32 {
+	if x != nil {
+		return x.RightsLeaving
 	}
 	return 0
 }
@@ -1522,7 +1532,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\x86\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xad\x02\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -1532,7 +1542,9 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x06failed\x18\x06 \x01(\x04R\x06failed\x12\x18\n" +
 	"\aspilled\x18\a \x01(\x04R\aspilled\x12\x1a\n" +
 	"\bexecuted\x18\b \x01(\x04R\bexecuted\x12'\n" +
-	"\x0frequest_seconds\x18\t \x01(\x01R\x0erequestSeconds\"\xf6\x02\n" +
+	"\x0frequest_seconds\x18\t \x01(\x01R\x0erequestSeconds\x12%\n" +
+	"\x0erights_leaving\x18\n" +
+	" \x01(\x05R\rrightsLeaving\"\xf6\x02\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
