@@ -146,7 +146,7 @@ func faultUntilWhole(b *testing.B, n *node) (took []time.Duration) {
 	check(b, err)
 	defer syscall.Munmap(memory)
 	base := uintptr(unsafe.Pointer(&memory[0]))
-	uffd, err := image.MapPrivate(img.MemoryFile(), base, benchBytes, true)
+	uffd, err := image.MapPrivate(img.MemoryFile(), base, benchBytes, img.Guard())
 	check(b, err)
 	defer uffd.Close()
 	stop, err := img.Watch(uffd, base)

@@ -22,8 +22,7 @@ const diskLoaders = 8
 
 // Fetch starts to bring a snapshot's image into memory, from the node's stored
 // copy if it has one and otherwise along the feed, and returns at once. If the
-// image is already on its way, all that the feed can do is add a lazy link,
-// and not even that if the image is dense.
+// image is already on its way, all that the feed can do is add a lazy link.
 func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 	if len(feed.Stripes) > source.MaxStripes {
 		return fmt.Errorf("a feed may have %d stripes, not %d", source.MaxStripes, len(feed.Stripes))
@@ -55,7 +54,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	if e := d.images[id]; e != nil && e.image.Err() == nil {
 		e.dropped = false
 		d.touchLocked(e)
-		if !e.filling || len(feed.Lazy) == 0 || e.image.Dense() {
+		if !e.filling || len(feed.Lazy) == 0 {
 			return nil, false, nil
 		}
 		e.lazyParents = feed.Lazy
@@ -73,7 +72,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	if evicted, err = d.makeRoomLocked(m); err != nil {
 		return nil, false, err
 	}
-	img, err := d.newImage(m, len(feed.Lazy) > 0)
+	img, err := d.newImage(m)
 	if err != nil {
 		return evicted, false, err
 	}
@@ -85,14 +84,14 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 	ctx, e.stop = context.WithCancel(d.ctx)
 	d.images[id] = e
 	d.touchLocked(e)
-	d.fitReserveLocked()
+	d.fitExtrasLocked()
 	d.running.Go(func() { d.fill(ctx, e, stored, feed) })
 	return evicted, true, nil
 }
 
-func (d *Depot) newImage(m snapshot.Manifest, lazy bool) (*image.Image, error) {
+func (d *Depot) newImage(m snapshot.Manifest) (*image.Image, error) {
 	if blank := d.reserve.Take(image.SizeOf(m)); blank != nil {
-		return image.NewFromBlank(m, blank, lazy)
+		return image.NewDense(m, blank)
 	}
 	return image.New(m)
 }

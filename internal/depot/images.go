@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -20,6 +21,7 @@ type entry struct {
 	pins, feeding int
 	lastUse       uint64
 	dropped       bool // goes as soon as nobody uses it
+	plain         bool // its compressed payloads were given up for lack of memory
 	retired       bool // it is out of the map, and lost
 
 	stop     context.CancelFunc // ends the filling
@@ -75,16 +77,33 @@ func (d *Depot) Expect(size image.Size) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.expected = size
-	d.fitReserveLocked()
+	d.fitExtrasLocked()
 }
 
-func (d *Depot) fitReserveLocked() {
-	if free, _ := d.memoryLocked(); d.expected.Bytes() <= min(free, d.config.MaxReserve) {
-		d.reserve.Keep(d.expected)
-	} else {
-		d.reserve.Keep(image.Size{})
+// fitExtrasLocked gives what the images and instances leave free to two things
+// that only save time: first compressed payloads, those of the images used
+// last going first, and then the reserve.
+func (d *Depot) fitExtrasLocked() {
+	free, _ := d.memoryLocked()
+	for _, e := range slices.Backward(slices.SortedFunc(maps.Values(d.images), byLastUse)) {
+		if size := e.image.Manifest().PackedBytes; !e.plain && size <= free {
+			free -= size
+		} else if !e.plain && size > 0 {
+			e.plain = true
+			go e.image.DropPayloads()
+		}
 	}
+	size, most := d.expected, min(free, d.config.MaxReserve)
+	if size.Bytes() > most {
+		size.Arena = 0
+	}
+	if size.Bytes() > most {
+		size.Memory = 0
+	}
+	d.reserve.Keep(size)
 }
+
+func byLastUse(a, b *entry) int { return cmp.Compare(a.lastUse, b.lastUse) }
 
 func (d *Depot) unpin(e *entry, count *int) {
 	d.mu.Lock()
@@ -127,7 +146,7 @@ func (d *Depot) tidyAndUnlock() {
 		}
 	}
 	evicted := d.evictLocked(0)
-	d.fitReserveLocked()
+	d.fitExtrasLocked()
 	changed := len(d.images) < before
 	d.mu.Unlock()
 	d.noteEvicted(evicted, "the node is over its memory limit")
@@ -172,7 +191,7 @@ func (d *Depot) evictLocked(need int64) []*entry {
 			idle = append(idle, e)
 		}
 	}
-	slices.SortFunc(idle, func(a, b *entry) int { return cmp.Compare(a.lastUse, b.lastUse) })
+	slices.SortFunc(idle, byLastUse)
 	n := 0
 	for ; n < len(idle) && free < need; n++ {
 		free += idle[n].footprint()

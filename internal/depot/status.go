@@ -68,7 +68,7 @@ type Stats struct {
 	Streams  int          // the bulk streams among them
 
 	MemoryFree int64 // under the limit, counting what evicting idle images would give; huge without a limit
-	ImageBytes int64 // what the images take once whole
+	ImageBytes int64 // what the images take once whole, with the compressed payloads that they keep
 
 	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
 
@@ -98,6 +98,9 @@ func (d *Depot) Stats() Stats {
 	s.MemoryFree, s.Orphans = max(free+idle, 0), d.orphans
 	for _, e := range d.images {
 		s.ImageBytes += e.footprint()
+		if !e.plain {
+			s.ImageBytes += e.image.Manifest().PackedBytes
+		}
 	}
 	return s
 }

@@ -16,10 +16,13 @@ const (
 )
 
 // A Size is what an image needs of the two large kinds of memory, in bytes.
-type Size struct{ Memory, Arena int64 }
+type Size struct {
+	Memory int64
+	Arena  int64 // for compressed payloads
+}
 
 // SizeOf returns the size of a snapshot's image.
-func SizeOf(m snapshot.Manifest) Size { return Size{m.MemoryBytes, arenaSize(m)} }
+func SizeOf(m snapshot.Manifest) Size { return Size{m.MemoryBytes, m.PackedBytes} }
 
 // Bytes returns the total.
 func (s Size) Bytes() int64 { return s.Memory + s.Arena }
@@ -41,6 +44,9 @@ type Blank struct {
 
 // NewBlank returns a blank that has no pages yet.
 func NewBlank(size Size) (_ *Blank, err error) {
+	if err := denseSupported(); err != nil {
+		return nil, err
+	}
 	b := &Blank{size: size}
 	mapped := (max(size.Memory, 1) + hugePageSize - 1) / hugePageSize * hugePageSize
 	if b.fd, err = newMemoryFile("forktree-memory", mapped); err != nil {

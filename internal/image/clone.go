@@ -12,30 +12,52 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
+// A Guard says which touches of an image's memory a clone must leave to the node.
+type Guard int
+
+const (
+	GuardAll   Guard = iota // the first of each page; the zero value is the one that is always safe
+	GuardHoles              // those of pages that do not exist
+	GuardNone               // the image is whole
+)
+
+// Guard returns what a mapping that is made from now on needs.
+func (img *Image) Guard() Guard {
+	select {
+	case <-img.whole:
+		return GuardNone
+	default:
+	}
+	if img.dense {
+		return GuardAll
+	}
+	return GuardHoles
+}
+
 // MapPrivate runs in a clone. It maps an image's memory copy-on-write at addr,
-// in place of whatever was there. Unless the image is known to be whole, lazy
-// must be set, and the returned userfaultfd passed to the node's Watch.
+// in place of whatever was there, with the guard that the image asked for. If it
+// returns a userfaultfd, that must be passed to the node's Watch.
 //
 // The clone must keep its own copy of that userfaultfd open for as long as the
 // mapping lives. Once the last copy closes, as it would if the node held the
 // only one and died, the kernel answers every fault with zeros.
 //
-// A system call that is handed an absent page fails with EFAULT instead of
+// A system call that is handed an untouched page may fail with EFAULT instead of
 // waiting, so touch or copy the bytes first.
-func MapPrivate(memory *os.File, addr uintptr, size int64, lazy bool) (uffd *os.File, err error) {
+func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (uffd *os.File, err error) {
 	size = roundToPages(size)
 	const flags = unix.MAP_PRIVATE | unix.MAP_FIXED | unix.MAP_NORESERVE
 	_, _, errno := unix.Syscall6(unix.SYS_MMAP, addr, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, flags, memory.Fd(), 0)
 	if errno != 0 {
 		return nil, fmt.Errorf("mapping the image: %w", errno)
 	}
-	if !lazy {
+	if guard == GuardNone {
 		return nil, nil
 	}
 	// A core dump would read the holes. Failing to say so is harmless, as the
 	// kernel then skips them for being registered.
 	unix.Syscall(unix.SYS_MADVISE, addr, uintptr(size), unix.MADV_DONTDUMP)
-	fd, err := registerMissing(addr, size)
+	fd, err := register(addr, size, guard)
 	if err != nil {
 		// Unregistered, a stray touch would put zeros into the shared image.
 		unix.Syscall(unix.SYS_MPROTECT, addr, uintptr(size), unix.PROT_NONE)
@@ -50,6 +72,8 @@ type watch struct {
 	uffd *os.File
 	raw  syscall.RawConn
 	base uintptr
+
+	revealed snapshot.Bitmap // of a dense image; the image's mutex guards it
 }
 
 // Watch runs in the node. It serves the faults of a mapping that a clone made
@@ -59,7 +83,7 @@ func (img *Image) Watch(uffd *os.File, base uintptr) (stop func(), err error) {
 	if err := img.Err(); err != nil {
 		return nil, err
 	}
-	w := &watch{img: img, base: base}
+	w := &watch{img: img, base: base, revealed: snapshot.NewBitmap(img.manifest.Chunks())}
 	if w.uffd, err = duplicateForPolling(uffd); err != nil {
 		return nil, fmt.Errorf("taking over a clone's userfaultfd: %w", err)
 	}
@@ -84,6 +108,11 @@ func duplicateForPolling(f *os.File) (*os.File, error) {
 }
 
 func (w *watch) serve() {
+	if w.img.dense {
+		stopped := make(chan struct{})
+		defer close(stopped)
+		go w.liftOnceWhole(stopped)
+	}
 	var buf [16 * uffdMessageSize]byte
 	for {
 		n, err := w.uffd.Read(buf[:])
@@ -103,7 +132,7 @@ func (w *watch) serve() {
 func (w *watch) fault(addr uintptr) {
 	img := w.img
 	offset := uint64(addr - w.base)
-	if offset >= uint64(len(img.memory.mem)) {
+	if offset >= uint64(roundToPages(img.manifest.MemoryBytes)) {
 		return // the descriptor came from a clone, and is not trusted
 	}
 	i := img.manifest.CodeChunks() + int(offset/snapshot.ChunkSize)
@@ -119,6 +148,10 @@ func (w *watch) fault(addr uintptr) {
 }
 
 func (w *watch) wake(i int) {
+	if w.img.dense {
+		w.reveal(i)
+		return
+	}
 	_, offset, size := w.img.manifest.Extent(i)
 	// Both calls fail only when the clone is gone.
 	_ = w.raw.Control(func(fd uintptr) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -54,19 +55,23 @@ func part(name string, args ...string) *exec.Cmd {
 	return cmd
 }
 
-func mapLazily(file *os.File) (memory []byte, base uintptr, uffd *os.File, err error) {
+func mapLazily(file *os.File, guard image.Guard) (memory []byte, base uintptr, uffd *os.File, err error) {
 	if memory, err = unix.Mmap(-1, 0, memoryBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS); err != nil {
 		return nil, 0, nil, err
 	}
 	base = uintptr(unsafe.Pointer(&memory[0]))
-	uffd, err = image.MapPrivate(file, base, memoryBytes, true)
+	uffd, err = image.MapPrivate(file, base, memoryBytes, guard)
 	return memory, base, uffd, err
 }
 
 // playClone maps descriptor 3, and sends its userfaultfd over descriptor 4. For
 // each offset that it is told, it prints the byte there and then overwrites it.
 func playClone(keepUffd bool) error {
-	memory, base, uffd, err := mapLazily(os.NewFile(3, "memory"))
+	guard, err := strconv.Atoi(os.Args[1])
+	if err != nil {
+		return err
+	}
+	memory, base, uffd, err := mapLazily(os.NewFile(3, "memory"), image.Guard(guard))
 	if err != nil {
 		return err
 	}
@@ -102,7 +107,7 @@ func startClone(t *testing.T, img *image.Image, kind string) *clone {
 	defer unix.Close(pair[0])
 	theirs := os.NewFile(uintptr(pair[1]), "socket")
 	defer theirs.Close()
-	cmd := part(kind)
+	cmd := part(kind, fmt.Sprint(img.Guard()))
 	cmd.ExtraFiles, cmd.Stderr = []*os.File{img.MemoryFile(), theirs}, os.Stderr
 	c := &clone{t: t, answers: make(chan byte, 1)}
 	c.in, err = cmd.StdinPipe()
@@ -173,8 +178,18 @@ func awaitFault(img *image.Image) {
 	}
 }
 
-func TestClonesShareFaultsButNotWrites(t *testing.T) {
-	f, memory := empty(t)
+// eachKind runs a test on a sparse image, a dense one, and a dense one whose
+// blank was taken before it was finished.
+func eachKind(t *testing.T, test func(t *testing.T, f *imagetest.Feeder, memory []byte)) {
+	contents, memory := imagetest.Synthetic(1, memoryBytes, 0.5)
+	t.Run("sparse", func(t *testing.T) { test(t, imagetest.Empty(t, contents), memory) })
+	t.Run("dense", func(t *testing.T) { test(t, imagetest.EmptyDense(t, contents, true), memory) })
+	t.Run("untouched", func(t *testing.T) { test(t, imagetest.EmptyDense(t, contents, false), memory) })
+}
+
+func TestClonesShareFaultsButNotWrites(t *testing.T) { eachKind(t, shareFaultsButNotWrites) }
+
+func shareFaultsButNotWrites(t *testing.T, f *imagetest.Feeder, memory []byte) {
 	first, second := startClone(t, f.Image, "careful clone"), startClone(t, f.Image, "careful clone")
 	const at = 5*snapshot.ChunkSize + 8192
 	first.ask(at)
@@ -211,8 +226,34 @@ func TestClosingTheLastUserfaultfdGivesZerosAndPoisonsTheImage(t *testing.T) {
 	<-f.Image.Lost()
 }
 
-func TestCloneThatKeepsItsUserfaultfdNeverReadsZeros(t *testing.T) {
-	f, _ := empty(t)
+func TestCloneReachesOnlyWhatHasArrived(t *testing.T) {
+	eachKind(t, func(t *testing.T, f *imagetest.Feeder, memory []byte) {
+		c, first := startClone(t, f.Image, "careful clone"), f.Image.Manifest().CodeChunks()
+		for _, i := range []int{1, 2, 3, 5} {
+			f.Feed(first + i)
+		}
+		const written, gap = 2 * snapshot.ChunkSize, 4 * snapshot.ChunkSize
+		c.ask(written)
+		c.expect(memory[written])
+		c.ask(gap) // in the same huge page
+		c.expectSilence()
+		f.Feed(first + 4)
+		c.expect(memory[gap])
+		c.ask(gap + 2*snapshot.ChunkSize)
+		c.expectSilence()
+
+		f.FeedAll()
+		c.expect(memory[gap+2*snapshot.ChunkSize])
+		c.ask(memoryBytes - 4096)
+		c.expect(memory[memoryBytes-4096])
+		c.ask(written)
+		c.expect(0)
+	})
+}
+
+func TestCloneThatKeepsItsUserfaultfdNeverReadsZeros(t *testing.T) { eachKind(t, neverReadZeros) }
+
+func neverReadZeros(t *testing.T, f *imagetest.Feeder, _ []byte) {
 	waiting, later := startClone(t, f.Image, "careful clone"), startClone(t, f.Image, "careful clone")
 	waiting.ask(4096)
 	awaitFault(f.Image)
@@ -273,7 +314,7 @@ func playHugePages(dir string) error {
 }
 
 func touchSecondChunk(file *os.File) (string, error) {
-	memory, _, uffd, err := mapLazily(file)
+	memory, _, uffd, err := mapLazily(file, image.GuardHoles)
 	if err != nil {
 		return "", err
 	}
@@ -308,7 +349,7 @@ func TestWholeImagesWorkWithoutUserfaultfd(t *testing.T) {
 	img := imagetest.New(t, contents)
 	memory, err := unix.Mmap(-1, 0, memoryBytes, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	check(t, err)
-	_, err = image.MapPrivate(img.MemoryFile(), uintptr(unsafe.Pointer(&memory[0])), memoryBytes, false)
+	_, err = image.MapPrivate(img.MemoryFile(), uintptr(unsafe.Pointer(&memory[0])), memoryBytes, img.Guard())
 	check(t, err)
 	if !bytes.Equal(memory, want) {
 		t.Error("the memory differs")

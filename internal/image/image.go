@@ -2,13 +2,13 @@
 // clones map privately while it is still arriving. It is the only package that
 // knows userfaultfd.
 //
-// The rule that everything here serves: a page of the image is either absent or
-// holds verified bytes. A clone that touches an absent page waits, and if the
-// page never comes it goes on waiting until it is killed.
+// The rule that everything here serves: a clone can reach only verified bytes.
+// One that touches any other page waits, and if the page never comes it goes on
+// waiting until it is killed.
 //
-// That is a sparse image. A dense one is made of a Blank, whose pages all exist
-// beforehand, and is far cheaper to fill. It keeps the rule another way: no
-// clone can get at its memory until it is whole.
+// In a sparse image, pages that have not arrived are holes in the file. A dense
+// image is made of a Blank, whose pages all exist beforehand, and is far cheaper
+// to fill. There a lazy clone has no page until the node maps it.
 package image
 
 import (
@@ -35,7 +35,8 @@ type Image struct {
 	id           snapshot.ID
 	dense        bool
 	code, memory *region
-	arena        []byte // seals and compressed payloads, kept to pass them on
+	seals        []byte // every chunk's, by index
+	payloads     payloads
 
 	codeReady, whole, lost chan struct{}
 
@@ -43,50 +44,43 @@ type Image struct {
 	err         error
 	holds       int // users of the mappings; the image itself is one until Close
 	closed      bool
-	arenaUsed   int
 	claimed     snapshot.Bitmap // being filled, or present
 	present     snapshot.Bitmap
 	wanted      snapshot.Bitmap
-	kept        []kept // by chunk index
 	codeMissing int
 	arrivals    chunkLog
 	wants       chunkLog
 	sleepers    map[int][]*watch // the clones that wait for each chunk
 }
 
-// kept locates what the arena holds of one chunk: its seal, and then its
-// payload unless that is raw and so can be read from the image itself.
-type kept struct{ offset, size int }
-
-// Footprint returns the memory that a snapshot's image takes once it is whole.
-func Footprint(m snapshot.Manifest) int64 { return m.CodeBytes + m.MemoryBytes + arenaSize(m) }
-
-func arenaSize(m snapshot.Manifest) int64 { return m.PackedBytes + int64(m.Chunks()*m.SealSize()) }
-
-// New returns an empty, sparse image. Memory is taken only as chunks arrive.
-func New(m snapshot.Manifest) (*Image, error) { return newImage(m, nil, false) }
-
-// NewFromBlank returns an empty image made of a blank, which it uses up. The
-// image is dense, unless lazy clones are wanted. Those need holes, so the blank's
-// pages are freed, for the kernel to hand out again as the chunks arrive.
-func NewFromBlank(m snapshot.Manifest, b *Blank, lazy bool) (*Image, error) {
-	defer func() { go b.Close() }() // freeing small pages takes long
-	if b.size.Union(SizeOf(m)) != b.size {
-		return nil, errors.New("the blank is too small for the image")
-	}
-	return newImage(m, b, !lazy)
+// Footprint returns the memory that a snapshot's image needs once it is whole.
+// Until DropPayloads it also takes the manifest's PackedBytes.
+func Footprint(m snapshot.Manifest) int64 {
+	return m.CodeBytes + m.MemoryBytes + int64(m.Chunks()*m.SealSize())
 }
 
-func newImage(m snapshot.Manifest, blank *Blank, dense bool) (*Image, error) {
+// New returns an empty, sparse image. Memory is taken only as chunks arrive.
+func New(m snapshot.Manifest) (*Image, error) { return newImage(m, nil) }
+
+// NewDense returns an empty image made of a blank, which it uses up.
+func NewDense(m snapshot.Manifest, b *Blank) (*Image, error) {
+	defer b.Close()
+	if b.size.Memory < m.MemoryBytes {
+		return nil, errors.New("the blank is too small for the image")
+	}
+	return newImage(m, b)
+}
+
+func newImage(m snapshot.Manifest, blank *Blank) (*Image, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
 	n := m.Chunks()
 	img := &Image{
-		manifest: m, id: m.ID(), dense: dense, holds: 1, codeMissing: m.CodeChunks(),
+		manifest: m, id: m.ID(), dense: blank != nil, holds: 1, codeMissing: m.CodeChunks(),
 		codeReady: make(chan struct{}), whole: make(chan struct{}), lost: make(chan struct{}),
 		claimed: snapshot.NewBitmap(n), present: snapshot.NewBitmap(n), wanted: snapshot.NewBitmap(n),
-		kept: make([]kept, n), sleepers: make(map[int][]*watch),
+		seals: make([]byte, n*m.SealSize()), payloads: payloads{spans: make([]span, n)}, sleepers: make(map[int][]*watch),
 	}
 	if err := img.allocate(blank); err != nil {
 		return nil, err
@@ -117,17 +111,14 @@ func (img *Image) allocate(blank *Blank) (err error) {
 		img.code.close()
 		return err
 	}
-	if blank != nil {
-		img.arena = blank.takeArena(arenaSize(m))[:arenaSize(m)]
-	} else if img.arena, err = newArena(arenaSize(m)); err != nil {
+	if img.dense && blank.size.Arena >= m.PackedBytes {
+		img.payloads.arena = blank.takeArena(m.PackedBytes)
+	} else if img.payloads.arena, err = newArena(m.PackedBytes); err != nil {
 		img.code.close()
 		img.memory.close()
 	}
 	return err
 }
-
-// Dense reports whether the image has no holes, so that no clone can be lazy.
-func (img *Image) Dense() bool { return img.dense }
 
 // Manifest returns the snapshot's manifest.
 func (img *Image) Manifest() snapshot.Manifest { return img.manifest }
@@ -140,23 +131,11 @@ func (img *Image) ID() snapshot.ID { return img.id }
 func (img *Image) CodeFile() *os.File { return img.code.file }
 
 // MemoryFile returns a read-only descriptor of the memory, which the image
-// owns. Until the image is whole it may only be used through a lazy MapPrivate,
-// and for a dense image it is nil.
-func (img *Image) MemoryFile() *os.File {
-	if img.dense && img.Count() < len(img.kept) {
-		return nil
-	}
-	return img.memory.file
-}
+// owns. Until the image is whole it may only be used through MapPrivate.
+func (img *Image) MemoryFile() *os.File { return img.memory.file }
 
-// CodeReady is closed once a clone can start: when all of the code is here, or
-// for a dense image when everything is.
-func (img *Image) CodeReady() <-chan struct{} {
-	if img.dense {
-		return img.whole
-	}
-	return img.codeReady
-}
+// CodeReady is closed once all of the code is here.
+func (img *Image) CodeReady() <-chan struct{} { return img.codeReady }
 
 // Whole is closed once every chunk is here.
 func (img *Image) Whole() <-chan struct{} { return img.whole }
@@ -219,40 +198,35 @@ func (img *Image) Add(c snapshot.Chunk) error {
 	}
 	defer img.release()
 
-	aside, err := img.claim(c)
-	if aside != nil {
-		copy(aside[copy(aside, c.Seal):], c.Payload)
-		region, offset, _ := img.locate(c.Index)
-		if err = region.fill(offset, plain); err == nil {
-			img.announce(c.Index)
-		}
+	if !img.claim(c.Index) {
+		return nil
 	}
-	if err != nil {
+	copy(img.seal(c.Index), c.Seal)
+	if !c.Raw() {
+		img.payloads.keep(c.Index, c.Payload)
+	}
+	region, offset, _ := img.locate(c.Index)
+	if err := region.fill(offset, plain); err != nil {
 		err = fmt.Errorf("filling chunk %d: %w", c.Index, err)
 		img.Lose(err)
+		return err
 	}
-	return err
+	img.announce(c.Index)
+	return nil
 }
 
-// claim gives the caller the sole right to fill a chunk, and its place in the
-// arena. It returns nil if another caller was first.
-func (img *Image) claim(c snapshot.Chunk) ([]byte, error) {
-	k := kept{size: len(c.Seal)}
-	if !c.Raw() {
-		k.size += len(c.Payload)
-	}
+// claim gives the caller the sole right to fill a chunk, unless another was first.
+func (img *Image) claim(i int) bool {
 	img.mu.Lock()
 	defer img.mu.Unlock()
-	if img.claimed.Has(c.Index) {
-		return nil, nil
-	}
-	if k.offset = img.arenaUsed; k.size > len(img.arena)-k.offset {
-		return nil, errors.New("the snapshot has more compressed bytes than its manifest says")
-	}
-	img.claimed.Set(c.Index)
-	img.kept[c.Index] = k
-	img.arenaUsed += k.size
-	return img.arena[k.offset:][:k.size], nil
+	first := !img.claimed.Has(i)
+	img.claimed.Set(i)
+	return first
+}
+
+func (img *Image) seal(i int) []byte {
+	size := img.manifest.SealSize()
+	return img.seals[i*size:][:size]
 }
 
 func (img *Image) announce(i int) {
@@ -264,7 +238,7 @@ func (img *Image) announce(i int) {
 		}
 	}
 	img.arrivals.append(i)
-	if len(img.arrivals.chunks) == len(img.kept) {
+	if len(img.arrivals.chunks) == img.manifest.Chunks() {
 		close(img.whole)
 	}
 	sleepers := img.sleepers[i]
@@ -286,13 +260,10 @@ func (img *Image) WithChunk(i int, use func(seal, payload []byte) error) error {
 	if !img.Has(i) {
 		return fmt.Errorf("chunk %d has not arrived", i)
 	}
-	aside := img.arena[img.kept[i].offset:][:img.kept[i].size] // fixed once the chunk is present
-	seal, payload := aside[:img.manifest.SealSize()], aside[img.manifest.SealSize():]
-	if len(payload) == 0 {
-		region, offset, size := img.locate(i)
-		payload = region.mem[offset:][:size]
-	}
-	return use(seal, payload)
+	region, offset, size := img.locate(i)
+	return img.payloads.lend(i, region.mem[offset:][:size], func(payload []byte) error {
+		return use(img.seal(i), payload)
+	})
 }
 
 func (img *Image) locate(i int) (r *region, offset int64, size int) {
@@ -345,6 +316,6 @@ func (img *Image) release() {
 	if last {
 		img.code.close()
 		img.memory.close()
-		unmap(img.arena[:cap(img.arena)])
+		img.payloads.drop()
 	}
 }

@@ -36,8 +36,9 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func TestImagePassesOnWhatItWasGiven(t *testing.T) {
-	f, memory := empty(t)
+func TestImagePassesOnWhatItWasGiven(t *testing.T) { eachKind(t, passOn) }
+
+func passOn(t *testing.T, f *imagetest.Feeder, memory []byte) {
 	var feeders sync.WaitGroup
 	for range 4 { // every chunk comes four times, at about the same moment
 		feeders.Go(f.FeedAll)
@@ -59,6 +60,30 @@ func TestImagePassesOnWhatItWasGiven(t *testing.T) {
 			}
 			return nil
 		}))
+	}
+}
+
+func TestImageWithoutPayloadsPassesOnPlainChunks(t *testing.T) {
+	parent, memory := empty(t)
+	child, _ := empty(t)
+	parent.FeedCode()
+	parent.Image.DropPayloads()
+	parent.FeedAll()
+	for i := range parent.Image.Manifest().Chunks() {
+		check(t, parent.Image.WithChunk(i, func(seal, payload []byte) error {
+			plain := slices.Concat(seal, payload)
+			plain[len(plain)-1] ^= 1
+			if err := child.Image.Put(plain); !errors.Is(err, snapshot.ErrBadChunk) {
+				return fmt.Errorf("plain chunk %d with a flipped bit: %v", i, err)
+			}
+			return child.Image.Put(slices.Concat(seal, payload))
+		}))
+	}
+	got := make([]byte, memoryBytes)
+	_, err := child.Image.MemoryFile().ReadAt(got, 0)
+	check(t, err)
+	if !bytes.Equal(got, memory) {
+		t.Error("the memory differs")
 	}
 }
 
@@ -84,13 +109,21 @@ func TestBadChunksNeverReachTheImage(t *testing.T) {
 	<-f.Image.Whole()
 }
 
-func TestClonesCannotWriteToTheImage(t *testing.T) {
+func TestBothFilesAreNamedForTheSnapshot(t *testing.T) {
 	f, _ := empty(t)
+	for _, file := range []*os.File{f.Image.CodeFile(), f.Image.MemoryFile()} {
+		name, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+		if name != fmt.Sprintf("/memfd:forktree:%s (deleted)", f.Image.ID()) {
+			t.Errorf("a file is named %q", name)
+		}
+	}
+}
+
+func TestClonesCannotWriteToTheImage(t *testing.T) { eachKind(t, cannotWrite) }
+
+func cannotWrite(t *testing.T, f *imagetest.Feeder, _ []byte) {
 	f.FeedAll()
 	path := fmt.Sprintf("/proc/self/fd/%d", f.Image.MemoryFile().Fd())
-	if name, _ := os.Readlink(path); name != fmt.Sprintf("/memfd:forktree:%s (deleted)", f.Image.ID()) {
-		t.Errorf("the memory is named %q", name)
-	}
 	reopened, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
 		return

@@ -13,7 +13,7 @@ import (
 type region struct {
 	file *os.File // read-only, for clones
 	mem  []byte   // the node's shared mapping, in whole pages
-	uffd int      // registered on mem; -1 if no clone can be lazy
+	uffd int      // registered on mem; -1 if the image is dense or no clone can be lazy
 }
 
 // newRegion returns a region that is all holes.
@@ -28,7 +28,7 @@ func newRegion(name string, size int64, useUffd bool) (_ *region, err error) {
 		r.mem, err = mapShared(fd, roundToPages(size))
 	}
 	if err == nil && size > 0 && useUffd {
-		r.uffd, err = registerMissing(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem)))
+		r.uffd, err = register(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem)), GuardHoles)
 	}
 	if err == nil {
 		r.file, err = sealAndReopen(fd)
@@ -64,7 +64,7 @@ func sealAndReopen(fd int) (*os.File, error) {
 
 // fill makes the pages at offset appear, holding data.
 //
-// It must not use write or a plain store while clones can be lazy. Where shared
+// It must not use write or a plain store while clones rely on holes. Where shared
 // memory has huge pages those create 2 MiB at once, and a clone would read the
 // rest as zeros without a fault. UFFDIO_COPY creates only the pages it is
 // given, and tells us if one is there already.
@@ -91,19 +91,6 @@ func (r *region) close() {
 	if r.file != nil {
 		r.file.Close()
 	}
-}
-
-// newArena returns memory outside the Go heap, where it neither delays the
-// collector nor doubles the heap's allowance, and is freed with the image.
-func newArena(size int64) ([]byte, error) {
-	size = max(size, 1)
-	start, err := unix.MmapPtr(-1, 0, nil, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
-	if err != nil {
-		return nil, fmt.Errorf("mapping memory for compressed chunks: %w", err)
-	}
-	arena := unsafe.Slice((*byte)(start), size)
-	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // only saves page faults
-	return arena, nil
 }
 
 // mapShared maps a file for writing, on a huge page's boundary.

@@ -11,16 +11,20 @@ import (
 
 // From linux/userfaultfd.h. The ioctl numbers are those of amd64 and arm64.
 const (
-	uffdAPI             = 0xAA
-	uffdUserModeOnly    = 1
-	uffdRegisterMissing = 1
-	uffdCopyDontWake    = 1
-	uffdEventPageFault  = 0x12
+	uffdAPI               = 0xAA
+	uffdUserModeOnly      = 1
+	uffdRegisterMissing   = 1
+	uffdRegisterMinor     = 4
+	uffdFeatureMinorShmem = 1 << 10
+	uffdDontWake          = 1
+	uffdEventPageFault    = 0x12
 
-	ioctlAPI      = 0xC018AA3F
-	ioctlRegister = 0xC020AA00
-	ioctlWake     = 0x8010AA02
-	ioctlCopy     = 0xC028AA03
+	ioctlAPI        = 0xC018AA3F
+	ioctlRegister   = 0xC020AA00
+	ioctlUnregister = 0x8010AA01
+	ioctlContinue   = 0xC020AA07
+	ioctlWake       = 0x8010AA02
+	ioctlCopy       = 0xC028AA03
 
 	uffdMessageSize   = 32
 	uffdAddressOffset = 16 // of the faulting address, in a message
@@ -42,10 +46,27 @@ var lazySupported = sync.OnceValue(func() error {
 	return nil
 })
 
-// registerMissing returns a new userfaultfd that catches touches of the pages
-// in a range that are not there yet. It catches only those made in user mode,
-// which is what needs no privilege.
-func registerMissing(addr uintptr, size int64) (int, error) {
+// denseSupported reports whether lazy clones, where they work at all, also work
+// on a dense image.
+var denseSupported = sync.OnceValue(func() error {
+	if LazySupported() != nil {
+		return nil
+	}
+	r, err := newRegion("forktree-probe", int64(unix.Getpagesize()), false)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	fd, err := register(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem)), GuardAll)
+	if err != nil {
+		return fmt.Errorf("touched memory needs userfaultfd's minor faults (Linux 5.14 or later): %w", err)
+	}
+	return unix.Close(fd)
+})
+
+// register returns a new userfaultfd that catches touches of a range. It
+// catches only those made in user mode, which is what needs no privilege.
+func register(addr uintptr, size int64, guard Guard) (int, error) {
 	r, _, errno := unix.Syscall(unix.SYS_USERFAULTFD, unix.O_CLOEXEC|unix.O_NONBLOCK|uffdUserModeOnly, 0, 0)
 	if errno != 0 {
 		return -1, fmt.Errorf("opening a userfaultfd: %w", errno)
@@ -56,6 +77,9 @@ func registerMissing(addr uintptr, size int64) (int, error) {
 		uffdRange
 		mode, ioctls uint64
 	}{uffdRange: uffdRange{uint64(addr), uint64(size)}, mode: uffdRegisterMissing}
+	if guard != GuardHoles {
+		api.features, register.mode = uffdFeatureMinorShmem, uffdRegisterMissing|uffdRegisterMinor
+	}
 	err := ioctl(fd, ioctlAPI, unsafe.Pointer(&api))
 	if err == nil {
 		err = ioctl(fd, ioctlRegister, unsafe.Pointer(&register))
@@ -76,7 +100,7 @@ func copyPages(uffd int, dst, src []byte) error {
 			length   uint64
 			mode     uint64
 			copied   int64
-		}{dst: &dst[0], src: &src[0], length: uint64(len(src)), mode: uffdCopyDontWake}
+		}{dst: &dst[0], src: &src[0], length: uint64(len(src)), mode: uffdDontWake}
 		err := ioctl(uffd, ioctlCopy, unsafe.Pointer(&arg))
 		if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
 			return err
@@ -86,6 +110,25 @@ func copyPages(uffd int, dst, src []byte) error {
 		}
 	}
 	return nil
+}
+
+// mapExisting maps pages of the file that is behind a registered range, and
+// returns how many bytes it did. It stops at a page that is mapped already,
+// with EEXIST if that is the first.
+func mapExisting(uffd int, addr uintptr, size int) (int, error) {
+	arg := struct {
+		uffdRange
+		mode   uint64
+		mapped int64
+	}{uffdRange: uffdRange{uint64(addr), uint64(size)}, mode: uffdDontWake}
+	err := ioctl(uffd, ioctlContinue, unsafe.Pointer(&arg))
+	return int(max(arg.mapped, 0)), err
+}
+
+// unregister stops catching touches of a range, and wakes whoever waits.
+func unregister(uffd int, addr uintptr, size int) error {
+	arg := uffdRange{uint64(addr), uint64(size)}
+	return errors.Join(ioctl(uffd, ioctlUnregister, unsafe.Pointer(&arg)), wakeRange(uffd, addr, size))
 }
 
 // wakeRange lets the threads that wait for pages in a range try again.

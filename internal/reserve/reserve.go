@@ -58,7 +58,7 @@ func (r *Reserve) Take(size image.Size) *image.Blank {
 	r.blankMu.Lock()
 	defer r.blankMu.Unlock()
 	b := r.blank
-	if b == nil || b.Size().Union(size) != b.Size() || size.Bytes() < b.Size().Bytes()/2 {
+	if b == nil || size.Memory > b.Size().Memory || size.Memory < b.Size().Memory/2 {
 		return nil
 	}
 	r.mu.Lock()

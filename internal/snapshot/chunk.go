@@ -8,13 +8,33 @@ import (
 
 // A sealed chunk is
 //
-//	index (4 bytes) | codec (1 byte) | proof (32 bytes a level) | payload
+//	head | proof (32 bytes a level) | payload
 //
-// Its length is carried by whatever contains it.
-const sealPrefix = 5
+// and its head, whose hash is a leaf of the tree, is
+//
+//	index (4 bytes) | codec (1) | hash of the packed bytes (32) | hash of the plain bytes (32)
+//
+// The payload may be either, so a holder that has not kept the packed bytes can
+// still pass the chunk on. Its length, which is carried by whatever contains it,
+// tells which.
+const (
+	codecAt      = 4
+	packedHashAt = codecAt + 1
+	plainHashAt  = packedHashAt + hashSize
+	headSize     = plainHashAt + hashSize
+)
+
+type head [headSize]byte
+
+func newHead(index int, c codec, packed, plain []byte) (h head) {
+	binary.BigEndian.PutUint32(h[:], uint32(index))
+	h[codecAt] = byte(c)
+	*(*digest)(h[packedHashAt:]), *(*digest)(h[plainHashAt:]) = hash(packed), hash(plain)
+	return h
+}
 
 // MaxSealedSize bounds the length of any sealed chunk.
-const MaxSealedSize = sealPrefix + maxDepth*hashSize + ChunkSize
+const MaxSealedSize = headSize + maxDepth*hashSize + ChunkSize
 
 // ErrBadChunk is wrapped by every error about a chunk that is corrupt,
 // truncated or part of another snapshot.
@@ -31,7 +51,7 @@ type Chunk struct {
 }
 
 // SealSize returns the length of the seal of each of the snapshot's chunks.
-func (m Manifest) SealSize() int { return sealPrefix + m.depth()*hashSize }
+func (m Manifest) SealSize() int { return headSize + m.depth()*hashSize }
 
 // Open verifies that a sealed chunk belongs to the snapshot.
 func (m Manifest) Open(sealed []byte) (Chunk, error) {
@@ -44,19 +64,25 @@ func (m Manifest) Open(sealed []byte) (Chunk, error) {
 	}
 	c := Chunk{Index: int(index), Seal: sealed[:m.SealSize()], Payload: sealed[m.SealSize():]}
 	_, _, c.size = m.Extent(c.Index)
-	if len(c.Payload) > c.size || c.Raw() && len(c.Payload) != c.size {
+	if len(c.Payload) > c.size {
 		return Chunk{}, fmt.Errorf("%w: number %d has the wrong length", ErrBadChunk, index)
 	}
-	if rootOf(leafHash(c.Index, c.codec(), c.Payload), c.Index, c.Seal[sealPrefix:]) != m.Root {
+	// The payload is checked as it travels, so nothing unverified ever reaches a
+	// decompressor.
+	want := digest(c.Seal[packedHashAt:])
+	if c.Raw() {
+		want = digest(c.Seal[plainHashAt:])
+	}
+	if hash(c.Payload) != want || rootOf(hash(c.Seal[:headSize]), c.Index, c.Seal[headSize:]) != m.Root {
 		return Chunk{}, fmt.Errorf("%w: number %d does not match the manifest", ErrBadChunk, index)
 	}
 	return c, nil
 }
 
-func (c Chunk) codec() codec { return codec(c.Seal[sealPrefix-1]) }
+func (c Chunk) codec() codec { return codec(c.Seal[codecAt]) }
 
 // Raw reports whether the payload is the chunk's bytes as they are.
-func (c Chunk) Raw() bool { return c.codec() == codecRaw }
+func (c Chunk) Raw() bool { return len(c.Payload) == c.size }
 
 // Plain returns the chunk's bytes: the payload itself if it is raw, and
 // otherwise the start of scratch, which they are unpacked into.

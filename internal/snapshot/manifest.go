@@ -68,7 +68,7 @@ type Manifest struct {
 	CodeBytes   int64
 	MemoryBytes int64
 	WireBytes   int64    // all sealed chunks together
-	PackedBytes int64    // the compressed payloads among them, which a holder keeps beside the image
+	PackedBytes int64    // the compressed payloads among them, which a holder may keep beside the image
 	Root        [32]byte // of the Merkle tree over the chunks
 	State       []byte   // the runtime's own, such as globals
 }

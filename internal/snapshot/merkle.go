@@ -1,32 +1,20 @@
 package snapshot
 
-import (
-	"encoding/binary"
-
-	"lukechampine.com/blake3"
-)
+import "lukechampine.com/blake3"
 
 const hashSize = 32
 
 type digest = [hashSize]byte
 
-// leafHash covers the payload as it travels, so nothing unverified ever
-// reaches a decompressor.
-func leafHash(index int, c codec, payload []byte) digest {
-	// A leaf's input is 37 bytes and an inner node's is 64, so neither can
-	// pass for the other.
-	var leaf [hashSize + 5]byte
-	*(*digest)(leaf[:]) = blake3.Sum256(payload) // at this size it starts no goroutines
-	binary.BigEndian.PutUint32(leaf[hashSize:], uint32(index))
-	leaf[hashSize+4] = byte(c)
-	return blake3.Sum256(leaf[:])
-}
+// hash starts no goroutines at a chunk's size. A leaf's input is 69 bytes and an
+// inner node's is 64, so neither can pass for the other.
+func hash(b []byte) digest { return blake3.Sum256(b) }
 
 func innerHash(left, right digest) digest {
 	var pair [2 * hashSize]byte
 	copy(pair[:], left[:])
 	copy(pair[hashSize:], right[:])
-	return blake3.Sum256(pair[:])
+	return hash(pair[:])
 }
 
 // A tree is a perfect binary tree in heap order: the root is node 1, and the
@@ -53,13 +41,13 @@ func (t tree) appendProof(dst []byte, index int) []byte {
 }
 
 // rootOf returns the root that a leaf and its proof lead to.
-func rootOf(hash digest, index int, proof []byte) digest {
+func rootOf(node digest, index int, proof []byte) digest {
 	for ; len(proof) > 0; proof, index = proof[hashSize:], index/2 {
 		if sibling := digest(proof); index%2 == 0 {
-			hash = innerHash(hash, sibling)
+			node = innerHash(node, sibling)
 		} else {
-			hash = innerHash(sibling, hash)
+			node = innerHash(sibling, node)
 		}
 	}
-	return hash
+	return node
 }

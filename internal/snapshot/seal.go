@@ -3,7 +3,6 @@ package snapshot
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"runtime"
@@ -26,7 +25,7 @@ type Contents struct {
 type Sealed struct {
 	contents Contents
 	manifest Manifest
-	codecs   []codec
+	heads    []head
 	tree     tree
 }
 
@@ -47,7 +46,7 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
-	s := &Sealed{contents: c, manifest: m, codecs: make([]codec, m.Chunks())}
+	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks())}
 	leaves := make([]digest, m.Chunks())
 	var wire, packed atomic.Int64
 	err := inParallel(ctx, m.Chunks(), func(i int) error {
@@ -58,7 +57,8 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 			return err
 		}
 		codec, payload := w.pack(plain)
-		s.codecs[i], leaves[i] = codec, leafHash(i, codec, payload)
+		s.heads[i] = newHead(i, codec, payload, plain)
+		leaves[i] = hash(s.heads[i][:])
 		wire.Add(int64(m.SealSize() + len(payload)))
 		if codec != codecRaw {
 			packed.Add(int64(len(payload)))
@@ -109,10 +109,10 @@ func (s *Sealed) AppendChunk(dst []byte, i int) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.codecs[i] != codecRaw {
+	if codec(s.heads[i][codecAt]) != codecRaw {
 		_, payload = w.pack(payload)
 	}
-	dst = append(binary.BigEndian.AppendUint32(dst, uint32(i)), byte(s.codecs[i]))
+	dst = append(dst, s.heads[i][:]...)
 	return append(s.tree.appendProof(dst, i), payload...), nil
 }
 

@@ -93,7 +93,7 @@ func TestOrderIsCodeThenHotThenRest(t *testing.T) {
 // Stored copies and the catalog outlive a release, so the format must not drift.
 func TestIDIsStable(t *testing.T) {
 	s, _ := sample(t, 1, 2*ChunkSize+1, 0) // nothing compresses, so the codec's version does not matter
-	const want = "474c7ccbb803583fb622b4c06c4ab768a14423edce5f628f6a05d3a1e4bc0a61"
+	const want = "deb92636e8a634485298fd467813fbc5f255701348fcabddb3697e74a492fe5d"
 	if id, err := ParseID(want); err != nil || id != s.Manifest().ID() {
 		t.Errorf("id = %s, want %s (%v)", s.Manifest().ID(), want, err)
 	}

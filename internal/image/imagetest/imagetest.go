@@ -4,6 +4,7 @@ package imagetest
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // New returns a whole image of the contents. It is closed when the test ends.
@@ -32,11 +34,31 @@ type Feeder struct {
 // readable while it feeds.
 func Empty(t testing.TB, c snapshot.Contents) *Feeder {
 	t.Helper()
+	return newFeeder(t, c, image.New)
+}
+
+// EmptyDense is Empty for an image that is made of a blank, which is somewhat
+// too large for it.
+func EmptyDense(t testing.TB, c snapshot.Contents, touched bool) *Feeder {
+	t.Helper()
+	return newFeeder(t, c, func(m snapshot.Manifest) (*image.Image, error) {
+		size := image.Size{Memory: m.MemoryBytes + 3<<20, Arena: m.PackedBytes + 3<<20}
+		blank, err := image.NewBlank(size)
+		for err == nil && touched && blank.Touched() < size.Bytes() {
+			err = blank.Touch()
+		}
+		testenv.Need(t, err == nil, fmt.Sprint("touched memory: ", err))
+		return image.NewDense(m, blank)
+	})
+}
+
+func newFeeder(t testing.TB, c snapshot.Contents, newImage func(snapshot.Manifest) (*image.Image, error)) *Feeder {
+	t.Helper()
 	sealed, err := snapshot.Seal(t.Context(), c)
 	if err != nil {
 		t.Fatal(err)
 	}
-	img, err := image.New(sealed.Manifest())
+	img, err := newImage(sealed.Manifest())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"time"
 
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
@@ -58,10 +59,11 @@ func (in *instance) beginLife() error {
 	in.stopWatching() // the former life's memory is never touched again
 	in.stopWatching = func() {}
 	in.lives++
-	life, err := json.Marshal(wire.Life{
-		Identity: fmt.Sprintf("%s/%d", in.id, in.lives),
-		Lazy:     in.image != nil && !closed(in.image.Whole()),
-	})
+	guard := image.GuardNone
+	if in.image != nil {
+		guard = in.image.Guard()
+	}
+	life, err := json.Marshal(wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard})
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,11 @@
 // ends it with Done or Failed. In between, it may send Faults and Fetch.
 package wire
 
-import "time"
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/image"
+)
 
 // WorkerName is a worker's argv[0], and is how it knows that it is one.
 const WorkerName = "forktree-worker"
@@ -56,6 +60,6 @@ type State struct {
 // A Life is one stretch of a clone's existence, from the snapshot to rebirth.
 // Done holds the uint64 address of its linear memory.
 type Life struct {
-	Identity string // as the guest is told it
-	Lazy     bool   // parts of the memory file may be missing
+	Identity string      // as the guest is told it
+	Guard    image.Guard // what to map the memory file with
 }

@@ -79,11 +79,11 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
 	}
 	address := uintptr(g.memory.Data(g.store))
-	if g.faults, err = image.MapPrivate(w.memory, address, state.MemoryBytes, life.Lazy); err != nil {
+	if g.faults, err = image.MapPrivate(w.memory, address, state.MemoryBytes, life.Guard); err != nil {
 		return nil, err
 	}
 	base = binary.LittleEndian.AppendUint64(nil, uint64(address))
-	if life.Lazy {
+	if g.faults != nil {
 		if err := w.conn.Send(wire.Faults, base, g.faults); err != nil {
 			return nil, err
 		}
