@@ -21,6 +21,7 @@ package sdk
 
 import (
 	"net/http"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -52,6 +53,10 @@ func Identity() string { return function.identity }
 // IsSample reports whether forktree itself sent the request, to warm the
 // function or to try a new clone. Such a request should have no side effects.
 func IsSample(r *http.Request) bool { return r.Header.Get(abi.SampleHeader) == "1" }
+
+// Block waits as an outbound call does, with all goroutines stopped. It costs
+// less than time.Sleep, which goes through Go's scheduler.
+func Block(d time.Duration) { block(d) }
 
 // Transport sends requests through the node's connection pools, to the hosts
 // in the manifest's allow_hosts. Inside a function it is http.DefaultTransport,

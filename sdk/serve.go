@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"bytes"
-	"io"
 	"net/http"
 	"net/url"
 
@@ -58,7 +57,11 @@ func decodeRequest(encoded []byte) (*http.Request, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &http.Request{
+	// One allocation holds the request and its body.
+	both := &struct {
+		request http.Request
+		body    body
+	}{request: http.Request{
 		Method:        request.Method,
 		URL:           target,
 		RequestURI:    request.URI,
@@ -67,7 +70,13 @@ func decodeRequest(encoded []byte) (*http.Request, error) {
 		ProtoMinor:    1,
 		Host:          request.Host,
 		Header:        abi.HTTPHeader(request.Header),
-		Body:          io.NopCloser(bytes.NewReader(request.Body)),
 		ContentLength: int64(len(request.Body)),
-	}, nil
+	}}
+	both.body.Reset(request.Body)
+	both.request.Body = &both.body
+	return &both.request, nil
 }
+
+type body struct{ bytes.Reader }
+
+func (*body) Close() error { return nil }

@@ -10,9 +10,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
-	"strings"
 	"time"
+
+	"github.com/forktree/forktree/sdk"
 )
 
 type cart struct {
@@ -21,46 +23,72 @@ type cart struct {
 }
 
 type order struct {
-	Order      string   `json:"order"`
-	Key        uint64   `json:"key"`
-	Quantity   uint64   `json:"quantity"`
-	TotalCents uint64   `json:"total_cents"`
-	Digest     string   `json:"digest"`
-	Versions   []uint64 `json:"versions"`
-	Receipt    string   `json:"receipt"`
-	Venue      string   `json:"-"`
+	Order      string
+	Key        uint64
+	Quantity   uint64
+	TotalCents uint64
+	Digest     uint64
+	Versions   []uint64
+	Venue      string
 }
 
-// body is reused, which is safe because an instance has one request at a time.
-var body bytes.Buffer
+// buffer and versions are reused, which is safe because an instance has one
+// request at a time.
+var (
+	buffer   bytes.Buffer
+	versions []uint64
+)
+
+var started = time.Now()
+
+// now reads one clock, where time.Now reads two.
+func now() time.Duration { return time.Since(started) }
 
 func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
-	done := time.Now().Add(s.serviceTime())
+	done := now() + s.serviceTime()
 	c, err := readCart(r)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	o := s.sell(c)
-	var receipt strings.Builder
-	receipt.Grow(96)
-	if err := s.receipt.Execute(&receipt, o); err != nil {
+	buffer.Reset()
+	if err := s.receipt.Execute(&buffer, o); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	o.Receipt = receipt.String()
-	writeJSON(w, o)
+	w.Header().Set("Content-Type", "application/json")
+	w.Write(o.appendJSON(buffer.AvailableBuffer(), buffer.Bytes()))
 	s.waitUntil(done)
 }
 
-// waitUntil stands for the wait on a payment provider. Every sleep ends a little
+// appendJSON is much cheaper than encoding/json. Nothing here needs escaping,
+// since no text comes from the buyer.
+func (o *order) appendJSON(dst, receipt []byte) []byte {
+	dst = append(append(dst, `{"order":"`...), o.Order...)
+	dst = strconv.AppendUint(append(dst, `","key":`...), o.Key, 10)
+	dst = strconv.AppendUint(append(dst, `,"quantity":`...), o.Quantity, 10)
+	dst = strconv.AppendUint(append(dst, `,"total_cents":`...), o.TotalCents, 10)
+	dst = appendHex(append(dst, `,"digest":"`...), o.Digest)
+	dst = append(dst, `","versions":[`...)
+	for i, version := range o.Versions {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = strconv.AppendUint(dst, version, 10)
+	}
+	dst = append(append(dst, `],"receipt":"`...), receipt...)
+	return append(dst, "\"}\n"...)
+}
+
+// waitUntil stands for the call to a payment provider. Every wait ends a little
 // late, so each is cut short by as much as the last one was late.
-func (s *shop) waitUntil(done time.Time) {
+func (s *shop) waitUntil(done time.Duration) {
 	const mostMadeUp = 250 * time.Microsecond // more than this is a busy machine, which should show
-	done = done.Add(-s.overslept)
-	if left := time.Until(done); left > 0 {
-		time.Sleep(left)
-		s.overslept = min(time.Since(done), mostMadeUp)
+	done -= s.overslept
+	if left := done - now(); left > 0 {
+		sdk.Block(left)
+		s.overslept = min(now()-done, mostMadeUp)
 	} else {
 		s.overslept = 0
 	}
@@ -68,10 +96,10 @@ func (s *shop) waitUntil(done time.Time) {
 
 func readCart(r *http.Request) (cart, error) {
 	c := cart{Quantity: 1}
-	body.Reset()
-	_, err := body.ReadFrom(r.Body)
-	if err == nil && body.Len() > 0 {
-		err = json.Unmarshal(body.Bytes(), &c)
+	buffer.Reset()
+	_, err := buffer.ReadFrom(r.Body)
+	if err == nil && buffer.Len() > 0 {
+		err = json.Unmarshal(buffer.Bytes(), &c)
 	} else if err == nil {
 		query := r.URL.Query()
 		err = errors.Join(readNumber(query, "key", &c.Key), readNumber(query, "quantity", &c.Quantity))
@@ -84,11 +112,12 @@ func readCart(r *http.Request) (cart, error) {
 
 func (s *shop) sell(c cart) *order {
 	i, state := c.Key%s.offers, mix(c.Key)
+	versions = slices.Grow(versions[:0], int(s.lookups))[:s.lookups]
 	o := &order{
-		Order:    hexOf(rand.Uint64(), rand.Uint64()),
 		Key:      c.Key,
 		Quantity: c.Quantity,
-		Versions: make([]uint64, s.lookups),
+		Order:    string(appendHex(make([]byte, 0, 32), rand.Uint64(), rand.Uint64())),
+		Versions: versions,
 		Venue:    s.find(i).venue.name,
 	}
 	for n := range o.Versions {
@@ -98,7 +127,7 @@ func (s *shop) sell(c cart) *order {
 		state = mix(state ^ word(offer.seal, state%s.randomWords))
 		i = state % s.offers
 	}
-	o.Digest = hexOf(state)
+	o.Digest = state
 	for range s.writes {
 		state = mix(state)
 		s.find(state % s.offers).sold += c.Quantity
@@ -128,10 +157,8 @@ func (s *shop) checksum(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 	}
-	writeJSON(w, struct {
-		Offers   uint64 `json:"offers"`
-		Checksum string `json:"checksum"`
-	}{count, hexOf(sum)})
+	w.Header().Set("Content-Type", "application/json")
+	fmt.Fprintf(w, `{"offers":%d,"checksum":"%016x"}`+"\n", count, sum)
 }
 
 // readNumber leaves value alone if the query does not have the name.
@@ -144,15 +171,11 @@ func readNumber(query url.Values, name string, value *uint64) (err error) {
 	return nil
 }
 
-func writeJSON(w http.ResponseWriter, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(value) // the SDK's writer cannot fail
-}
-
-func hexOf(words ...uint64) string {
-	raw := make([]byte, 0, 2*wordBytes)
+func appendHex(dst []byte, words ...uint64) []byte {
+	var raw [wordBytes]byte
 	for _, w := range words {
-		raw = binary.BigEndian.AppendUint64(raw, w)
+		binary.BigEndian.PutUint64(raw[:], w)
+		dst = hex.AppendEncode(dst, raw[:])
 	}
-	return hex.EncodeToString(raw)
+	return dst
 }

@@ -117,8 +117,14 @@ func ParseResponse(b []byte) (Response, error) {
 // HTTPHeader gathers fields into a header.
 func HTTPHeader(fields []Field) http.Header {
 	header := make(http.Header, len(fields))
-	for _, f := range fields {
-		header.Add(f.Name, f.Value)
+	values := make([]string, len(fields)) // one allocation, since most names come once
+	for i, f := range fields {
+		name := http.CanonicalHeaderKey(f.Name)
+		if values[i] = f.Value; header[name] == nil {
+			header[name] = values[i : i+1 : i+1]
+		} else {
+			header[name] = append(header[name], f.Value)
+		}
 	}
 	return header
 }
@@ -161,9 +167,24 @@ func (d *decoder) header() []Field {
 		d.failed = true
 		return nil
 	}
+	// The fields share one string, so first find where they end.
+	ahead := *d
+	for range 2 * count {
+		ahead.bytes()
+	}
+	if d.failed = ahead.failed; d.failed {
+		return nil
+	}
+	size := len(d.rest)
+	text := string(d.rest[:size-len(ahead.rest)])
+	next := func() string {
+		n := len(d.bytes())
+		end := size - len(d.rest)
+		return text[end-n : end]
+	}
 	fields := make([]Field, count)
 	for i := range fields {
-		fields[i] = Field{Name: string(d.bytes()), Value: string(d.bytes())}
+		fields[i] = Field{Name: next(), Value: next()}
 	}
 	return fields
 }
