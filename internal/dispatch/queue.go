@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"errors"
 	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // maxQueue bounds the queue whatever the estimates say.
@@ -48,14 +50,30 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	in.busy = false
 	if err != nil {
 		p.retire(in, err.Error())
 	} else {
 		p.sizer.Served(took, whole)
 	}
-	p.release(in)
+	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err
+}
+
+// releaseWhenRested keeps an instance busy while it is being reborn, so that no
+// request waits for it while another is free. mu is held.
+func (p *Pool) releaseWhenRested(in *instance) {
+	if rester, ok := in.process.(runtime.Rester); ok && in.retired == "" {
+		if rested := rester.Resting(); rested != nil {
+			go func() {
+				<-rested
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				p.release(in)
+			}()
+			return
+		}
+	}
+	p.release(in)
 }
 
 // Parked reports whether requests wait here with no instance to wait for.
@@ -129,6 +147,7 @@ func (p *Pool) grant(in *instance) {
 
 // release finds an instance that has nothing to do its next job, with mu held.
 func (p *Pool) release(in *instance) {
+	in.busy = false
 	switch {
 	case in.retired != "":
 		in.process.Kill()

@@ -50,6 +50,14 @@ type Instance interface {
 	PID() int
 }
 
+// A Rester is an Instance that sometimes needs a moment after a request. Invoke
+// is allowed meanwhile, but waits.
+type Rester interface {
+	// Resting returns nil, or a channel that is closed when that moment is over.
+	// It is for the goroutine whose Invoke has just returned.
+	Resting() <-chan struct{}
+}
+
 // Errors from Invoke wrap one of these. Only ErrNotStarted promises that the
 // function never saw the request.
 var (

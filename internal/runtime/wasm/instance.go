@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -31,6 +32,7 @@ type instance struct {
 	fn       manifest.Function
 	image    *image.Image // nil during a deploy
 	outbound *outbound.Pool
+	rebirth  atomic.Pointer[chan struct{}] // if the last request ended a life
 
 	// turn is held for a whole exchange with the process. It guards the
 	// connection and the fields below.
@@ -88,15 +90,26 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	}
 	dst = append(dst, response...)
 	if !worn {
+		in.rebirth.Store(nil)
 		in.turn.Unlock()
 		return dst, err
 	}
 	// The caller has its answer now, and the next request waits for the turn.
+	reborn := make(chan struct{})
+	in.rebirth.Store(&reborn)
 	go func() {
+		defer close(reborn)
 		defer in.turn.Unlock()
 		_ = in.beginLife() // a failure kills the process, and Gone tells of it
 	}()
 	return dst, nil
+}
+
+func (in *instance) Resting() <-chan struct{} {
+	if reborn := in.rebirth.Load(); reborn != nil {
+		return *reborn
+	}
+	return nil
 }
 
 func (in *instance) imageLost() bool { return in.image != nil && closed(in.image.Lost()) }
