@@ -47,6 +47,7 @@ func handshake(ctx context.Context, secure *tls.Conn, w *wire) (*Conn, error) {
 	}
 	if state.NegotiatedProtocol == Pages {
 		w.readAhead = bufio.NewReaderSize(w.Conn, readAheadBytes)
+		widenSendBuffer(w.Conn)
 	}
 	return &Conn{Conn: secure, wire: w, peer: identity.PeerName(state), proto: state.NegotiatedProtocol}, nil
 }

@@ -18,8 +18,8 @@ import (
 	"github.com/forktree/forktree/internal/rawio"
 )
 
-// Pages is the protocol that carries images. Only its connections get a large
-// read buffer.
+// Pages is the protocol that carries images. Only its connections get large
+// buffers.
 const Pages = "pages"
 
 const (
