@@ -47,6 +47,7 @@ const (
 // A Checker records one machine's share of a run. Its methods are safe for
 // concurrent use, and may be called in any order before Finish.
 type Checker struct {
+	scanning  sync.Mutex // guards processes
 	processes *processWatch
 	disks     *diskWatch
 	stop      func()
@@ -68,7 +69,13 @@ func Start(cfg Config) *Checker {
 	}
 	done := make(chan struct{})
 	var watchers sync.WaitGroup
-	watchers.Go(func() { repeat(done, processScanInterval, c.processes.scan) })
+	watchers.Go(func() {
+		repeat(done, processScanInterval, func() {
+			c.scanning.Lock()
+			defer c.scanning.Unlock()
+			c.processes.scan()
+		})
+	})
 	watchers.Go(func() { repeat(done, diskScanInterval, c.disks.scan) })
 	c.stop = sync.OnceFunc(func() { close(done); watchers.Wait() })
 	return c
@@ -167,6 +174,37 @@ func (c *Checker) Executions(function string, n int64) {
 func (c *Checker) StoredTwice(snapshot string) bool {
 	c.disks.scan()
 	return c.disks.intactNow(snapshot) >= 2
+}
+
+// SoFar returns what a Checker started after a loss of power could not find out
+// again: reads, processes, and the copies that are already gone. Those still on
+// disk are left out, so that they count only if they survive.
+func (c *Checker) SoFar() History {
+	h := History{Ended: time.Now()}
+	c.scanning.Lock()
+	h.Processes = slices.Clone(c.processes.ended)
+	for _, m := range c.processes.members {
+		if p := m.Process; p.Snapshot != "" {
+			p.Before = h.Ended
+			h.Processes = append(h.Processes, p)
+		}
+	}
+	h.Found.merge(c.processes.found)
+	c.scanning.Unlock()
+
+	c.disks.mu.Lock()
+	for _, f := range c.disks.all {
+		if !f.Until.IsZero() {
+			f.verify()
+			h.Copies = append(h.Copies, f.Copy)
+		}
+	}
+	c.disks.mu.Unlock()
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	h.Reads = slices.Clone(c.history.Reads)
+	return h
 }
 
 // Finish stops watching, verifies the stored copies and returns the record.

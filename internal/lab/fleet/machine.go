@@ -43,8 +43,9 @@ type Options struct {
 	Home bool
 	// Example, on the one machine that conducts, is the checkout example's folder.
 	Example string
-	// Rejoin takes up a run again after the machine has lost power.
-	Rejoin bool
+	// Journal, if set, is a file that keeps the checker's record as the run goes
+	// on. If it exists, the machine has lost power and takes up its run again.
+	Journal string
 	// Profile has the node profile its CPU over the scored window, into Data.
 	Profile bool
 
@@ -85,7 +86,7 @@ type machine struct {
 // no process behind.
 func Run(ctx context.Context, o Options) (*Summary, error) {
 	m := &machine{Options: o, versions: map[string]int{}}
-	m.summary = Summary{Policy: o.Policy.Name, Hardware: bench.ThisMachine().String(), Conducted: o.Example != "", Rejoined: o.Rejoin}
+	m.summary = Summary{Policy: o.Policy.Name, Hardware: bench.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := m.setUp(); err != nil {
@@ -94,6 +95,10 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 	finish := sync.OnceValue(m.checker.Finish)
 	defer finish()
 	if m.process != nil {
+		m.summary.Launched = time.Now()
+		if err := m.process.start(); err != nil {
+			return nil, err
+		}
 		defer m.process.kill()
 	}
 	if err := m.prepare(ctx); err != nil {
@@ -124,8 +129,11 @@ func (m *machine) setUp() error {
 	case slices.ContainsFunc(m.Scenario.Events, unsupported):
 		return errors.New("a fleet cannot slow a link, damage a disk, or aim at an instance or a publisher; do that by hand, and tell merge with --fault")
 	}
-	if _, err := os.Stat(m.switchesPath()); err == nil && !m.Rejoin {
-		return fmt.Errorf("%s holds an earlier run; name a new folder, or use --rejoin", m.Data)
+	if err := m.readJournal(); err != nil {
+		return err
+	}
+	if _, err := os.Stat(m.switchesPath()); err == nil && m.summary.Earlier == nil {
+		return fmt.Errorf("%s holds an earlier run; name a new folder", m.Data)
 	}
 	token, err := os.ReadFile(m.TokenFile)
 	if err != nil {
@@ -144,10 +152,6 @@ func (m *machine) setUp() error {
 		self := m.Layout.Nodes[m.Node]
 		m.near, m.summary.Node = m.nodeClient(m.Node), self.Name
 		m.process = &nodeProcess{binary: m.Binary, args: m.nodeArgs(), logPath: filepath.Join(m.Data, "node.log")}
-		m.summary.Launched = time.Now()
-		if err := m.process.start(); err != nil {
-			return err
-		}
 		watched.Nodes = []check.Node{{Name: self.Name, Site: self.Site, Dir: m.nodeDir(), PID: m.process.pid}}
 	}
 	m.checker = check.Start(watched)
@@ -246,6 +250,7 @@ func (m *machine) play(ctx context.Context) error {
 	if m.process != nil {
 		tasks.Go(func() { m.watch(limited) })
 		tasks.Go(func() { m.sampleWindow(limited) })
+		tasks.Go(func() { m.keepJournal(limited) })
 	}
 	if m.Example != "" {
 		tasks.Go(func() { m.conduct(limited) })

@@ -134,9 +134,6 @@ func (m *merger) checkCoverage() {
 	watched, offered := map[string]int{}, make([]float64, len(m.scenario.Fleet.Sites))
 	for _, one := range m.summaries {
 		watched[one.Node]++
-		if one.Rejoined {
-			m.note("%s lost power, and with it the checker's record of its instances until then", one.Node)
-		}
 		for site := range offered {
 			if one.Load != nil {
 				offered[site] += one.Load.Share.Fraction(site)
@@ -163,7 +160,7 @@ func (m *merger) describeMachines() {
 	var launches, joins []time.Time
 	busiest := map[string]*Summary{}
 	for i, one := range m.summaries {
-		if !one.Launched.IsZero() && !one.SawAll.IsZero() && !one.Rejoined {
+		if !one.Launched.IsZero() && !one.SawAll.IsZero() && one.Earlier == nil {
 			launches, joins = append(launches, one.Launched), append(joins, one.SawAll)
 		}
 		for _, role := range append([]string{"node"}, one.Roles...) {
@@ -227,6 +224,10 @@ func (m *merger) judge(faults []OperatorFault) check.Verdict {
 	histories := []check.History{operator}
 	for _, one := range m.summaries {
 		histories = append(histories, one.History)
+		for _, earlier := range one.Earlier {
+			earlier.Ended = one.History.Ended // the run went on
+			histories = append(histories, earlier)
+		}
 	}
 	verdict := check.Judge(histories...)
 

@@ -32,16 +32,16 @@ type Summary struct {
 	Hardware  string    `json:"hardware"`
 	Roles     []string  `json:"roles,omitempty"` // at the start
 	Conducted bool      `json:"conducted,omitempty"`
-	Rejoined  bool      `json:"rejoined,omitempty"`
 	Launched  time.Time `json:"launched,omitzero"` // the node's process
 	SawAll    time.Time `json:"saw_all,omitzero"`  // when it served, and knew of all members
 	Start     time.Time `json:"start"`
 
-	Load      *load.Summary `json:"load,omitempty"`
-	History   check.History `json:"history"`
-	Published []Published   `json:"published,omitempty"`
-	Hits      []Hit         `json:"hits,omitempty"`
-	Notes     []string      `json:"notes,omitempty"`
+	Load      *load.Summary   `json:"load,omitempty"`
+	History   check.History   `json:"history"`
+	Earlier   []check.History `json:"earlier,omitempty"` // up to each loss of power
+	Published []Published     `json:"published,omitempty"`
+	Hits      []Hit           `json:"hits,omitempty"`
+	Notes     []string        `json:"notes,omitempty"`
 
 	Roots     []string                `json:"roots,omitempty"` // functions whose image was whole at the start
 	Flows     []Flow                  `json:"flows,omitempty"` // they sum to what moved after the start

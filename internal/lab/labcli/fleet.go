@@ -144,7 +144,7 @@ machine without --host has no node.`,
 	flags.DurationVar(&o.Patience, "patience", 5*time.Minute, "how long to wait for the start time")
 	flags.DurationVar(&o.Lead, "lead", 8*time.Second, "the notice that the conductor gives of the start, up to 25s")
 	flags.DurationVar(&o.Settle, "settle", scenario.Settle, "how long the run lasts after its traffic; the same on all machines")
-	flags.BoolVar(&o.Rejoin, "rejoin", false, "take up a run again, with the same --data, after losing power")
+	flags.StringVar(&o.Journal, "journal", "", "a new file, on storage that keeps its power; the same command then takes up the run again after a loss of power")
 	flags.BoolVar(&o.Profile, "cpu-profile", false, "profile the node over the scored window, into --data")
 	cmd.MarkFlagRequired("token-file")
 	cmd.MarkFlagRequired("data")
@@ -155,7 +155,7 @@ func chooseShare(o *fleet.Options, text string) error {
 	switch {
 	case text == "none":
 		return nil
-	case o.Rejoin:
+	case o.Journal != "":
 		return errors.New("a generator's record does not survive a loss of power; use --load none, and offer the load from other machines")
 	case text == "own" && o.Node != fleet.NoNode:
 		o.Load, o.Home = fleet.OwnShare(o.Layout, o.Node), true
