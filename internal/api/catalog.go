@@ -79,16 +79,19 @@ func describeMembers(view *catalog.View) (members []*apiv1.Member) {
 
 func describeFunctions(view *catalog.View) (functions []*apiv1.Function) {
 	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
-		functions = append(functions, describeFunction(view.Functions[name]))
+		functions = append(functions, describeRevision(view.Functions[name], view.Functions[name].Main))
 	}
 	return functions
 }
 
-func describeFunction(fn catalog.Function) *apiv1.Function {
-	manifestJSON, _ := json.Marshal(fn.Spec) // plain data, which came from JSON
-	m := fn.Snapshot
+// describeRevision describes a function by one of its Revisions.
+func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
+	revision, _ := fn.Numbered(number)
+	manifestJSON, _ := json.Marshal(revision.Spec) // plain data, which came from JSON
+	m := revision.Snapshot
 	return &apiv1.Function{
-		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: fn.Stored,
+		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: revision.Stored,
+		Revision: int32(number), TrafficPercent: int32(revision.Percent),
 		Quota: int32(fn.Spec.Quota), Minted: int32(fn.Minted),
 		CodeBytes: m.CodeBytes, MemoryBytes: m.MemoryBytes, WireBytes: m.WireBytes, Chunks: int32(m.Chunks()),
 		ManifestJson: manifestJSON,

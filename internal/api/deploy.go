@@ -23,13 +23,17 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if err := fn.Validate(); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	percent, err := trafficPercent(request.TrafficPercent)
+	if err != nil {
+		return err
+	}
 	if err := s.deploys.enter("deploys"); err != nil {
 		return err
 	}
 	defer s.deploys.leave()
 
 	progress := progressStream{stream: stream}
-	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, progress.send)
+	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, percent, progress.send)
 	if err != nil {
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
 		return connect.NewError(connect.CodeFailedPrecondition, err)
@@ -37,7 +41,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if published.Generation == 1 {
 		s.awaitGateways(ctx, fn.Name)
 	}
-	return stream.Send(&apiv1.DeployResponse{Published: describeFunction(published)})
+	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})
 }
 
 // awaitGateways gives every node a moment to hear of a new function, so that

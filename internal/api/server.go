@@ -55,6 +55,7 @@ func NewServer(config Config) *Server {
 func (s *Server) Control() http.Handler {
 	private := http.NewServeMux()
 	private.Handle(apiv1.NewFleetServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
+	private.Handle(apiv1.NewReleaseServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)

@@ -55,7 +55,7 @@ func TestPublish(t *testing.T) {
 	must(t, err)
 	_, err = a.FenceCopies(ctx)
 	must(t, err)
-	_, err = a.PublishSince(ctx, since, spec(3), newSnapshot(), twoNodes)
+	_, err = a.PublishSince(ctx, since, spec(3), newSnapshot(), twoNodes, Rollout{})
 	wantError(t, err, ErrFenced)
 }
 

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -21,7 +23,8 @@ var ErrTooFewCopies = errors.New("a snapshot is published only once it is stored
 // maxPrevious bounds a function's history, which every node holds.
 const maxPrevious = 16
 
-// A Function is a deployed function and its published snapshot.
+// A Function is a deployed function and its main revision: the one with the
+// most traffic.
 type Function struct {
 	Spec       manifest.Function `json:"spec"`
 	Snapshot   snapshot.Manifest `json:"-"`
@@ -31,20 +34,27 @@ type Function struct {
 	// Minted is the sum of all the function's parcels. It exceeds Spec.Quota
 	// after the quota was lowered, until nodes have burnt the excess.
 	Minted   int           `json:"minted"`
-	Previous []Publication `json:"previous,omitempty"` // the last 16 at most, newest first
+	Previous []Publication `json:"previous,omitempty"` // the others, 16 at most, the last in use first
+
+	Main    int64             `json:"main"`             // the main revision's number
+	Patch   *Patch            `json:"patch,omitempty"`  // to Snapshot
+	Canary  Canary            `json:"canary,omitzero"`  // zero unless the traffic is split
+	Former  int64             `json:"former,omitempty"` // the revision that was the main one before
+	Windows []calendar.Window `json:"windows,omitempty"`
 }
 
-// A Publication is a snapshot that was once a function's current one.
+// A Publication is a revision other than the main one.
 type Publication struct {
 	Snapshot   snapshot.ID `json:"snapshot"`
-	Generation int64       `json:"generation"`
+	Generation int64       `json:"generation"` // the revision's number
 	Published  time.Time   `json:"published"`
-	Stored     []string    `json:"stored"` // when it was replaced
+	Stored     []string    `json:"stored"`
+	Kept       *Kept       `json:"kept,omitempty"` // nil once its copies have been let go
 }
 
 // History returns the function's current snapshot, followed by Previous.
 func (f Function) History() []Publication {
-	return append([]Publication{{f.Snapshot.ID(), f.Generation, f.Published, f.Stored}}, f.Previous...)
+	return append([]Publication{{f.Snapshot.ID(), f.Main, f.Published, f.Stored, nil}}, f.Previous...)
 }
 
 // functionRecord keeps the snapshot's manifest as the bytes that its ID hashes.
@@ -62,6 +72,7 @@ func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 	if err == nil {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
 	}
+	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
 	return decoded.Function, err
 }
 
@@ -78,12 +89,21 @@ func (r *reading) function(name string) (Function, error) {
 // disks of storedOn. Rights that the quota lacks are minted to this node.
 // Publishing what is already current changes nothing.
 func (c *Catalog) Publish(ctx context.Context, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
-	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn)
+	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn, Rollout{})
+}
+
+// A Rollout says how a new revision starts out. The zero value gives it all the traffic.
+type Rollout struct {
+	// Percent, if set, is its share. The main revision keeps the rest.
+	Percent *int
+	// Base is set for a refresh, which must not undo a release that overtook it.
+	Base  snapshot.ID
+	Patch *Patch
 }
 
 // PublishSince is Publish for copies that were vouched for after the given
 // Revision. It returns ErrFenced if one of their nodes has called FenceCopies since.
-func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
+func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.Function, m snapshot.Manifest, storedOn []string, rollout Rollout) (Function, error) {
 	stored := nodeSet(storedOn)
 	if len(stored) < 2 {
 		return Function{}, ErrTooFewCopies
@@ -113,7 +133,10 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if next = old; old.Generation > 0 && old.Snapshot.ID() == m.ID() && encode(old.Spec) == encode(spec) && slices.Equal(old.Stored, stored) {
 			return nil, nil
 		}
-		next = successor(old, spec, m, stored)
+		if rollout.Base != (snapshot.ID{}) && (old.Snapshot.ID() != rollout.Base || old.Canary != Canary{}) {
+			return nil, ErrOvertaken
+		}
+		next = successor(old, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}, rollout.Percent)
 		writes := []clientv3.Op{putFunction(key, next), put(receipt, true)}
 		if missing := next.Minted - old.Minted; missing > 0 {
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
@@ -126,22 +149,24 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	return next, nil
 }
 
-func successor(old Function, spec manifest.Function, m snapshot.Manifest, stored []string) Function {
-	next := Function{
-		Spec: spec, Snapshot: m, Stored: stored,
-		Generation: old.Generation + 1,
-		Published:  time.Now().UTC(),
-		Minted:     max(old.Minted, spec.Quota),
+func successor(old Function, r Revision, percent *int) Function {
+	next := old
+	next.Generation++
+	next.Minted = max(old.Minted, r.Spec.Quota)
+	next.Spec.TakeScaling(r.Spec)
+	r.Number, r.Published = next.Generation, time.Now().UTC()
+	next.promote(r)
+	if before, ok := next.Numbered(old.Main); ok && percent != nil && *percent < 100 {
+		if next.split(r, before, max(*percent, 0)); next.Main == old.Main {
+			next.Former = old.Former
+		}
 	}
-	if old.Generation > 0 {
-		history := slices.DeleteFunc(old.History(), func(p Publication) bool { return p.Snapshot == m.ID() })
-		next.Previous = history[:min(len(history), maxPrevious)]
-	}
+	next.forget()
 	return next
 }
 
-// SetStored changes the nodes that store a function's current snapshot. It
-// returns ErrConflict unless that snapshot is id and they are from, or already to.
+// SetStored changes the nodes that store one of a function's Revisions. It
+// returns ErrConflict unless id is among those and they are from, or already to.
 func (c *Catalog) SetStored(ctx context.Context, function string, id snapshot.ID, from, to []string) error {
 	if err := checkSegment("a function's name", function); err != nil {
 		return err
@@ -149,15 +174,19 @@ func (c *Catalog) SetStored(ctx context.Context, function string, id snapshot.ID
 	from, to = nodeSet(from), nodeSet(to)
 	return c.updateFleet(ctx, []string{functionKey(function)}, func(r *reading) ([]clientv3.Op, error) {
 		f, err := r.function(function)
+		revision, kept := f.RevisionOf(id)
 		switch {
 		case err != nil:
 			return nil, err
-		case f.Snapshot.ID() == id && slices.Equal(f.Stored, to):
+		case kept && slices.Equal(revision.Stored, to):
 			return nil, nil
-		case f.Snapshot.ID() != id || !slices.Equal(f.Stored, from):
+		case !kept || !slices.Equal(revision.Stored, from):
 			return nil, ErrConflict
+		case revision.Number == f.Main:
+			f.Stored = to
+		default:
+			f.Previous[slices.IndexFunc(f.Previous, func(p Publication) bool { return p.Snapshot == id })].Stored = to
 		}
-		f.Stored = to
 		return []clientv3.Op{putFunction(functionKey(function), f)}, nil
 	})
 }

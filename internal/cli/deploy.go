@@ -19,14 +19,19 @@ func deployCommand() *cobra.Command {
 		Short: "Build, warm and snapshot a function, and publish it",
 		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
 take its snapshot. The command returns once the snapshot is synced to disk on two
-nodes and published. If a step fails, the function stays as it was.`,
+nodes and published. If a step fails, the function stays as it was.
+
+Each deploy makes a numbered revision. On every node it takes over from the old
+one once it has as many instances ready.`,
 		Example: `  forktree deploy examples/checkout
-  forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8`,
+  forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8
+  forktree deploy examples/checkout --traffic 10`,
 		Args: cobra.ExactArgs(1),
 	}
 	name := cmd.Flags().String("name", "", "deploy under this name instead of the manifest's")
 	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
+	share := trafficFlag(cmd)
 	asJSON := jsonFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -44,7 +49,11 @@ nodes and published. If a step fails, the function stays as it was.`,
 		if err := fn.Validate(); err != nil {
 			return usageError{err}
 		}
-		return deploy(cmd, args[0], fn, *asJSON)
+		percent, err := share()
+		if err != nil {
+			return err
+		}
+		return deploy(cmd, args[0], fn, percent, *asJSON)
 	}
 	return cmd
 }
@@ -63,7 +72,7 @@ func setEnv(fn *manifest.Function, pairs []string) error {
 	return nil
 }
 
-func deploy(cmd *cobra.Command, dir string, fn manifest.Function, asJSON bool) error {
+func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32, asJSON bool) error {
 	cluster, err := clusterClient()
 	if err != nil {
 		return err
@@ -75,7 +84,7 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, asJSON bool) e
 	if err != nil {
 		return err
 	}
-	published, err := cluster.Deploy(cmd.Context(), fn, artifact, steps.print)
+	published, err := cluster.DeployShare(cmd.Context(), fn, artifact, percent, steps.print)
 	if err != nil {
 		return fmt.Errorf("deploy %s: %w", fn.Name, err)
 	}
@@ -86,6 +95,7 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, asJSON bool) e
 	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s of memory, %s on the wire, stored on %s.\n",
 		published.Name, shortID(published.Snapshot), time.Since(steps.began).Seconds(),
 		megabytes(published.MemoryBytes), megabytes(published.WireBytes), strings.Join(published.StoredOn, " and "))
+	printShare(cmd, published)
 	return nil
 }
 

@@ -42,6 +42,7 @@ type instance struct {
 	process     runtime.Instance
 	whole       <-chan struct{}
 	busy        bool
+	held        bool   // ready, but waiting for the rest of its revision
 	retired     string // why; it takes no further request
 }
 
@@ -62,7 +63,7 @@ func (p *Pool) fork(source Source) {
 		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
-	if source.Mode == "" || source.Whole && p.forkedFor == source.Snapshot {
+	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = "local", p.node.Name
 	}
 	p.instances = append(p.instances, in)
@@ -133,8 +134,14 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	p.starting, p.ready = p.starting-1, p.ready+1
 	p.failure, p.backoff = "", 0
 	p.sizer.Started(took, sample, wholeAtBirth)
-	p.forkedFor = in.snapshot
-	p.release(in)
+	if !p.isCanary(in) {
+		p.forkedFor = in.snapshot
+	}
+	if in.held = p.mustWait(in); in.held {
+		p.reconcile()
+	} else {
+		p.release(in)
+	}
 	p.node.Changed()
 }
 
@@ -160,7 +167,11 @@ func (p *Pool) end(in *instance, startErr error) {
 	if startErr != nil {
 		p.starting--
 		in.retired = startErr.Error()
-		p.fail(startErr)
+		if p.isCanary(in) {
+			p.canaryAt = time.Now().Add(maxBackoff)
+		} else {
+			p.fail(startErr)
+		}
 	}
 	p.retire(in, "its process died")
 	p.instances = slices.DeleteFunc(p.instances, func(other *instance) bool { return other == in })

@@ -81,6 +81,8 @@ type Pool struct {
 	sizer     pool.Sizer
 	purse     quota.Purse
 	source    *Source
+	canary    *Source     // the second revision of a split, if it has a share and is whole here
+	turns     pool.Turns  // between the two
 	forkedFor snapshot.ID // the image has had an instance here, so further forks are local
 	instances []*instance // everything that holds a right
 	idle      []*instance
@@ -90,6 +92,7 @@ type Pool struct {
 	failure   string    // of the last fork, if it failed
 	backoff   time.Duration
 	forkAt    time.Time
+	canaryAt  time.Time // a canary that fails to start holds back only itself
 }
 
 // New returns a pool with no image and no rights.
@@ -172,6 +175,9 @@ func (p *Pool) state() pool.State {
 	if p.source != nil {
 		s.Limit = p.allowed()
 	}
+	if p.split() && p.nextIdle() < 0 {
+		s.Idle = 0
+	}
 	return s
 }
 
@@ -179,20 +185,15 @@ func (p *Pool) state() pool.State {
 // after everything that could change that count.
 func (p *Pool) reconcile() {
 	want := p.sizer.Want(time.Since(p.born), p.state())
+	if p.mixed() {
+		p.reconcileMix(want)
+		return
+	}
 	for p.ready > want && len(p.idle) > 0 {
 		p.retire(p.idle[0], "no longer needed")
 	}
 	if p.source == nil || p.ctx.Err() != nil {
 		return
-	}
-	// Replace one at a time, so that a release never costs much capacity.
-	if p.source.Whole && p.ready == len(p.instances) {
-		for _, in := range p.instances {
-			if in.snapshot != p.source.Snapshot {
-				p.retire(in, "a newer snapshot was published")
-				break
-			}
-		}
 	}
 	if want > p.ready+p.starting && p.source.Load != nil {
 		if err := p.source.Load(); err != nil {

@@ -96,9 +96,7 @@ func (p *Pool) Recheck() {
 
 func (p *Pool) acquire(startBy time.Time) (*instance, error) {
 	p.mu.Lock()
-	if last := len(p.idle) - 1; last >= 0 {
-		in := p.idle[last] // the warmest
-		p.idle, in.busy = p.idle[:last], true
+	if in := p.takeIdle(); in != nil {
 		p.mu.Unlock()
 		return in, nil
 	}
@@ -151,7 +149,7 @@ func (p *Pool) release(in *instance) {
 	switch {
 	case in.retired != "":
 		in.process.Kill()
-	case p.queue.Len() > 0 && p.ready <= p.purse.Usable():
+	case p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split():
 		in.busy = true
 		p.grant(in)
 		return

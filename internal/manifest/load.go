@@ -76,6 +76,7 @@ func settingsOf(f *Function) settings {
 		"env":             &f.Env,
 		"quota":           &f.Quota,
 		"min":             &f.Min,
+		"every_site":      &f.EverySite,
 		"deadline":        &f.Deadline,
 		"timeout":         &f.Timeout,
 		"idle":            &f.Idle,

@@ -28,6 +28,8 @@ type Function struct {
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
 
+	EverySite bool `json:"every_site,omitempty"` // keep the image in every site, traffic or not
+
 	Deadline      time.Duration `json:"deadline"` // what admission aims at
 	Timeout       time.Duration `json:"timeout"`  // a longer run is killed
 	Idle          time.Duration `json:"idle"`     // time without traffic before scaling to Min
@@ -67,6 +69,21 @@ func New(name string) Function {
 		MemoryLimitBytes: 2 << 30,
 		Sample:           Request{Method: http.MethodGet, Path: "/"},
 	}
+}
+
+// TakeScaling copies the settings that belong to a function as a whole, and not
+// to one of its revisions.
+func (f *Function) TakeScaling(from Function) {
+	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
+}
+
+// Alongside returns f with limits that also suit a request that the other
+// revision may turn out to serve.
+func (f Function) Alongside(other Function) Function {
+	f.Idempotent = f.Idempotent && other.Idempotent
+	f.Timeout = max(f.Timeout, other.Timeout)
+	f.MaxBodyBytes = min(f.MaxBodyBytes, other.MaxBodyBytes)
+	return f
 }
 
 // SampleRequest returns the sample in package abi's format, marked with

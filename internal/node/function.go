@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
@@ -11,7 +12,9 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -33,6 +36,9 @@ type function struct {
 	outlook   plan.Outlook
 	giving    bool
 	retired   []snapshot.ID // older snapshots whose images may still be here
+	canary    *canary       // nil unless the traffic is split
+	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
+	scheduled calendar.Demand
 }
 
 func (l *loop) function(name string) *function {
@@ -61,7 +67,6 @@ func (l *loop) syncCatalog() {
 	l.agent.SetFleet(l.fleet)
 
 	var functions []*function
-	var planned []*plan.Function
 	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
 		record := view.Functions[name]
 		f := l.function(name)
@@ -69,27 +74,44 @@ func (l *loop) syncCatalog() {
 			f = &function{name: name, pool: dispatch.New(l.shared, name)}
 			f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
 		}
-		if record.Generation != f.record.Generation {
-			if f.record.Generation != 0 {
-				f.retired = append(f.retired, f.snapshot)
-			}
-			f.snapshot, f.preloaded = record.Snapshot.ID(), false
-			f.front.SetSpec(record.Spec)
-			l.agent.Wake(l.now())
-		}
-		f.record = record
+		l.syncRevisions(f, record)
 		l.syncRights(f, view)
 		functions = append(functions, f)
-		planned = append(planned, &plan.Function{
-			Name: name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
-			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
-			Quota: record.Spec.Quota, Minted: record.Minted, Min: record.Spec.Min, Idle: record.Spec.Idle,
-		})
 	}
 	l.functions.Store(&functions)
-	l.agent.SetFunctions(planned)
+	l.syncPlanned()
 	l.syncImages()
 	l.syncScaleOuts(view)
+}
+
+// syncPlanned tells the agent what to plan for.
+func (l *loop) syncPlanned() {
+	var planned []*plan.Function
+	for _, f := range *l.functions.Load() {
+		record := f.record
+		f.scheduled = calendar.At(time.Now(), record.Windows)
+		planned = append(planned, &plan.Function{
+			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
+			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
+			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
+			Min: max(record.Spec.Min, f.scheduled.Min), Staged: f.scheduled.Staged, EverySite: record.Spec.EverySite,
+		})
+		if f.canary != nil {
+			planned = append(planned, f.canary.planned(f.name))
+		}
+	}
+	l.agent.SetFunctions(planned)
+}
+
+// syncCalendar notices that a scheduled window has moved on to its next phase.
+func (l *loop) syncCalendar() {
+	for _, f := range *l.functions.Load() {
+		if len(f.record.Windows) > 0 && calendar.At(time.Now(), f.record.Windows) != f.scheduled {
+			l.syncPlanned()
+			l.agent.Stir(l.now())
+			return
+		}
+	}
 }
 
 func (l *loop) syncRights(f *function, view *catalog.View) {
@@ -124,9 +146,10 @@ func (l *loop) syncImages() {
 				f.copy, f.parents = plan.Whole, nil
 			}
 			if status.Startable {
-				from = memorySource(f, status)
+				from = memorySource(f.record.Spec, status)
 			}
 		}
+		l.syncCanary(f, images, stored)
 		f.pool.SetSource(f.snapshot, from)
 		if f.copy == plan.Stored && !f.preloaded {
 			f.preloaded = true // a first request should not wait for the disk
@@ -143,8 +166,8 @@ func (l *loop) storedSource(f *function) *dispatch.Source {
 	}}
 }
 
-func memorySource(f *function, status depot.ImageStatus) *dispatch.Source {
-	from := &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Whole: status.Whole}
+func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
+	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole}
 	switch {
 	case status.FromDisk:
 	case status.Lazy:
@@ -159,7 +182,7 @@ func memorySource(f *function, status depot.ImageStatus) *dispatch.Source {
 // dropRetired frees older snapshots' images once no instance runs on them.
 func (l *loop) dropRetired(f *function) {
 	f.retired = slices.DeleteFunc(f.retired, func(id snapshot.ID) bool {
-		if id == f.snapshot {
+		if id == f.snapshot || f.canary != nil && id == f.canary.snapshot {
 			return true
 		}
 		name := id.String()
@@ -185,6 +208,9 @@ func (l *loop) observe() plan.Observation {
 			Service: status.Service, StartTime: status.StartTime,
 			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,
 		})
+		if f.canary != nil {
+			seen.Functions = append(seen.Functions, f.canary.local(f, status.Live))
+		}
 		if status.Failure != "" {
 			l.agent.Refuse(l.now(), f.name, status.Failure)
 		}

@@ -152,6 +152,7 @@ func (l *loop) run() {
 			l.agent.Receive(l.now(), letter.from, letter.message)
 		}
 		if now := l.now(); now >= l.agent.Due() {
+			l.syncCalendar()
 			l.agent.Tick(now, l.observe)
 		}
 		l.act(l.agent.Take())
@@ -170,9 +171,12 @@ func (l *loop) act(actions plan.Actions) {
 	for _, order := range actions.Orders {
 		if f := l.function(order.Function); f != nil {
 			l.obey(f, order)
+		} else if order.Fetch != nil {
+			l.fetchCanary(order)
 		}
 	}
 	for _, e := range actions.Events {
+		e.Function = plan.FunctionOf(e.Function)
 		l.events.Add(e)
 	}
 	if now := (roles{l.agent.Planner(), l.agent.Leads()}); now != *l.roles.Load() {

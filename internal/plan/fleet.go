@@ -50,6 +50,8 @@ type Function struct {
 	Quota      int
 	Minted     int // rights in existence; above Quota after it was lowered
 	Min        int
+	Staged     int           // instances to have images and rights in place for, ahead of any demand
+	EverySite  bool          // each site keeps a copy of the image
 	Idle       time.Duration // without requests, before a site's last instance goes
 }
 

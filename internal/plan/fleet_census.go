@@ -41,6 +41,8 @@ type counted struct {
 	index int     // in lead.sites
 	load  float64 // busy instances that it is expected to carry soon
 	plan  SitePlan
+
+	staged int // its part of Function.Staged
 }
 
 func (l *lead) census(now time.Duration, fn *Function) *census {
@@ -72,12 +74,13 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 
 // decide adds the function's plan to those of each site.
 func (c *census) decide(plans [][]SitePlan) {
-	hold := c.holds.current(c.now, c.fn.Name)
+	hold := c.holds.current(c.now, c.fn.Name).above(c.fn.Min)
 	c.outlook.HoldOrder = hold.Order
 	for _, s := range c.counted {
 		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}
 	c.divideFloor(hold)
+	c.divideStaged()
 	c.planSpill(c.planCapacity())
 	c.planImports(hold)
 	c.moveRights()
@@ -234,7 +237,7 @@ func (c *census) moveRights() {
 	accounts := make([]quota.Account, len(c.counted))
 	byName := make(map[string]*counted, len(c.counted))
 	for i, s := range c.counted {
-		needed := s.plan.Outlook.Floor
+		needed := max(s.plan.Outlook.Floor, s.staged)
 		if c.policy.Automatic && (s.Useful > 0 || c.imports[s.name] != nil) {
 			needed = max(needed, s.Want, int(math.Ceil(s.load/utilization)))
 		}

@@ -69,7 +69,7 @@ func (c *census) needsCopy(s *counted) bool {
 	if len(s.Doors) == 0 {
 		return false
 	}
-	return s.plan.Outlook.Floor > 0 || s.Outdated ||
+	return c.fn.EverySite || s.staged > 0 || s.plan.Outlook.Floor > 0 || s.Outdated ||
 		c.policy.Automatic && (s.load >= importThreshold || s.plan.Prepare > 2*importThreshold || s.Sustained && s.Rights > 0)
 }
 

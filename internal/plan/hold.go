@@ -74,6 +74,15 @@ func (h *holds) beat(now, next time.Duration, peerStamp uint64) Beat {
 	return b
 }
 
+// above frees a hold from its nodes if it asks for less than the minimum, which
+// must not be cancelled by it.
+func (h Hold) above(minimum int) Hold {
+	if h.Instances < minimum {
+		h.Nodes = nil
+	}
+	return h
+}
+
 // pinned returns the instances that the hold puts on each node that it names.
 func (h Hold) pinned(keep func(node string) bool) map[string]int {
 	if len(h.Nodes) == 0 {

@@ -144,6 +144,8 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return "a scale request with a mode is spread as widely as it can be"
 		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
 			return fmt.Sprintf("the site should be ready for %d instances, and counts on %.1f", s.prepare, covered)
+		case importing && holders == 0 && s.fn.EverySite:
+			return "the manifest asks for a copy in every site"
 		case importing && holders == 0 && s.pins == nil:
 			return "the site has requests and no copy"
 		}

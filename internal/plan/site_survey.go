@@ -93,7 +93,7 @@ func (n *surveyed) worth() float64 {
 }
 
 func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *survey {
-	s := &survey{planner: p, siteFunction: p.function(fn.Name), now: now, fn: fn, hold: p.holds.current(now, fn.Name)}
+	s := &survey{planner: p, siteFunction: p.function(fn.Name), now: now, fn: fn, hold: p.holds.current(now, fn.Name).above(fn.Min)}
 	s.pins = s.hold.pinned(func(node string) bool { return p.fleet.siteOf[node] == p.site })
 	nodes := make([]surveyed, 0, len(live))
 	weight := 0

@@ -10,10 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// supersededKept is how many of a function's earlier snapshots keep their
-// copies for good. Older ones go after the grace period.
-const supersededKept = 2
-
 // collect removes the copies that failed deploys left, and old ones.
 //
 // A copy that nothing refers to may belong to a deploy that is frozen just
@@ -44,9 +40,11 @@ func (p *Publisher) collect(ctx context.Context) error {
 func referred(functions iter.Seq[catalog.Function]) map[snapshot.ID]bool {
 	ids := map[snapshot.ID]bool{}
 	for fn := range functions {
-		history := fn.History()
-		for _, publication := range history[:min(len(history), 1+supersededKept)] {
-			ids[publication.Snapshot] = true
+		for _, revision := range fn.Revisions() {
+			ids[revision.Snapshot.ID()] = true
+			if patch, ok := revision.PatchManifest(); ok {
+				ids[patch.ID()] = true
+			}
 		}
 	}
 	return ids

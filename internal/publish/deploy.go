@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -24,8 +25,9 @@ const quotaPatience = 30 * time.Second
 
 // Deploy warms a function here, stores its snapshot here and on a second node,
 // and then publishes it in one transaction. After an error the function is as
-// it was, unless the error says otherwise.
-func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, progress Progress) (catalog.Function, error) {
+// it was, unless the error says otherwise. percent, if set, is the new
+// revision's share of the traffic.
+func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, percent *int, progress Progress) (catalog.Function, error) {
 	if err := fn.Validate(); err != nil {
 		return catalog.Function{}, err
 	}
@@ -35,28 +37,35 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	if len(p.config.Catalog.View().Members) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}
-	m, err := p.capture(ctx, fn, artifact, progress)
+	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+		return p.config.Runtime.Warm(ctx, fn, artifact, step)
+	})
 	if err != nil {
 		return catalog.Function{}, err
 	}
+	return p.release(ctx, fn, m, catalog.Rollout{Percent: percent}, progress)
+}
+
+// release publishes a snapshot that has its first stored copy.
+func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
 	p.config.Step(StepSaved)
 
 	// A fence means that one of the two nodes has collected something
 	// meanwhile. It was almost surely something else, so asking again is cheap.
-	published, err := p.publish(ctx, fn, m, progress)
+	published, err := p.publish(ctx, fn, m, rollout, progress)
 	for retries := 3; errors.Is(err, catalog.ErrFenced) && retries > 0; retries-- {
-		published, err = p.publish(ctx, fn, m, progress)
+		published, err = p.publish(ctx, fn, m, rollout, progress)
 	}
 	if err != nil {
 		return catalog.Function{}, err
 	}
 	p.config.Step(StepCommitted)
-	p.config.Log.Info("published", "function", fn.Name, "snapshot", m.ID().Short(), "stored_on", published.Stored)
+	p.config.Log.Info("published", "function", fn.Name, "revision", published.Generation, "snapshot", m.ID().Short())
 	return p.awaitQuota(ctx, published, progress)
 }
 
 // capture makes the snapshot, and its first stored copy.
-func (p *Publisher) capture(ctx context.Context, fn manifest.Function, artifact []byte, progress Progress) (snapshot.Manifest, error) {
+func (p *Publisher) capture(ctx context.Context, progress Progress, warmUp func(step func(string)) (snapshot.Contents, io.Closer, error)) (snapshot.Manifest, error) {
 	if len(p.warming) > 0 {
 		progress("waiting for another deploy on "+p.config.Name, 0, 0)
 	}
@@ -66,7 +75,7 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, artifact 
 	case <-ctx.Done():
 		return snapshot.Manifest{}, ctx.Err()
 	}
-	contents, warm, err := p.config.Runtime.Warm(ctx, fn, artifact, func(step string) { progress(step, 0, 0) })
+	contents, warm, err := warmUp(func(step string) { progress(step, 0, 0) })
 	if err != nil {
 		return snapshot.Manifest{}, err
 	}
@@ -85,7 +94,7 @@ func (p *Publisher) capture(ctx context.Context, fn manifest.Function, artifact 
 
 // publish gets both copies promised, and commits unless either node has raised
 // a fence since just before.
-func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, progress Progress) (catalog.Function, error) {
+func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
 	since, err := p.now(ctx)
 	if err != nil {
 		return catalog.Function{}, err
@@ -102,7 +111,7 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 	progress("publishing", 0, 0)
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
-	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, []string{p.config.Name, second})
+	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, []string{p.config.Name, second}, rollout)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, and deploy again: %w", m.ID().Short(), err)
 	}

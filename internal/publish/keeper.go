@@ -44,20 +44,26 @@ func newKeeper(p *Publisher, d duty) *keeper {
 func (k *keeper) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		view := k.config.Catalog.View()
-		switch fn := view.Functions[k.function]; {
-		case fn.Snapshot.ID() != k.snapshot:
+		switch revision, kept := view.Functions[k.function].RevisionOf(k.snapshot); {
+		case !kept:
 			sleep(ctx, k.timing.tick) // until it is stopped, or the snapshot is published again
-		case slices.Contains(fn.Stored, k.config.Name):
-			k.report(ctx, k.keep(ctx, view, fn))
+		case slices.Contains(revision.Stored, k.config.Name):
+			k.report(ctx, k.keep(ctx, view, revision))
 			sleep(ctx, k.timing.tick)
-		case k.sleepUnlessRelisted(ctx, k.standbyPause(view, fn), fn.Stored):
-			k.report(ctx, k.standBy(ctx, k.config.Catalog.View(), fn))
+		case k.sleepUnlessRelisted(ctx, k.standbyPause(view, revision), revision.Stored):
+			k.report(ctx, k.standBy(ctx, k.config.Catalog.View(), revision))
 		}
 	}
 }
 
-func (k *keeper) standbyPause(view *catalog.View, fn catalog.Function) time.Duration {
-	if len(k.missing) >= len(fn.Stored) {
+// listed names the nodes that store the snapshot, as far as this one has heard.
+func (k *keeper) listed() []string {
+	revision, _ := k.config.Catalog.View().Functions[k.function].RevisionOf(k.snapshot)
+	return revision.Stored
+}
+
+func (k *keeper) standbyPause(view *catalog.View, revision catalog.Revision) time.Duration {
+	if len(k.missing) >= len(revision.Stored) {
 		return k.timing.tick
 	}
 	return jitter(max(2*k.timing.tick, standbyPeriodPerMember*time.Duration(len(view.Members))))
@@ -69,39 +75,39 @@ func (k *keeper) sleepUnlessRelisted(ctx context.Context, pause time.Duration, s
 		if !sleep(ctx, min(k.timing.tick, time.Until(end))) {
 			return false
 		}
-		if !slices.Equal(stored, k.config.Catalog.View().Functions[k.function].Stored) {
+		if !slices.Equal(stored, k.listed()) {
 			return false
 		}
 	}
 	return true
 }
 
-func (k *keeper) keep(ctx context.Context, view *catalog.View, fn catalog.Function) error {
-	if err := k.mendOwnCopy(ctx, fn); err != nil {
+func (k *keeper) keep(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
+	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	if overdue := k.watch(ctx, view, fn); len(fn.Stored)-len(overdue) >= 2 {
+	if overdue := k.watch(ctx, view, revision); len(revision.Stored)-len(overdue) >= 2 {
 		return nil
 	}
-	return k.relist(ctx, fn)
+	return k.relist(ctx, revision)
 }
 
-func (k *keeper) standBy(ctx context.Context, view *catalog.View, fn catalog.Function) error {
-	if overdue := k.watch(ctx, view, fn); len(overdue) < len(fn.Stored) {
+func (k *keeper) standBy(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
+	if overdue := k.watch(ctx, view, revision); len(overdue) < len(revision.Stored) {
 		return nil
 	}
-	return k.relist(ctx, fn)
+	return k.relist(ctx, revision)
 }
 
 // mendOwnCopy costs one stat while all is well.
-func (k *keeper) mendOwnCopy(ctx context.Context, fn catalog.Function) error {
+func (k *keeper) mendOwnCopy(ctx context.Context, revision catalog.Revision) error {
 	began := time.Now()
 	if began.After(k.nextVerify) {
 		k.nextVerify = began.Add(jitter(k.timing.verify))
 		k.shelf.verify(k.snapshot) // if it fails, ensure mends the copy
 	}
-	others := slices.DeleteFunc(slices.Clone(fn.Stored), func(node string) bool { return node == k.config.Name })
-	damage, err := k.shelf.ensure(ctx, fn.Snapshot, others)
+	others := slices.DeleteFunc(slices.Clone(revision.Stored), func(node string) bool { return node == k.config.Name })
+	damage, err := k.shelf.ensure(ctx, revision.Snapshot, others)
 	if damage != nil && err == nil {
 		k.repaired(k.config.Name, damage.Error(), began)
 	}
@@ -109,10 +115,10 @@ func (k *keeper) mendOwnCopy(ctx context.Context, fn catalog.Function) error {
 }
 
 // watch probes the other listed nodes, and returns those to wait for no longer.
-func (k *keeper) watch(ctx context.Context, view *catalog.View, fn catalog.Function) (overdue []string) {
+func (k *keeper) watch(ctx context.Context, view *catalog.View, revision catalog.Revision) (overdue []string) {
 	const minProbes = 3
 	missing := map[string]absence{}
-	for _, node := range fn.Stored {
+	for _, node := range revision.Stored {
 		if node == k.config.Name {
 			continue
 		}
@@ -143,25 +149,25 @@ func (k *keeper) watch(ctx context.Context, view *catalog.View, fn catalog.Funct
 }
 
 // relist makes sure of a copy here and one elsewhere, and then lists those two.
-// Neither can be collected meanwhile, since the snapshot is current.
-func (k *keeper) relist(ctx context.Context, fn catalog.Function) error {
+// Neither can be collected meanwhile, since the revision is kept.
+func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	began := time.Now()
 	// Without a quorum it is probably this node that is cut off.
 	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
 		return err
 	}
-	if now := k.config.Catalog.View().Functions[k.function]; now.Generation != fn.Generation || !slices.Equal(now.Stored, fn.Stored) {
+	if !slices.Equal(k.listed(), revision.Stored) {
 		return nil // a deploy or another holder was quicker
 	}
-	if err := k.mendOwnCopy(ctx, fn); err != nil {
+	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	second, err := k.storeElsewhere(ctx, fn.Snapshot, func(string) {})
+	second, err := k.storeElsewhere(ctx, revision.Snapshot, func(string) {})
 	if err != nil {
 		return err
 	}
 	err = k.withCatalog(ctx, func(ctx context.Context) error {
-		return k.config.Catalog.SetStored(ctx, k.function, k.snapshot, fn.Stored, []string{k.config.Name, second})
+		return k.config.Catalog.SetStored(ctx, k.function, k.snapshot, revision.Stored, []string{k.config.Name, second})
 	})
 	if err == nil {
 		clear(k.missing)

@@ -104,7 +104,7 @@ func (m *member) save(t *testing.T) snapshot.Manifest {
 }
 
 func (m *member) publishSaved(t *testing.T, saved snapshot.Manifest) (catalog.Function, error) {
-	return m.publish(t.Context(), manifest.New("shop"), saved, func(string, int64, int64) {})
+	return m.publish(t.Context(), manifest.New("shop"), saved, catalog.Rollout{}, func(string, int64, int64) {})
 }
 
 func (m *member) deploy(t *testing.T) catalog.Function {
@@ -195,7 +195,7 @@ func TestDeployThatSleptThroughACollectionIsFenced(t *testing.T) {
 func TestCollectionKeepsTheLastFewSnapshots(t *testing.T) {
 	f := newFleet(t, "a1", "b1")
 	var history []snapshot.Manifest
-	for range supersededKept + 2 {
+	for range catalog.SparesKept + 2 {
 		history = append(history, f["a1"].deploy(t).Snapshot)
 	}
 	leftover := f["a1"].save(t)

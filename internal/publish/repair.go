@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// A duty is a function's current snapshot that this node helps to keep.
+// A duty is a revision's snapshot that this node helps to keep.
 type duty struct {
 	function string
 	snapshot snapshot.ID
@@ -51,12 +51,10 @@ func (p *Publisher) duties() (duties []duty) {
 		}
 	}
 	for name, fn := range p.config.Catalog.View().Functions {
-		listed := slices.Contains(fn.Stored, p.config.Name)
-		if !listed && len(held) == 0 {
-			continue
-		}
-		if id := fn.Snapshot.ID(); listed || slices.Contains(held, id) {
-			duties = append(duties, duty{name, id})
+		for _, revision := range fn.Revisions() {
+			if id := revision.Snapshot.ID(); slices.Contains(revision.Stored, p.config.Name) || slices.Contains(held, id) {
+				duties = append(duties, duty{name, id})
+			}
 		}
 	}
 	return duties

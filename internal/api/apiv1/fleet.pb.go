@@ -28,9 +28,12 @@ type DeployRequest struct {
 	// The function's manifest with its defaults filled in, as JSON.
 	ManifestJson []byte `protobuf:"bytes,1,opt,name=manifest_json,json=manifestJson,proto3" json:"manifest_json,omitempty"`
 	// What the runtime runs, such as a WebAssembly module.
-	Artifact      []byte `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Artifact []byte `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
+	// The new revision's share of the traffic; all of it if absent. The main
+	// revision keeps the rest.
+	TrafficPercent *int32 `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
@@ -75,6 +78,13 @@ func (x *DeployRequest) GetArtifact() []byte {
 		return x.Artifact
 	}
 	return nil
+}
+
+func (x *DeployRequest) GetTrafficPercent() int32 {
+	if x != nil && x.TrafficPercent != nil {
+		return *x.TrafficPercent
+	}
+	return 0
 }
 
 type DeployResponse struct {
@@ -156,14 +166,17 @@ type Function struct {
 	StoredOn []string `protobuf:"bytes,4,rep,name=stored_on,json=storedOn,proto3" json:"stored_on,omitempty"`
 	Quota    int32    `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`
 	// Quota rights in existence.
-	Minted        int32  `protobuf:"varint,6,opt,name=minted,proto3" json:"minted,omitempty"`
-	CodeBytes     int64  `protobuf:"varint,7,opt,name=code_bytes,json=codeBytes,proto3" json:"code_bytes,omitempty"`
-	MemoryBytes   int64  `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	WireBytes     int64  `protobuf:"varint,9,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
-	Chunks        int32  `protobuf:"varint,10,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	ManifestJson  []byte `protobuf:"bytes,11,opt,name=manifest_json,json=manifestJson,proto3" json:"manifest_json,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Minted       int32  `protobuf:"varint,6,opt,name=minted,proto3" json:"minted,omitempty"`
+	CodeBytes    int64  `protobuf:"varint,7,opt,name=code_bytes,json=codeBytes,proto3" json:"code_bytes,omitempty"`
+	MemoryBytes  int64  `protobuf:"varint,8,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	WireBytes    int64  `protobuf:"varint,9,opt,name=wire_bytes,json=wireBytes,proto3" json:"wire_bytes,omitempty"`
+	Chunks       int32  `protobuf:"varint,10,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	ManifestJson []byte `protobuf:"bytes,11,opt,name=manifest_json,json=manifestJson,proto3" json:"manifest_json,omitempty"`
+	// The number of the revision described: the main one, or the one just published.
+	Revision       int32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
+	TrafficPercent int32 `protobuf:"varint,13,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Function) Reset() {
@@ -271,6 +284,20 @@ func (x *Function) GetManifestJson() []byte {
 		return x.ManifestJson
 	}
 	return nil
+}
+
+func (x *Function) GetRevision() int32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Function) GetTrafficPercent() int32 {
+	if x != nil {
+		return x.TrafficPercent
+	}
+	return 0
 }
 
 type ScaleRequest struct {
@@ -1406,15 +1433,17 @@ var File_forktree_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x17forktree/v1/fleet.proto\x12\vforktree.v1\x1a\x16forktree/v1/node.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"P\n" +
+	"\x17forktree/v1/fleet.proto\x12\vforktree.v1\x1a\x16forktree/v1/node.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x92\x01\n" +
 	"\rDeployRequest\x12#\n" +
 	"\rmanifest_json\x18\x01 \x01(\fR\fmanifestJson\x12\x1a\n" +
-	"\bartifact\x18\x02 \x01(\fR\bartifact\"\x83\x01\n" +
+	"\bartifact\x18\x02 \x01(\fR\bartifact\x12,\n" +
+	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01B\x12\n" +
+	"\x10_traffic_percent\"\x83\x01\n" +
 	"\x0eDeployResponse\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x123\n" +
-	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xc3\x02\n" +
+	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\x88\x03\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
@@ -1431,7 +1460,9 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"wire_bytes\x18\t \x01(\x03R\twireBytes\x12\x16\n" +
 	"\x06chunks\x18\n" +
 	" \x01(\x05R\x06chunks\x12#\n" +
-	"\rmanifest_json\x18\v \x01(\fR\fmanifestJson\"\xe4\x01\n" +
+	"\rmanifest_json\x18\v \x01(\fR\fmanifestJson\x12\x1a\n" +
+	"\brevision\x18\f \x01(\x05R\brevision\x12'\n" +
+	"\x0ftraffic_percent\x18\r \x01(\x05R\x0etrafficPercent\"\xe4\x01\n" +
 	"\fScaleRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +
@@ -1612,6 +1643,7 @@ func file_forktree_v1_fleet_proto_init() {
 		return
 	}
 	file_forktree_v1_node_proto_init()
+	file_forktree_v1_fleet_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 )
@@ -34,16 +36,30 @@ const deployPatience = 20 * time.Second
 // Deploy returns once the function's new snapshot is published. It is never
 // repeated on a second node. progress may be nil.
 func (c *Client) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string, done, total int64)) (*apiv1.Function, error) {
+	return c.DeployShare(ctx, fn, artifact, nil, progress)
+}
+
+// DeployShare is Deploy for a revision that gets percent of the traffic, if that is set.
+func (c *Client) DeployShare(ctx context.Context, fn manifest.Function, artifact []byte, percent *int32, progress func(step string, done, total int64)) (*apiv1.Function, error) {
 	manifestJSON, err := json.Marshal(fn)
 	if err != nil {
 		return nil, err
 	}
+	return c.publish(ctx, progress, func(ctx context.Context, node *Node) (*deployStream, error) {
+		return node.Deploy(ctx, &apiv1.DeployRequest{ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent})
+	})
+}
+
+type deployStream = connect.ServerStreamForClient[apiv1.DeployResponse]
+
+// publish follows a call that ends in a new revision.
+func (c *Client) publish(ctx context.Context, progress func(step string, done, total int64), call func(context.Context, *Node) (*deployStream, error)) (*apiv1.Function, error) {
 	node, err := c.pick(ctx)
 	if err != nil {
 		return nil, err
 	}
 	published, err := watched(ctx, node, deployPatience, func(ctx context.Context, node *Node) (*apiv1.Function, error) {
-		stream, err := node.Deploy(ctx, &apiv1.DeployRequest{ManifestJson: manifestJSON, Artifact: artifact})
+		stream, err := call(ctx, node)
 		if err != nil {
 			return nil, err
 		}

@@ -16,6 +16,7 @@ type Node struct {
 	URL string
 	apiv1.FleetServiceClient
 	apiv1.NodeServiceClient
+	apiv1.ReleaseServiceClient
 }
 
 // NewNode returns a client of the control port at url. Over https it accepts
@@ -23,9 +24,10 @@ type Node struct {
 func NewNode(url, apiToken string) *Node {
 	httpClient := &http.Client{Transport: newBearer(url, apiToken)}
 	return &Node{
-		URL:                url,
-		FleetServiceClient: apiv1.NewFleetServiceClient(httpClient, url),
-		NodeServiceClient:  apiv1.NewNodeServiceClient(httpClient, url),
+		URL:                  url,
+		FleetServiceClient:   apiv1.NewFleetServiceClient(httpClient, url),
+		NodeServiceClient:    apiv1.NewNodeServiceClient(httpClient, url),
+		ReleaseServiceClient: apiv1.NewReleaseServiceClient(httpClient, url),
 	}
 }
 

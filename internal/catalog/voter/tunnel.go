@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/forktree/forktree/internal/rawio"
 )
 
 const raftProtocol = "etcd-raft"
@@ -90,14 +92,15 @@ func (v *Voter) dialChild(ctx context.Context, socket string) (net.Conn, error) 
 }
 
 // splice copies both ways until either ends, and closes both.
-func splice(a, b net.Conn) {
+func splice(local, remote net.Conn) {
+	local = rawio.Wrap(local.(*net.UnixConn)) // heartbeats are most of what an idle voter does
 	pour := func(to, from net.Conn) {
 		// Hiding the types keeps io.Copy to this buffer: a voter holds two for
 		// each node in the fleet.
 		io.CopyBuffer(struct{ io.Writer }{to}, struct{ io.Reader }{from}, make([]byte, 16<<10))
-		a.Close()
-		b.Close()
+		to.Close()
+		from.Close()
 	}
-	go pour(a, b)
-	pour(b, a)
+	go pour(local, remote)
+	pour(remote, local)
 }

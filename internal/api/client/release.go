@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+)
+
+// Revisions lists a function's revisions that may be given traffic.
+func (c *Client) Revisions(ctx context.Context, function string) (*apiv1.RevisionsResponse, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
+		return n.Revisions(ctx, &apiv1.RevisionsRequest{Function: function})
+	})
+}
+
+// SetTraffic gives each of one or two revisions its percentage of the traffic.
+func (c *Client) SetTraffic(ctx context.Context, function string, percents map[int32]int32) (*apiv1.RevisionsResponse, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
+		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Function: function, Percents: percents})
+	})
+}
+
+// AddWindow schedules a window, in place of any with the same id.
+func (c *Client) AddWindow(ctx context.Context, window *apiv1.Window) (*apiv1.Window, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.Window, error) {
+		return n.AddWindow(ctx, &apiv1.AddWindowRequest{Window: window})
+	})
+}
+
+// RemoveWindow cancels a window.
+func (c *Client) RemoveWindow(ctx context.Context, function, id string) error {
+	_, err := anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RemoveWindowResponse, error) {
+		return n.RemoveWindow(ctx, &apiv1.RemoveWindowRequest{Function: function, Id: id})
+	})
+	return err
+}
+
+// Windows lists the schedule of a function, or of all if it is empty.
+func (c *Client) Windows(ctx context.Context, function string) (*apiv1.WindowsResponse, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.WindowsResponse, error) {
+		return n.Windows(ctx, &apiv1.WindowsRequest{Function: function})
+	})
+}

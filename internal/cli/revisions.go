@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
+)
+
+// movePatience is the default wait for the nodes to follow a change of traffic.
+const movePatience = 30 * time.Second
+
+func revisionsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revisions FUNCTION",
+		Short: "List a function's revisions and their shares of the traffic",
+		Long: `List the revisions that may be given traffic: those in use, the one that a
+rollback would return to, and the last two others. Each is stored on two nodes.`,
+		Example: `  forktree revisions checkout`,
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		revisions, err := cluster.Revisions(cmd.Context(), args[0])
+		if err != nil {
+			return err
+		}
+		return printRevisions(cmd, revisions, *asJSON)
+	}
+	return cmd
+}
+
+func trafficCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "traffic FUNCTION REVISION=PERCENT [REVISION=PERCENT]",
+		Short: "Give a function's traffic to one revision, or split it between two",
+		Long: `Give a function's traffic to one revision, or split it between two. They share the
+function's quota. A revision with 0% has its image brought to the nodes, so that it
+can take over at once.
+
+A node goes on serving as before until it has a revision's image and instances.
+The command returns when no other revision has an instance left.`,
+		Example: `  forktree traffic checkout 4=90 5=10
+  forktree traffic checkout 5=100`,
+		Args: cobra.RangeArgs(2, 3),
+	}
+	move := moveFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		percents, total := map[int32]int32{}, int32(0)
+		for _, pair := range args[1:] {
+			left, right, _ := strings.Cut(pair, "=")
+			number, badNumber := strconv.ParseUint(left, 10, 31)
+			percent, badPercent := strconv.ParseUint(strings.TrimSuffix(right, "%"), 10, 8)
+			if _, repeated := percents[int32(number)]; badNumber != nil || badPercent != nil || repeated {
+				return usagef("write each revision once, as REVISION=PERCENT, not %q", pair)
+			}
+			percents[int32(number)] = int32(percent)
+			total += int32(percent)
+		}
+		if total != 100 {
+			return usagef("the percentages add up to %d, not 100", total)
+		}
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		return move(cluster, args[0], percents)
+	}
+	return cmd
+}
+
+func rollbackCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "rollback FUNCTION [REVISION]",
+		Short: "Give all of a function's traffic back to an earlier revision",
+		Long: `Give all of a function's traffic back to the revision that had it before, to the
+older side of a split, or to the revision named. Its code, data and settings come
+back with it; quota, min, idle, every_site and the schedule stay as they are.
+
+The command returns when no other revision has an instance left.`,
+		Example: `  forktree rollback checkout
+  forktree rollback checkout 3`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	move := moveFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		var number uint64
+		if len(args) == 2 {
+			if number, _ = strconv.ParseUint(args[1], 10, 31); number == 0 {
+				return usagef("a revision is a number from 1, not %q", args[1])
+			}
+		}
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		if number == 0 {
+			revisions, err := cluster.Revisions(cmd.Context(), args[0])
+			if err != nil {
+				return err
+			}
+			if number = uint64(revisions.RollbackTo); number == 0 {
+				return fmt.Errorf("%s has no release to undo; name one of those that `forktree revisions %[1]s` lists", args[0])
+			}
+		}
+		return move(cluster, args[0], map[int32]int32{int32(number): 100})
+	}
+	return cmd
+}
+
+// moveFlags adds the flags of a command that moves traffic, and returns the move.
+func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string, percents map[int32]int32) error {
+	wait := cmd.Flags().Duration("wait", movePatience, "how long to wait for the nodes to follow; 0 returns at once")
+	asJSON := jsonFlag(cmd)
+	lingers := func(r *apiv1.Revision) bool { return r.Percent == 0 && r.Instances > 0 }
+	return func(cluster *client.Client, function string, percents map[int32]int32) error {
+		revisions, err := cluster.SetTraffic(cmd.Context(), function, percents)
+		// The next node to answer may not have heard of the change yet.
+		following := func() bool {
+			return *wait > 0 && slices.ContainsFunc(revisions.Revisions, func(r *apiv1.Revision) bool { return lingers(r) || r.Percent != percents[r.Number] })
+		}
+		for deadline := time.Now().Add(*wait); err == nil && following() && time.Now().Before(deadline); {
+			time.Sleep(100 * time.Millisecond)
+			revisions, err = cluster.Revisions(cmd.Context(), function)
+		}
+		if err != nil {
+			return err
+		}
+		if err := printRevisions(cmd, revisions, *asJSON); err != nil || !following() {
+			return err
+		}
+		return fmt.Errorf("the change is recorded, but after %v other revisions still run; `forktree tree %s` shows where", *wait, function)
+	}
+}
+
+func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bool) error {
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), list)
+	}
+	table := newTable(cmd.OutOrStdout())
+	fmt.Fprintln(table, "REVISION\tTRAFFIC\tINSTANCES\tSNAPSHOT\tPUBLISHED\tSTORED ON\tNOTE")
+	for _, r := range list.Revisions {
+		traffic := "-"
+		if r.InUse {
+			traffic = fmt.Sprint(r.Percent, "%")
+		}
+		var notes []string
+		if r.RefreshedFrom != "" {
+			notes = append(notes, "refreshed from "+shortID(r.RefreshedFrom))
+		}
+		if r.Number == list.RollbackTo {
+			notes = append(notes, "rollback returns here")
+		}
+		fmt.Fprintf(table, "%d\t%s\t%d\t%s\t%s\t%s\t%s\n", r.Number, traffic, r.Instances, shortID(r.Snapshot),
+			r.Published.AsTime().Local().Format(time.DateTime), strings.Join(r.StoredOn, ","), strings.Join(notes, "; "))
+	}
+	return table.Flush()
+}
+
+// trafficFlag adds --traffic. The function that it returns gives nil if the flag is absent.
+func trafficFlag(cmd *cobra.Command) func() (*int32, error) {
+	percent := cmd.Flags().Int32("traffic", 100, "the new revision's `PERCENT` of the traffic; the main revision keeps the rest")
+	return func() (*int32, error) {
+		if *percent < 0 || *percent > 100 {
+			return nil, usagef("--traffic must be from 0 to 100, not %d", *percent)
+		}
+		if !cmd.Flags().Changed("traffic") {
+			return nil, nil
+		}
+		return percent, nil
+	}
+}
+
+// printShare says what became of a new revision, unless it is the first.
+func printShare(cmd *cobra.Command, published *apiv1.Function) {
+	if published.Revision > 1 {
+		fmt.Fprintf(cmd.OutOrStdout(), "Revision %d gets %d%% of the traffic; `forktree rollback %s` takes it back.\n",
+			published.Revision, published.TrafficPercent, published.Name)
+	}
+}

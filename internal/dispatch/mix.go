@@ -1,0 +1,189 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// During a release or a split, a pool has instances of several revisions. They
+// share its queue, its room and its rights, so the quota holds for their sum.
+// All but SetCanary run with mu held.
+
+// SetCanary gives percent of the requests to a second revision, whose image
+// must be whole; nil ends that. It takes effect with the next SetSource.
+func (p *Pool) SetCanary(source *Source, percent int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if percent == 0 {
+		source = nil
+	}
+	if source == nil || percent != p.turns.Percent {
+		p.turns = pool.Turns{Percent: percent}
+	}
+	p.canary = source
+}
+
+// split is false on a node that still has only the canary's image, as its main one.
+func (p *Pool) split() bool {
+	return p.canary != nil && p.source != nil && p.canary.Snapshot != p.source.Snapshot
+}
+
+func (p *Pool) isCanary(in *instance) bool { return p.split() && in.snapshot == p.canary.Snapshot }
+
+func (p *Pool) mixed() bool {
+	if p.split() {
+		return true
+	}
+	return slices.ContainsFunc(p.instances, func(in *instance) bool {
+		return in.retired == "" && (in.held || p.source != nil && in.snapshot != p.source.Snapshot)
+	})
+}
+
+// runs reports whether an instance of the snapshot is taking requests.
+func (p *Pool) runs(id snapshot.ID) bool {
+	return slices.ContainsFunc(p.instances, func(in *instance) bool { return in.Ready && !in.held && in.snapshot == id })
+}
+
+// mustWait says that a new instance is among the first of its revision, and
+// another revision can serve until they are all ready.
+func (p *Pool) mustWait(in *instance) bool {
+	others := false
+	for _, other := range p.instances {
+		if other != in && other.Ready && !other.held {
+			if other.snapshot == in.snapshot {
+				return false
+			}
+			others = true
+		}
+	}
+	return others
+}
+
+// openSized lets a revision take requests once none of its instances is still starting.
+func (p *Pool) openSized() {
+	for _, in := range p.instances {
+		starting := func(other *instance) bool {
+			return other.snapshot == in.snapshot && !other.Ready && other.retired == ""
+		}
+		if in.Ready && in.held && (!slices.ContainsFunc(p.instances, starting) || p.runs(in.snapshot)) {
+			in.held = false
+			p.idle = append(p.idle, in)
+		}
+	}
+}
+
+func (p *Pool) reconcileMix(want int) {
+	p.openSized()
+	if p.source != nil && p.ctx.Err() == nil {
+		p.changeMix(want)
+	}
+	for p.queue.Len() > 0 && p.ready <= p.purse.Usable() {
+		in := p.takeIdle()
+		if in == nil {
+			break
+		}
+		p.grant(in)
+	}
+}
+
+func (p *Pool) changeMix(want int) {
+	isMain := func(in *instance) bool { return in.snapshot == p.source.Snapshot }
+	now := time.Now()
+	mix := pool.Mix{Live: len(p.instances), Limit: p.allowed(), Failing: now.Before(p.forkAt) || !p.source.Whole}
+	if p.split() && now.After(p.canaryAt) {
+		mix.Percent = p.turns.Percent
+	}
+	for _, in := range p.instances {
+		switch {
+		case in.retired != "":
+		case isMain(in):
+			tally(&mix.Main, in)
+		case p.isCanary(in):
+			tally(&mix.Canary, in)
+		case in.Ready:
+			mix.Outdated++
+		}
+	}
+	change := mix.Next(want)
+	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *instance) bool { return !isMain(in) && !p.isCanary(in) })
+	p.retireSome(-change.Main, "no longer needed", isMain)
+	p.retireSome(-change.Canary, "no longer needed", p.isCanary)
+	if change.Main > 0 && p.source.Load != nil {
+		if err := p.source.Load(); err != nil {
+			p.fail(err)
+		}
+		return
+	}
+	for ; change.Main > 0 && p.node.Room.take(); change.Main-- {
+		p.fork(*p.source)
+	}
+	for ; change.Canary > 0 && p.node.Room.take(); change.Canary-- {
+		p.fork(*p.canary)
+	}
+}
+
+func tally(g *pool.Group, in *instance) {
+	switch {
+	case !in.Ready:
+		g.Starting++
+	case in.held:
+		g.Held++
+	default:
+		g.Open++
+	}
+}
+
+// retireSome takes idle instances before busy ones.
+func (p *Pool) retireSome(count int, why string, of func(*instance) bool) {
+	for _, busy := range []bool{false, true} {
+		for _, in := range p.instances {
+			if count > 0 && in.Ready && in.busy == busy && of(in) {
+				p.retire(in, why)
+				count--
+			}
+		}
+	}
+}
+
+// nextIdle returns the place in idle of the instance that should get the next
+// request, or -1. Other things being equal it is the warmest.
+func (p *Pool) nextIdle() int {
+	if !p.split() {
+		return len(p.idle) - 1
+	}
+	main, canary := -1, -1
+	for i, in := range p.idle {
+		if p.isCanary(in) {
+			canary = i
+		} else {
+			main = i
+		}
+	}
+	// A node that can grow no further puts sales before exact shares.
+	pressed := main < 0 && (p.queue.Len() > p.ready && len(p.instances) >= p.allowed() || !p.runsOtherThanCanary() && p.starting == 0)
+	if canary >= 0 && (p.turns.CanaryDue() || pressed) {
+		return canary
+	}
+	return main
+}
+
+func (p *Pool) runsOtherThanCanary() bool {
+	return slices.ContainsFunc(p.instances, func(in *instance) bool { return in.Ready && !p.isCanary(in) })
+}
+
+// takeIdle returns an instance for one request, or nil.
+func (p *Pool) takeIdle() *instance {
+	at := p.nextIdle()
+	if at < 0 {
+		return nil
+	}
+	in := p.idle[at]
+	p.idle, in.busy = slices.Delete(p.idle, at, at+1), true
+	if p.canary != nil {
+		p.turns.Took(p.isCanary(in))
+	}
+	return in
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// canaryDelay is how long a node has had a function's main image before it asks
+// for the canary's. In a spike, the links are the main image's until then.
+const canaryDelay = 3 * time.Second
+
+// A canary is the second revision of a split, on this node.
+type canary struct {
+	catalog.Revision
+	snapshot  snapshot.ID
+	copy      plan.Copy
+	parents   []string
+	preloaded bool
+}
+
+// syncRevisions follows a publish, a rollback or a change of split.
+func (l *loop) syncRevisions(f *function, record catalog.Function) {
+	old := f.record
+	f.record = record
+	second, split := record.Numbered(record.Canary.Revision)
+	if record.Generation == old.Generation && record.Main == old.Main && record.Canary == old.Canary {
+		if f.canary != nil && split {
+			f.canary.Revision = second
+		}
+		return
+	}
+	// Whichever of these is still in use is left alone.
+	if old.Generation != 0 {
+		f.retired = append(f.retired, f.snapshot)
+	}
+	if f.canary != nil {
+		f.retired = append(f.retired, f.canary.snapshot)
+	}
+	f.snapshot, f.preloaded, f.canary = record.Snapshot.ID(), false, nil
+	spec := record.Spec
+	if split {
+		f.canary = &canary{Revision: second, snapshot: second.Snapshot.ID()}
+		spec = spec.Alongside(second.Spec)
+	}
+	f.front.SetSpec(spec)
+	l.agent.Wake(l.now())
+}
+
+// syncCanary tells the pool whether it can fork the second revision.
+func (l *loop) syncCanary(f *function, images []depot.ImageStatus, stored []snapshot.ID) {
+	if f.copy != plan.Whole {
+		f.wholeAt = time.Time{}
+	} else if f.wholeAt.IsZero() {
+		f.wholeAt = time.Now()
+	}
+	c := f.canary
+	if c == nil {
+		f.pool.SetCanary(nil, 0)
+		return
+	}
+	var from *dispatch.Source
+	c.copy, c.parents = plan.None, nil
+	if slices.Contains(stored, c.snapshot) {
+		c.copy = plan.Stored
+	}
+	if at := slices.IndexFunc(images, func(s depot.ImageStatus) bool { return s.ID == c.snapshot }); at >= 0 {
+		c.copy, c.parents = max(c.copy, plan.Arriving), images[at].Parents
+		if images[at].Whole {
+			c.copy, c.parents, from = plan.Whole, nil, memorySource(c.Spec, images[at])
+		}
+	}
+	f.pool.SetCanary(from, c.Percent)
+	if c.copy == plan.Stored && f.wantsCanary() && !c.preloaded {
+		c.preloaded = true
+		l.depot.Fetch(c.Snapshot, source.Feed{}) // without it, the main revision serves alone here
+	}
+}
+
+func (f *function) wantsCanary() bool {
+	return !f.wholeAt.IsZero() && time.Since(f.wholeAt) > canaryDelay
+}
+
+func (c *canary) planned(function string) *plan.Function {
+	return &plan.Function{
+		Name: plan.CompanionOf(function), Snapshot: c.snapshot.String(), Publishers: c.Stored,
+		ImageBytes: image.Footprint(c.Snapshot), WireBytes: c.Snapshot.WireBytes,
+	}
+}
+
+func (c *canary) local(f *function, live int) plan.Local {
+	return plan.CompanionLocal(f.name, c.snapshot.String(), c.copy, c.parents, f.wantsCanary(), live)
+}
+
+// fetchCanary carries out an order for a function's companion.
+func (l *loop) fetchCanary(order plan.Order) {
+	f := l.function(plan.FunctionOf(order.Function))
+	if f == nil || f.canary == nil || order.Fetch.Snapshot != f.canary.snapshot.String() || f.canary.copy != plan.None {
+		return
+	}
+	if err := l.depot.Fetch(f.canary.Snapshot, order.Fetch.Feed); err != nil {
+		l.agent.Refuse(l.now(), order.Function, err.Error())
+	}
+	l.syncImages()
+}

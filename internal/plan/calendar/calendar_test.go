@@ -1,0 +1,28 @@
+package calendar
+
+import (
+	"testing"
+	"time"
+)
+
+func TestWindowsAreStagedOpenedAndSummed(t *testing.T) {
+	ten := time.Date(2030, 3, 1, 10, 0, 0, 0, time.UTC)
+	windows := []Window{
+		{Instances: 10, Start: ten, End: ten.Add(time.Hour), Stage: DefaultStage},
+		{Instances: 3, Start: ten.Add(30 * time.Minute), End: ten.Add(2 * time.Hour)},
+	}
+	for after, want := range map[time.Duration]Demand{
+		-DefaultStage - 1: {},
+		-DefaultStage:     {Staged: 10},
+		-Lead - 1:         {Staged: 10},
+		-Lead:             {10, 10},
+		29 * time.Minute:  {10, 10},
+		30 * time.Minute:  {13, 13},
+		time.Hour:         {3, 3},
+		2 * time.Hour:     {},
+	} {
+		if got := At(ten.Add(after), windows); got != want {
+			t.Errorf("at %v: got %+v, want %+v", after, got, want)
+		}
+	}
+}

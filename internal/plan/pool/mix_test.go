@@ -1,0 +1,59 @@
+package pool
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// Whatever a node has, the mix reaches what is wanted without passing the limit,
+// and is never more than one open instance short of what it had and needs.
+func TestMixConvergesWithoutLosingCapacity(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		limit := rapid.IntRange(1, 12).Draw(t, "limit")
+		want := rapid.IntRange(0, limit).Draw(t, "want")
+		m := Mix{Limit: limit, Percent: rapid.IntRange(0, 50).Draw(t, "percent")}
+		m.Outdated = rapid.IntRange(0, limit).Draw(t, "outdated")
+		m.Main.Open = rapid.IntRange(0, limit-m.Outdated).Draw(t, "main")
+		m.Canary.Open = rapid.IntRange(0, limit-m.Outdated-m.Main.Open).Draw(t, "canary")
+		open := func() int { return m.Outdated + m.Main.Open + m.Canary.Open }
+		least := min(want, open())
+		if want >= limit-1 {
+			least--
+		}
+		for range 4 * limit {
+			m.Live = open()
+			c := m.Next(want)
+			if m.Live+max(0, c.Main)+max(0, c.Canary) > limit {
+				t.Fatalf("%+v passes the limit of %+v", c, m)
+			}
+			if left := open() + c.Outdated + min(0, c.Main) + min(0, c.Canary); left < least {
+				t.Fatalf("%+v leaves %d of %+v", c, left, m)
+			}
+			m.Main.Open, m.Canary.Open, m.Outdated = m.Main.Open+c.Main, m.Canary.Open+c.Canary, m.Outdated+c.Outdated
+		}
+		if main, canary := divide(want, m.Percent, limit); m.Outdated != 0 || m.Main.Open != main || m.Canary.Open != canary {
+			t.Fatalf("it ended as %+v, not with %d and %d", m, main, canary)
+		}
+	})
+}
+
+func TestRevisionThatCannotStartCostsNoFurtherInstance(t *testing.T) {
+	if c := (Mix{Outdated: 3, Live: 3, Limit: 3, Failing: true}).Next(3); c != (Change{}) {
+		t.Errorf("got %+v", c)
+	}
+}
+
+func TestCanaryMakesUpItsMissedTurns(t *testing.T) {
+	turns, took := Turns{Percent: 30}, 0
+	for i := range 1000 {
+		busy := i%100 < 40
+		canary := turns.CanaryDue() && !busy
+		if turns.Took(canary); canary {
+			took++
+		}
+	}
+	if took != 300 {
+		t.Errorf("the canary took %d of 1000", took)
+	}
+}
