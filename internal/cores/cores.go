@@ -11,6 +11,7 @@ package cores
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"sync"
 	"time"
@@ -52,6 +53,9 @@ func Hold() (release func()) {
 }
 
 // Govern sets GOMAXPROCS until ctx ends. If it is already running, it returns.
+//
+// It also gives back the garbage of heavy work once the process is idle, since an
+// idle process allocates too little to cause a collection.
 func Govern(ctx context.Context) {
 	g := &governor{all: all, procs: all}
 	process.Lock()
@@ -75,7 +79,11 @@ func Govern(ctx context.Context) {
 		if before := g.procs; process.holds == 0 && g.observe(s) != before {
 			runtime.GOMAXPROCS(g.procs)
 		}
+		sweep := g.sweepDue(s)
 		process.Unlock()
+		if sweep {
+			go debug.FreeOSMemory()
+		}
 		if pause = busyTick; s.load < idleLoad {
 			pause = idleTick
 		}

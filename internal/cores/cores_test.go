@@ -36,6 +36,22 @@ func TestProcessorsFollowTheLoad(t *testing.T) {
 	}
 }
 
+func TestOneSweepFollowsHeavyWork(t *testing.T) {
+	g := &governor{all: 4, procs: 4}
+	sweeps := func(load float64) (count int) {
+		for range 10 * sweepAfter / idleTick {
+			s := sample{span: idleTick, load: load}
+			if g.observe(s); g.sweepDue(s) {
+				count++
+			}
+		}
+		return count
+	}
+	if busy, idle, later := sweeps(0.2), sweeps(0), sweeps(0); busy != 0 || idle != 1 || later != 0 {
+		t.Errorf("%d sweeps while serving, %d once idle and %d later", busy, idle, later)
+	}
+}
+
 func TestHoldGivesEveryProcessorAtOnce(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})

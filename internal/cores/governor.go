@@ -16,6 +16,9 @@ const (
 	// On a crowded machine a thread can be behind without being given much time.
 	// A queue of longQueue goroutines for each processor, twice running, shows it.
 	longQueue = 16
+
+	// sweepAfter is how much idleness must follow heavy work before its garbage goes.
+	sweepAfter = 3 * time.Second
 )
 
 // A sample is what the process did in a span of time.
@@ -32,6 +35,7 @@ type governor struct {
 	wasQueued  bool
 	calm       time.Duration // since the last decision
 	work       float64       // core-seconds in that time
+	sweepIn    time.Duration // of idleness; not above 0 if there is nothing to sweep
 }
 
 func (g *governor) widen() int { return g.set(g.all) }
@@ -53,4 +57,16 @@ func (g *governor) observe(s sample) int {
 		return g.procs
 	}
 	return g.set(min(g.procs, int(math.Ceil(g.work/g.calm.Seconds()/wellUsed))))
+}
+
+// sweepDue is true once for each spell on more than one processor.
+func (g *governor) sweepDue(s sample) bool {
+	switch {
+	case g.procs > 1:
+		g.sweepIn = sweepAfter
+	case g.sweepIn > 0 && s.load < idleLoad:
+		g.sweepIn -= s.span
+		return g.sweepIn <= 0
+	}
+	return false
 }

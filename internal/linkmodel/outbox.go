@@ -213,7 +213,7 @@ func (c *conn) deliver(n int) {
 	if len(o.parts) == 1 {
 		_, err = c.socket.Write(o.parts[0]) // cheaper for a small message
 	} else {
-		_, err = o.unwritten.WriteTo(c.socket.TCPConn)
+		_, err = o.unwritten.WriteTo(c.socket.Socket)
 	}
 	c.mu.Lock()
 	o.data.discard(n)

@@ -40,9 +40,16 @@ func call(number, fd uintptr, p []byte, flags int) (int, error) {
 	return int(n), nil
 }
 
-// A Conn is a TCP connection whose small reads and writes are raw.
+// A Socket is a *net.TCPConn or a *net.UnixConn.
+type Socket interface {
+	net.Conn
+	syscall.Conn
+	CloseWrite() error
+}
+
+// A Conn is a connection whose small reads and writes are raw.
 type Conn struct {
-	*net.TCPConn
+	Socket
 	raw     syscall.RawConn
 	in, out transfer
 }
@@ -59,9 +66,9 @@ type transfer struct {
 }
 
 // Wrap takes over a connection.
-func Wrap(tcp *net.TCPConn) *Conn {
-	raw, _ := tcp.SyscallConn() // fails only for a zero TCPConn
-	c := &Conn{TCPConn: tcp, raw: raw}
+func Wrap(socket Socket) *Conn {
+	raw, _ := socket.SyscallConn() // fails only for a zero value
+	c := &Conn{Socket: socket, raw: raw}
 	c.in.try, c.out.try = c.in.receive, c.out.send
 	return c
 }
@@ -82,7 +89,7 @@ func (t *transfer) send(fd uintptr) bool {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 || len(p) > SmallBytes {
-		return c.TCPConn.Read(p)
+		return c.Socket.Read(p)
 	}
 	return c.receive(p, 0)
 }
@@ -108,7 +115,7 @@ func (c *Conn) receive(p []byte, flags int) (int, error) {
 
 func (c *Conn) Write(p []byte) (int, error) {
 	if len(p) > SmallBytes {
-		return c.TCPConn.Write(p)
+		return c.Socket.Write(p)
 	}
 	t := &c.out
 	t.mu.Lock()
@@ -121,7 +128,7 @@ func (c *Conn) Write(p []byte) (int, error) {
 func (c *Conn) finish(t *transfer, op string, err error) (int, error) {
 	t.data = nil
 	if err == nil && t.err != nil {
-		err = &net.OpError{Op: op, Net: "tcp", Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.err)}
+		err = &net.OpError{Op: op, Net: c.LocalAddr().Network(), Source: c.LocalAddr(), Addr: c.RemoteAddr(), Err: os.NewSyscallError(op, t.err)}
 	}
 	return t.moved, err
 }

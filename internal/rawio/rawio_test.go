@@ -61,7 +61,7 @@ func TestErrorsAreThoseOfPackageNet(t *testing.T) {
 	a.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
 	expect(os.ErrDeadlineExceeded)
 	a.SetReadDeadline(time.Time{})
-	b.SetLinger(0)
+	b.Socket.(*net.TCPConn).SetLinger(0)
 	b.Close()
 	expect(syscall.ECONNRESET)
 	expect(io.EOF)
