@@ -103,10 +103,10 @@ func (n *node) fetch(s *snapshot, feed source.Feed) error {
 		}
 		return nil
 	}
-	if free, idle := n.memory(); free+idle < s.footprint {
+	if free, idle := n.memory(); free+idle < s.memoryBytes {
 		return errNoMemory
 	}
-	n.evict(s.footprint)
+	n.evict(s.memoryBytes)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
@@ -183,8 +183,8 @@ func (n *node) memory() (free, idle float64) {
 	}
 	free -= float64(n.Scenario.Fleet.InstancesPerNode-n.freeRoom) * n.Costs.PrivateMB * 1e6
 	for _, img := range n.images {
-		if free -= img.snapshot.footprint; img.idle() {
-			idle += img.snapshot.footprint
+		if free -= img.snapshot.memoryBytes; img.idle() {
+			idle += img.snapshot.memoryBytes
 		}
 	}
 	return free, idle

@@ -64,7 +64,7 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 		s.storedOn = append(s.storedOn, m.name)
 	}
 	f.published, f.record = s, &plan.Function{
-		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.footprint), WireBytes: int64(s.wireBytes),
+		Name: f.Name, Snapshot: s.id, Publishers: s.storedOn, ImageBytes: int64(s.memoryBytes), WireBytes: int64(s.wireBytes),
 		Quota: f.Quota, Minted: f.Quota, Idle: manifest.New(f.Name).Idle,
 	}
 	f.world.notifyAll()

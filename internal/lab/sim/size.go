@@ -11,19 +11,17 @@ import (
 type imageSize struct {
 	memoryBytes, wireBytes float64
 	packedBytes            float64 // of memoryBytes, those that travel compressed
-	footprint              float64 // on a node, which keeps compressed chunks to pass them on
 	chunks                 int
 	codeShare              float64 // of wireBytes; code is sent first
 }
 
 func (c *Costs) sizeOf(f scenario.Function) imageSize {
 	heap, rest := float64(f.HeapMB)*1e6, (c.OverheadMB+c.CodeMB)*1e6
-	s := imageSize{memoryBytes: heap + rest, packedBytes: rest, wireBytes: heap + rest*c.RestPacked, footprint: heap + rest + rest*c.RestPacked}
+	s := imageSize{memoryBytes: heap + rest, packedBytes: rest, wireBytes: heap + rest*c.RestPacked}
 	// Random bytes are in every chunk, and a chunk that would shrink by under an eighth stays raw.
 	if ratio := f.Incompressible + (1-f.Incompressible)*c.HeapPacked; ratio < 7.0/8 {
 		s.packedBytes += heap
 		s.wireBytes -= heap * (1 - ratio)
-		s.footprint += heap * ratio
 	}
 	s.chunks = int(math.Ceil(s.memoryBytes / chunked.ChunkSize))
 	s.codeShare = c.CodeMB * 1e6 * c.RestPacked / s.wireBytes
