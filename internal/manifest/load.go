@@ -92,6 +92,10 @@ func settingsOf(f *Function) settings {
 			"header": &f.Sample.Header,
 			"body":   &f.Sample.Body,
 		},
+
+		"secrets":              &f.Secrets,
+		"databases":            &f.Databases,
+		"database_connections": &f.DatabaseConnections,
 	}
 }
 

@@ -38,6 +38,10 @@ type Function struct {
 	Idempotent bool     `json:"idempotent,omitempty"` // a request that may have started can be run again
 	AllowHosts []string `json:"allow_hosts,omitempty"`
 
+	Secrets             []string `json:"secrets,omitempty"`              // that its instances may read
+	Databases           []string `json:"databases,omitempty"`            // secrets that hold PostgreSQL addresses; only nodes read them
+	DatabaseConnections int      `json:"database_connections,omitempty"` // the most from one node to each database
+
 	MaxBodyBytes     int64 `json:"max_body_bytes"`     // of any request or response, outbound ones too
 	DirtyBudgetBytes int64 `json:"dirty_budget_bytes"` // private memory a clone may gather before it is reborn
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"` // linear memory, the snapshot's included
@@ -68,6 +72,8 @@ func New(name string) Function {
 		DirtyBudgetBytes: 40 << 20,
 		MemoryLimitBytes: 2 << 30,
 		Sample:           Request{Method: http.MethodGet, Path: "/"},
+
+		DatabaseConnections: defaultDatabaseConnections,
 	}
 }
 
@@ -137,6 +143,7 @@ func (f Function) Validate() error {
 	for _, host := range f.AllowHosts {
 		require(hostPattern.MatchString(host), "allow_hosts", "%q is not a host; write api.example.com, *.example.com or 10.0.0.7:8080, in lower case", host)
 	}
+	f.validateSecrets(require)
 	require(methodPattern.MatchString(f.Sample.Method), "sample.method", "%q is not a method such as GET or POST", f.Sample.Method)
 	_, err := url.ParseRequestURI(f.Sample.Path)
 	require(err == nil && strings.HasPrefix(f.Sample.Path, "/"), "sample.path", "%q is not a path that starts with /", f.Sample.Path)

@@ -24,6 +24,7 @@ func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtim
 	if err != nil {
 		return nil, err
 	}
+	in.serves = true
 	stop := context.AfterFunc(ctx, func() { in.kill(context.Cause(ctx)) })
 	select {
 	case <-img.CodeReady():

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
@@ -32,11 +33,14 @@ type instance struct {
 	fn       manifest.Function
 	image    *image.Image // nil during a deploy
 	outbound *outbound.Pool
+	services *Services
+	serves   bool                          // its memory will never be captured, so it may know secrets
 	rebirth  atomic.Pointer[chan struct{}] // if the last request ended a life
 
 	// turn is held for a whole exchange with the process. It guards the
 	// connection and the fields below.
 	turn         sync.Mutex
+	sql          pgpool.Session
 	lives        int
 	base         uintptr // where linear memory is mapped
 	stopWatching func()  // for the current life's faults, if it has any
@@ -47,8 +51,9 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	if err != nil {
 		return nil, err
 	}
-	p.output.label("function", fn.Name, "instance", id)
+	p.output.label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
+	in.services, in.sql = &r.services, r.services.Databases.Session(&in.fn)
 	go in.supervise()
 	return in, nil
 }
@@ -133,6 +138,10 @@ func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, pay
 	if in.ctx.Err() != nil {
 		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
 	}
+	if order == wire.Capture && in.serves {
+		return nil, false, in.fail(runtime.ErrNotStarted, errors.New("it may know secrets, so it cannot become a snapshot"))
+	}
+	defer in.sql.End()                  // the guest runs only inside an exchange, so no transaction outlasts one
 	_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does Send
 	if err := in.conn.Send(order, payload, files...); err != nil {
 		return nil, false, in.fail(runtime.ErrNotStarted, err)
@@ -150,6 +159,10 @@ func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, pay
 			err = failure(report[:min(len(report), maxLineBytes)])
 		case kind == wire.Fetch && len(report) >= 4:
 			err = in.fetch(deadline, report)
+		case kind == wire.SQL && len(report) >= 4:
+			err = in.runSQL(deadline, report)
+		case kind == wire.Secret:
+			err = in.tellSecret(string(report))
 		case kind == wire.Faults && order == wire.Restore && len(report) == 8 && in.image != nil:
 			err = in.watch(uintptr(binary.LittleEndian.Uint64(report)))
 		default:
@@ -214,11 +227,7 @@ func (in *instance) fetch(deadline time.Time, call []byte) error {
 	}
 	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
-	response, err := in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, call[4:])
-	if err != nil {
-		return in.conn.Send(wire.FetchFailed, []byte(err.Error()))
-	}
-	return in.conn.Send(wire.Fetched, response)
+	return in.reply(in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, call[4:]))
 }
 
 // load gives the process its files. The state is zero for a cold start.

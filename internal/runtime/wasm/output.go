@@ -3,6 +3,7 @@ package wasm
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -11,6 +12,11 @@ import (
 const (
 	maxLineBytes      = 1024
 	maxLinesPerSecond = 50
+
+	// A shorter secret would blot out much, and be guessed from the blots.
+	minHiddenBytes = 6
+	maxHidden      = 256
+	hiddenMark     = "[secret]"
 )
 
 // An output turns what a process prints into log records, dropping what is too
@@ -18,6 +24,8 @@ const (
 type output struct {
 	mu          sync.Mutex
 	log         *slog.Logger
+	keep        func(line string) // may be nil
+	hidden      []string          // the lines of the secrets that the process was told
 	line        []byte
 	second      time.Time // when the lines now being counted began
 	lines       int
@@ -25,11 +33,39 @@ type output struct {
 	lastIsFatal bool
 }
 
-// label adds attributes to all later records.
-func (o *output) label(attributes ...any) {
+// label says whose all later lines are, and who else gets them.
+func (o *output) label(function, instance string, keep func(function, instance, line string)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.log = o.log.With(attributes...)
+	o.log = o.log.With("function", function, "instance", instance)
+	if keep != nil {
+		o.keep = func(line string) { keep(function, instance, line) }
+	}
+}
+
+// hide keeps a secret out of later lines, if it is printed as it is.
+func (o *output) hide(secret []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for part := range bytes.Lines(secret) {
+		part = bytes.TrimSpace(part)
+		if len(part) >= minHiddenBytes && !slices.Contains(o.hidden, string(part)) {
+			o.hidden = append(o.hidden[max(0, len(o.hidden)+1-maxHidden):], string(part))
+		}
+	}
+}
+
+func (o *output) redact(line string) string {
+	cut := len(line) == maxLineBytes
+	for _, secret := range o.hidden {
+		line = strings.ReplaceAll(line, secret, hiddenMark)
+		for n := min(len(secret), len(line)); cut && n > 0; n-- { // the cut may have gone through it
+			if start, ok := strings.CutSuffix(line, secret[:n]); ok {
+				line, cut = start+hiddenMark, false
+			}
+		}
+	}
+	return line
 }
 
 func (o *output) Write(text []byte) (int, error) {
@@ -39,7 +75,7 @@ func (o *output) Write(text []byte) (int, error) {
 		part, ended := bytes.CutSuffix(part, []byte("\n"))
 		o.line = append(o.line, part[:min(len(part), maxLineBytes-len(o.line))]...)
 		if ended && len(o.line) > 0 {
-			o.emit(string(o.line))
+			o.emit(o.redact(string(o.line)))
 			o.line = o.line[:0]
 		}
 	}
@@ -58,7 +94,13 @@ func (o *output) emit(line string) {
 	case o.lines <= maxLinesPerSecond:
 		o.log.Info("function output", "line", line)
 	case o.lines == maxLinesPerSecond+1:
-		o.log.Warn("function output is dropped for the rest of this second")
+		line = "function output is dropped for the rest of this second"
+		o.log.Warn(line)
+	default:
+		return
+	}
+	if o.keep != nil {
+		o.keep(line)
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/worker"
 	"github.com/forktree/forktree/internal/sandbox"
@@ -28,6 +29,14 @@ func RunWorkerIfAsked() { worker.RunIfAsked() }
 type Config struct {
 	Waiting int          // blank processes kept ready for Clone
 	Log     *slog.Logger // also gets what functions print
+	Services
+}
+
+// Services are what the node does for its functions. Any may be left out.
+type Services struct {
+	Secret    func(name string) ([]byte, error)
+	Databases *pgpool.Pools
+	Output    func(function, instance, line string) // must not block
 }
 
 var errClosed = errors.New("the runtime is closed")
@@ -35,6 +44,7 @@ var errClosed = errors.New("the runtime is closed")
 type wasmRuntime struct {
 	log      *slog.Logger
 	outbound *outbound.Pool
+	services Services
 	code     codeCache
 	waiting  chan *process // each keeper offers one
 
@@ -49,7 +59,7 @@ func New(config Config) (runtime.Runtime, error) {
 	if config.Waiting < 0 {
 		return nil, errors.New("the number of waiting processes cannot be negative")
 	}
-	r := &wasmRuntime{log: cmp.Or(config.Log, slog.Default()), outbound: outbound.NewPool(), waiting: make(chan *process)}
+	r := &wasmRuntime{log: cmp.Or(config.Log, slog.Default()), outbound: outbound.NewPool(), services: config.Services, waiting: make(chan *process)}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if !sandbox.HasLandlock() {
 		r.log.Warn("this kernel has no Landlock, so instances are confined by seccomp alone; add landlock to the lsm= boot parameter")

@@ -175,6 +175,7 @@ func (w *warmup) sample(in *instance, deadline time.Time) error {
 // tryClone proves that the capture restores, and sees which memory a new clone
 // needs first.
 func (w *warmup) tryClone(in *instance) error {
+	in.serves = true
 	if err := in.restore(w.code, w.memory, w.state); err != nil {
 		return err
 	}

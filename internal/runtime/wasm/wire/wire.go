@@ -1,6 +1,6 @@
 // Package wire is what a node and one of its worker processes say to each
 // other over a socket pair. The node sends one order at a time, and the worker
-// ends it with Done or Failed. In between, it may send Faults and Fetch.
+// ends it with Done or Failed. In between, it may send Faults, Fetch, Secret and SQL.
 package wire
 
 import (
@@ -28,7 +28,7 @@ const (
 	Invoke                  // a request; Done holds the response
 )
 
-// Reports, from the worker, and the node's replies to Fetch.
+// Reports, from the worker, and the node's replies to Fetch, Secret and SQL.
 const (
 	Done        Kind = iota + 16
 	DoneAndWorn      // like Done, and the instance is past its dirty budget
@@ -37,6 +37,8 @@ const (
 	Fetch            // a uint32 timeout in milliseconds (0 for none), then an outbound request
 	Fetched          // its response
 	FetchFailed      // why there is none
+	Secret           // a secret's name
+	SQL              // a timeout as for Fetch, then a call to a database
 )
 
 // Setup holds what stays the same for all of a worker's lives.

@@ -58,7 +58,9 @@ func (w *worker) defineHost() error {
 	return errors.Join(
 		w.define(hostModule, "take", "i", w.take),
 		w.define(hostModule, "respond", "ii", w.respond),
-		w.define(hostModule, "fetch", "iii:i", w.fetch),
+		w.define(hostModule, "fetch", "iii:i", w.asker(wire.Fetch)),
+		w.define(hostModule, "sql", "iii:i", w.asker(wire.SQL)),
+		w.define(hostModule, "secret", "ii:i", w.asker(wire.Secret)),
 	)
 }
 
@@ -78,8 +80,13 @@ func (w *worker) respond(args []uint64) (int32, error) {
 	return 0, err
 }
 
-// fetch returns the length of the response, or minus the length of an error.
-func (w *worker) fetch(args []uint64) (int32, error) {
+func (w *worker) asker(question wire.Kind) hostFunc {
+	return func(args []uint64) (int32, error) { return w.ask(question, args) }
+}
+
+// ask sends the node the bytes that args name, after the timeout if there is
+// one. It returns the length of the answer, or minus the length of an error.
+func (w *worker) ask(question wire.Kind, args []uint64) (int32, error) {
 	if args[1] > uint64(w.setup.MaxMessageBytes) {
 		w.input = []byte("the request is too long; raise max_body_kb in the manifest")
 		return -int32(len(w.input)), nil
@@ -88,7 +95,11 @@ func (w *worker) fetch(args []uint64) (int32, error) {
 	if err != nil {
 		return 0, err
 	}
-	if err := w.conn.Send(wire.Fetch, append(binary.LittleEndian.AppendUint32(nil, uint32(args[2])), request...)); err != nil {
+	var timeout []byte
+	if len(args) > 2 {
+		timeout = binary.LittleEndian.AppendUint32(nil, uint32(args[2]))
+	}
+	if err := w.conn.Send(question, append(timeout, request...)); err != nil {
 		return 0, err
 	}
 	var kind wire.Kind

@@ -1,0 +1,59 @@
+package wasm
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+// tellSecret answers a guest that asks for a secret.
+func (in *instance) tellSecret(name string) error {
+	if in.imageLost() {
+		return errImageLost
+	}
+	return in.reply(in.lookUpSecret(name))
+}
+
+func (in *instance) lookUpSecret(name string) ([]byte, error) {
+	switch {
+	case !slices.Contains(in.fn.Secrets, name):
+		return nil, fmt.Errorf("the secret %.100q is not allowed; add it to secrets in the manifest", name)
+	case !in.serves:
+		return nil, errors.New("a secret read now would be in the snapshot; read it in the handler, unless sdk.IsSample, or in sdk.AfterClone")
+	case in.services.Secret == nil:
+		return nil, errors.New("this node has no secrets")
+	}
+	value, err := in.services.Secret(name)
+	in.output.hide(value)
+	return value, err
+}
+
+// runSQL makes a call to a database for the guest, which waits for it.
+func (in *instance) runSQL(deadline time.Time, call []byte) error {
+	if in.imageLost() {
+		return errImageLost
+	}
+	if in.services.Databases == nil {
+		return in.reply(nil, errors.New("this node has no databases"))
+	}
+	left := time.Until(deadline)
+	timeout := left
+	if asked := time.Duration(binary.LittleEndian.Uint32(call)) * time.Millisecond; asked > 0 {
+		timeout = min(timeout, asked)
+	}
+	ctx, cancel := context.WithTimeout(in.ctx, timeout)
+	defer cancel()
+	return in.reply(in.sql.Do(ctx, left, call[4:]))
+}
+
+func (in *instance) reply(answer []byte, err error) error {
+	if err != nil {
+		return in.conn.Send(wire.FetchFailed, []byte(err.Error()))
+	}
+	return in.conn.Send(wire.Fetched, answer)
+}
