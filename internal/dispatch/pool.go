@@ -61,6 +61,7 @@ type Source struct {
 	Function manifest.Function
 	Snapshot snapshot.ID
 	Whole    bool
+	Missing  float64 // the share of it that is not in memory
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
 	Load func() error
@@ -125,6 +126,8 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	}
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
+	} else {
+		p.sizer.Missing = p.source.Missing
 	}
 	p.reconcile()
 }
@@ -136,6 +139,7 @@ type Status struct {
 	Rights, Limit        int
 	Leaving              int // the rights that a gift has set aside
 	Capacity             int
+	Speed                float64
 	Service, StartTime   time.Duration
 	Failure              string
 	Executed             uint64
@@ -150,7 +154,7 @@ func (p *Pool) Status() Status {
 		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
 		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len(),
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
-		Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
+		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(),
 	}
 	if time.Now().Before(p.forkAt) {
@@ -174,6 +178,9 @@ func (p *Pool) state() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len()}
 	if p.source != nil {
 		s.Limit = p.allowed()
+	}
+	if first := p.queue.Front(); first != nil {
+		s.Oldest = time.Since(first.Value.(*waiter).since)
 	}
 	if p.split() && p.nextIdle() < 0 {
 		s.Idle = 0

@@ -19,6 +19,7 @@ var (
 )
 
 type waiter struct {
+	since   time.Time
 	granted chan *instance // nil means ErrRecheck
 	place   *list.Element  // nil once it has left the queue
 }
@@ -104,7 +105,7 @@ func (p *Pool) acquire(startBy time.Time) (*instance, error) {
 		p.mu.Unlock()
 		return nil, ErrBusy
 	}
-	w := &waiter{granted: make(chan *instance, 1)}
+	w := &waiter{since: time.Now(), granted: make(chan *instance, 1)}
 	w.place = p.queue.PushBack(w)
 	p.reconcile()
 	p.mu.Unlock()

@@ -161,13 +161,13 @@ func (l *loop) syncImages() {
 
 func (l *loop) storedSource(f *function) *dispatch.Source {
 	manifest := f.record.Snapshot
-	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Load: func() error {
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Load: func() error {
 		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
 	}}
 }
 
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
-	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole}
+	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
 	switch {
 	case status.FromDisk:
 	case status.Lazy:
@@ -203,7 +203,7 @@ func (l *loop) observe() plan.Observation {
 		private += status.PrivateMemoryCeiling
 		seen.Functions = append(seen.Functions, plan.Local{
 			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
-			Serving: status.Serving, Slow: status.Slow, Ready: status.Ready, Live: status.Live,
+			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Live: status.Live,
 			Rights: status.Rights, Limit: status.Limit, Capacity: status.Capacity,
 			Service: status.Service, StartTime: status.StartTime,
 			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,

@@ -63,6 +63,7 @@ type Local struct {
 	Parents  []string // for each stripe, while Arriving
 	Serving  bool     // it can fork now, perhaps from an older snapshot
 	Slow     bool     // but its clones would wait for pages
+	Speed    float64  // of its clones then, from 0 to 1
 
 	Ready    int // instances
 	Live     int // with those starting and those on their way out

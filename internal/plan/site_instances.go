@@ -59,7 +59,7 @@ func (s *survey) assignInstances() {
 		}
 	}
 	if s.policy.Automatic {
-		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving && !n.Slow) })
+		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
 	}
 	if s.pins == nil {
@@ -92,13 +92,14 @@ func (s *survey) moveRights() {
 	if slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.target > n.Rights }) {
 		evenShare = 0 // an instance that is asked for comes before one that may be
 	}
+	fast := len(s.where((*surveyed).fast)) // they carry the load until the others' images are whole
 	accounts := make([]quota.Account, len(s.members))
 	byName := make(map[string]*surveyed, len(s.members))
 	for i, n := range s.members {
 		accounts[i] = quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
 		if n.equipped() {
 			accounts[i].Useful = n.room
-			accounts[i].Needed = min(n.room, max(n.target, evenShare))
+			accounts[i].Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
 		byName[n.name] = n
 	}

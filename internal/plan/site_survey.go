@@ -14,8 +14,6 @@ const (
 	few = 4
 	// unknownService stands in until some node has timed the function.
 	unknownService = 3 * time.Millisecond
-	// slowWorth is what an instance that waits for pages counts for.
-	slowWorth = 0.2
 	// sustainedRate, kept up for sustainedFor, earns a site its own copy even
 	// though it would not keep one instance busy.
 	sustainedRate = 5 // requests a second
@@ -85,9 +83,11 @@ func (n *surveyed) complete() bool  { return n.current && n.Copy >= Stored }
 // equipped says that the node can fork, or will when its image is there.
 func (n *surveyed) equipped() bool { return n.Serving || n.receiving() }
 
+func (n *surveyed) fast() bool { return n.Serving && !n.Slow }
+
 func (n *surveyed) worth() float64 {
 	if n.Slow {
-		return slowWorth
+		return n.Speed
 	}
 	return 1
 }

@@ -67,6 +67,17 @@ func (img *image) has(stripe, stripes int) float64 {
 	return slices.Min(img.have)
 }
 
+func (img *image) missing() float64 {
+	missing := 0.0
+	for _, have := range img.have {
+		missing += (1 - have) / float64(len(img.have))
+	}
+	if img.whole {
+		return 0
+	}
+	return missing
+}
+
 func (img *image) startable() bool {
 	return img.whole || img.lazy && slices.Min(img.have) >= img.snapshot.codeShare
 }

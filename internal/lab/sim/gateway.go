@@ -45,7 +45,7 @@ type visit struct {
 	ended  bool
 	due    time.Duration // for the answer to leave; the budget, until it arrives
 
-	startBy time.Duration // while it is queued
+	queuedAt, startBy time.Duration // while it is queued
 
 	// While it is forwarded.
 	call   *conn

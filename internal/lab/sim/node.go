@@ -176,14 +176,14 @@ func (n *node) syncImages() {
 		var from forkSource
 		d.copy = plan.None
 		if n.stores(d.newest) {
-			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true}
+			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, missing: 1}
 		}
 		if img := n.image(d.newest); img != nil {
 			if d.copy = max(d.copy, plan.Arriving); img.whole {
 				d.copy = plan.Whole
 			}
 			if img.startable() {
-				from = forkSource{snapshot: d.newest, whole: img.whole, mode: img.forkMode()}
+				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode()}
 			}
 		}
 		d.setSource(from)
@@ -202,7 +202,7 @@ func (n *node) observe() plan.Observation {
 		serving := d.source.snapshot != nil
 		seen.Functions[i] = plan.Local{
 			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
-			Serving: serving, Slow: serving && !d.source.whole, Ready: d.ready, Live: len(d.instances),
+			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Live: len(d.instances),
 			Rights: d.purse.Held(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites,

@@ -50,6 +50,7 @@ type deployment struct {
 type forkSource struct {
 	snapshot      *snapshot
 	whole, onDisk bool
+	missing       float64
 	mode          string
 }
 
@@ -61,6 +62,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
+	d.sizer.Missing = d.source.missing
 	d.reconcile()
 }
 
@@ -88,6 +90,9 @@ func (d *deployment) state() pool.State {
 	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue)}
 	if d.source.snapshot != nil {
 		s.Limit = d.allowed()
+	}
+	if len(d.queue) > 0 {
+		s.Oldest = d.now - d.queue[0].queuedAt
 	}
 	return s
 }
@@ -138,7 +143,7 @@ func (d *deployment) enqueue(v *visit) {
 		v.end(queuedOut)
 		return
 	}
-	d.queue = append(d.queue, v)
+	v.queuedAt, d.queue = d.now, append(d.queue, v)
 	d.sweepBy(v.startBy)
 	d.reconcile()
 }

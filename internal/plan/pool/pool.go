@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -18,6 +19,8 @@ const (
 	slowStart = 100 * time.Millisecond
 	// firstGuess stands in for the service time until a request has been timed.
 	firstGuess = 5 * time.Millisecond
+	// firstStall stands in for a request's page faults until one has been timed.
+	firstStall = 50 * time.Millisecond
 )
 
 // Never is the wait on a node that has no instance and cannot start one.
@@ -27,6 +30,7 @@ const Never = time.Hour
 type State struct {
 	Ready, Idle, Starting int
 	Queued                int
+	Oldest                time.Duration // how long the first in the queue has waited
 	// Limit is the most instances that rights and room allow; 0 without an image.
 	Limit int
 }
@@ -34,10 +38,12 @@ type State struct {
 // A Sizer is told the planner's target and the timings, and answers the rest.
 type Sizer struct {
 	Target    int
-	Automatic bool // forks for its own queue, beyond Target
+	Automatic bool    // forks for its own queue, beyond Target
+	Missing   float64 // the share of the image that has not arrived
 
 	service time.Duration // of requests on a whole image
-	pace    time.Duration // of the latest requests, page faults included
+	pace    time.Duration // the same, of the last few
+	stall   time.Duration // what page faults would add with all of the image missing
 	start   time.Duration
 	served  int
 
@@ -47,14 +53,18 @@ type Sizer struct {
 
 // Served records how long a request held its instance.
 func (s *Sizer) Served(took time.Duration, wholeImage bool) {
+	if !wholeImage {
+		if s.Missing > 0 {
+			stall := float64(max(0, took-s.Pace())) / max(s.Missing, 0.1)
+			s.stall = (2*cmp.Or(s.stall, firstStall) + time.Duration(stall)) / 3
+		}
+		return
+	}
 	if s.pace == 0 {
 		s.pace = took
 	}
 	// One stall of the machine says little about the next request.
 	s.pace += (min(took, 4*s.pace) - s.pace) / 16
-	if !wholeImage {
-		return
-	}
 	s.served = min(s.served+1, 256)
 	if s.served > 1 {
 		took = min(took, 8*s.service)
@@ -68,7 +78,7 @@ func (s *Sizer) Started(took, sample time.Duration, wholeImage bool) {
 	if wholeImage {
 		s.start += (took - s.start) / 2
 	} else {
-		s.pace = max(s.pace, sample/4)
+		s.stall = max(s.stall, firstStall, sample)
 	}
 }
 
@@ -80,7 +90,15 @@ func (s *Sizer) Service() time.Duration {
 	return s.service
 }
 
-// Pace is the time that the next request is expected to take.
+// faults is how long the next request is expected to wait for pages.
+func (s *Sizer) faults() time.Duration {
+	return time.Duration(s.Missing * float64(cmp.Or(s.stall, firstStall)))
+}
+
+// Speed is what an instance here gets done, as a share of one that has all its pages.
+func (s *Sizer) Speed() float64 { return float64(s.Pace()) / float64(s.Pace()+s.faults()) }
+
+// Pace is the time that the next request is expected to take, page faults aside.
 func (s *Sizer) Pace() time.Duration {
 	if s.pace == 0 {
 		return firstGuess
@@ -103,7 +121,7 @@ func (s *Sizer) Capacity(state State) int {
 func (s *Sizer) Want(now time.Duration, state State) int {
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
-		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()) / float64(tolerance)))
+		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))
 		want = max(want, min(drain, state.Ready+state.Queued))
 	}
 	if want = min(want, state.Limit); want >= s.kept || now >= s.keptUntil {
@@ -112,12 +130,13 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	return min(s.kept, state.Limit)
 }
 
-// Wait is how long a request that joined the queue now would wait.
+// Wait is how long a request that came now would wait, for an instance and then
+// for its pages. A lazy clone thus gets only what would wait longer elsewhere.
 func (s *Sizer) Wait(state State) time.Duration {
 	if state.Idle > 0 {
-		return 0
+		return s.faults()
 	}
-	work := time.Duration(state.Queued+1) * s.Pace()
+	work := time.Duration(state.Queued+1) * (s.Pace() + s.faults())
 	wait := Never
 	if state.Ready > 0 {
 		wait = work / time.Duration(state.Ready)
@@ -125,5 +144,6 @@ func (s *Sizer) Wait(state State) time.Duration {
 	if capacity := s.Capacity(state); capacity > state.Ready {
 		wait = min(wait, tolerance+s.start+max(0, work/time.Duration(capacity)-s.Pace()))
 	}
-	return wait
+	// Whatever the estimate misses shows in how long the queue has really stood.
+	return max(wait, state.Oldest) + s.faults()
 }
