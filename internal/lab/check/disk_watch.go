@@ -83,8 +83,10 @@ func (w *diskWatch) hold(node, id, path string) error {
 		return err
 	}
 	// The change time is that of the rename or the last write, whichever came
-	// later. It dates the copy far better than this scan does.
-	from := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+	// later. It dates the copy far better than this scan does. Going by its
+	// age gives the time a monotonic reading, as the checker's others have.
+	now := time.Now()
+	from := now.Add(time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()).Sub(now))
 	f := &storedFile{Copy: Copy{Node: node, Snapshot: id, From: from}, file: file, info: info}
 	w.all, w.present[path] = append(w.all, f), f
 	return nil

@@ -144,6 +144,9 @@ func (m *machine) steadyHistory(h *check.History) {
 		p := &h.Processes[i]
 		steady(&p.After, &p.FirstSeen, &p.LastSeen, &p.Before)
 	}
+	for i := range h.Copies {
+		steady(&h.Copies[i].From, &h.Copies[i].Until)
+	}
 	for i := range h.Reads {
 		steady(&h.Reads[i].Began, &h.Reads[i].Ended)
 	}
