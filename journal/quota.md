@@ -1,0 +1,37 @@
+# Keeping the quota
+
+**Problem.** 800 nodes fork without asking, in milliseconds, through partitions and restarts, and the total must never
+pass the quota.
+
+| Option | Why not |
+|---|---|
+| Ask a counter before each fork | a round trip between sites, and etcd, on every fork |
+| Leases that expire | trusts clocks, and a frozen node's instances are still there after its lease |
+| Pass rights from node to node in messages | a node that restarts with an empty disk no longer knows what it held or gave |
+| **Rights in a ledger, spent locally** | moving them needs etcd, and a dead node strands its own |
+
+These were weighed, not measured: the first three break a promise or the rule that etcd is off the path.
+
+**How it works.** A right is permission to run one process. Rights lie in parcels, which are keys in etcd under their
+owner's name. Only the owner spends a parcel, in one transaction that deletes it and writes new ones with the same sum.
+So there is no shared counter to contend for, and no read before the write. A node stops counting rights before it sends
+the transaction, and counts them again only on a definite failure. An instance holds its right from before its process
+exists until it has been reaped. `TestPursesNeverExceedTheQuota` runs this against late views and random timing.
+
+**Where rights go.** To running instances, then to the forecast, then to fill the room of nodes that hold the image, and
+the rest evenly. All rights are handed out ahead, so with etcd down the whole quota is still usable: requests spill to
+wherever the rights are. The lead plans images for both cases, rights moving and rights stuck.
+
+## What we found
+
+- **An outage could have frozen most of the quota.** Rights on their way are unusable until the ledger answers. At the
+  start of a ramp most idle nodes are told to give. So a node first checks that the ledger is up, and only then sets
+  rights aside.
+- **A restart could race its own last gift.** The old process's transaction may still be in flight while the new one
+  reads its parcels and uses them. The catalog now fences off earlier processes of a node when it opens.
+- **Even shares starved real need.** Rights were kept for forecast shares while a neighbour had a target it could not
+  meet, and a hold near the quota stopped short in 18% of the simulator's random schedules. What is asked for now comes
+  before what may be.
+- **A hold chased the rights.** Just after a deploy all rights are on one node. `scale 12` put its instances there,
+  and again where the rights went next, and 18 ran. Holds are now divided by room and stay where they run; they go to
+  where the rights are only when those have failed to move for a second.

@@ -1,0 +1,26 @@
+# Where a request goes
+
+**Problem.** The busiest of 40 sites gets a sixth of the on-sale and has room for a third of that. A request takes 3 ms;
+a planner's news is 25 ms old, and the lead's 100 ms.
+
+**Plans give weights, replies give waits.** A request stays at its node if the wait is no longer than its own run.
+Otherwise the node draws two peers by the planner's weights and takes the one that last quoted the shorter wait. Every
+reply carries a quote. A node that has gone silent gets dearer with each request sent to it, long before it is declared dead.
+
+**Exports do not queue first.** Comparing waits plus round trips would fill the busy site's queues to 20-60 ms for all its
+buyers. So the planner says what share of the overflow the site cannot take, and that share leaves at once. The lead
+matches excess to spare room, nearest first, and lets the smallest excess choose first. Sites that will be needed are
+listed early with no weight, so that connections are open by then.
+
+**Refusing and parking.** A request is refused at once unless some queue can start it in two thirds of its deadline.
+But while an image is on its way, one that has nowhere to go waits at its node until its time is nearly up: capacity
+appears all at once, and the last 200 ms of buyers are then still in time.
+
+These were reasoned and then checked in the simulator, not built each way. At the peak of `onsale-800` the median was
+3.45 ms for a 3 ms function, and the p99 24 ms, which is the round trip of the requests that must change site.
+
+**Found on real machines:** estimates of the wait can be badly wrong while a machine is short of CPU or pages. The wait
+is now never taken to be less than the time that the first request in the queue has really stood there.
+
+**Left alone:** when a few holders face forty sites at once, each entry node learns by itself that they are full, and
+about one futile hand-over is made for each request until images arrive.
