@@ -64,8 +64,13 @@ func (s *survey) assignInstances() {
 	}
 	if s.pins == nil {
 		raise(s.plan.Outlook.Floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
+		// The site may have rights enough, but on other nodes, and no ledger to move them.
+		if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
+			s.floorMetAt = s.now
+		}
+		stuck := s.now > max(s.floorMetAt, s.since)+2*rightsPatience
 		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
-			if s.starved() {
+			if s.starved() || stuck {
 				return n.Limit
 			}
 			return n.room

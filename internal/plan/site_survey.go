@@ -33,6 +33,7 @@ type siteFunction struct {
 	doors        []string
 	doorsUntil   time.Duration
 	starvedSince time.Duration
+	floorMetAt   time.Duration
 	rebalanceAt  time.Duration
 
 	scaleOut   *ScaleOut

@@ -9,6 +9,8 @@ package route
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan/pool"
 )
 
 // A Table is a planner's advice on where a node's overflow should go. It is
@@ -140,10 +142,12 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	if q.Wait <= affordable {
 		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2
 	}
+	alone := true // no other node is answering
 	consider := func(c Choice, handicap time.Duration) {
 		if c.Node == "" {
 			return
 		}
+		alone = false
 		wait := r.estimate(now, c.Node, q.Service)
 		if wait+c.RoundTrip <= affordable && wait+handicap < bestCost {
 			best, bestCost = c, wait+handicap
@@ -165,7 +169,9 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 		consider(c, c.RoundTrip)
 		consider(r.drawPeer(), 0)
 	}
-	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting()) {
+	// A node with no instance is not overloaded, and its peers' silence may be a hiccup.
+	stranded := alone && q.Wait >= pool.Never
+	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting() || stranded) {
 		best.Verdict = Park
 	}
 	return best
