@@ -27,6 +27,10 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if err != nil {
 		return err
 	}
+	if err := s.checkSecrets(fn); err != nil {
+		return err
+	}
+	_, known := s.config.Catalog.View().Functions[fn.Name]
 	if err := s.deploys.enter("deploys"); err != nil {
 		return err
 	}
@@ -38,7 +42,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if published.Generation == 1 {
+	if !known {
 		s.awaitGateways(ctx, fn.Name)
 	}
 	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})

@@ -19,6 +19,16 @@ const (
 
 // fanOut asks each member, and returns the answers in the members' order.
 func fanOut[T any](ctx context.Context, s *Server, members []catalog.Member, ask func(context.Context, apiv1.NodeServiceClient) (T, error)) ([]T, []*apiv1.Unreachable) {
+	return askEach(ctx, members, func(ctx context.Context, node string) (T, error) {
+		if node == s.config.Name {
+			return ask(ctx, s)
+		}
+		return ask(ctx, s.config.Peers.node(node))
+	})
+}
+
+// askEach is fanOut for any service.
+func askEach[T any](ctx context.Context, members []catalog.Member, ask func(ctx context.Context, node string) (T, error)) ([]T, []*apiv1.Unreachable) {
 	ctx, cancel := context.WithTimeout(ctx, fanOutPatience)
 	defer cancel()
 	results, errs := make([]T, len(members)), make([]error, len(members))
@@ -28,11 +38,7 @@ func fanOut[T any](ctx context.Context, s *Server, members []catalog.Member, ask
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, nodePatience)
 			defer cancel()
-			var node apiv1.NodeServiceClient = s
-			if member.Name != s.config.Name {
-				node = s.config.Peers.node(member.Name)
-			}
-			results[i], errs[i] = ask(ctx, node)
+			results[i], errs[i] = ask(ctx, member.Name)
 			return nil
 		})
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/publish"
 )
 
@@ -30,6 +32,8 @@ type Config struct {
 	Catalog    *catalog.Catalog
 	Depot      *depot.Depot
 	Events     *event.Log
+	Output     *output.Log
+	Sealer     identity.Sealer
 	Publisher  *publish.Publisher
 	Peers      *Peers
 	// Token is the API token that the control port demands.
@@ -56,6 +60,7 @@ func (s *Server) Control() http.Handler {
 	private := http.NewServeMux()
 	private.Handle(apiv1.NewFleetServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
 	private.Handle(apiv1.NewReleaseServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
+	private.Handle(apiv1.NewAuthorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
@@ -78,6 +83,7 @@ func (s *Server) Control() http.Handler {
 func (s *Server) Peer() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(apiv1.NewFollowServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	return mux
 }

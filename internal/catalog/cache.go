@@ -30,6 +30,7 @@ type cache struct {
 	members       table[Member]
 	functions     table[Function]
 	scaleOuts     table[ScaleOut]
+	secrets       table[Secret]
 	last          View // its unchanged parts are reused
 }
 
@@ -55,6 +56,7 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 		rights:    section{prefix: rightsPrefix(node), records: map[string]*mvccpb.KeyValue{}},
 		members:   table[Member]{rows: map[string]Member{}},
 		functions: table[Function]{rows: map[string]Function{}, dirty: true},
+		secrets:   table[Secret]{rows: map[string]Secret{}},
 		scaleOuts: table[ScaleOut]{rows: map[string]ScaleOut{}, dirty: true},
 	}
 }
@@ -124,6 +126,8 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 		err = c.functions.set(name, record, decodeFunction)
 	} else if id, ok := strings.CutPrefix(key, scaleOutsPrefix); ok {
 		err = c.setScaleOut(id, record)
+	} else if name, ok := strings.CutPrefix(key, secretsPrefix); ok {
+		err = c.secrets.set(name, record, decodeJSON[Secret])
 	}
 	if err != nil {
 		c.log.Error("ignoring an unreadable catalog record", "key", key, "err", err)
@@ -187,12 +191,15 @@ func (c *cache) build() *View {
 		view.Members = slices.SortedFunc(maps.Values(c.members.rows), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
 	}
 	if c.functions.dirty {
-		view.Functions = maps.Clone(c.functions.rows)
+		view.Functions, view.Deleted = splitDeleted(c.functions.rows)
 	}
 	if c.scaleOuts.dirty {
 		view.ScaleOuts = maps.Clone(c.scaleOuts.rows)
 	}
-	c.members.dirty, c.functions.dirty, c.scaleOuts.dirty = false, false, false
+	if c.secrets.dirty {
+		view.Secrets = maps.Clone(c.secrets.rows)
+	}
+	c.members.dirty, c.functions.dirty, c.scaleOuts.dirty, c.secrets.dirty = false, false, false, false
 	view.Parcels = decodeParcels(slices.Collect(maps.Values(c.rights.records)))
 	c.last = view
 	c.built.Store(&view)

@@ -36,7 +36,9 @@ func (c *Catalog) FenceCopies(ctx context.Context) ([]Function, error) {
 		if err != nil {
 			return nil, err
 		}
-		functions = append(functions, f)
+		if !f.Deleted {
+			functions = append(functions, f)
+		}
 	}
 	return functions, nil
 }

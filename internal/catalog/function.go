@@ -41,6 +41,9 @@ type Function struct {
 	Canary  Canary            `json:"canary,omitzero"`  // zero unless the traffic is split
 	Former  int64             `json:"former,omitempty"` // the revision that was the main one before
 	Windows []calendar.Window `json:"windows,omitempty"`
+
+	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
+	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
 }
 
 // A Publication is a revision other than the main one.
@@ -69,19 +72,24 @@ func putFunction(key string, f Function) clientv3.Op {
 
 func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 	decoded, err := decodeJSON[functionRecord](record)
-	if err == nil {
+	if err == nil && !decoded.Deleted {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
 	}
 	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
 	return decoded.Function, err
 }
 
+// function returns a deleted function's record along with ErrNotFound.
 func (r *reading) function(name string) (Function, error) {
 	record := r.get(functionKey(name))
 	if record == nil {
 		return Function{}, fmt.Errorf("function %s: %w", name, ErrNotFound)
 	}
-	return decodeFunction(record)
+	f, err := decodeFunction(record)
+	if f.Deleted {
+		err = fmt.Errorf("function %s: %w", name, ErrNotFound)
+	}
+	return f, err
 }
 
 // Publish makes a snapshot the function's current one, in one transaction, and
@@ -129,6 +137,11 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		old, err := r.function(spec.Name)
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, err
+		}
+		if old.Deleted {
+			if old, err = old.revive(spec.Quota); err != nil {
+				return nil, err
+			}
 		}
 		if next = old; old.Generation > 0 && old.Snapshot.ID() == m.ID() && encode(old.Spec) == encode(spec) && slices.Equal(old.Stored, stored) {
 			return nil, nil

@@ -14,6 +14,7 @@ import (
 //	fleet/members/<node>           Member
 //	fleet/functions/<function>     functionRecord
 //	fleet/scaleouts/<id>           ScaleOut
+//	fleet/secrets/<name>           Secret
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>
 //	receipts/<node>/<id>           marks a write that must happen only once
@@ -26,6 +27,7 @@ const (
 	membersPrefix   = fleetPrefix + "members/"
 	functionsPrefix = fleetPrefix + "functions/"
 	scaleOutsPrefix = fleetPrefix + "scaleouts/"
+	secretsPrefix   = fleetPrefix + "secrets/"
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
 )

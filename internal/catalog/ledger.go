@@ -195,7 +195,7 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 
 func (t transfer) burn(r *reading, count int) (clientv3.Op, error) {
 	f, err := r.function(t.Function)
-	if err != nil {
+	if err != nil && !f.Deleted {
 		return clientv3.Op{}, err
 	}
 	if excess := f.Minted - f.Spec.Quota; count > excess {

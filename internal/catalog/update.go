@@ -108,19 +108,8 @@ func (c *Catalog) update(ctx context.Context, keys []string, decide decision) (r
 // waits for View to show the outcome, unless ctx ends first.
 func (c *Catalog) updateFleet(ctx context.Context, keys []string, decide decision) error {
 	revision, err := c.update(ctx, keys, decide)
-	for {
-		reached, stale := c.cache.revision(&c.cache.fleet)
-		if reached >= revision {
-			return err
-		}
-		select {
-		case <-stale:
-		case <-ctx.Done():
-			return err
-		case <-c.Done():
-			return err
-		}
-	}
+	_ = c.AwaitFleet(ctx, revision) // the outcome stands, whether View shows it or not
+	return err
 }
 
 // lastFleetChange returns a revision that the fleet's watch is sure to reach.

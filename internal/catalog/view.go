@@ -9,9 +9,11 @@ type View struct {
 	// Members is sorted by name. It is the very same slice, so that
 	// &Members[0] is the same address, for as long as membership is unchanged.
 	Members   []Member
-	Functions map[string]Function // by name
-	ScaleOuts map[string]ScaleOut // by ID
-	Parcels   []Parcel            // this node's own, sorted by function and ID
+	Functions map[string]Function  // by name
+	ScaleOuts map[string]ScaleOut  // by ID
+	Deleted   map[string]Tombstone // by name
+	Secrets   map[string]Secret    // by name
+	Parcels   []Parcel             // this node's own, sorted by function and ID
 
 	stale chan struct{}
 }

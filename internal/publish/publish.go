@@ -103,6 +103,13 @@ func (p *Publisher) Run(ctx context.Context) {
 			}
 		}
 	})
+	loops.Go(func() {
+		for sleep(ctx, p.timing.tick) {
+			if err := p.purge(ctx); err != nil {
+				p.config.Log.Debug("a deleted function's stored copies stay for now", "err", err)
+			}
+		}
+	})
 	loops.Wait()
 }
 

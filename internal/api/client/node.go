@@ -17,6 +17,7 @@ type Node struct {
 	apiv1.FleetServiceClient
 	apiv1.NodeServiceClient
 	apiv1.ReleaseServiceClient
+	apiv1.AuthorServiceClient
 }
 
 // NewNode returns a client of the control port at url. Over https it accepts
@@ -27,6 +28,7 @@ func NewNode(url, apiToken string) *Node {
 		URL:                  url,
 		FleetServiceClient:   apiv1.NewFleetServiceClient(httpClient, url),
 		NodeServiceClient:    apiv1.NewNodeServiceClient(httpClient, url),
+		AuthorServiceClient:  apiv1.NewAuthorServiceClient(httpClient, url),
 		ReleaseServiceClient: apiv1.NewReleaseServiceClient(httpClient, url),
 	}
 }

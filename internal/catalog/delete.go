@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A Tombstone is what stays of a deleted function, for good.
+//
+// Deleting lowers the quota to zero, and takes no right from anyone: a node that
+// is cut off may still be running instances on its own. Each node burns its
+// rights once its instances are gone. Those that are left count against the
+// quota of the next function of that name.
+type Tombstone struct {
+	Minted    int
+	Snapshots []snapshot.ID // that it had; their stored copies can go
+}
+
+// ErrRightsLeft refuses a new function whose quota the instances of a deleted
+// one of the same name could exceed.
+var ErrRightsLeft = errors.New("the deleted function of this name may still have instances")
+
+// Delete ends a function. Deleting it again changes nothing.
+func (c *Catalog) Delete(ctx context.Context, name string) error {
+	if err := checkSegment("a function's name", name); err != nil {
+		return err
+	}
+	// The receipt keeps a repeat from deleting a function that was deployed since.
+	key, id := functionKey(name), newID()
+	receipt := receiptsPrefix(c.self.Name) + id
+	defer c.wroteReceipt()
+	return c.updateFleet(ctx, []string{key, receipt}, func(r *reading) ([]clientv3.Op, error) {
+		f, err := r.function(name)
+		if r.get(receipt) != nil || f.Deleted {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		remains := Function{Deleted: true, Spec: manifest.Function{Name: name}, Generation: f.Generation, Minted: f.Minted, Deletions: f.Deletions + 1}
+		for _, p := range f.History() {
+			remains.Previous = append(remains.Previous, Publication{Snapshot: p.Snapshot, Generation: p.Generation})
+		}
+		writes := []clientv3.Op{putFunction(key, remains), put(receipt, true)}
+		if release, held := releaseOf(c.View(), name, id); held {
+			writes = append(writes, put(scaleOutKey(id), release))
+		}
+		return writes, nil
+	})
+}
+
+// releaseOf returns a request for no instances that outranks the function's
+// holds, so that none of them applies to a later function of the same name.
+func releaseOf(view *View, function, id string) (release ScaleOut, held bool) {
+	now := time.Now()
+	release = ScaleOut{ID: id, Function: function, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady}}
+	for _, s := range view.ScaleOuts {
+		if s.Function != function {
+			continue
+		}
+		if held = true; !s.Created.Before(release.Created) {
+			release.Created = s.Created.Add(1)
+		}
+	}
+	return release, held
+}
+
+// revive prepares a deleted function's record for a publish. It keeps only the counts.
+func (f Function) revive(quota int) (Function, error) {
+	if f.Minted > quota {
+		return f, fmt.Errorf("%w: nodes have yet to give up %d of its rights, more than the new quota of %d; "+
+			"`forktree status` names any that are down, to bring back or remove", ErrRightsLeft, f.Minted, quota)
+	}
+	return Function{Generation: f.Generation, Minted: f.Minted, Deletions: f.Deletions}, nil
+}
+
+// splitDeleted sorts the records into functions and tombstones.
+func splitDeleted(records map[string]Function) (map[string]Function, map[string]Tombstone) {
+	functions, deleted := make(map[string]Function, len(records)), map[string]Tombstone{}
+	for name, f := range records {
+		if !f.Deleted {
+			functions[name] = f
+			continue
+		}
+		tombstone := Tombstone{Minted: f.Minted}
+		for _, p := range f.Previous {
+			tombstone.Snapshots = append(tombstone.Snapshots, p.Snapshot)
+		}
+		deleted[name] = tombstone
+	}
+	return functions, deleted
+}
