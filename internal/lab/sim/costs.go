@@ -94,11 +94,11 @@ func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
 		Cores: 8, CrowdedWake: 1200 * us,
-		GatewayCPU: 165 * us, ForwardCPU: 100 * us, InstanceCPU: 555 * us, GeneratorCPU: 61 * us,
+		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 422 * us, GeneratorCPU: 62 * us,
 		HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
 		Fork: 4 * ms, Waiting: 2, Spawn: 7 * ms, ForkCPU: 8 * ms, Exit: 3 * ms, PrivateMB: 42,
 		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,
-		SendMB: 857 * us, ReceiveMB: 1446 * us, UnpackMB: 354 * us, FillMB: 1286 * us, FetchThreads: 8,
+		SendMB: 763 * us, ReceiveMB: 1287 * us, UnpackMB: 315 * us, FillMB: 1145 * us, FetchThreads: 8,
 		HotChunks: 60, Fault: 260 * us,
 		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6, StandingQueue: 1300 * us,
 		NoteBytes: 600, NoteCPU: 30 * us,

@@ -22,6 +22,7 @@ type instance struct {
 	wholeAtBirth bool
 
 	ready, killed bool
+	held          bool // ready, but waiting for the rest of its revision
 	retiredFor    string
 	frozen        bool
 	overdue       bool // its next step came while it was frozen
@@ -179,7 +180,12 @@ func (in *instance) admit(sample time.Duration) {
 	in.ready = true
 	d.starting, d.ready, d.backoff, d.forkedFor = d.starting-1, d.ready+1, 0, in.snapshot
 	d.sizer.Started(took, sample, in.wholeAtBirth)
-	d.release(in)
+	if in.held = d.mustWait(in); in.held {
+		d.releasing = true
+		d.reconcile()
+	} else {
+		d.release(in)
+	}
 	d.stir()
 }
 

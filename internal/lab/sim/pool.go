@@ -40,6 +40,7 @@ type deployment struct {
 	forkedFor       *snapshot
 	instances, idle []*instance
 	ready, starting int
+	releasing       bool // its instances may be of more than one snapshot
 	queue           []*visit
 	sweepAt         time.Duration // no queued request's time is up before this
 	failure         string
@@ -59,6 +60,7 @@ func (d *deployment) setSource(from forkSource) {
 	if stillRuns := old.whole && old.snapshot != d.newest && d.ready > 0; !stillRuns || from.whole {
 		d.source = from
 	}
+	d.releasing = d.releasing || d.source.snapshot != old.snapshot
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
@@ -102,16 +104,15 @@ func (d *deployment) wait() time.Duration { return d.sizer.Wait(d.state()) }
 // reconcile forks or retires towards the wanted count.
 func (d *deployment) reconcile() {
 	want := d.sizer.Want(d.now, d.state())
+	if d.mixed() {
+		d.reconcileMix(want)
+		return
+	}
 	for d.ready > want && len(d.idle) > 0 {
 		d.idle[0].retire("no longer needed")
 	}
 	if d.source.snapshot == nil {
 		return
-	}
-	if len(d.retired) > 0 && d.source.whole && d.ready == len(d.instances) {
-		if at := slices.IndexFunc(d.instances, func(in *instance) bool { return in.snapshot != d.source.snapshot }); at >= 0 {
-			d.instances[at].retire("a newer snapshot was published")
-		}
 	}
 	if want > d.ready+d.starting && d.source.onDisk {
 		if err := d.loadLazily(d.source.snapshot); err != nil {
@@ -146,6 +147,12 @@ func (d *deployment) enqueue(v *visit) {
 	v.queuedAt, d.queue = d.now, append(d.queue, v)
 	d.sweepBy(v.startBy)
 	d.reconcile()
+}
+
+func (d *deployment) dequeue() *visit {
+	v := d.queue[0]
+	d.queue[0], d.queue = nil, d.queue[1:]
+	return v
 }
 
 func (d *deployment) sweepBy(at time.Duration) {
@@ -194,9 +201,7 @@ func (d *deployment) release(in *instance) {
 	case in.retiredFor != "":
 		in.kill()
 	case len(d.queue) > 0 && d.ready <= d.purse.Usable():
-		v := d.queue[0]
-		d.queue[0], d.queue = nil, d.queue[1:]
-		in.begin(v)
+		in.begin(d.dequeue())
 		return
 	default:
 		d.idle = append(d.idle, in)

@@ -1,0 +1,95 @@
+# The simulator
+
+One machine holds about 32 real nodes, and the design is for 800 to 4,000. `forktree sim` plays the same scenarios on a
+modelled fleet and writes the same report. All figures are from one 32-core VM, shared with other work.
+
+## What is real and what is modelled
+
+Every decision is the product's code: a `plan.Agent` on each node, `route.Router`, `pool.Sizer`, `quota.Purse` and
+`source.Machine`. What carries decisions out uses goroutines, sockets and clocks, so `internal/lab/sim` has a model of
+each part, in a file that names the package it mirrors. **A change to the logic of `node`, `dispatch`, `gateway`, `mesh`,
+`depot` or `link` must be repeated there.** Nothing enforces that but the comparison below.
+
+- **Requests** are simulated one by one, since queues, spill and refusals are where sales are lost.
+- **Images** are fluid. Every 2 ms the streams share links and cores max-min fairly, within their TCP windows, and a
+  child gets no more of a stripe than its parent has. One event for each chunk would be 8 million for a burst of 800.
+- **A page fault** picks a place in the image. If that has not arrived it costs a trip up the chain of lazy links.
+- **The ledger** commits while its leader has a quorum, and takes 1.5 s to replace a leader.
+
+Left out: packet loss, disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
+keys, splits of traffic, and the bytes of a publish, which is only a delay. So "published twice" is not checked here.
+
+`onsale-800` (7.7 million requests) takes 22 s, and `onsale-4000` (38.5 million) took 3 min 53 s, on one core. The
+profile is flat and looks like cache misses. Reusing finished requests took the first from 26 s.
+
+## Costs
+
+`sim.Costs` holds all that is assumed. Each run writes them to `costs.yaml`, and `--costs FILE` replaces any of them,
+the links included.
+
+| Costs | Value | From |
+|---|---|---|
+| CPU for a request | 161 µs gateway, 422 instance and hand-over, 62 generator | `calibrate/requests.yaml` |
+| CPU for a copy | 2.06 s for the 90% random image | `calibrate/images.yaml`, split as the profile in chunks.md |
+| Sizes | 664 MB; 446 or 623 on the wire | chunks.md |
+| Fork | 4 ms, and 7 for each blank process | `BenchmarkFirstAnswer` |
+| Hand-over | 226 µs | `BenchmarkRequests` |
+| Fault | 0.26 ms, and 1.3 more at a full link | `BenchmarkFaultDuringBulk`, link-model.md |
+| Handshake | 0.5 ms at each end | `BenchmarkHandshake` |
+| Wait for a busy core | 1.2 ms | `BenchmarkCrowdedWake`, four busy threads a core |
+| Forwarding, notes, message sizes, hot chunks, exit, ledger, restart, publish, 8 cores a node | | estimates |
+
+To calibrate again and compare with a real run (about two minutes, on a quiet machine):
+
+    T=internal/lab/sim/testdata/calibrate
+    forktree bench $T/images.yaml --out out/images
+    forktree bench $T/requests.yaml --policy prestarted --out out/requests
+    forktree lab costs out/images/report.json out/requests/report.json > out/costs.yaml
+    forktree bench scenarios/burst-16.yaml --out out/real
+    forktree sim scenarios/burst-16.yaml --costs out/costs.yaml --like out/real/report.json
+
+Calibration takes CPU seconds from its two runs, and no elapsed time. `--like` makes the nodes share this machine's
+cores, less what other work took from the real run on average. Copy the new figures to `FleetCosts`.
+
+## Against real runs
+
+These are all the pairs run since the model of a busy machine was settled, each with costs calibrated on its own build.
+
+| Scenario, seed | Cores taken by other work | Time to capacity, real / simulated | Last image whole | Scale request | Lost |
+|---|---|---|---|---|---|
+| `burst-16`, 3 | 1.8 | 1.3 / 1.3 s | 1.32 / 1.48 s | 1.34 / 1.56 s | 9.8 / 9.5% |
+| `burst-32`, 3 | 0 | 2.9 / 3.0 | 2.93 / 3.05 | 1.75 / 0.38 | 23 / 18 |
+| `burst-16`, 4 | 6.7 | 1.3 / 1.9 | 1.43 / 1.96 | 1.52 / 1.91 | 10 / 12 |
+| `burst-32`, 4 | 10.2 | 5.0 / 5.8 | 5.03 / 5.75 | 3.52 / 0.43 | 44 / 33 |
+| `burst-16`, 5 | 10.0 | 2.4 / 1.9 | 2.20 / 2.01 | 2.23 / 2.05 | 18 / 13 |
+| `burst-32`, 5 | 8.9 | 5.2 / 4.2 | 5.24 / 4.33 | 3.12 / 0.40 | 45 / 24 |
+
+On a quiet machine the time to capacity is within 4%, but that is two runs. Beside other work it is from 21% under to
+46% over; the model takes that work to be even in time, which it was not.
+
+**Lazy clones on saturated cores are too good in the model.** In `burst-32` they make the scale request end in 0.4 s,
+against 1.8 s or more, and losses come out low. Do not trust those two figures where cores are the bottleneck. Earlier
+runs of `star` and `doubling`, beside 7-12 cores of other work, also reached capacity 12-29% sooner in the model.
+
+A wrong guess: at first a busy core cost a job one wait of 0.5 ms, and `burst-16` came out at 1.6 s against 2.5. Real
+instances slow down as well, because a request wakes five threads and a fault four. Charging the measured wait for each
+wake-up gave 1.7 s. The rest was the copy, which costs over 2 CPU seconds between processes, not the 1.5 of the
+benchmark that has all nodes in one.
+
+## Random fault schedules
+
+Every run checks the quota at each fork, the ledger's sum at each gift, links at each grant, that each request has one
+outcome and runs at most once, that scale-outs end in 30 s, and that no clone answers from a lost image.
+`TestPlantedBugsAreNoticed` breaks each promise in turn. A schedule is 2-20 nodes, one or two functions and up to nine
+events. Afterwards each site must have one planner, losses must be under 1%, no old snapshot may run, and a scale
+request must be able to spend every right that is not on a dead node.
+
+    go test ./internal/lab/sim -run Schedules -v -seeds 10000 -keep DIR    # 300 by default; 92 s on all cores
+
+Of 10,000, 5,766 had two planners in a site, 5,563 two leads, 5,242 no quorum, 2,950 an orphan, 522 a gift caught by an
+outage and 461 a lost image. None broke a promise. What the schedules have found:
+
+- **Mended:** a request for nearly the whole quota often stopped short for good. Every node claimed an even share of
+  rights, so one that was asked for more never got its neighbour's spare (`testdata/failed`).
+- **Open:** one of the 10,000 goes on losing 2%. A holder dies for good with 10 of 17 rights (`testdata/open`). Rights
+  fill a holder's room so that it can fork at once, and with a small quota that is too many in one place.
