@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
 func deployCommand() *cobra.Command {
@@ -80,11 +80,11 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	steps := &stepPrinter{w: cmd.ErrOrStderr(), redraw: isTerminal(cmd.ErrOrStderr()), began: time.Now()}
 	defer steps.endLine()
 	steps.print("building "+dir, 0, 0)
-	artifact, err := wasm.Build(cmd.Context(), dir, fn)
+	built, err := artifact.Build(cmd.Context(), dir, fn)
 	if err != nil {
 		return err
 	}
-	published, err := cluster.DeployShare(cmd.Context(), fn, artifact, percent, steps.print)
+	published, err := cluster.DeployShare(cmd.Context(), fn, built, percent, steps.print)
 	if err != nil {
 		return fmt.Errorf("deploy %s: %w", fn.Name, err)
 	}

@@ -37,13 +37,14 @@ type Info struct {
 // that is gone. Its fields are under the pool's lock.
 type instance struct {
 	Info
-	snapshot    snapshot.ID
-	dirtyBudget int64
-	process     runtime.Instance
-	whole       <-chan struct{}
-	busy        bool
-	held        bool   // ready, but waiting for the rest of its revision
-	retired     string // why; it takes no further request
+	snapshot     snapshot.ID
+	privateBytes int64 // the most memory that it may gather beside the image
+	process      runtime.Instance
+	whole        <-chan struct{}
+	lanes        int    // requests that it can have at once
+	busy         int    // those that it has
+	held         bool   // ready, but waiting for the rest of its revision
+	retired      string // why; it takes no further request
 }
 
 // Instances describes everything that counts against the quota.
@@ -59,10 +60,11 @@ func (p *Pool) Instances() []Info {
 
 // fork starts an instance, with mu held and its room taken.
 func (p *Pool) fork(source Source) {
-	in := &instance{snapshot: source.Snapshot, dirtyBudget: source.Function.DirtyBudgetBytes, Info: Info{
+	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), Info: Info{
 		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
+	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = "local", p.node.Name
 	}
@@ -140,7 +142,7 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	if in.held = p.mustWait(in); in.held {
 		p.reconcile()
 	} else {
-		p.release(in)
+		p.offer(in)
 	}
 	p.node.Changed()
 }
@@ -154,7 +156,7 @@ func (p *Pool) retire(in *instance, why string) {
 	in.retired, in.Ready = why, false
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
-	if !in.busy {
+	if in.busy == 0 {
 		in.process.Kill()
 	}
 }

@@ -140,7 +140,7 @@ func tally(g *pool.Group, in *instance) {
 func (p *Pool) retireSome(count int, why string, of func(*instance) bool) {
 	for _, busy := range []bool{false, true} {
 		for _, in := range p.instances {
-			if count > 0 && in.Ready && in.busy == busy && of(in) {
+			if count > 0 && in.Ready && (in.busy > 0) == busy && of(in) {
 				p.retire(in, why)
 				count--
 			}
@@ -181,7 +181,10 @@ func (p *Pool) takeIdle() *instance {
 		return nil
 	}
 	in := p.idle[at]
-	p.idle, in.busy = slices.Delete(p.idle, at, at+1), true
+	p.idle = slices.Delete(p.idle, at, at+1)
+	if in.busy++; in.busy < in.lanes {
+		p.idle = slices.Insert(p.idle, 0, in) // the others take a request first
+	}
 	if p.canary != nil {
 		p.turns.Took(p.isCanary(in))
 	}

@@ -61,7 +61,9 @@ type Source struct {
 	Function manifest.Function
 	Snapshot snapshot.ID
 	Whole    bool
-	Missing  float64 // the share of it that is not in memory
+	// CopyBytes is how much of the image each instance may come to copy.
+	CopyBytes int64
+	Missing   float64 // the share of it that is not in memory
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
 	Load func() error
@@ -86,7 +88,9 @@ type Pool struct {
 	turns     pool.Turns  // between the two
 	forkedFor snapshot.ID // the image has had an instance here, so further forks are local
 	instances []*instance // everything that holds a right
-	idle      []*instance
+	idle      []*instance // those with a free lane
+	ceiling   *int
+	lanes     int // of the instance that answered last
 	ready     int
 	starting  int
 	queue     list.List // of *waiter
@@ -161,17 +165,28 @@ func (p *Pool) Status() Status {
 		s.Failure = p.failure
 	}
 	for _, in := range p.instances {
-		s.PrivateMemoryCeiling += in.dirtyBudget
+		s.PrivateMemoryCeiling += in.privateBytes
 	}
 	return s
 }
 
-// allowed is the most instances that rights and room permit.
+// SetCeiling limits the instances beyond what room does; nil is no limit.
+func (p *Pool) SetCeiling(instances *int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.ceiling = instances
+}
+
+// allowed is the most instances that rights, room and the ceiling permit.
 func (p *Pool) allowed() int {
 	if time.Now().Before(p.forkAt) {
 		return min(p.purse.Usable(), len(p.instances))
 	}
-	return min(p.purse.Usable(), len(p.instances)+p.node.Room.Free())
+	room := len(p.instances) + p.node.Room.Free()
+	if p.ceiling != nil {
+		room = min(room, *p.ceiling)
+	}
+	return min(p.purse.Usable(), room)
 }
 
 func (p *Pool) state() pool.State {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"container/list"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
@@ -34,7 +35,7 @@ type Answer struct {
 func (p *Pool) Outlook() (wait, service time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sizer.Wait(p.state()), p.sizer.Pace()
+	return p.sizer.Wait(p.state()), p.sizer.Pace() * time.Duration(max(p.lanes, 1))
 }
 
 // Run gives the request to the first instance that is free, if there is one
@@ -54,7 +55,8 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	if err != nil {
 		p.retire(in, err.Error())
 	} else {
-		p.sizer.Served(took, whole)
+		p.sizer.Served(took/time.Duration(in.lanes), whole) // planning counts in whole instances
+		p.lanes = in.lanes
 	}
 	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err
@@ -144,18 +146,26 @@ func (p *Pool) grant(in *instance) {
 	w.granted <- in
 }
 
-// release finds an instance that has nothing to do its next job, with mu held.
+// release ends one of an instance's requests, with mu held.
 func (p *Pool) release(in *instance) {
-	in.busy = false
-	switch {
-	case in.retired != "":
+	in.busy--
+	p.offer(in)
+}
+
+// offer finds work for an instance's free lanes, with mu held.
+func (p *Pool) offer(in *instance) {
+	if in.retired == "" {
+		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split(); in.busy++ {
+			p.grant(in)
+		}
+		if in.busy == in.lanes {
+			return
+		}
+		if !slices.Contains(p.idle, in) {
+			p.idle = append(p.idle, in)
+		}
+	} else if in.busy == 0 {
 		in.process.Kill()
-	case p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split():
-		in.busy = true
-		p.grant(in)
-		return
-	default:
-		p.idle = append(p.idle, in)
 	}
 	p.reconcile()
 }

@@ -86,6 +86,13 @@ func settingsOf(f *Function) settings {
 		"max_body_kb":     size{&f.MaxBodyBytes, 1 << 10},
 		"dirty_budget_mb": size{&f.DirtyBudgetBytes, 1 << 20},
 		"memory_limit_mb": size{&f.MemoryLimitBytes, 1 << 20},
+		"build":           &f.Build,
+		"command":         &f.Command,
+		"port":            &f.Port,
+		"ready":           &f.Ready,
+		"after_clone":     &f.AfterClone,
+		"concurrency":     &f.Concurrency,
+		"warmup_requests": &f.WarmupRequests,
 		"sample": settings{
 			"method": &f.Sample.Method,
 			"path":   &f.Sample.Path,

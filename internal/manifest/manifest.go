@@ -47,6 +47,8 @@ type Function struct {
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"` // linear memory, the snapshot's included
 
 	Sample Request `json:"sample"`
+
+	Server
 }
 
 // A Request is the manifest's sample. It shows that a clone is ready, and which
@@ -126,7 +128,8 @@ func (f Function) Validate() error {
 		}
 	}
 	require(namePattern.MatchString(f.Name), "name", "%q will not do; use up to 63 lower-case letters, digits and hyphens, starting with a letter", f.Name)
-	require(f.Runtime == RuntimeWasm, "runtime", "%q is unknown; use %q", f.Runtime, RuntimeWasm)
+	require(f.Runtime == RuntimeWasm || f.Runtime == RuntimeProcess, "runtime", "%q is unknown; use %q or %q", f.Runtime, RuntimeWasm, RuntimeProcess)
+	f.validateServer(require)
 	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
 	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")

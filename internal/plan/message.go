@@ -70,6 +70,9 @@ type Local struct {
 	Rights   int
 	Limit    int // instances that usable rights and room allow
 	Capacity int // instances that it has or can have at once
+	// Ceiling is the most instances that it has memory for, where each needs its
+	// own, or 0 if it does not fit the snapshot. Otherwise it is nil.
+	Ceiling *int `cbor:",omitempty"`
 
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration

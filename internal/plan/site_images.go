@@ -76,6 +76,9 @@ func (s *survey) candidates(nodes []*surveyed, links map[string]int) []heat.Cand
 			Stored: n.Copy == Stored, Outdated: n.Serving && n.Copy == None, Rights: n.Rights,
 			ImageBytes: s.fn.ImageBytes, PendingLinks: links[n.name],
 		}
+		if n.Ceiling != nil {
+			c.Report.FreeRoom = min(c.Report.FreeRoom, *n.Ceiling-n.Live)
+		}
 		for j := range n.report.Functions {
 			other := &n.report.Functions[j]
 			c.PendingImages += btoi(other.Copy == Arriving || s.function(other.Function).ordered[n.name] != nil)

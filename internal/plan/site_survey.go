@@ -108,7 +108,9 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 		n := &nodes[len(nodes)-1]
 		s.members = append(s.members, n)
 		s.notePending(n)
-		n.room = state.roomFor(now, r)
+		if n.room = state.roomFor(now, r); r.Ceiling != nil {
+			n.room = min(n.room, *r.Ceiling)
+		}
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		if r.Service > 0 {
 			s.service += r.Service * time.Duration(r.Ready+1)

@@ -23,6 +23,9 @@ type Runtime interface {
 	// process is left behind.
 	Clone(ctx context.Context, spec CloneSpec) (Instance, error)
 
+	// Fit answers once, without blocking, whether this node can clone a snapshot.
+	Fit(m snapshot.Manifest) <-chan Fit
+
 	Close() error
 }
 
@@ -33,8 +36,8 @@ type CloneSpec struct {
 	Image    *image.Image
 }
 
-// An Instance is one cloned process. It runs one request at a time, and is
-// killed as soon as its image is lost.
+// An Instance is one cloned process. It runs as many requests at a time as its
+// function has lanes, and is killed as soon as its image is lost.
 type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
 	// to dst. It gives up after the function's timeout. After any error the

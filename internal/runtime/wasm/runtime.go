@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/worker"
 	"github.com/forktree/forktree/internal/sandbox"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // RunWorkerIfAsked, as the first call in main or TestMain, marks the binary as
@@ -69,6 +70,9 @@ func New(config Config) (runtime.Runtime, error) {
 	}
 	return r, nil
 }
+
+// Fit has nothing against any node, and clones share the node's image.
+func (r *wasmRuntime) Fit(snapshot.Manifest) <-chan runtime.Fit { return runtime.Known(runtime.Fit{}) }
 
 func (r *wasmRuntime) Close() error {
 	r.mu.Lock()

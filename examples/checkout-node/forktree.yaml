@@ -1,0 +1,30 @@
+name: checkout-node
+runtime: process
+build: |
+  test -d node_modules || npm ci --prefer-offline
+  cc -shared -fPIC -o forktree/reseed.node forktree/reseed.c
+# The options keep V8 from collecting the whole heap just because it is idle.
+command: [node, --no-memory-reducer, --max-old-space-size=4000, --v8-pool-size=1, server.js]
+port: 8080
+ready: /healthz
+after_clone: /after-clone
+concurrency: 8
+warmup_requests: 2000  # so that clones are born with compiled code
+
+quota: 96
+deadline: 250ms
+
+env:  # ../checkout/README.md explains each
+  HEAP_MB: 600
+  INCOMPRESSIBLE: 0.3
+  SERVICE_MS: 3
+  LOOKUPS: 20
+  WRITES: 2
+  DATA_SEED: 1
+  DATA_VERSION: 1
+
+sample:
+  method: POST
+  path: /
+  header: {Content-Type: application/json}
+  body: '{"key": 42, "quantity": 2}'

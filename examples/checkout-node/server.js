@@ -1,0 +1,72 @@
+import { reseed } from './forktree/hook.js';
+import { randomBytes } from 'node:crypto';
+import { setTimeout as sleep } from 'node:timers/promises';
+import Fastify from 'fastify';
+import { readSettings, serviceMillis } from './settings.js';
+import { Shop } from './shop.js';
+
+const settings = readSettings(process.env);
+const shop = new Shop(settings);
+const app = Fastify({ bodyLimit: 64 << 20 });
+
+// Keys have 64 bits, which is more than JSON.parse keeps, so they are quoted first.
+app.removeAllContentTypeParsers();
+app.addContentTypeParser('*', { parseAs: 'string' }, async (request, text) => {
+  try {
+    return text ? JSON.parse(text.replace(/("key"\s*:\s*)(\d+)/, '$1"$2"')) : undefined;
+  } catch {
+    throw badRequest('the body must be JSON');
+  }
+});
+
+app.get('/healthz', async () => 'ok');
+
+// The only change for forktree. Gateways strip the header from clients' requests.
+app.post('/after-clone', async (request, reply) => {
+  if (!request.headers['forktree-seed']) return reply.callNotFound();
+  reseed();
+  return 'ok';
+});
+
+app.get('/checksum', async ({ query }) => {
+  if (query.collect) globalThis.gc?.(); // with NODE_OPTIONS=--expose-gc
+  return shop.checksum(Number(whole(query.from ?? 0, 'from')), Number(whole(query.count ?? settings.offers, 'count')));
+});
+
+app.all('/*', async (request, reply) => {
+  const done = performance.now() + serviceMillis(settings);
+  const cart = request.body ?? request.query;
+  const key = whole(cart.key ?? 0, 'key');
+  const quantity = Number(whole(cart.quantity ?? 1, 'quantity'));
+  if (quantity < 1 || quantity > 100) throw badRequest('quantity must be from 1 to 100');
+
+  const order = randomBytes(16).toString('hex');
+  const { totalCents, digest, versions, venue } = shop.sell(key, quantity);
+  const receipt = `Order ${order}: ${quantity} x ${venue}, ${totalCents} cents`;
+  await waitUntil(done);
+  reply.type('application/json');
+  return `{"order":"${order}","key":${key},"quantity":${quantity},"total_cents":${totalCents},` +
+    `"digest":"${digest}","versions":[${versions}],"receipt":"${receipt}"}\n`;
+});
+
+// This stands for the wait on a payment provider. Timers count whole
+// milliseconds, so each wait makes up for the last one's error.
+let overslept = 0;
+async function waitUntil(done) {
+  const mostMadeUp = 1; // more than this is a busy machine, which should show
+  done -= overslept;
+  const left = Math.round(done - performance.now());
+  if (left > 0) await sleep(left);
+  overslept = Math.min(performance.now() - done, mostMadeUp);
+}
+
+function whole(value, name) {
+  if (!/^\d{1,20}$/.test(value) || BigInt(value) >= 2n ** 64n) throw badRequest(`${name} must be a whole number`);
+  return BigInt(value);
+}
+
+function badRequest(message) {
+  return Object.assign(new Error(message), { statusCode: 400 });
+}
+
+await app.listen({ host: '127.0.0.1', port: Number(process.env.PORT ?? 8080) });

@@ -1,0 +1,37 @@
+// ../checkout/README.md says what each variable means.
+
+export const detailBytes = 2048; // an offer's seal and terms together
+
+export function readSettings(env) {
+  const number = (name, fallback) => {
+    const value = Number(env[name] || fallback);
+    if (!(value >= 0)) throw new Error(`set ${name} to a number, 0 or more`);
+    return value;
+  };
+  const heapMB = Math.floor(number('HEAP_MB', 600));
+  const randomShare = number('INCOMPRESSIBLE', 0.3);
+  const offers = 470 * Math.max(heapMB - 6, 1);
+  const randomWords = Math.min(Math.max(Math.floor(randomShare * 275 + 0.5), 1), 256);
+  // V8's part of the heap is not random, so offers make up for it.
+  const wordsEach = Math.ceil((randomShare * heapMB * 2 ** 20) / (offers * 8));
+  const [mean, p99] = [number('SERVICE_MS', 0), number('SERVICE_P99_MS', 0)];
+  const z = 2.326347874; // the standard normal's 99th percentile
+  return {
+    offers,
+    randomWords,
+    sealWords: Math.min(Math.max(wordsEach, randomWords), detailBytes / 8),
+    lookups: number('LOOKUPS', 20),
+    writes: number('WRITES', 2),
+    seed: BigInt(env.DATA_SEED || 1),
+    version: BigInt(env.DATA_VERSION || 1),
+    mean,
+    sigma: p99 > mean && mean > 0 ? z - Math.sqrt(Math.max(z * z - 2 * Math.log(p99 / mean), 0)) : 0,
+  };
+}
+
+// serviceMillis draws how long a checkout takes, from a log-normal.
+export function serviceMillis({ mean, sigma }) {
+  if (sigma === 0) return mean;
+  const normal = Math.sqrt(-2 * Math.log(1 - Math.random())) * Math.cos(2 * Math.PI * Math.random());
+  return mean * Math.exp(sigma * normal - (sigma * sigma) / 2);
+}

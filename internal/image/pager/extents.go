@@ -1,0 +1,74 @@
+package pager
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// An Extent says that the addresses from Start up to End hold the snapshot's
+// memory from Offset on. All three are whole pages.
+type Extent struct{ Start, End, Offset uint64 }
+
+// Extents are sorted and do not overlap. Their methods return new lists, so a
+// list can be shared between clones, and between a process and its child.
+type Extents []Extent
+
+// after returns the index of the first extent that ends above addr.
+func (list Extents) after(addr uint64) int {
+	return sort.Search(len(list), func(i int) bool { return list[i].End > addr })
+}
+
+func (e Extent) clip(start, end uint64) Extent {
+	start, end = max(start, e.Start), min(end, e.End)
+	return Extent{start, end, e.Offset + start - e.Start}
+}
+
+// Within returns the parts that lie between start and end.
+func (list Extents) Within(start, end uint64) (inside Extents) {
+	for i := list.after(start); start < end && i < len(list) && list[i].Start < end; i++ {
+		inside = append(inside, list[i].clip(start, end))
+	}
+	return inside
+}
+
+// Without returns the parts that do not.
+func (list Extents) Without(start, end uint64) Extents {
+	first := list.after(start)
+	last := first + len(list.Within(start, end))
+	if first == last {
+		return list
+	}
+	edges := list[first:last]
+	return slices.Concat(list[:first], edges.Within(0, start), edges.Within(end, ^uint64(0)), list[last:])
+}
+
+// moved follows an mremap.
+func (list Extents) moved(from, to, length uint64) Extents {
+	moving := list.Within(from, from+length)
+	for i, e := range moving {
+		moving[i].Start, moving[i].End = e.Start-from+to, e.End-from+to
+	}
+	all := slices.Concat(list.Without(from, from+length).Without(to, to+length), moving)
+	slices.SortFunc(all, func(a, b Extent) int { return cmp.Compare(a.Start, b.Start) })
+	return all
+}
+
+// around returns the run of pages that is best filled together with the one at
+// addr: as much of the same chunk as lies next to it, or else of the same gap.
+func (list Extents) around(addr uint64) (run Extent, gap bool) {
+	i := list.after(addr)
+	if i < len(list) && list[i].Start <= addr {
+		into := (list[i].Offset + addr - list[i].Start) % chunkSize
+		return list[i].clip(addr-min(addr, into), addr+chunkSize-into), false
+	}
+	run.Start = addr - addr%chunkSize
+	run.End = run.Start + chunkSize
+	if i > 0 {
+		run.Start = max(run.Start, list[i-1].End)
+	}
+	if i < len(list) {
+		run.End = min(run.End, list[i].Start)
+	}
+	return run, true
+}

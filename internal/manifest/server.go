@@ -1,0 +1,54 @@
+package manifest
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// RuntimeProcess names the runtime that clones ordinary HTTP servers.
+const RuntimeProcess = "process"
+
+// A Server holds the settings that only RuntimeProcess has.
+type Server struct {
+	Build      string   `json:"build,omitempty"` // a shell command that the client runs in a copy of the folder
+	Command    []string `json:"command,omitempty"`
+	Port       int      `json:"port,omitempty"`
+	Ready      string   `json:"ready,omitempty"`       // a path that answers GET with 2xx once the server is warm
+	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
+
+	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; 0 means 1
+	WarmupRequests int `json:"warmup_requests,omitempty"` // times that the parent answers the sample; 0 means 1
+}
+
+// Lanes is the number of requests that an instance takes at once.
+func (s Server) Lanes() int { return max(s.Concurrency, 1) }
+
+func (f Function) validateServer(require func(ok bool, key, advice string, args ...any)) {
+	if f.Runtime != RuntimeProcess {
+		const advice = "is only for runtime: " + RuntimeProcess
+		require(f.Build == "", "build", advice)
+		require(len(f.Command) == 0, "command", advice)
+		require(f.Port == 0, "port", advice)
+		require(f.Ready == "", "ready", advice)
+		require(f.AfterClone == "", "after_clone", advice)
+		require(f.Concurrency == 0, "concurrency", advice)
+		require(f.WarmupRequests == 0, "warmup_requests", advice)
+		return
+	}
+	isPath := func(path string) bool {
+		_, err := url.ParseRequestURI(path)
+		return err == nil && strings.HasPrefix(path, "/") && !strings.Contains(path, " ")
+	}
+	require(f.Module == "", "module", "is only for runtime: "+RuntimeWasm)
+	hasZero := slices.ContainsFunc(f.Command, func(word string) bool { return strings.Contains(word, "\x00") })
+	require(len(f.Command) > 0 && f.Command[0] != "" && !hasZero, "command", "must start the server, as in [node, server.js]")
+	require(f.Port >= 1024 && f.Port <= 65535, "port", "must be the one that the server listens on, from 1024 to 65535")
+	require(isPath(f.Ready), "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
+	require(f.AfterClone == "" || isPath(f.AfterClone), "after_clone", "%q is not a path that starts with /", f.AfterClone)
+	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
+	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
+	for _, host := range f.AllowHosts {
+		require(!strings.ContainsAny(host, "*["), "allow_hosts", "runtime: process cannot allow %q; name each host, or its IPv4 address", host)
+	}
+}

@@ -1,0 +1,18 @@
+// Package artifact turns a function's folder into what its runtime warms.
+package artifact
+
+import (
+	"context"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+)
+
+// Build runs on the client, with the toolchains that it has.
+func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
+	if fn.Runtime == manifest.RuntimeProcess {
+		return process.Build(ctx, dir, fn)
+	}
+	return wasm.Build(ctx, dir, fn)
+}

@@ -1,0 +1,178 @@
+package process
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+const (
+	// maxIdle is below the time after which common servers close a connection,
+	// so that none does so just as a request is sent.
+	maxIdle        = time.Second
+	maxHeaderBytes = 64 << 10
+)
+
+// hopByHop are the header fields that speak of one connection, not of the message.
+var hopByHop = []string{"Connection", "Content-Length", "Expect", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
+
+// A client speaks HTTP/1.1 to one server. Unlike package http's, it never sends
+// a request twice, and it knows whether one was sent at all.
+type client struct {
+	dial         func(deadline time.Time) (net.Conn, error)
+	maxBodyBytes int64
+
+	mu     sync.Mutex // guards the rest
+	idle   []*connection
+	hungUp bool
+}
+
+type connection struct {
+	net.Conn
+	limit    io.LimitedReader
+	reader   *bufio.Reader
+	buffer   bytes.Buffer
+	lastUsed time.Time
+}
+
+// do takes and returns messages in package abi's format.
+func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
+	asked, err := abi.ParseRequest(request)
+	if err != nil || !fitsOnLines(asked) {
+		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), nil
+	}
+	conn, err := c.connect(deadline)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+	}
+	_ = conn.SetDeadline(deadline) // a closed connection fails the write too
+	// A server may answer, and close, before it has read all of a body.
+	_, writeErr := conn.Write(appendRequest(conn.buffer.AvailableBuffer(), asked))
+	dst, reusable, err := conn.readResponse(dst, asked.Method, c.maxBodyBytes)
+	if err != nil || writeErr != nil || !reusable || !c.keep(conn) {
+		conn.Close()
+	}
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return nil, runtime.ErrTimeout
+	case err != nil:
+		return nil, fmt.Errorf("%w: %v", runtime.ErrCrashed, err)
+	}
+	return dst, nil
+}
+
+func fitsOnLines(r abi.Request) bool {
+	return !strings.ContainsAny(r.Method, " \r\n") && !strings.ContainsAny(r.URI, " \r\n") && !strings.ContainsAny(r.Host, "\r\n") &&
+		!slices.ContainsFunc(r.Header, func(f abi.Field) bool {
+			return strings.ContainsAny(f.Name, ": \t\r\n") || strings.ContainsAny(f.Value, "\r\n")
+		})
+}
+
+func appendRequest(dst []byte, r abi.Request) []byte {
+	dst = fmt.Appendf(dst, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.Method, r.URI, cmp.Or(r.Host, "function"))
+	for _, f := range r.Header {
+		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && !slices.Contains(hopByHop, name) {
+			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
+		}
+	}
+	if len(r.Body) > 0 || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		dst = append(strconv.AppendInt(append(dst, "Content-Length: "...), int64(len(r.Body)), 10), "\r\n"...)
+	}
+	return append(append(dst, "\r\n"...), r.Body...)
+}
+
+func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int64) (_ []byte, reusable bool, err error) {
+	conn.limit.N = maxHeaderBytes
+	var response *http.Response
+	for response == nil || response.StatusCode < http.StatusOK {
+		if response, err = http.ReadResponse(conn.reader, &http.Request{Method: method}); err != nil {
+			return nil, false, fmt.Errorf("reading its response: %w", err)
+		}
+	}
+	conn.limit.N = math.MaxInt64
+	defer conn.buffer.Reset()
+	if _, err := conn.buffer.ReadFrom(io.LimitReader(response.Body, maxBodyBytes+1)); err != nil {
+		return nil, false, fmt.Errorf("reading its response: %w", err)
+	}
+	if int64(conn.buffer.Len()) > maxBodyBytes {
+		return nil, false, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
+	}
+	for _, name := range hopByHop {
+		delete(response.Header, name)
+	}
+	reusable = !response.Close && conn.reader.Buffered() == 0
+	return abi.AppendResponse(dst, response.StatusCode, response.Header, conn.buffer.Bytes()), reusable, nil
+}
+
+func (c *client) connect(deadline time.Time) (*connection, error) {
+	for conn := c.take(); conn != nil; conn = c.take() {
+		if time.Since(conn.lastUsed) < maxIdle && conn.silent() {
+			return conn, nil
+		}
+		conn.Close()
+	}
+	raw, err := c.dial(deadline)
+	if err != nil {
+		return nil, err
+	}
+	conn := &connection{Conn: raw, limit: io.LimitedReader{R: raw}}
+	conn.reader = bufio.NewReader(&conn.limit)
+	return conn, nil
+}
+
+// silent reports whether the server has neither closed the connection nor said
+// anything unasked.
+func (conn *connection) silent() (yes bool) {
+	raw, err := conn.Conn.(syscall.Conn).SyscallConn()
+	return err == nil && raw.Control(func(fd uintptr) {
+		_, err := unix.Read(int(fd), make([]byte, 1))
+		yes = err == unix.EAGAIN
+	}) == nil && yes
+}
+
+func (c *client) take() (conn *connection) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.idle) - 1; last >= 0 {
+		conn, c.idle = c.idle[last], c.idle[:last]
+	}
+	return conn
+}
+
+// keep holds no more connections than there have been requests at once.
+func (c *client) keep(conn *connection) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.hungUp {
+		conn.lastUsed, c.idle = time.Now(), append(c.idle, conn)
+	}
+	return !c.hungUp
+}
+
+// hangUp closes the idle connections, and keeps none from then on.
+func (c *client) hangUp() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, conn := range c.idle {
+		conn.Close()
+	}
+	c.idle, c.hungUp = nil, true
+}

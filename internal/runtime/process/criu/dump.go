@@ -1,0 +1,182 @@
+package criu
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/checkpoint-restore/go-criu/v7/crit"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/fdinfo"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/pagemap"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/pstree"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
+)
+
+// lazyFlag marks the pages that CRIU can restore without: private anonymous ones.
+const lazyFlag = 2
+
+// A Checkpoint is what a restore needs to know beside the folder Images.
+type Checkpoint struct {
+	PID     int                   // the server's first process
+	Output  string                // the pipe that it printed to, as /proc names it
+	Extents map[int]pager.Extents // for each process
+	Files   []string              // regular files that are open or mapped
+}
+
+// Dump saves the server, and leaves it stopped. It writes the pages that a pager
+// can supply to memory, and all else to the jail's folder Images.
+func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer) (Checkpoint, error) {
+	const work = "run/dump"
+	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}}
+	var err error
+	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
+	if err := errors.Join(err, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
+		return c, err
+	}
+	order := t.imageOrder("dump", work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
+	if err := run(ctx, j, cell, order, work); err != nil {
+		return c, fmt.Errorf("the server cannot be checkpointed: %w; before it reports ready it must close devices, "+
+			"io_uring rings and sockets other than TCP, UDP and Unix ones", err)
+	}
+	s := splitter{root: j.Root, memory: memory}
+	processes, err := s.decode("pstree.img", &pstree.PstreeEntry{})
+	if err != nil {
+		return c, err
+	}
+	for _, entry := range processes.Entries {
+		pid := int(entry.Message.(*pstree.PstreeEntry).GetPid())
+		smaps, err := os.ReadFile(cell.Path(fmt.Sprintf("/proc/%d/smaps", pid)))
+		if err == nil && len(smaps) > 0 { // a zombie has no memory
+			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)))
+		}
+		if err != nil {
+			return c, fmt.Errorf("reading the checkpoint of process %d: %w", pid, err)
+		}
+	}
+	c.Files, err = s.files()
+	return c, err
+}
+
+// wipedOnFork returns the areas that a process has asked not to pass on. The
+// vDSO's getrandom keeps its state in one, and so Go's crypto/rand does. CRIU
+// would copy them, but a clone is a fork.
+func wipedOnFork(smaps string) (areas []pager.Extent) {
+	var area pager.Extent
+	for line := range strings.Lines(smaps) {
+		if flags, ok := strings.CutPrefix(line, "VmFlags:"); ok && slices.Contains(strings.Fields(flags), "wf") {
+			areas = append(areas, area)
+		} else if first, _, _ := strings.Cut(line, " "); !strings.HasSuffix(first, ":") {
+			fmt.Sscanf(first, "%x-%x", &area.Start, &area.End)
+		}
+	}
+	return areas
+}
+
+type splitter struct {
+	root   *os.Root
+	memory io.Writer
+	size   uint64 // of memory so far
+}
+
+func (s *splitter) decode(name string, entry proto.Message) (*crit.CriuImage, error) {
+	file, err := s.root.Open(path.Join(Images, name))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return crit.New(file, nil, "", false, false).Decode(entry)
+}
+
+// split moves a process's lazy pages to memory, and rewrites its page map and
+// its file of pages to hold only the others.
+func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
+	name := fmt.Sprintf("pagemap-%d.img", pid)
+	index, err := s.decode(name, &pagemap.PagemapHead{})
+	if err != nil {
+		return nil, err
+	}
+	pagesName := fmt.Sprintf("%s/pages-%d.img", Images, index.Entries[0].Message.(*pagemap.PagemapHead).GetPagesId())
+	pages, err := s.root.Open(pagesName)
+	if err != nil {
+		return nil, err
+	}
+	defer pages.Close()
+	if err := s.root.Remove(pagesName); err != nil {
+		return nil, err
+	}
+
+	var lazy, eager pager.Extents // with offsets into pages
+	var offset uint64
+	index.Entries = slices.DeleteFunc(index.Entries, func(entry *crit.CriuEntry) bool {
+		run, ok := entry.Message.(*pagemap.PagemapEntry)
+		if !ok {
+			return false
+		}
+		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + uint64(run.GetNrPages())*uint64(os.Getpagesize()), Offset: offset}
+		offset += e.End - e.Start
+		if run.GetFlags()&lazyFlag == 0 {
+			eager = append(eager, e)
+			return false
+		}
+		lazy = append(lazy, e)
+		return true
+	})
+	if info, err := pages.Stat(); err != nil || uint64(info.Size()) != offset {
+		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use 3.17")
+	}
+	for _, area := range wiped {
+		lazy = lazy.Without(area.Start, area.End)
+	}
+	if err := gather(s.memory, pages, lazy); err != nil {
+		return nil, err
+	}
+	for i, e := range lazy {
+		lazy[i].Offset, s.size = s.size, s.size+e.End-e.Start
+	}
+	return lazy, errors.Join(
+		s.rewrite(pagesName, func(f *os.File) error { return gather(f, pages, eager) }),
+		s.rewrite(path.Join(Images, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(index) }),
+	)
+}
+
+func gather(to io.Writer, pages *os.File, extents pager.Extents) error {
+	buffer := make([]byte, 1<<20)
+	for _, e := range extents {
+		if _, err := io.CopyBuffer(struct{ io.Writer }{to}, io.NewSectionReader(pages, int64(e.Offset), int64(e.End-e.Start)), buffer); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *splitter) rewrite(name string, write func(*os.File) error) error {
+	file, err := s.root.Create(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func (s *splitter) files() (names []string, err error) {
+	all, err := s.decode("files.img", &fdinfo.FileEntry{})
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range all.Entries {
+		if file := entry.Message.(*fdinfo.FileEntry).GetReg(); file.GetMode()&unix.S_IFMT == unix.S_IFREG {
+			names = append(names, file.GetName())
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}

@@ -1,0 +1,128 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+)
+
+// An instance is a server in a cell: a clone, or the parent while it warms up.
+type instance struct {
+	runtime *processRuntime
+	id      string
+	fn      manifest.Function
+	output  *output
+	cell    *jail.Cell
+	pid     int
+	client  client
+	gone    chan struct{}
+}
+
+var errKilled = errors.New("it was killed")
+
+func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
+	in := &instance{runtime: r, id: id, fn: fn, output: &output{log: r.log.With("function", fn.Name, "instance", id)}, gone: make(chan struct{})}
+	in.client = client{dial: in.dial, maxBodyBytes: fn.MaxBodyBytes}
+	return in
+}
+
+// open makes the instance's cell and its ways out. afterwards is called once no
+// process is left, or if there never is one.
+func (in *instance) open(j *jail.Jail, anchor, mark *os.File, afterwards func()) (err error) {
+	if in.cell, err = j.Open(in.output, anchor, mark); err != nil {
+		afterwards()
+		return err
+	}
+	ctx, cancel := context.WithCancel(in.runtime.ctx)
+	in.runtime.spawn(func() {
+		select {
+		case <-in.cell.Gone():
+		case <-ctx.Done():
+			in.cell.Kill(errClosed)
+			<-in.cell.Gone()
+		}
+		cancel()
+		in.client.hangUp()
+		afterwards()
+		close(in.gone)
+	})
+	if err := in.openRoutes(ctx); err != nil {
+		in.end()
+		return err
+	}
+	return nil
+}
+
+func (in *instance) openRoutes(ctx context.Context) error {
+	added := map[netip.Addr]bool{}
+	for _, route := range egress.Routes(in.fn.AllowHosts) {
+		var err error
+		if addr := route.Inside.Addr(); !addr.IsLoopback() && !added[addr] {
+			added[addr] = true
+			err = in.cell.AddAddress(len(added), addr)
+		}
+		if err == nil {
+			err = in.cell.InNetwork(func() error {
+				listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(route.Inside))
+				if err == nil {
+					go in.runtime.relay.Serve(ctx, listener, route)
+				}
+				return err
+			})
+		}
+		if err != nil {
+			return fmt.Errorf("opening the way to %s: %w", route.Host, err)
+		}
+	}
+	return nil
+}
+
+func (in *instance) dial(deadline time.Time) (conn net.Conn, err error) {
+	err = in.cell.InNetwork(func() (err error) {
+		conn, err = (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp4", fmt.Sprint("127.0.0.1:", in.fn.Port))
+		return err
+	})
+	return conn, err
+}
+
+func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
+	if err := in.cell.Err(); err != nil {
+		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+	}
+	response, err := in.client.do(dst, request, time.Now().Add(in.fn.Timeout))
+	if err != nil {
+		in.cell.Kill(err)
+		if cause := in.cell.Err(); cause != err {
+			err = fmt.Errorf("%w; %v", err, cause)
+		}
+	}
+	return response, err
+}
+
+// ask is Invoke for the runtime's own requests.
+func (in *instance) ask(request []byte) (abi.Response, error) {
+	response, err := in.Invoke(nil, request)
+	if err != nil {
+		return abi.Response{}, err
+	}
+	return abi.ParseResponse(response)
+}
+
+func (in *instance) Kill()                 { in.cell.Kill(errKilled) }
+func (in *instance) Gone() <-chan struct{} { return in.gone }
+func (in *instance) PID() int              { return in.pid }
+
+func (in *instance) end() {
+	in.Kill()
+	<-in.gone
+}

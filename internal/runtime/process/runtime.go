@@ -1,0 +1,82 @@
+// Package process runs ordinary HTTP servers as functions, and clones them with
+// CRIU. It needs root and CRIU, but looks for neither until it is used.
+//
+// A snapshot's memory is the server's private anonymous pages. Its code is an
+// archive of everything else: the function's folder and the rest of CRIU's
+// checkpoint. Every clone is restored lazily from the node's image, so the fork
+// modes differ only in whether that image is whole by then.
+package process
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+)
+
+// Config holds the runtime's settings. The zero value works.
+type Config struct {
+	Log *slog.Logger // also gets what functions print
+}
+
+var errClosed = errors.New("the runtime is closed")
+
+type processRuntime struct {
+	log     *slog.Logger
+	relay   egress.Relay
+	digests digests
+
+	ctx     context.Context // ends at Close, and every process with it
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	finding sync.Mutex // guards tool
+	tool    *criu.Tool
+
+	mu        sync.Mutex // guards templates, and orders additions to running before Close's wait
+	templates map[*image.Image]func() (*template, error)
+}
+
+// New returns a runtime. Closing it kills all its processes.
+func New(config Config) runtime.Runtime {
+	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), templates: map[*image.Image]func() (*template, error){}}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+func (r *processRuntime) Close() error {
+	r.mu.Lock()
+	r.cancel()
+	r.mu.Unlock()
+	r.running.Wait()
+	return nil
+}
+
+// spawn runs f, which must return soon after r.ctx ends, and has Close wait for it.
+func (r *processRuntime) spawn(f func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() == nil {
+		r.running.Go(f)
+	} else {
+		go f()
+	}
+}
+
+// criu looks again after a failure, since an operator may have mended it.
+func (r *processRuntime) criu() (_ *criu.Tool, err error) {
+	r.finding.Lock()
+	defer r.finding.Unlock()
+	if r.tool == nil {
+		if r.tool, err = criu.Find(r.ctx); err == nil && r.tool.Shimmed() {
+			r.log.Info("`criu check` fails on this kernel, so CRIU runs with forktree's compatibility shim")
+		}
+	}
+	return r.tool, err
+}

@@ -1,0 +1,88 @@
+package process
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime/process/archive"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+)
+
+// A snapshot's code is an archive of these paths in a jail.
+const (
+	appPath        = "app"
+	hostsPath      = "etc/hosts"
+	checkpointPath = criu.Images + "/forktree.json"
+	tmpPath        = criu.Images + "/tmp.tar" // each clone gets a /tmp of its own from it
+)
+
+var codePaths = []string{criu.Images, hostsPath, appPath}
+
+// A template is a snapshot's code, unpacked once for all of a node's clones.
+type template struct {
+	tool       *criu.Tool
+	jail       *jail.Jail
+	checkpoint criu.Checkpoint
+}
+
+// template returns the image's, which lasts as long as the image does. The
+// image's code must be there.
+func (r *processRuntime) template(img *image.Image) (*template, error) {
+	forget := func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.templates, img)
+	}
+	r.mu.Lock()
+	get := r.templates[img]
+	if get == nil {
+		get = sync.OnceValues(func() (*template, error) {
+			var t *template
+			err := r.compare(img.Manifest().State)
+			if err == nil {
+				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes))
+			}
+			if err != nil {
+				forget()
+				return nil, err
+			}
+			r.spawn(func() {
+				select {
+				case <-img.Lost():
+				case <-r.ctx.Done():
+				}
+				forget()
+				t.jail.Close()
+			})
+			return t, nil
+		})
+		r.templates[img] = get
+	}
+	r.mu.Unlock()
+	return get()
+}
+
+func (r *processRuntime) unpack(code io.Reader) (_ *template, err error) {
+	t := &template{}
+	if t.tool, err = r.criu(); err != nil {
+		return nil, err
+	}
+	if t.jail, err = t.tool.NewJail(); err != nil {
+		return nil, err
+	}
+	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
+		text, readErr := t.jail.Root.ReadFile(checkpointPath)
+		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint))
+	}
+	if err != nil {
+		t.jail.Close()
+		return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
+	}
+	return t, nil
+}

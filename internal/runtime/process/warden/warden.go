@@ -1,0 +1,230 @@
+// Package warden is the first process in an instance's namespaces. It runs what
+// the node tells it to, watches the memory limit, and takes every process with
+// it when it ends. It is this same binary, started under another name.
+package warden
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/archive"
+)
+
+const (
+	// Name is the argv[0] that makes the binary a warden.
+	Name = "forktree-warden"
+	// User is the user and group of every function. Debian and systemd assign
+	// it to nobody.
+	User = 60999
+	// The numbers below firstServerPID stay free for the warden and CRIU, since
+	// a clone's processes must get those of its parent's.
+	firstServerPID = 1000
+)
+
+// A warden's descriptors. Orders come on standard input, replies go to standard
+// output, and standard error is what its children print.
+const (
+	OutputFD = 2
+	AnchorFD = 3 // also that of its children
+	MarkFD   = 4 // the image's code, if Order.Mark is set
+)
+
+// An Order starts one program. The first also sets the namespaces up.
+type Order struct {
+	Argv, Env []string
+	// Server says that the program is the function. Any other runs as root, and
+	// the reply waits for it to end.
+	Server bool
+	// Restores is the number of the function's first process, if the program
+	// leaves that running.
+	Restores int
+
+	MemoryLimit int64  // bytes
+	Tmp         string // an archive of what /tmp starts with
+	Mark        bool   // map the image, so that /proc shows which snapshot runs here
+}
+
+// A Reply answers an order. The last says why the warden ends, and is not asked for.
+type Reply struct {
+	PID   int // the server's, inside the namespace
+	Error string
+	Last  bool
+}
+
+// Leaving from an initialiser saves running those of the rest of the binary.
+func init() {
+	if len(os.Args) == 1 && os.Args[0] == Name && os.Getpid() == 1 {
+		runtime.LockOSThread() // no_new_privs is the thread's
+		replies := json.NewEncoder(os.Stdout)
+		_ = replies.Encode(Reply{Error: run(replies).Error(), Last: true}) // the node may be gone
+		os.Exit(1)
+	}
+}
+
+type exit struct {
+	pid    int
+	status unix.WaitStatus
+}
+
+func (e exit) String() string {
+	if e.status.Signaled() {
+		return "was ended by " + unix.SignalName(e.status.Signal())
+	}
+	return fmt.Sprint("exited with status ", e.status.ExitStatus())
+}
+
+func run(replies *json.Encoder) error {
+	orders := json.NewDecoder(os.Stdin)
+	var first Order
+	if err := errors.Join(prepare(), orders.Decode(&first)); err != nil {
+		return err
+	}
+	if err := furnish(first); err != nil {
+		return fmt.Errorf("setting up the namespaces: %w", err)
+	}
+	next := make(chan Order, 1)
+	next <- first
+	go func() {
+		for order := (Order{}); orders.Decode(&order) == nil; order = (Order{}) {
+			next <- order
+		}
+		os.Exit(1) // the node is gone
+	}()
+
+	exits, started := make(chan exit), make(chan struct{}, 1)
+	go reap(exits, started)
+	tool, serverPID := 0, first.Restores // the node waits for the tool to end
+	var server *exit
+	for ticks := time.Tick(watchPeriod); server == nil || tool != 0; {
+		var err error
+		select {
+		case order := <-next:
+			var pid int
+			if pid, err = start(order); err != nil {
+				return err
+			}
+			if order.Server {
+				serverPID, err = pid, replies.Encode(Reply{PID: pid})
+			} else {
+				tool = pid
+			}
+			select {
+			case started <- struct{}{}:
+			default:
+			}
+		case e := <-exits:
+			if e.pid == serverPID {
+				server = &e
+			} else if e.pid == tool && e.status == 0 {
+				tool, err = 0, replies.Encode(Reply{})
+			} else if e.pid == tool {
+				tool, err = 0, replies.Encode(Reply{Error: e.String()})
+			}
+		case <-ticks:
+			err = checkLimits(first.MemoryLimit)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the server %v", server)
+}
+
+// reap reports every process that ends. Orphans become the warden's children.
+func reap(exits chan<- exit, started <-chan struct{}) {
+	for {
+		var e exit
+		var err error
+		if e.pid, err = unix.Wait4(-1, &e.status, 0, nil); err == nil {
+			exits <- e
+		} else if err == unix.ECHILD {
+			<-started
+		}
+	}
+}
+
+func prepare() error {
+	unix.CloseOnExec(MarkFD)
+	unix.Umask(0o022)
+	return errors.Join(
+		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
+		unix.Sethostname([]byte("function")),
+		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
+	)
+}
+
+func furnish(order Order) error {
+	if order.Mark {
+		if _, err := unix.Mmap(MarkFD, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE); err != nil {
+			return err
+		}
+	}
+	if err := unix.Mount("tmpfs", "/tmp", "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=1777,nr_inodes=64k,size=", order.MemoryLimit)); err != nil || order.Tmp == "" {
+		return err
+	}
+	packed, err := os.Open(order.Tmp)
+	if err != nil {
+		return err
+	}
+	defer packed.Close()
+	tmp, err := os.OpenRoot("/tmp")
+	if err != nil {
+		return err
+	}
+	defer tmp.Close()
+	return archive.Unpack(packed, tmp, User)
+}
+
+func start(order Order) (int, error) {
+	null, err := os.Open(os.DevNull)
+	if err != nil {
+		return 0, err
+	}
+	defer null.Close()
+	attr := &syscall.ProcAttr{Dir: "/app", Env: order.Env, Files: []uintptr{null.Fd(), OutputFD, OutputFD, AnchorFD}}
+	if !order.Server {
+		return syscall.ForkExec(order.Argv[0], order.Argv, attr)
+	}
+	program, err := findProgram(order)
+	if err != nil {
+		return 0, err
+	}
+	if err := setLimits(order.MemoryLimit); err != nil {
+		return 0, err
+	}
+	// CRIU wants a session that lies wholly inside what it saves.
+	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: &syscall.Credential{Uid: User, Gid: User}}
+	if err := os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err != nil {
+		return 0, err
+	}
+	pid, err := syscall.ForkExec(program, order.Argv, attr)
+	if err != nil {
+		return 0, fmt.Errorf("starting %s: %w", program, err)
+	}
+	return pid, nil
+}
+
+func findProgram(order Order) (string, error) {
+	for _, pair := range order.Env {
+		if path, ok := strings.CutPrefix(pair, "PATH="); ok {
+			os.Setenv("PATH", path)
+		}
+	}
+	if err := os.Chdir("/app"); err != nil {
+		return "", err
+	}
+	program, err := exec.LookPath(order.Argv[0])
+	if err != nil {
+		return "", fmt.Errorf("%w; a function sees only its own folder and the node's /usr and /opt, so install it there on every node, or correct the manifest's command", err)
+	}
+	return program, nil
+}

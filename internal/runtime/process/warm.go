@@ -1,0 +1,256 @@
+package process
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process/archive"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+const (
+	readyPeriod = 10 * time.Millisecond
+	// settleTime lets the server notice that the node's connections have closed.
+	settleTime = 100 * time.Millisecond
+)
+
+// A warmup turns a function into a snapshot's contents.
+type warmup struct {
+	runtime  *processRuntime
+	fn       manifest.Function
+	progress func(string)
+
+	code   bytes.Buffer
+	memory *os.File
+	state  []byte
+
+	mu  sync.Mutex // guards hot
+	hot []int64
+}
+
+func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+	if progress == nil {
+		progress = func(string) {}
+	}
+	if err := fn.Validate(); err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	fd, err := unix.MemfdCreate("forktree-warmup", unix.MFD_CLOEXEC)
+	if err != nil {
+		return snapshot.Contents{}, nil, fmt.Errorf("creating an in-memory file: %w", err)
+	}
+	w := &warmup{runtime: r, fn: fn, progress: progress, memory: os.NewFile(uintptr(fd), "memory")}
+	if err = w.capture(ctx, artifact); err == nil {
+		err = w.tryClone(ctx)
+	}
+	size, seekErr := w.memory.Seek(0, io.SeekEnd)
+	if err := errors.Join(err, seekErr); err != nil {
+		w.memory.Close()
+		return snapshot.Contents{}, nil, err
+	}
+	return snapshot.Contents{
+		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.hot,
+		Code: io.NewSectionReader(bytes.NewReader(w.code.Bytes()), 0, int64(w.code.Len())), Memory: io.NewSectionReader(w.memory, 0, size),
+	}, w.memory, nil
+}
+
+// capture runs the parent, and returns only when it is gone.
+func (w *warmup) capture(ctx context.Context, artifact []byte) error {
+	tool, err := w.runtime.criu()
+	if err != nil {
+		return err
+	}
+	j, err := tool.NewJail()
+	if err != nil {
+		return err
+	}
+	defer j.Close()
+	if err := w.install(j, artifact); err != nil {
+		return err
+	}
+	anchor, err := j.Root.Open(criu.Anchor)
+	if err != nil {
+		return err
+	}
+	parent := w.runtime.newInstance("warm-up", w.fn)
+	if err := parent.open(j, anchor, nil, func() { anchor.Close() }); err != nil {
+		return err
+	}
+	defer parent.end()
+	pid, err := w.coldStart(ctx, parent)
+	if err != nil {
+		return parent.postMortem("warming up", err)
+	}
+	w.progress("checkpointing")
+	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory)
+	if err != nil {
+		return err
+	}
+	return w.packCode(j, parent.cell, checkpoint)
+}
+
+func (w *warmup) install(j *jail.Jail, artifact []byte) error {
+	err := errors.Join(j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
+		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644))
+	if err != nil {
+		return err
+	}
+	app, err := j.Root.OpenRoot(appPath)
+	if err != nil {
+		return err
+	}
+	defer app.Close()
+	if err := archive.Unpack(bytes.NewReader(artifact), app, -1); err != nil {
+		return fmt.Errorf("the function's folder is not a sound archive: %w", err)
+	}
+	return nil
+}
+
+func (w *warmup) environment() (pairs []string) {
+	env := map[string]string{
+		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port),
+		// CRIU can save neither Go's multipath sockets nor libuv's io_uring.
+		"GODEBUG": "multipathtcp=0", "UV_USE_IO_URING": "0",
+	}
+	maps.Copy(env, w.fn.Env)
+	for _, name := range slices.Sorted(maps.Keys(env)) {
+		pairs = append(pairs, name+"="+env[name])
+	}
+	return pairs
+}
+
+// coldStart leaves the server warm and idle.
+func (w *warmup) coldStart(ctx context.Context, parent *instance) (pid int, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, w.fn.WarmupTimeout, fmt.Errorf(
+		"it had not finished after %v; check that the server answers GET %s on 127.0.0.1:%d, or raise warmup_timeout in the manifest",
+		w.fn.WarmupTimeout, w.fn.Ready, w.fn.Port))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { parent.cell.Kill(context.Cause(ctx)) })()
+	w.progress("starting the server")
+	if pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes}); err != nil {
+		return 0, err
+	}
+	probe := abi.AppendRequest(nil, http.MethodGet, w.fn.Ready, w.fn.Name, nil, nil)
+	for deadline, _ := ctx.Deadline(); ; time.Sleep(readyPeriod) {
+		if err := parent.cell.Err(); err != nil {
+			return 0, err
+		}
+		response, _ := parent.client.do(nil, probe, deadline)
+		if answer, err := abi.ParseResponse(response); err == nil && answer.Status <= 299 {
+			break
+		}
+	}
+	w.progress("warming up")
+	var lanes errgroup.Group
+	var sent atomic.Int64
+	for range w.fn.Lanes() {
+		lanes.Go(func() (err error) {
+			for err == nil && sent.Add(1) <= int64(max(w.fn.WarmupRequests, 1)) {
+				err = parent.sample()
+			}
+			return err
+		})
+	}
+	err = lanes.Wait()
+	parent.client.hangUp()
+	time.Sleep(settleTime)
+	return pid, err
+}
+
+func (in *instance) sample() error {
+	answer, err := in.ask(in.fn.SampleRequest())
+	if err == nil && answer.Status >= 500 {
+		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, answer.Body)
+	}
+	if err != nil {
+		return fmt.Errorf("the sample request failed: %w", err)
+	}
+	return nil
+}
+
+// postMortem ends the instance, and adds what it last printed to an error.
+func (in *instance) postMortem(step string, err error) error {
+	if in.end(); in.output.lastWords() != "" {
+		return fmt.Errorf("%s: %w; it printed:\n%s", step, err, in.output.lastWords())
+	}
+	return fmt.Errorf("%s: %w", step, err)
+}
+
+func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Checkpoint) (err error) {
+	if w.state, err = w.runtime.describeMachine(checkpoint.Files); err != nil {
+		return err
+	}
+	tmp, err := os.OpenRoot(parent.Path("/tmp"))
+	if err != nil {
+		return err
+	}
+	defer tmp.Close()
+	var packedTmp bytes.Buffer
+	if err := archive.Pack(&packedTmp, tmp, nil, "."); err != nil {
+		return fmt.Errorf("packing the server's /tmp: %w", err)
+	}
+	text, err := json.Marshal(checkpoint)
+	if err := errors.Join(err, j.Root.WriteFile(checkpointPath, text, 0o600), j.Root.WriteFile(tmpPath, packedTmp.Bytes(), 0o600)); err != nil {
+		return err
+	}
+	return archive.Pack(&w.code, j.Root, func(h *tar.Header) { h.Mode &^= 0o022 }, codePaths...)
+}
+
+// tryClone shows that the snapshot works before anyone relies on it, and finds
+// the memory that a new clone needs first.
+func (w *warmup) tryClone(ctx context.Context) error {
+	w.progress("trying a clone")
+	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()))
+	if err != nil {
+		return err
+	}
+	defer t.jail.Close()
+	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout)
+	defer cancel()
+	clone, err := w.runtime.restore(ctx, t, "warm-up", w.fn, w, nil)
+	if err != nil {
+		return fmt.Errorf("trying a clone: %w", err)
+	}
+	defer clone.end()
+	if err := clone.sample(); err != nil {
+		return clone.postMortem("trying a clone", err)
+	}
+	return nil
+}
+
+// WithMemory implements pager.Source for the trial clone.
+func (w *warmup) WithMemory(_ context.Context, chunk int, use func([]byte)) error {
+	offset, plain := int64(chunk)*snapshot.ChunkSize, make([]byte, snapshot.ChunkSize)
+	w.mu.Lock()
+	if !slices.Contains(w.hot, offset) {
+		w.hot = append(w.hot, offset)
+	}
+	w.mu.Unlock()
+	n, err := w.memory.ReadAt(plain, offset)
+	if n == 0 {
+		return err
+	}
+	use(plain[:n])
+	return nil
+}

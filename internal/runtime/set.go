@@ -1,0 +1,53 @@
+package runtime
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A Set is several runtimes as one. It chooses by the name that a manifest or
+// a snapshot gives.
+type Set map[string]Runtime
+
+func (s Set) named(name string) (Runtime, error) {
+	if r := s[name]; r != nil {
+		return r, nil
+	}
+	return nil, fmt.Errorf("this node does not know the runtime %q; upgrade forktree on it", name)
+}
+
+func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+	r, err := s.named(fn.Runtime)
+	if err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	return r.Warm(ctx, fn, artifact, progress)
+}
+
+func (s Set) Clone(ctx context.Context, spec CloneSpec) (Instance, error) {
+	r, err := s.named(spec.Image.Manifest().Runtime)
+	if err != nil {
+		return nil, err
+	}
+	return r.Clone(ctx, spec)
+}
+
+func (s Set) Fit(m snapshot.Manifest) <-chan Fit {
+	r, err := s.named(m.Runtime)
+	if err != nil {
+		return Known(Fit{Err: err})
+	}
+	return r.Fit(m)
+}
+
+func (s Set) Close() (err error) {
+	for _, r := range s {
+		err = errors.Join(err, r.Close())
+	}
+	return err
+}
