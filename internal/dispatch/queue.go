@@ -45,10 +45,12 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	p.executed.Add(1)
 	whole, began := isClosed(in.whole), time.Now()
 	response, err := in.process.Invoke(dst, request)
 	took := time.Since(began)
+	if !errors.Is(err, runtime.ErrNotStarted) {
+		p.executed.Add(1)
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
