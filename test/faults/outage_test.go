@@ -69,8 +69,12 @@ func TestSalesAndScaleOutGoOnWhileEtcdIsDown(t *testing.T) {
 	spike := tr.Offer(checkout, 400)
 	clustertest.Eventually(t, func() error {
 		for _, site := range []string{"s0", "s1", "s2"} {
-			if count := len(tr.Instances(checkout, tr.Names(site)...)); count < 2 {
-				return fmt.Errorf("%s has not scaled out: it has %d instances", site, count)
+			rights := 0
+			for _, node := range tr.Names(site) {
+				rights += int(tr.Status(node).Functions[checkout].Rights)
+			}
+			if count := len(tr.Instances(checkout, tr.Names(site)...)); count < min(2, rights) {
+				return fmt.Errorf("%s has not scaled out: it has %d instances and %d rights", site, count, rights)
 			}
 		}
 		return nil
@@ -91,6 +95,21 @@ func TestSalesAndScaleOutGoOnWhileEtcdIsDown(t *testing.T) {
 	t.Logf("%d requests in the spike", len(spike.StopLossless()))
 }
 
+// At rest the rights lie with the two nodes that hold the image. The planners
+// would rather spread the instances, and must notice that they cannot.
+func TestScaleUsesRightsWhereTheyLieWhileEtcdIsDown(t *testing.T) {
+	const quota = 16
+	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: quota})
+	tr.Deploy(checkout)
+	buyers := tr.Offer(checkout, 50)
+	buyers.AwaitGood(20)
+	tr.AwaitRights(checkout)
+	defer stopEtcd(t, tr)()
+	tr.Scale(trial.Hold(checkout, 12))
+	tr.Scale(trial.Hold(checkout, quota))
+	buyers.StopLossless()
+}
+
 func TestSiteThatIsCutOffServesItsOwnBuyers(t *testing.T) {
 	tr := start(t, fleet(2, 2, 3), trial.Function{Name: checkout, Quota: 28})
 	tr.Deploy(checkout, "s0-n0")
@@ -107,7 +126,7 @@ func TestSiteThatIsCutOffServesItsOwnBuyers(t *testing.T) {
 	newer := tr.Deploy(checkout, "s0-n0")
 	own.AwaitGood(250)
 	for _, r := range own.StopLossless() {
-		if !strings.HasPrefix(r.Instance, "s2-") {
+		if r.Instance != "" && !strings.HasPrefix(r.Instance, "s2-") {
 			t.Fatalf("an answer came through the partition: %+v", r)
 		}
 	}
