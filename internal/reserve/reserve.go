@@ -15,9 +15,14 @@ import (
 	"github.com/forktree/forktree/internal/image"
 )
 
-// calm is how long after a blank was taken the next is begun. Doing so earlier
-// would compete with the spike.
-const calm = 15 * time.Second
+const (
+	// calm is how long after a blank was taken the next is begun. Doing so
+	// earlier would compete with the spike.
+	calm = 15 * time.Second
+	// watchEvery is how often the machine's free memory is looked at. The kernel
+	// cannot take a blank back by itself.
+	watchEvery = time.Second
+)
 
 // A Reserve is safe for concurrent use.
 type Reserve struct {
@@ -31,7 +36,8 @@ type Reserve struct {
 	target  image.Size
 	held    int64
 	takenAt time.Time
-	broken  bool // this machine cannot touch memory
+	short   bool // the machine cannot spare the target
+	broken  bool // it cannot touch memory at all
 }
 
 // New returns an empty reserve that lasts until ctx ends.
@@ -46,7 +52,7 @@ func (r *Reserve) Keep(size image.Size) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if size != r.target && !r.broken {
-		r.target = size
+		r.target, r.short = size, false
 		r.signal()
 	}
 }
@@ -72,6 +78,9 @@ func (r *Reserve) Take(size image.Size) *image.Blank {
 func (r *Reserve) Bytes() (held, missing int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.short {
+		return r.held, 0
+	}
 	return r.held, max(0, r.target.Bytes()-r.held)
 }
 
@@ -100,12 +109,20 @@ func (r *Reserve) run(ctx context.Context) {
 
 // step moves a little towards the target, and says whether and when to go on.
 func (r *Reserve) step() (wait time.Duration, more bool) {
+	spare := available()
 	r.mu.Lock()
 	target, wait := r.target, time.Until(r.takenAt.Add(calm))
+	// Begin only if twice its size would be left, and give up below once.
+	left := spare - max(0, target.Bytes()-r.held)
+	r.short = left < target.Bytes() || r.held == 0 && left < 2*target.Bytes()
+	short := r.short
 	r.mu.Unlock()
-	r.discardUnless(target)
-	if target.Bytes() == 0 || wait > 0 {
-		return wait, target.Bytes() > 0
+	if short || target.Bytes() == 0 {
+		r.discardUnless(image.Size{})
+		return watchEvery, target.Bytes() > 0
+	}
+	if r.discardUnless(target); wait > 0 {
+		return wait, true
 	}
 	began := time.Now()
 	more, err := r.touch(target)
@@ -116,7 +133,10 @@ func (r *Reserve) step() (wait time.Duration, more bool) {
 		r.mu.Unlock()
 		return 0, true
 	}
-	return time.Since(began), more // so it takes half a core at most
+	if !more {
+		return watchEvery, true
+	}
+	return time.Since(began), true // so it takes half a core at most
 }
 
 // discardUnless frees a blank of any other size.

@@ -1,0 +1,44 @@
+package reserve
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// settled waits until the reserve has done what it was told, and returns what it holds.
+func settled(t *testing.T, r *Reserve, size image.Size) int64 {
+	t.Helper()
+	r.Keep(size)
+	for deadline := time.Now().Add(40 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		if held, missing := r.Bytes(); missing == 0 && (held == 0 || held == size.Bytes()) {
+			return held
+		}
+	}
+	t.Fatal("the reserve did not settle")
+	return 0
+}
+
+func TestBlankGoesOnlyToAnImageThatSuitsIt(t *testing.T) {
+	r, size := New(t.Context(), slog.Default()), image.Size{Memory: 9<<20 + 1, Arena: 5 << 20}
+	testenv.Need(t, settled(t, r, size) > 0, "a kernel that can touch memory ahead")
+	if r.Take(image.Size{Memory: size.Memory + 1}) != nil || r.Take(image.Size{Memory: 1 << 20}) != nil {
+		t.Fatal("it went to an image that is too large, or far too small")
+	}
+	blank := r.Take(size)
+	if blank == nil || r.Take(size) != nil {
+		t.Fatal("it should be handed over exactly once")
+	}
+	blank.Close()
+}
+
+func TestNothingIsKeptThatTheMachineCannotSpare(t *testing.T) {
+	r := New(t.Context(), slog.Default())
+	settled(t, r, image.Size{Memory: 4 << 20})
+	if held := settled(t, r, image.Size{Memory: available()}); held != 0 {
+		t.Errorf("it holds %d bytes", held)
+	}
+}
