@@ -16,6 +16,7 @@ func init() {
 		log.Fatal(err)
 	}
 	shop := newShop(settings)
+	sdk.OnRefresh(shop.reprice)
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/checksum" {
 			shop.checksum(w, r)

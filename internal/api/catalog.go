@@ -89,9 +89,10 @@ func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
 	revision, _ := fn.Numbered(number)
 	manifestJSON, _ := json.Marshal(revision.Spec) // plain data, which came from JSON
 	m := revision.Snapshot
+	patch, _ := revision.PatchManifest()
 	return &apiv1.Function{
 		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: revision.Stored,
-		Revision: int32(number), TrafficPercent: int32(revision.Percent),
+		Revision: int32(number), TrafficPercent: int32(revision.Percent), PatchBytes: patch.WireBytes,
 		Quota: int32(fn.Spec.Quota), Minted: int32(fn.Minted),
 		CodeBytes: m.CodeBytes, MemoryBytes: m.MemoryBytes, WireBytes: m.WireBytes, Chunks: int32(m.Chunks()),
 		ManifestJson: manifestJSON,

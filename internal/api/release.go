@@ -48,7 +48,24 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 
 // Refresh implements ReleaseService.
 func (s *Server) Refresh(ctx context.Context, request *apiv1.RefreshRequest, stream *connect.ServerStream[apiv1.DeployResponse]) error {
-	return errorf(connect.CodeUnimplemented, "this node cannot refresh a snapshot; deploy the function again")
+	percent, err := trafficPercent(request.TrafficPercent)
+	if err != nil {
+		return err
+	}
+	if _, err := s.viewWith(ctx, request.Function); err != nil {
+		return err
+	}
+	if err := s.deploys.enter("deploys"); err != nil {
+		return err
+	}
+	defer s.deploys.leave()
+
+	progress := progressStream{stream: stream}
+	published, err := s.config.Publisher.Refresh(ctx, request.Function, request.Input, percent, progress.send)
+	if err != nil {
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})
 }
 
 // change makes one write to a function's record.

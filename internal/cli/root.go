@@ -76,7 +76,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 	root.AddCommand(
 		upCommand(), downCommand(),
 		deployCommand(), invokeCommand(), scaleCommand(),
-		revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
+		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), statusCommand(),
 		node, tokenCommand(), loginCommand(), versionCommand(),
 	)

@@ -50,6 +50,10 @@ type Config struct {
 	// Holders lists everyone worth asking when a feed runs out, best first.
 	Holders func(snapshot.ID) []string
 
+	// Patch, if set, returns the manifest of a patch that leads to a snapshot,
+	// and who stores it. The zero manifest means that there is none.
+	Patch func(snapshot.ID) (patch snapshot.Manifest, holders []string)
+
 	// Changed says that an image appeared, became startable or whole, changed
 	// parent or went away, or that Stored changed.
 	Changed func()

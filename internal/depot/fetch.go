@@ -121,6 +121,11 @@ func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed sou
 	if stored != nil {
 		err = d.load(ctx, img, stored)
 	}
+	if err != nil {
+		if d.patchImage(ctx, img); closed(img.Whole()) {
+			err = nil
+		}
+	}
 	if err != nil && ctx.Err() == nil && img.Err() == nil {
 		err = d.download(ctx, e, feed)
 	}

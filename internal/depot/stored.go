@@ -83,6 +83,9 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 				return err
 			}
 		}
+		if w.Bitmap().Count() < m.Chunks() {
+			d.patchCopy(ctx, m, w)
+		}
 		if w.Bitmap().Count() == m.Chunks() {
 			return nil
 		}

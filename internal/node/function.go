@@ -38,6 +38,7 @@ type function struct {
 	retired   []snapshot.ID // older snapshots whose images may still be here
 	canary    *canary       // nil unless the traffic is split
 	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
+	changedAt time.Time     // when the revisions in use last changed
 	scheduled calendar.Demand
 }
 
@@ -184,6 +185,9 @@ func (l *loop) dropRetired(f *function) {
 	f.retired = slices.DeleteFunc(f.retired, func(id snapshot.ID) bool {
 		if id == f.snapshot || f.canary != nil && id == f.canary.snapshot {
 			return true
+		}
+		if f.patchesFrom(id) {
+			return false
 		}
 		name := id.String()
 		if slices.ContainsFunc(f.pool.Instances(), func(in dispatch.Info) bool { return in.Snapshot == name }) {

@@ -17,6 +17,9 @@ import (
 // for the canary's. In a spike, the links are the main image's until then.
 const canaryDelay = 3 * time.Second
 
+// patchWait is how long an idle image is kept for the patch that builds on it.
+const patchWait = time.Minute
+
 // A canary is the second revision of a split, on this node.
 type canary struct {
 	catalog.Revision
@@ -45,6 +48,7 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 		f.retired = append(f.retired, f.canary.snapshot)
 	}
 	f.snapshot, f.preloaded, f.canary = record.Snapshot.ID(), false, nil
+	f.changedAt = time.Now()
 	spec := record.Spec
 	if split {
 		f.canary = &canary{Revision: second, snapshot: second.Snapshot.ID()}
@@ -52,6 +56,22 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 	}
 	f.front.SetSpec(spec)
 	l.agent.Wake(l.now())
+}
+
+// patchTo finds the patch to a refreshed snapshot.
+func (n *node) patchTo(id snapshot.ID) (patch snapshot.Manifest, holders []string) {
+	for _, fn := range n.catalog.View().Functions {
+		if revision, ok := fn.RevisionOf(id); ok {
+			patch, _ = revision.PatchManifest()
+			return patch, revision.Stored
+		}
+	}
+	return snapshot.Manifest{}, nil
+}
+
+// patchesFrom reports whether the main revision's image may yet be made from an older one.
+func (f *function) patchesFrom(id snapshot.ID) bool {
+	return f.record.Patch != nil && f.record.Patch.Base == id && f.copy != plan.Whole && time.Since(f.changedAt) < patchWait
 }
 
 // syncCanary tells the pool whether it can fork the second revision.

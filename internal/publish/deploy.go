@@ -102,7 +102,7 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 	if _, err := p.shelf.ensure(ctx, m, nil); err != nil {
 		return catalog.Function{}, fmt.Errorf("the new copy on %s is gone: %w", p.config.Name, err)
 	}
-	second, err := p.storeElsewhere(ctx, m, func(node string) { progress("storing a second copy on "+node, 0, 0) })
+	second, err := p.storeSecond(ctx, fn.Name, m, rollout, progress)
 	if err != nil {
 		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
 	}

@@ -21,8 +21,8 @@ const (
 )
 
 // candidates lists the other nodes in the order in which to offer them a copy:
-// those of other sites first, and otherwise at random.
-func candidates(members []catalog.Member, self string) []string {
+// those of other sites first, then those preferred, and otherwise at random.
+func candidates(members []catalog.Member, self string, prefer ...string) []string {
 	var site string
 	for _, member := range members {
 		if member.Name == self {
@@ -37,6 +37,11 @@ func candidates(members []catalog.Member, self string) []string {
 			near = append(near, member.Name)
 		}
 	}
+	for _, group := range [][]string{far, near} {
+		if at := slices.IndexFunc(group, func(node string) bool { return slices.Contains(prefer, node) }); at >= 0 {
+			group[0], group[at] = group[at], group[0]
+		}
+	}
 	// A site that is cut off from the rest must get round to its own nodes.
 	near = near[:min(len(near), maxCandidates)]
 	far = far[:min(len(far), maxCandidates-min(len(near), candidatesAtOnce))]
@@ -45,9 +50,9 @@ func candidates(members []catalog.Member, self string) []string {
 }
 
 // storeElsewhere has one other node store a copy of this node's, and names it.
-func (p *Publisher) storeElsewhere(ctx context.Context, m snapshot.Manifest, trying func(node string)) (string, error) {
+func (p *Publisher) storeElsewhere(ctx context.Context, m snapshot.Manifest, trying func(node string), prefer ...string) (string, error) {
 	var failures []error
-	for batch := range slices.Chunk(candidates(p.config.Catalog.View().Members, p.config.Name), candidatesAtOnce) {
+	for batch := range slices.Chunk(candidates(p.config.Catalog.View().Members, p.config.Name, prefer...), candidatesAtOnce) {
 		probes := make([]chan error, len(batch))
 		for i, node := range batch {
 			probes[i] = make(chan error, 1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -27,6 +28,15 @@ func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact []byte, pr
 		return snapshot.Contents{}, nil, err
 	}
 	return r.Warm(ctx, fn, artifact, progress)
+}
+
+// Refresh implements Refresher, for the runtimes that do.
+func (s Set) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+	r, able := s[fn.Runtime].(Refresher)
+	if !able {
+		return snapshot.Contents{}, nil, fmt.Errorf("the runtime %q has no refresh hook; deploy the function again", fn.Runtime)
+	}
+	return r.Refresh(ctx, fn, img, input, progress)
 }
 
 func (s Set) Clone(ctx context.Context, spec CloneSpec) (Instance, error) {

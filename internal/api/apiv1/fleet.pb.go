@@ -175,8 +175,10 @@ type Function struct {
 	// The number of the revision described: the main one, or the one just published.
 	Revision       int32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	TrafficPercent int32 `protobuf:"varint,13,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a refresh, the size of its patch on the wire.
+	PatchBytes    int64 `protobuf:"varint,20,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Function) Reset() {
@@ -296,6 +298,13 @@ func (x *Function) GetRevision() int32 {
 func (x *Function) GetTrafficPercent() int32 {
 	if x != nil {
 		return x.TrafficPercent
+	}
+	return 0
+}
+
+func (x *Function) GetPatchBytes() int64 {
+	if x != nil {
+		return x.PatchBytes
 	}
 	return 0
 }
@@ -1443,7 +1452,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x123\n" +
-	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\x88\x03\n" +
+	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xa9\x03\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
@@ -1462,7 +1471,9 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	" \x01(\x05R\x06chunks\x12#\n" +
 	"\rmanifest_json\x18\v \x01(\fR\fmanifestJson\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x05R\brevision\x12'\n" +
-	"\x0ftraffic_percent\x18\r \x01(\x05R\x0etrafficPercent\"\xe4\x01\n" +
+	"\x0ftraffic_percent\x18\r \x01(\x05R\x0etrafficPercent\x12\x1f\n" +
+	"\vpatch_bytes\x18\x14 \x01(\x03R\n" +
+	"patchBytes\"\xe4\x01\n" +
 	"\fScaleRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 )
@@ -18,6 +19,36 @@ func (c *Client) SetTraffic(ctx context.Context, function string, percents map[i
 	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
 		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Function: function, Percents: percents})
 	})
+}
+
+// Refresh returns once the refreshed snapshot is published. It is never
+// repeated on a second node. progress may be nil.
+func (c *Client) Refresh(ctx context.Context, request *apiv1.RefreshRequest, progress func(step string, done, total int64)) (*apiv1.Function, error) {
+	return c.preferringStores(ctx, request.Function).publish(ctx, progress, func(ctx context.Context, n *Node) (*deployStream, error) {
+		return n.Refresh(ctx, request)
+	})
+}
+
+// preferringStores puts first the nodes that store a function's main revision,
+// as far as it can find out.
+func (c *Client) preferringStores(ctx context.Context, function string) *Client {
+	functions, _ := c.Functions(ctx)
+	at := slices.IndexFunc(functions, func(f *apiv1.Function) bool { return f.Name == function })
+	if at < 0 {
+		return c
+	}
+	members, _ := c.Members(ctx)
+	var stores, others []*Node
+	for _, n := range c.nodes {
+		if slices.ContainsFunc(members.GetMembers(), func(m *apiv1.Member) bool {
+			return m.ControlUrl == n.URL && slices.Contains(functions[at].StoredOn, m.Name)
+		}) {
+			stores = append(stores, n)
+		} else {
+			others = append(others, n)
+		}
+	}
+	return &Client{nodes: append(stores, others...)}
 }
 
 // AddWindow schedules a window, in place of any with the same id.

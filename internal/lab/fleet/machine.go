@@ -126,6 +126,8 @@ func (m *machine) setUp() error {
 	switch {
 	case m.Policy.Knative:
 		return errors.New("a fleet cannot run Knative's decider; use bench or sim for that policy")
+	case m.Policy.Scheduled:
+		return errors.New("a fleet does not announce its on-sale; use bench or sim for that policy")
 	case slices.ContainsFunc(m.Scenario.Events, unsupported):
 		return errors.New("a fleet cannot slow a link, damage a disk, or aim at an instance or a publisher; do that by hand, and tell merge with --fault")
 	}

@@ -29,6 +29,9 @@ type Policy struct {
 	Cold bool
 	// Prestarted: the instances that Start lists run from beginning to end.
 	Prestarted bool
+	// Scheduled: a window for the instances that Announced gives is open from
+	// beginning to end. The product does the rest.
+	Scheduled bool
 	// Knative: a Decider sets each function's total, as a scale hold.
 	Knative bool
 	// Doubling: a node forwards only a whole image, and to one child at a time,
@@ -57,6 +60,7 @@ func All() []Policy {
 		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Destination, p.Parent = unrated, unrated })},
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
+		{Name: "scheduled", Summary: "the on-sale announced with `forktree schedule`", Plan: shipped, Scheduled: true},
 	}, trials()...)
 }
 

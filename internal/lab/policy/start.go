@@ -30,6 +30,14 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 	return starts
 }
 
+// Announced is the total of a function's scheduled window, or 0 if it has none.
+func (p Policy) Announced(s *scenario.Scenario, function int) int {
+	if !p.Scheduled {
+		return 0
+	}
+	return p.peak(s, function)
+}
+
 // peak is what the planners would run at the function's highest rate, with no
 // site relying on another.
 func (p Policy) peak(s *scenario.Scenario, function int) int {

@@ -26,6 +26,7 @@ const (
 	Capture                 // Done holds the State
 	Restore                 // Life; starts an instance from the snapshot, in place of any before it
 	Invoke                  // a request; Done holds the response
+	Refresh                 // the hook's input; in place of Boot, for a memory file that holds a snapshot
 )
 
 // Reports, from the worker, and the node's replies to Fetch, Secret and SQL.

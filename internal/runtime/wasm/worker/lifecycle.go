@@ -24,13 +24,8 @@ func (w *worker) boot(module []byte) (err error) {
 		return err
 	}
 	g := w.guest
-	// What lies past the current size stays out of bounds until the guest grows.
-	_, err = unix.MmapPtr(int(w.memory.Fd()), 0, g.memory.Data(g.store), uintptr(w.setup.MemoryLimitBytes), unix.PROT_NONE, unix.MAP_SHARED|unix.MAP_FIXED)
-	if err == nil {
-		err = unix.Mprotect(g.view, unix.PROT_READ|unix.PROT_WRITE)
-	}
-	if err != nil {
-		return fmt.Errorf("mapping linear memory: %w", err)
+	if err := w.shareMemory(); err != nil {
+		return err
 	}
 	for _, segment := range data {
 		place, err := g.bytes(uint64(segment.Offset), uint64(len(segment.Bytes)))
@@ -45,11 +40,27 @@ func (w *worker) boot(module []byte) (err error) {
 	return g.callIfExported(initializeExport)
 }
 
+// shareMemory makes the memory file the guest's linear memory.
+func (w *worker) shareMemory() error {
+	g := w.guest
+	// What lies past the current size stays out of bounds until the guest grows.
+	_, err := unix.MmapPtr(int(w.memory.Fd()), 0, g.memory.Data(g.store), uintptr(w.setup.MemoryLimitBytes), unix.PROT_NONE, unix.MAP_SHARED|unix.MAP_FIXED)
+	if err == nil {
+		err = unix.Mprotect(g.view, unix.PROT_READ|unix.PROT_WRITE)
+	}
+	if err != nil {
+		return fmt.Errorf("mapping linear memory: %w", err)
+	}
+	return nil
+}
+
 // capture happens between calls, when no guest state is on the native stack.
 func (w *worker) capture() ([]byte, error) {
 	g := w.guest
-	if err := g.callIfExported(snapshotExport); err != nil {
-		return nil, err
+	if !w.refreshed {
+		if err := g.callIfExported(snapshotExport); err != nil {
+			return nil, err
+		}
 	}
 	globals, err := g.saveGlobals()
 	if err != nil {

@@ -56,6 +56,8 @@ type worker struct {
 	guest    *guest
 	input    []byte // what the guest's next call of "take" gets
 	response []byte
+
+	refreshed bool // the guest was made ready for a snapshot once, and is not asked again
 }
 
 // prepare does all that needs no snapshot, so that a waiting process has it done.
@@ -98,6 +100,8 @@ func (w *worker) obeyNext() error {
 		err = w.load(payload)
 	case wire.Boot:
 		err = w.boot(payload)
+	case wire.Refresh:
+		err = w.refresh(payload)
 	case wire.Capture:
 		result, err = w.capture()
 	case wire.Restore:

@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+)
+
+// maxRefreshInput is well below what the API takes.
+const maxRefreshInput = 64 << 20
+
+func snapshotCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "snapshot FUNCTION",
+		Short: "Refresh a function's data, and publish the result without a cold start",
+		Long: `Run the function's refresh hook (sdk.OnRefresh) in a fresh copy of its warm
+instance, and publish the result as a new revision. A node that holds the old
+image is sent only what changed. If the hook fails, nothing is published.`,
+		Example: `  forktree snapshot checkout --input prices.txt
+  echo "42 9900" | forktree snapshot checkout --input - --traffic 10`,
+		Args: cobra.ExactArgs(1),
+	}
+	path := cmd.Flags().String("input", "", "a `FILE` to pass to the hook, or - for standard input")
+	share := trafficFlag(cmd)
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		request := &apiv1.RefreshRequest{Function: args[0]}
+		if request.TrafficPercent, err = share(); err != nil {
+			return err
+		}
+		if request.Input, err = readRefreshInput(cmd, *path); err != nil {
+			return err
+		}
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		steps := &stepPrinter{w: cmd.ErrOrStderr(), redraw: isTerminal(cmd.ErrOrStderr()), began: time.Now()}
+		published, err := cluster.Refresh(cmd.Context(), request, steps.print)
+		if steps.endLine(); err != nil {
+			return fmt.Errorf("snapshot %s: %w", args[0], err)
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), published)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s on the wire, with a patch of %d kB, stored on %s.\n",
+			published.Name, shortID(published.Snapshot), time.Since(steps.began).Seconds(),
+			megabytes(published.WireBytes), published.PatchBytes>>10, strings.Join(published.StoredOn, " and "))
+		printShare(cmd, published)
+		return nil
+	}
+	return cmd
+}
+
+func readRefreshInput(cmd *cobra.Command, path string) ([]byte, error) {
+	if path == "" {
+		return nil, nil
+	}
+	from := cmd.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		from = file
+	}
+	input, err := io.ReadAll(io.LimitReader(from, maxRefreshInput+1))
+	if len(input) > maxRefreshInput {
+		return nil, fmt.Errorf("the input is over %s; have the hook fetch its data, or deploy instead", megabytes(maxRefreshInput))
+	}
+	return input, err
+}

@@ -1,0 +1,131 @@
+package depot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/cores"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// patchPatience is how long a patch is waited for before the whole image is
+// fetched instead.
+const patchPatience = 5 * time.Second
+
+// SavePatch stores the patch from an image to a snapshot that is stored here.
+// A node that stores the patch will Replicate that snapshot with it, if it can.
+func (d *Depot) SavePatch(ctx context.Context, base *image.Image, next snapshot.ID) (snapshot.Manifest, error) {
+	defer cores.Hold()()
+	file, err := snapshot.OpenFile(d.store.Path(next))
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	defer file.Close()
+	patch, err := snapshot.Diff(ctx, base, file)
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	return d.Save(ctx, patch, nil)
+}
+
+// patchImage fills what it can of an image from an older one that is whole.
+func (d *Depot) patchImage(ctx context.Context, img *image.Image) {
+	if d.config.Patch == nil {
+		return
+	}
+	patch, holders := d.config.Patch(img.ID())
+	baseID, _, ok := patch.PatchEnds()
+	if !ok {
+		return
+	}
+	base, release, ok := d.Acquire(baseID)
+	if !ok {
+		return
+	}
+	defer release()
+	if closed(base.Whole()) {
+		d.applyPatch(ctx, patch, holders, base, img.Manifest(), img)
+	}
+}
+
+// patchCopy fills what it can of a stored copy with a patch that is stored here.
+func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.Writer) {
+	for _, id := range d.Stored() {
+		file, err := snapshot.OpenFile(d.store.Path(id))
+		if err != nil {
+			continue
+		}
+		file.Close()
+		baseID, next, ok := file.Manifest().PatchEnds()
+		if !ok || next != m.ID() {
+			continue
+		}
+		if base, done := d.find(baseID); base != nil {
+			done(d.applyPatch(ctx, file.Manifest(), nil, base, m, w))
+		}
+	}
+}
+
+// applyPatch may fail at no cost but time: what the sink lacks is fetched afterwards.
+func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders []string, base snapshot.Holder, m snapshot.Manifest, sink link.Sink) error {
+	content, err := d.readPatch(ctx, patch, holders)
+	if err == nil {
+		err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
+	}
+	if err != nil && ctx.Err() == nil {
+		d.config.Log.Warn("fetching a snapshot without its patch", "snapshot", m.ID().Short(), "err", err)
+	}
+	return err
+}
+
+func (d *Depot) readPatch(ctx context.Context, m snapshot.Manifest, holders []string) ([]byte, error) {
+	buffer := &patchBuffer{manifest: m, content: make([]byte, m.MemoryBytes), have: snapshot.NewBitmap(m.Chunks())}
+	if file, err := snapshot.OpenFile(d.store.Path(m.ID())); err == nil {
+		defer file.Close()
+		for _, i := range file.Order() {
+			err = errors.Join(err, file.WithChunk(i, buffer.Add))
+		}
+		if err != nil {
+			return nil, fmt.Errorf("reading the patch: %v", err) // not wrapped, or the base would be blamed
+		}
+		return buffer.content, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patchPatience)
+	defer cancel()
+	return buffer.content, d.client.NewFetch(m, source.Feed{Stripes: [][]string{holders}}, buffer).Run(ctx)
+}
+
+// A patchBuffer is a link.Sink in ordinary memory.
+type patchBuffer struct {
+	manifest snapshot.Manifest
+
+	mu      sync.Mutex // guards the fields below
+	content []byte
+	have    snapshot.Bitmap
+	scratch [snapshot.ChunkSize]byte
+}
+
+func (b *patchBuffer) Add(c snapshot.Chunk) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	plain, err := c.Plain(&b.scratch)
+	if err == nil {
+		_, offset, _ := b.manifest.Extent(c.Index)
+		copy(b.content[offset:], plain)
+		b.have.Set(c.Index)
+	}
+	return err
+}
+
+func (b *patchBuffer) Bitmap() snapshot.Bitmap {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return slices.Clone(b.have)
+}

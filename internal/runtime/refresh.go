@@ -1,0 +1,19 @@
+package runtime
+
+import (
+	"context"
+	"io"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A Refresher is a Runtime that can make a new snapshot from an old one, without
+// a cold start.
+type Refresher interface {
+	// Refresh restores a whole image in a process of its own, gives input to
+	// the function's refresh hook, and captures the result as Warm does. Memory
+	// that the hook did not write stays as it was, and where it was.
+	Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+}

@@ -1,0 +1,39 @@
+package worker
+
+import (
+	"errors"
+	"fmt"
+)
+
+const refreshExport = "forktree_refresh"
+
+// refresh resumes a snapshot in a memory file that it may write to, and runs
+// the guest's hook. What the guest responds with, if anything, is why it failed.
+func (w *worker) refresh(input []byte) (err error) {
+	if w.guest, err = w.instantiate(); err != nil {
+		return err
+	}
+	g, state := w.guest, w.setup.State
+	hook := g.instance.GetFunc(g.store, refreshExport)
+	if hook == nil {
+		return errors.New("the function does not export " + refreshExport + "; see docs/releasing.md")
+	}
+	if _, err := g.memory.Grow(g.store, uint64(state.MemoryBytes-int64(len(g.view)))/wasmPageBytes); err != nil {
+		return fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
+	}
+	g.view = g.memory.UnsafeData(g.store)
+	if err := w.shareMemory(); err != nil {
+		return err
+	}
+	if err := g.restoreGlobals(state.Globals); err != nil {
+		return err
+	}
+	w.input, w.refreshed = input, true
+	if err := g.call(hook, int32(len(input))); err != nil {
+		return err
+	}
+	if len(w.response) > 0 {
+		return errors.New(string(w.response))
+	}
+	return nil
+}
