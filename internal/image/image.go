@@ -182,17 +182,9 @@ func (img *Image) Put(sealed []byte) error {
 	return img.Add(c)
 }
 
-var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
-
 // Add is Put for a chunk that this image's manifest has already opened. It
 // wakes whoever waits for the chunk, and ignores one that it has.
 func (img *Image) Add(c snapshot.Chunk) error {
-	scratch := scratches.Get().(*[snapshot.ChunkSize]byte)
-	defer scratches.Put(scratch)
-	plain, err := c.Plain(scratch)
-	if err != nil {
-		return err
-	}
 	if err := img.hold(); err != nil {
 		return err
 	}
@@ -206,7 +198,7 @@ func (img *Image) Add(c snapshot.Chunk) error {
 		img.payloads.keep(c.Index, c.Payload)
 	}
 	region, offset, _ := img.locate(c.Index)
-	if err := region.fill(offset, plain); err != nil {
+	if err := region.fill(offset, c); err != nil {
 		err = fmt.Errorf("filling chunk %d: %w", c.Index, err)
 		img.Lose(err)
 		return err

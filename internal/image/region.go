@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A region is one in-memory file, and the only way to write to it.
@@ -62,21 +65,28 @@ func sealAndReopen(fd int) (*os.File, error) {
 	return os.Open(fmt.Sprintf("/proc/self/fd/%d", fd))
 }
 
-// fill makes the pages at offset appear, holding data.
+var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
+
+// fill puts a chunk at offset.
 //
 // It must not use write or a plain store while clones rely on holes. Where shared
 // memory has huge pages those create 2 MiB at once, and a clone would read the
 // rest as zeros without a fault. UFFDIO_COPY creates only the pages it is
 // given, and tells us if one is there already.
-func (r *region) fill(offset int64, data []byte) error {
+func (r *region) fill(offset int64, c snapshot.Chunk) error {
 	if r.uffd < 0 {
-		copy(r.mem[offset:], data)
-		return nil
+		return c.CopyTo(r.mem[offset:])
+	}
+	scratch := scratches.Get().(*[snapshot.ChunkSize]byte)
+	defer scratches.Put(scratch)
+	data, err := c.Plain(scratch)
+	if err != nil {
+		return err
 	}
 	if padded := roundToPages(int64(len(data))); padded != int64(len(data)) {
 		data = append(make([]byte, 0, padded), data...)[:padded]
 	}
-	err := copyPages(r.uffd, r.mem[offset:], data)
+	err = copyPages(r.uffd, r.mem[offset:], data)
 	if errors.Is(err, unix.EEXIST) {
 		return ErrPoisoned
 	}

@@ -90,8 +90,17 @@ func (c Chunk) Plain(scratch *[ChunkSize]byte) ([]byte, error) {
 	if c.Raw() {
 		return c.Payload, nil
 	}
-	if err := unpack(c.codec(), c.Payload, scratch[:c.size]); err != nil {
-		return nil, fmt.Errorf("%w: number %d: %v", ErrBadChunk, c.Index, err)
+	return scratch[:c.size], c.CopyTo(scratch[:])
+}
+
+// CopyTo puts the chunk's bytes at the start of dst, and writes nothing past them.
+func (c Chunk) CopyTo(dst []byte) error {
+	if c.Raw() {
+		copy(dst[:c.size], c.Payload)
+		return nil
 	}
-	return scratch[:c.size], nil
+	if err := unpack(c.codec(), c.Payload, dst[:c.size:c.size]); err != nil {
+		return fmt.Errorf("chunk %d is genuine but cannot be unpacked: %w", c.Index, err)
+	}
+	return nil
 }
