@@ -63,6 +63,7 @@ These are all the pairs run since the model of a busy machine was settled, each 
 | `burst-32`, 4 | 10.2 | 5.0 / 5.8 | 5.03 / 5.75 | 3.52 / 0.43 | 44 / 33 |
 | `burst-16`, 5 | 10.0 | 2.4 / 1.9 | 2.20 / 2.01 | 2.23 / 2.05 | 18 / 13 |
 | `burst-32`, 5 | 8.9 | 5.2 / 4.2 | 5.24 / 4.33 | 3.12 / 0.40 | 45 / 24 |
+| `burst-16`, 6 | 10.2 | 2.3 / 1.9 | 2.19 / 2.05 | 2.23 / 2.16 | 18 / 13 |
 
 On a quiet machine the time to capacity is within 4%, but that is two runs. Beside other work it is from 21% under to
 46% over; the model takes that work to be even in time, which it was not.
@@ -86,10 +87,12 @@ request must be able to spend every right that is not on a dead node.
 
     go test ./internal/lab/sim -run Schedules -v -seeds 10000 -keep DIR    # 300 by default; 92 s on all cores
 
-Of 10,000, 5,766 had two planners in a site, 5,563 two leads, 5,242 no quorum, 2,950 an orphan, 522 a gift caught by an
-outage and 461 a lost image. None broke a promise. What the schedules have found:
+Of 10,000, 5,770 had two planners in a site, 5,566 two leads, 5,232 no quorum, 2,936 an orphan, 533 a gift caught by an
+outage and 445 a lost image. Two failed. What the schedules have found:
 
 - **Mended:** a request for nearly the whole quota often stopped short for good. Every node claimed an even share of
   rights, so one that was asked for more never got its neighbour's spare (`testdata/failed`).
+- **Mended:** in one of the 10,000 a planner that had been frozen called a scale-out ready, on reports that had waited
+  2.5 s to be read. After a long stall it now withholds results until such reports have expired (`testdata/failed`).
 - **Open:** one of the 10,000 goes on losing 2%. A holder dies for good with 10 of 17 rights (`testdata/open`). Rights
   fill a holder's room so that it can fork at once, and with a small quota that is too many in one place.

@@ -21,6 +21,8 @@ type planner struct {
 	nodes     map[string]*nodeState
 	states    map[string]*siteFunction
 	distances distances
+	// After a long stall, reports that waited to be read pass for new until then.
+	doubtUntil time.Duration
 
 	follower  *follow.Follower // of the lead
 	leadStamp uint64
@@ -114,6 +116,9 @@ func (p *planner) reportSoon(now time.Duration) {
 func (p *planner) step(now time.Duration) {
 	if p.last > 0 && now > p.due+siteSlack/2 {
 		p.since = now // this node was held up, so its members only seem to be silent
+	}
+	if p.last > 0 && now > p.due+idlePeriod {
+		p.doubtUntil = now + idlePeriod + siteSlack
 	}
 	period := idlePeriod
 	var live []*nodeState

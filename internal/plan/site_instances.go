@@ -173,6 +173,9 @@ func (s *survey) trackScaleOut() {
 	open := ScaleOut{s.scaleOut.ID, s.scaleOut.Wanted, s.now - s.openedAt}
 	result := event.Event{Kind: event.ScaleOutReady, Function: s.fn.Name, ScaleOut: open.ID, Wanted: open.Wanted, Ready: ready, Took: open.Age}
 	switch {
+	case s.now < s.doubtUntil && open.Age <= scaleOutLimit:
+		s.scaleOut = &open
+		return
 	case ready >= open.Wanted:
 	case ready >= want && want > 0:
 		result.Wanted, result.Reason = want, "demand fell meanwhile"
