@@ -73,6 +73,7 @@ type machine struct {
 	switches *labnode.Switches
 	checker  *check.Checker
 	cpu      bench.CPUMeter
+	clock    fleetClock
 	zero     time.Time // the scenario's second 0, on the monotonic clock
 
 	mu       sync.Mutex // guards the rest
@@ -85,7 +86,7 @@ type machine struct {
 // Run plays one machine's part, and returns when the run has ended. It leaves
 // no process behind.
 func Run(ctx context.Context, o Options) (*Summary, error) {
-	m := &machine{Options: o, versions: map[string]int{}}
+	m := &machine{Options: o, versions: map[string]int{}, clock: fleetClock{born: time.Now()}}
 	m.summary = Summary{Policy: o.Policy.Name, Hardware: bench.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -94,6 +95,9 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 	}
 	finish := sync.OnceValue(m.checker.Finish)
 	defer finish()
+	if err := m.serveFleetClock(ctx); err != nil {
+		return nil, err
+	}
 	if m.process != nil {
 		m.summary.Launched = time.Now()
 		if err := m.process.start(); err != nil {
@@ -112,7 +116,7 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 			if err != nil {
 				return nil, fmt.Errorf("read the load generator's record: %w", err)
 			}
-			m.checker.Record(m.zero, record)
+			m.checker.Record(m.summary.Start, record)
 		}
 	}
 	m.summarize(finish)
@@ -173,6 +177,7 @@ func (m *machine) prepare(ctx context.Context) error {
 	if err := m.awaitMembers(ctx); err != nil {
 		return err
 	}
+	m.readFleetClock(ctx)
 	if m.Example != "" {
 		if err := m.conductSetUp(ctx); err != nil {
 			return err
@@ -186,8 +191,8 @@ func (m *machine) prepare(ctx context.Context) error {
 		cancel()
 		if err == nil {
 			m.summary.Start = response.ScaleOut.Deadline.AsTime()
-			m.zero = time.Now().Add(time.Until(m.summary.Start))
-			m.Log.Info("the run starts", "in", time.Until(m.zero).Round(time.Millisecond), "unix", m.zero.Unix())
+			m.zero = time.Now().Add(m.summary.Start.Sub(m.steady(time.Now())))
+			m.Log.Info("the run starts", "in", time.Until(m.zero).Round(time.Millisecond), "at", m.summary.Start)
 			return nil
 		}
 		if !sleep(ctx, time.Second) {
@@ -301,7 +306,7 @@ func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	}
 	m.cpu.Generator = cmd.Process.Pid
 	favour(cmd.Process.Pid)
-	if err := generator.Begin(m.summary.Start); err != nil {
+	if err := generator.Begin(m.zero); err != nil {
 		generator.Kill()
 		return nil, fmt.Errorf("start the load: %w", err)
 	}

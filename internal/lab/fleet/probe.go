@@ -23,7 +23,6 @@ const (
 	pings                 = 9
 	probeFillBytes        = 600 << 20
 
-	// A connection's first byte says what to do with the rest.
 	echo, discard = 'e', 'd'
 )
 
@@ -54,7 +53,7 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 		return nil, err
 	}
 	defer listener.Close()
-	go serveProbes(listener)
+	go serveEach(listener, serveProbe)
 
 	site := l.site(node)
 	near, far := site[(slices.Index(site, node)+1)%len(site)], (node+len(site))%len(l.Nodes)
@@ -73,7 +72,8 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	return p, err
 }
 
-func serveProbes(listener net.Listener) {
+// serveEach gives every connection a minute at most.
+func serveEach(listener net.Listener, serve func(net.Conn)) {
 	for {
 		conn, err := listener.Accept()
 		if err != nil {
@@ -82,17 +82,22 @@ func serveProbes(listener net.Listener) {
 		go func() {
 			defer conn.Close()
 			conn.SetDeadline(time.Now().Add(time.Minute))
-			buffer := make([]byte, 256<<10)
-			for {
-				if _, err := conn.Read(buffer[:1]); err != nil || buffer[0] != echo {
-					break
-				}
-				conn.Write(buffer[:1])
-			}
-			for err := error(nil); err == nil; {
-				_, err = conn.Read(buffer)
-			}
+			serve(conn)
 		}()
+	}
+}
+
+// serveProbe echoes until it reads any other byte, and then discards.
+func serveProbe(conn net.Conn) {
+	buffer := make([]byte, 256<<10)
+	for {
+		if _, err := conn.Read(buffer[:1]); err != nil || buffer[0] != echo {
+			break
+		}
+		conn.Write(buffer[:1])
+	}
+	for err := error(nil); err == nil; {
+		_, err = conn.Read(buffer)
 	}
 }
 

@@ -35,6 +35,8 @@ type Summary struct {
 	Launched  time.Time `json:"launched,omitzero"` // the node's process
 	SawAll    time.Time `json:"saw_all,omitzero"`  // when it served, and knew of all members
 	Start     time.Time `json:"start"`
+	// ClockS is how far the fleet's clock was ahead of the machine's.
+	ClockS float64 `json:"clock_s"`
 
 	Load      *load.Summary   `json:"load,omitempty"`
 	History   check.History   `json:"history"`
@@ -121,6 +123,7 @@ func (m *machine) summarize(finish func() check.History) {
 	}
 	s.History = finish()
 	m.steadyHistory(&s.History)
+	s.Launched, s.SawAll = m.steady(s.Launched), m.steady(s.SawAll)
 
 	events = slices.DeleteFunc(events, func(e event.Event) bool { return e.Time.Before(s.Start) })
 	s.Events, s.Functions = events[:min(len(events), mostEvents)], map[string]NodeFunction{}
@@ -131,8 +134,7 @@ func (m *machine) summarize(finish func() check.History) {
 	}
 }
 
-// steadyHistory undoes any setting of the clock in the times that are compared
-// between machines.
+// steadyHistory puts this machine's own readings on the fleet's clock.
 func (m *machine) steadyHistory(h *check.History) {
 	steady := func(times ...*time.Time) {
 		for _, t := range times {
@@ -146,6 +148,12 @@ func (m *machine) steadyHistory(h *check.History) {
 	}
 	for i := range h.Copies {
 		steady(&h.Copies[i].From, &h.Copies[i].Until)
+	}
+	for i := range h.Deploys {
+		steady(&h.Deploys[i].Began, &h.Deploys[i].Ended)
+	}
+	for i := range h.ScaleOuts {
+		steady(&h.ScaleOuts[i].Began, &h.ScaleOuts[i].Ended)
 	}
 	for i := range h.Reads {
 		steady(&h.Reads[i].Began, &h.Reads[i].Ended)

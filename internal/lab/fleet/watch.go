@@ -178,7 +178,7 @@ func (m *machine) askEvents(ctx context.Context) {
 	if err != nil || !response.Started.AsTime().Equal(started) {
 		return
 	}
-	// The node stamps events by the wall clock, which a test may have set.
+	// The node stamps events by the wall clock, which is not the fleet's.
 	now := time.Now()
 	jump := now.Round(0).Sub(m.steady(now))
 	for _, wire := range response.Events {
@@ -186,15 +186,6 @@ func (m *machine) askEvents(ctx context.Context) {
 		e.Time, e.Why = e.Time.Add(-jump), nil
 		current.events = append(current.events, e)
 	}
-}
-
-// steady returns what the wall clock would have shown at t had nobody set it
-// since the start was announced.
-func (m *machine) steady(t time.Time) time.Time {
-	if t.IsZero() {
-		return t
-	}
-	return m.summary.Start.Add(t.Sub(m.zero)).Truncate(time.Microsecond)
 }
 
 // read asks the node what is published.
