@@ -150,7 +150,10 @@ func (f *Function) forget() {
 			previous = slices.Insert(previous, 0, p)
 			continue
 		}
-		if spares++; spares > SparesKept && p.Generation != f.Former {
+		if p.Kept != nil {
+			spares++
+		}
+		if spares > SparesKept && p.Generation != f.Former {
 			p.Kept = nil
 		}
 		previous = append(previous, p)

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -14,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 var (
@@ -121,17 +123,44 @@ func TestSchedule(t *testing.T) {
 
 // received returns the chunk bytes that each node has been sent, of all snapshots.
 func received(t *testing.T, cluster *local.Cluster) map[string]int64 {
-	bytes := map[string]int64{}
+	totals := map[string]int64{}
 	for _, node := range cluster.Nodes {
 		status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, traffic := range status.Depot.Traffic {
-			bytes[node.Name] += traffic.ReceivedBytes
+			totals[node.Name] += traffic.ReceivedBytes
 		}
 	}
-	return bytes
+	return totals
+}
+
+// changedShare is the percentage of a snapshot that whole changed chunks would be.
+func changedShare(t *testing.T, cluster *local.Cluster, from, to string) float64 {
+	var files [2]*snapshot.File
+	for i, id := range []string{from, to} {
+		var err error
+		if files[i], err = snapshot.OpenFile(clustertest.CopyPath(cluster.Node(clustertest.SoundCopies(cluster, id)[0]), id)); err != nil {
+			t.Fatal(err)
+		}
+		defer files[i].Close()
+	}
+	changed := 0
+	for i := range files[0].Manifest().Chunks() {
+		err := files[0].WithChunk(i, func(old snapshot.Chunk) error {
+			return files[1].WithChunk(i, func(c snapshot.Chunk) error {
+				if !bytes.Equal(old.Payload, c.Payload) {
+					changed += len(c.Seal) + len(c.Payload)
+				}
+				return nil
+			})
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return 100 * float64(changed) / float64(files[1].Manifest().WireBytes)
 }
 
 func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
@@ -169,6 +198,8 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 			fmt.Fprintln(&lines, offer, cents)
 		}
 		write(lines.String())
+		var old revisionList
+		sh.json(&old, "revisions", "shop")
 		before, began := received(t, cluster), time.Now()
 		var published struct {
 			Snapshot   string
@@ -179,6 +210,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 		took := time.Since(began)
 		sh.run("traffic", "shop", fmt.Sprint(round+2, "=100")) // to wait for the nodes
 		t.Logf("published in %v, everywhere in %v: %+v", took, time.Since(began), published)
+		t.Logf("the chunks that changed are %.1f%% of the image", changedShare(t, cluster, old.Revisions[0].Snapshot, published.Snapshot))
 		for node, total := range received(t, cluster) {
 			moved := total - before[node]
 			if t.Logf("%s got %d bytes, %.2f%% of the image", node, moved, 100*float64(moved)/float64(published.WireBytes)); moved > published.WireBytes/10 {

@@ -68,6 +68,8 @@ type Trial struct {
 	watcher  *watcher
 	verdict  func() check.Verdict
 
+	versionOf sync.Map // each snapshot's data version
+
 	mu       sync.Mutex // guards the rest
 	versions map[string]uint64
 	faults   []check.Fault
@@ -126,6 +128,18 @@ const (
 
 // TryDeploy publishes the function with new data, preferring the named nodes.
 func (tr *Trial) TryDeploy(name string, via ...string) (*apiv1.Function, error) {
+	return tr.deploy(name, nil, via)
+}
+
+// DeployShare is Deploy for a revision that gets part of the traffic.
+func (tr *Trial) DeployShare(name string, percent int32, via ...string) *apiv1.Function {
+	tr.t.Helper()
+	published, err := tr.deploy(name, &percent, via)
+	tr.must(err)
+	return published
+}
+
+func (tr *Trial) deploy(name string, percent *int32, via []string) (*apiv1.Function, error) {
 	f := tr.function(name)
 	tr.mu.Lock()
 	tr.versions[name]++
@@ -148,7 +162,8 @@ func (tr *Trial) TryDeploy(name string, via ...string) (*apiv1.Function, error) 
 		module = f.Module
 	}
 	began := time.Now()
-	published, err := tr.Client(via...).Deploy(tr.t.Context(), fn, module, nil)
+	published, err := tr.Client(via...).DeployShare(tr.t.Context(), fn, module, percent, nil)
+	tr.versionOf.Store(published.GetSnapshot(), version)
 	tr.checker.Deploy(check.Deploy{Function: name, Version: version, Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	return published, err
 }

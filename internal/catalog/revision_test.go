@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/calendar"
+)
+
+// kept words a function's revisions, and where a rollback would go.
+func kept(f Function) string {
+	var words []string
+	for _, r := range f.Revisions() {
+		words = append(words, fmt.Sprintf("%d=%d", r.Number, r.Percent))
+	}
+	back, _ := f.RollbackTo()
+	return fmt.Sprint(strings.Join(words, " "), " back ", back)
+}
+
+func TestRevisions(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	expect := func(want string) func(Function, error) {
+		return func(f Function, err error) {
+			t.Helper()
+			if must(t, err); kept(f) != want || kept(a.View().Functions["f"]) != want {
+				t.Fatalf("got %s, want %s", kept(f), want)
+			}
+		}
+	}
+	publish := func(quota int, rollout Rollout) (Function, error) {
+		return a.PublishSince(ctx, math.MaxInt64, spec(quota), newSnapshot(), twoNodes, rollout)
+	}
+	expect("1=100 back 0")(publish(5, Rollout{Percent: new(10)}))
+	first := a.View().Functions["f"].Snapshot.ID()
+	must(t, a.AddWindow(ctx, "f", calendar.Window{ID: "w", Instances: 5, Start: time.Now(), End: time.Now().Add(time.Hour)}))
+	expect("2=100 1=0 back 1")(publish(5, Rollout{Base: first}))
+	_, err := publish(5, Rollout{Base: first})
+	wantError(t, err, ErrOvertaken)
+
+	// Canaries come and go, and do not push out the way back.
+	expect("2=90 3=10 1=0 back 2")(publish(5, Rollout{Percent: new(10)}))
+	expect("2=100 4=0 3=0 1=0 back 2")(publish(5, Rollout{Percent: new(0)}))
+	expect("2=80 5=20 4=0 3=0 1=0 back 2")(publish(7, Rollout{Percent: new(20)}))
+	expect("2=100 5=0 4=0 1=0 back 1")(a.SetTraffic(ctx, "f", map[int64]int{2: 100}))
+	expect("5=60 2=40 4=0 1=0 back 2")(a.SetTraffic(ctx, "f", map[int64]int{2: 40, 5: 60}))
+	must(t, a.SetStored(ctx, "f", first, twoNodes, []string{"c", "d"}))
+	for _, wrong := range []map[int64]int{{3: 100}, {2: 50}, {1: 30, 2: 30, 5: 40}, {1: 110, 2: -10}, {}} {
+		if _, err := a.SetTraffic(ctx, "f", wrong); err == nil {
+			t.Errorf("%v was taken", wrong)
+		}
+	}
+
+	expect("1=100 5=0 2=0 back 0")(a.SetTraffic(ctx, "f", map[int64]int{1: 100}))
+	f := a.View().Functions["f"]
+	if f.Snapshot.ID() != first || f.Stored[0] != "c" || f.Spec.Quota != 7 || a.View().Rights("f") != 7 || len(f.Windows) != 1 {
+		t.Errorf("the rollback left %+v", f)
+	}
+}
