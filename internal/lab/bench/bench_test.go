@@ -77,7 +77,7 @@ func TestEveryPolicy(t *testing.T) {
 			if f.PeakInstances <= 2 {
 				t.Errorf("it never had more than %d instances", f.PeakInstances)
 			}
-			if want := map[bool]int{true: 4, false: 2}[p.Staged]; f.StagedImages != want {
+			if want := map[bool]int{true: 4, false: 2}[p.Staged]; f.StagedImages != want && !(p.Scheduled && f.StagedImages > want) {
 				t.Errorf("%d images were staged, not %d", f.StagedImages, want)
 			}
 			if fullOnly := p.Name == "star" || p.Name == "full-only" || p.Doubling; fullOnly && f.Forks.Lazy > 0 {

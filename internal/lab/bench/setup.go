@@ -20,7 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
 const (
@@ -40,7 +40,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	r.undo = append(r.undo, remove)
 
-	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), example)
+	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), exampleFor(r.Runtime))
 	both, bothCtx := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.build(bothCtx) })
 	both.Go(func() error { return r.startCluster(bothCtx) })
@@ -52,7 +52,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	r.watcher = newWatcher(r.cluster.Nodes, r.judge)
 	r.undo = append(r.undo, r.keepEvents)
 	r.background(ctx, r.watcher.run)
-	for _, step := range []func(context.Context) error{r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.awaitRights} {
+	for _, step := range []func(context.Context) error{r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.schedule, r.awaitRights} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("%w (the nodes' logs are in %s)", err, filepath.Join(r.Out, logsDir))
 		}
@@ -61,11 +61,11 @@ func (r *run) setUp(ctx context.Context) (err error) {
 }
 
 func (r *run) build(ctx context.Context) (err error) {
-	dir := filepath.Join(r.Checkout, example)
+	dir := filepath.Join(r.Checkout, exampleFor(r.Runtime))
 	if r.example, err = manifest.Load(dir); err != nil {
 		return err
 	}
-	if r.artifact, err = wasm.Build(ctx, dir, r.example); err != nil {
+	if r.artifact, err = artifact.Build(ctx, dir, r.example); err != nil {
 		return err
 	}
 	if r.Policy.Knative {
