@@ -35,7 +35,8 @@ type Handler func(*Exchange)
 // A Server speaks HTTP/1 to clients, with one goroutine for each connection.
 //
 // The parser is fasthttp's. Its server is not used, because that reads a body
-// before the handler can refuse it, and net/http's costs twice as much.
+// before the handler can refuse it. The reasons are in
+// journal/request-path.md.
 type Server struct {
 	listener net.Listener
 	handler  Handler

@@ -102,12 +102,12 @@ func measure(b *testing.B, cluster *local.Cluster, t target, connections int, pe
 	b.ReportMetric(micros(times[len(times)*99/100]), "p99-µs")
 }
 
-// BenchmarkIdleNode watches two sites of four nodes, with a function deployed
+// BenchmarkIdleNode watches five sites of three nodes, with a function deployed
 // and no instance. It reports the dearest node in each role, with its waiting
 // processes and without etcd. Memory is the node's resident set, less images,
 // and the waiting processes' private memory.
 func BenchmarkIdleNode(b *testing.B) {
-	cluster := start(b, 4, 4)
+	cluster := start(b, 3, 3, 3, 3, 3)
 	fn, module := wasmtest.Checkout(b, 8)
 	fn.Min = 0
 	clustertest.Deploy(b, cluster, fn, module)
@@ -135,8 +135,12 @@ func BenchmarkIdleNode(b *testing.B) {
 	}
 }
 
-// roleOf goes by the last word on the subject in the node's log.
+// roleOf goes by the last word on the subject in the node's log. A voter is set
+// apart whatever else it does, because it relays all of its etcd's traffic.
 func roleOf(node *local.Node) string {
+	if node.Voter {
+		return "voter"
+	}
 	log, _ := os.ReadFile(node.LogPath())
 	line, _, _ := strings.Cut(string(log[max(bytes.LastIndex(log, []byte("planner=")), 0):]), "\n")
 	switch {
