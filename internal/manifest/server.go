@@ -41,6 +41,8 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		return err == nil && strings.HasPrefix(path, "/") && !strings.Contains(path, " ")
 	}
 	require(f.Module == "", "module", "is only for runtime: "+RuntimeWasm)
+	require(len(f.Secrets) == 0, "secrets", "runtime: process has no way to read them yet; use env")
+	require(len(f.Databases) == 0, "databases", "is only for runtime: wasm; name the database's host and port in allow_hosts")
 	hasZero := slices.ContainsFunc(f.Command, func(word string) bool { return strings.Contains(word, "\x00") })
 	require(len(f.Command) > 0 && f.Command[0] != "" && !hasZero, "command", "must start the server, as in [node, server.js]")
 	require(f.Port >= 1024 && f.Port <= 65535, "port", "must be the one that the server listens on, from 1024 to 65535")

@@ -31,6 +31,8 @@ import (
 type Options struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
+	// Runtime picks the example that is deployed. The default is WebAssembly.
+	Runtime string
 	// Checkout is the root of forktree's source; see FindCheckout.
 	Checkout string
 	// Out receives report.json, report.html, events.jsonl and logs/.

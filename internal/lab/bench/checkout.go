@@ -13,6 +13,14 @@ import (
 // example is the function that every scenario deploys, from the checkout's root.
 const example = "examples/checkout"
 
+// exampleFor returns the version of it that runs on a runtime.
+func exampleFor(runtime string) string {
+	if runtime == manifest.RuntimeProcess {
+		return example + "-node"
+	}
+	return example
+}
+
 // FindCheckout returns the root of forktree's source: the one that holds the
 // working directory, or else one of the hints, or else the running program.
 func FindCheckout(hints ...string) (string, error) {
@@ -32,6 +40,7 @@ func FindCheckout(hints ...string) (string, error) {
 func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, dataVersion int) manifest.Function {
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
+	fn.Concurrency = 0 // in a scenario a request holds its instance
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
 	// The warm-up's garbage needs room beside the heap, up to all that 32 bits address.

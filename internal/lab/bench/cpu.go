@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 // ticksPerSecond is USER_HZ, which Linux fixes for all of /proc.
@@ -48,7 +50,7 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 		if err != nil {
 			continue
 		}
-		group, _ := unix.Getpgid(pid)
+		group := groupOf(pid)
 		if ticks, ours := fresh[group]; ours && pid != group {
 			stat, _ := readProcess(pid)
 			if isEtcd(pid) {
@@ -89,17 +91,34 @@ func (r CPUReading) Since(earlier CPUReading) (seconds map[string]float64, busyP
 	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
 }
 
-type processTicks struct{ own, reaped int64 }
+// groupOf returns a process's group, or -1. A server of the process runtime has
+// a session of its own, and counts with its warden.
+func groupOf(pid int) int {
+	group, _ := unix.Getpgid(pid)
+	var owner unix.Stat_t
+	if group == pid && unix.Stat(fmt.Sprint("/proc/", pid), &owner) == nil && owner.Uid == warden.User {
+		if stat, ok := readProcess(pid); ok {
+			group, _ = unix.Getpgid(stat.parent)
+		}
+	}
+	return group
+}
+
+type processTicks struct {
+	own, reaped int64
+	parent      int
+}
 
 func readProcess(pid int) (processTicks, bool) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	// The second field is the program's name, which may hold anything.
 	fields := strings.Fields(string(text[strings.LastIndexByte(string(text), ')')+1:]))
-	const user, system, reapedUser, reapedSystem = 11, 12, 13, 14
+	const parent, user, system, reapedUser, reapedSystem = 1, 11, 12, 13, 14
 	if err != nil || len(fields) <= reapedSystem {
 		return processTicks{}, false
 	}
 	return processTicks{
+		parent: int(ticksIn(fields[parent])),
 		own:    ticksIn(fields[user]) + ticksIn(fields[system]),
 		reaped: ticksIn(fields[reapedUser]) + ticksIn(fields[reapedSystem]),
 	}, true

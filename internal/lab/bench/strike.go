@@ -160,7 +160,7 @@ func (r *run) hitInstance(e scenario.Event, v fault.Victim, status *apiv1.NodeSt
 	if err != nil {
 		return nil, err
 	}
-	if group, err := syscall.Getpgid(pid); err != nil || group != r.cluster.Node(status.Name).PID() {
+	if groupOf(pid) != r.cluster.Node(status.Name).PID() {
 		return nil, errors.New("the instance was already gone")
 	}
 	if e.Do == scenario.Kill {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -21,7 +22,7 @@ type instance struct {
 	runtime *processRuntime
 	id      string
 	fn      manifest.Function
-	output  *output
+	output  *output.Writer
 	cell    *jail.Cell
 	pid     int
 	client  client
@@ -31,7 +32,8 @@ type instance struct {
 var errKilled = errors.New("it was killed")
 
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
-	in := &instance{runtime: r, id: id, fn: fn, output: &output{log: r.log.With("function", fn.Name, "instance", id)}, gone: make(chan struct{})}
+	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{})}
+	in.output.Label(fn.Name, id, r.keep)
 	in.client = client{dial: in.dial, maxBodyBytes: fn.MaxBodyBytes}
 	return in
 }

@@ -23,12 +23,15 @@ import (
 // Config holds the runtime's settings. The zero value works.
 type Config struct {
 	Log *slog.Logger // also gets what functions print
+	// Output, if set, is given each printed line too. It must not block.
+	Output func(function, instance, line string)
 }
 
 var errClosed = errors.New("the runtime is closed")
 
 type processRuntime struct {
 	log     *slog.Logger
+	keep    func(function, instance, line string)
 	relay   egress.Relay
 	digests digests
 
@@ -45,7 +48,7 @@ type processRuntime struct {
 
 // New returns a runtime. Closing it kills all its processes.
 func New(config Config) runtime.Runtime {
-	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), templates: map[*image.Image]func() (*template, error){}}
+	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, templates: map[*image.Image]func() (*template, error){}}
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

@@ -89,12 +89,8 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err := w.install(j, artifact); err != nil {
 		return err
 	}
-	anchor, err := j.Root.Open(criu.Anchor)
-	if err != nil {
-		return err
-	}
 	parent := w.runtime.newInstance("warm-up", w.fn)
-	if err := parent.open(j, anchor, nil, func() { anchor.Close() }); err != nil {
+	if err := parent.open(j, nil, nil, func() {}); err != nil {
 		return err
 	}
 	defer parent.end()
@@ -191,8 +187,8 @@ func (in *instance) sample() error {
 
 // postMortem ends the instance, and adds what it last printed to an error.
 func (in *instance) postMortem(step string, err error) error {
-	if in.end(); in.output.lastWords() != "" {
-		return fmt.Errorf("%s: %w; it printed:\n%s", step, err, in.output.lastWords())
+	if in.end(); in.output.LastWords() != "" {
+		return fmt.Errorf("%s: %w; it printed: %s", step, err, in.output.LastWords())
 	}
 	return fmt.Errorf("%s: %w", step, err)
 }

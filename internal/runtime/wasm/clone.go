@@ -101,7 +101,7 @@ func (in *instance) postMortem(err error) error {
 	if d, ok := errors.AsType[*death](err); ok {
 		err = d.cause
 	}
-	if words := in.output.lastWords(); words != "" {
+	if words := in.output.LastWords(); words != "" {
 		return fmt.Errorf("%w, after printing %q", err, words)
 	}
 	return err

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -51,7 +52,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	if err != nil {
 		return nil, err
 	}
-	p.output.label(fn.Name, id, r.services.Output)
+	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.services, in.sql = &r.services, r.services.Databases.Session(&in.fn)
 	go in.supervise()
@@ -156,7 +157,7 @@ func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, pay
 		case kind == wire.Done || kind == wire.DoneAndWorn:
 			return report, kind == wire.DoneAndWorn, nil
 		case kind == wire.Failed:
-			err = failure(report[:min(len(report), maxLineBytes)])
+			err = failure(report[:min(len(report), output.MaxLineBytes)])
 		case kind == wire.Fetch && len(report) >= 4:
 			err = in.fetch(deadline, report)
 		case kind == wire.SQL && len(report) >= 4:

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -29,7 +30,7 @@ type process struct {
 	pid    int
 	socket *socket
 	conn   *wire.Conn
-	output *output
+	output *output.Writer
 
 	ctx  context.Context // ends when the process is killed or dies
 	kill context.CancelCauseFunc
@@ -46,7 +47,7 @@ func (r *wasmRuntime) spawn() (*process, error) {
 	r.running.Add(1)
 	r.mu.Unlock()
 
-	p := &process{output: &output{log: r.log}, gone: make(chan struct{})}
+	p := &process{output: output.NewWriter(r.log), gone: make(chan struct{})}
 	p.ctx, p.kill = context.WithCancelCause(r.ctx)
 	cmd, err := p.start()
 	if err != nil {

@@ -29,7 +29,7 @@ func (in *instance) lookUpSecret(name string) ([]byte, error) {
 		return nil, errors.New("this node has no secrets")
 	}
 	value, err := in.services.Secret(name)
-	in.output.hide(value)
+	in.output.Hide(value)
 	return value, err
 }
 

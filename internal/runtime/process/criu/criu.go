@@ -22,9 +22,6 @@ import (
 const (
 	// Images is the folder of a checkpoint.
 	Images = "run/images"
-	// Anchor is a file that the parent holds open, and that a pager's anchor
-	// takes the place of in a clone.
-	Anchor = "run/anchor"
 
 	shimPath  = "run/shim.so"
 	factsPath = "run/criu.kdat"
@@ -72,7 +69,7 @@ func (t *Tool) check(ctx context.Context) error {
 		return err
 	}
 	defer j.Close()
-	if err := j.Root.Mkdir("app", 0o755); err != nil {
+	if err := errors.Join(j.Root.Mkdir("app", 0o755), j.AddTerminals()); err != nil {
 		return err
 	}
 	var said strings.Builder
@@ -96,7 +93,7 @@ func (t *Tool) NewJail() (*jail.Jail, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, content := range map[string][]byte{shimPath: t.shim, factsPath: t.facts, Anchor: {}} {
+	for name, content := range map[string][]byte{shimPath: t.shim, factsPath: t.facts, warden.AnchorPath: {}} {
 		if content != nil {
 			err = errors.Join(err, j.Root.WriteFile(name, content, 0o600))
 		}
@@ -138,14 +135,17 @@ func run(ctx context.Context, j *jail.Jail, cell *jail.Cell, order warden.Order,
 	return explain(err, string(text))
 }
 
-var errorLine = regexp.MustCompile(`Error \([^)]*\): (.*)`)
+var (
+	errorLine = regexp.MustCompile(`Error \([^)]*\): (.*)`)
+	// CRIU carries on without more descriptors, iptables or tunnels.
+	harmless = regexp.MustCompile(`RLIMIT_NOFILE for self|^exited, status=|^tun: `)
+)
 
 // explain picks the first complaints from CRIU's log. The later ones follow from them.
 func explain(err error, log string) error {
 	var complaints []string
 	for _, match := range errorLine.FindAllStringSubmatch(log, -1) {
-		harmless := strings.Contains(match[1], "RLIMIT_NOFILE for self")
-		if !harmless && len(complaints) < 2 {
+		if !harmless.MatchString(match[1]) && len(complaints) < 2 {
 			complaints = append(complaints, match[1])
 		}
 	}

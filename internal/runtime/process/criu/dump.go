@@ -44,7 +44,9 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	order := t.imageOrder("dump", work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
-	if err := run(ctx, j, cell, order, work); err != nil {
+	if err := run(ctx, j, cell, order, work); err != nil && strings.Contains(err.Error(), "get rlimit") {
+		return c, fmt.Errorf("the server cannot be checkpointed: %w; give the node CAP_SYS_RESOURCE", err)
+	} else if err != nil {
 		return c, fmt.Errorf("the server cannot be checkpointed: %w; before it reports ready it must close devices, "+
 			"io_uring rings and sockets other than TCP, UDP and Unix ones", err)
 	}

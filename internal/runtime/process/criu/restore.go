@@ -52,7 +52,7 @@ func (t *Tool) Restore(ctx context.Context, j *jail.Jail, cell *jail.Cell, c Che
 
 	order := t.imageOrder("restore", work, "--restore-detached", "--lazy-pages",
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, c.Output),
-		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, Anchor))
+		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, warden.AnchorPath))
 	setUp.Argv, setUp.Env, setUp.Restores = order.Argv, order.Env, c.PID
 	if err := run(ctx, j, cell, setUp, work); err != nil {
 		return err

@@ -31,8 +31,16 @@ type Cell struct {
 }
 
 // Open starts a cell with no network but loopback. Its programs print to output,
-// and hold anchor open. mark, which may be nil, is the image's code.
+// and hold anchor open. mark is the image's code. Both may be nil.
 func (j *Jail) Open(output io.Writer, anchor, mark *os.File) (*Cell, error) {
+	if anchor == nil { // the warden's own descriptors must not take its number
+		null, err := os.Open(os.DevNull)
+		if err != nil {
+			return nil, err
+		}
+		defer null.Close()
+		anchor = null
+	}
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{warden.Name}, Env: []string{"GOMAXPROCS=1"},
 		Stderr: output, ExtraFiles: []*os.File{anchor, mark},

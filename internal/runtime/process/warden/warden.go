@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -37,6 +38,10 @@ const (
 	AnchorFD = 3 // also that of its children
 	MarkFD   = 4 // the image's code, if Order.Mark is set
 )
+
+// AnchorPath is a file that a new server holds open as AnchorFD. In its clones a
+// pager's anchor takes the file's place.
+const AnchorPath = "run/anchor"
 
 // An Order starts one program. The first also sets the namespaces up.
 type Order struct {
@@ -153,10 +158,11 @@ func reap(exits chan<- exit, started <-chan struct{}) {
 }
 
 func prepare() error {
-	unix.CloseOnExec(MarkFD)
 	unix.Umask(0o022)
 	return errors.Join(
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
+		// The node passes on whatever descriptors it was itself started with.
+		unix.CloseRange(MarkFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
 		unix.Sethostname([]byte("function")),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	)
@@ -194,6 +200,12 @@ func start(order Order) (int, error) {
 	if !order.Server {
 		return syscall.ForkExec(order.Argv[0], order.Argv, attr)
 	}
+	anchor, err := os.Open("/" + AnchorPath)
+	if err != nil {
+		return 0, err
+	}
+	defer anchor.Close()
+	attr.Files[AnchorFD] = anchor.Fd()
 	program, err := findProgram(order)
 	if err != nil {
 		return 0, err

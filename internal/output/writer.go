@@ -1,8 +1,9 @@
-package wasm
+package output
 
 import (
 	"bytes"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -10,7 +11,8 @@ import (
 )
 
 const (
-	maxLineBytes      = 1024
+	// MaxLineBytes is where a line is cut.
+	MaxLineBytes      = 1024
 	maxLinesPerSecond = 50
 
 	// A shorter secret would blot out much, and be guessed from the blots.
@@ -19,9 +21,12 @@ const (
 	hiddenMark     = "[secret]"
 )
 
-// An output turns what a process prints into log records, dropping what is too
+// thrown matches the line on which Node.js or Java names an exception.
+var thrown = regexp.MustCompile(`^(\w*Error( \[\w+\])?: |Exception in thread )`)
+
+// A Writer turns what a process prints into log records, dropping what is too
 // long or too much.
-type output struct {
+type Writer struct {
 	mu          sync.Mutex
 	log         *slog.Logger
 	keep        func(line string) // may be nil
@@ -33,8 +38,11 @@ type output struct {
 	lastIsFatal bool
 }
 
-// label says whose all later lines are, and who else gets them.
-func (o *output) label(function, instance string, keep func(function, instance, line string)) {
+// NewWriter returns a writer for one process.
+func NewWriter(log *slog.Logger) *Writer { return &Writer{log: log} }
+
+// Label says whose all later lines are, and who else gets them.
+func (o *Writer) Label(function, instance string, keep func(function, instance, line string)) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.log = o.log.With("function", function, "instance", instance)
@@ -43,8 +51,8 @@ func (o *output) label(function, instance string, keep func(function, instance, 
 	}
 }
 
-// hide keeps a secret out of later lines, if it is printed as it is.
-func (o *output) hide(secret []byte) {
+// Hide keeps a secret out of later lines, if it is printed as it is.
+func (o *Writer) Hide(secret []byte) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for part := range bytes.Lines(secret) {
@@ -55,8 +63,8 @@ func (o *output) hide(secret []byte) {
 	}
 }
 
-func (o *output) redact(line string) string {
-	cut := len(line) == maxLineBytes
+func (o *Writer) redact(line string) string {
+	cut := len(line) == MaxLineBytes
 	for _, secret := range o.hidden {
 		line = strings.ReplaceAll(line, secret, hiddenMark)
 		for n := min(len(secret), len(line)); cut && n > 0; n-- { // the cut may have gone through it
@@ -68,12 +76,12 @@ func (o *output) redact(line string) string {
 	return line
 }
 
-func (o *output) Write(text []byte) (int, error) {
+func (o *Writer) Write(text []byte) (int, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for part := range bytes.Lines(text) {
 		part, ended := bytes.CutSuffix(part, []byte("\n"))
-		o.line = append(o.line, part[:min(len(part), maxLineBytes-len(o.line))]...)
+		o.line = append(o.line, part[:min(len(part), MaxLineBytes-len(o.line))]...)
 		if ended && len(o.line) > 0 {
 			o.emit(o.redact(string(o.line)))
 			o.line = o.line[:0]
@@ -82,10 +90,10 @@ func (o *output) Write(text []byte) (int, error) {
 	return len(text), nil
 }
 
-func (o *output) emit(line string) {
+func (o *Writer) emit(line string) {
 	if !o.lastIsFatal { // a stack trace follows the line that matters
 		o.last = line
-		o.lastIsFatal = strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ")
+		o.lastIsFatal = strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") || thrown.MatchString(line)
 	}
 	if now := time.Now(); now.Sub(o.second) > time.Second {
 		o.second, o.lines = now, 0
@@ -104,8 +112,8 @@ func (o *output) emit(line string) {
 	}
 }
 
-// lastWords returns the line most likely to say why the process died.
-func (o *output) lastWords() string {
+// LastWords returns the line most likely to say why the process died.
+func (o *Writer) LastWords() string {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.last
