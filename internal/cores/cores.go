@@ -43,7 +43,7 @@ func Hold() (release func()) {
 	defer process.Unlock()
 	process.holds++
 	if process.governor != nil {
-		runtime.GOMAXPROCS(process.governor.widen())
+		runtime.GOMAXPROCS(process.governor.widen(backgroundThreads))
 	}
 	return sync.OnceFunc(func() {
 		process.Lock()

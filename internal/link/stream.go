@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/cores"
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -162,10 +164,7 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 			return
 		}
 		received.Add(int64(len(sealed)))
-		c, err := s.fetch.manifest.Open(sealed)
-		if err == nil {
-			err = s.fetch.sink.Add(c)
-		}
+		index, err := s.take(sealed)
 		if errors.Is(err, snapshot.ErrBadChunk) {
 			s.fail(source.BadChunk)
 			return
@@ -175,9 +174,27 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 		}
 		s.chunks.Add(1)
 		if added != nil {
-			added(c.Index)
+			added(index)
 		}
 	}
+}
+
+// take verifies a chunk and adds it. Bulk chunks wait their turn behind requests,
+// which holds back the reading, and so the parent too. Beats are never delayed.
+func (s *stream) take(sealed []byte) (index int, err error) {
+	work := func() {
+		var c snapshot.Chunk
+		if c, err = s.fetch.manifest.Open(sealed); err == nil {
+			index, err = c.Index, s.fetch.sink.Add(c)
+		}
+	}
+	// Any other sink is a disk, which blocks.
+	if _, inMemory := s.fetch.sink.(*image.Image); inMemory && s.role == source.Bulk {
+		cores.Background(work)
+	} else {
+		work()
+	}
+	return index, err
 }
 
 func (s *stream) nextChunk(buf []byte) (sealed []byte, ok bool) {
