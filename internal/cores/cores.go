@@ -43,7 +43,7 @@ func Hold() (release func()) {
 	defer process.Unlock()
 	process.holds++
 	if process.governor != nil {
-		runtime.GOMAXPROCS(process.governor.widen(backgroundThreads))
+		runtime.GOMAXPROCS(process.governor.widen())
 	}
 	return sync.OnceFunc(func() {
 		process.Lock()

@@ -38,11 +38,7 @@ type governor struct {
 	sweepIn    time.Duration // of idleness; not above 0 if there is nothing to sweep
 }
 
-// widen takes every core, and extra processors beside them.
-func (g *governor) widen(extra int) int {
-	g.procs = g.set(g.all) + extra
-	return g.procs
-}
+func (g *governor) widen() int { return g.set(g.all) }
 
 func (g *governor) set(procs int) int {
 	g.procs, g.calm, g.work = min(max(procs, 1), g.all), 0, 0

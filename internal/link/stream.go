@@ -9,14 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/cores"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// receiversPerFetch is how many goroutines take in a fetch's bulk chunks. One
-// core manages about 7 Gbit/s.
+// receiversPerFetch is how many goroutines take in a fetch's bulk chunks, unless
+// it has more stripes. One core manages about 7 Gbit/s, and each further
+// goroutine is one more for a request to queue behind.
 const receiversPerFetch = 4
 
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
@@ -102,7 +101,7 @@ func (s *stream) run() {
 	f.running.Go(s.tellHaves)
 	// The receivers take turns to read a frame, and each verifies and fills its
 	// own while the next one reads. So a chunk stays in one core's cache.
-	for range min(max(receiversPerFetch/f.stripes, 2), runtime.GOMAXPROCS(0)) - 1 {
+	for range min(receiversPerFetch/f.stripes, runtime.GOMAXPROCS(0)) - 1 {
 		f.running.Go(func() { s.receive(received, nil) })
 	}
 	s.receive(received, nil)
@@ -164,7 +163,10 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 			return
 		}
 		received.Add(int64(len(sealed)))
-		index, err := s.take(sealed)
+		c, err := s.fetch.manifest.Open(sealed)
+		if err == nil {
+			err = s.fetch.sink.Add(c)
+		}
 		if errors.Is(err, snapshot.ErrBadChunk) {
 			s.fail(source.BadChunk)
 			return
@@ -174,27 +176,9 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 		}
 		s.chunks.Add(1)
 		if added != nil {
-			added(index)
+			added(c.Index)
 		}
 	}
-}
-
-// take verifies a chunk and adds it. Bulk chunks wait their turn behind requests,
-// which holds back the reading, and so the parent too. Beats are never delayed.
-func (s *stream) take(sealed []byte) (index int, err error) {
-	work := func() {
-		var c snapshot.Chunk
-		if c, err = s.fetch.manifest.Open(sealed); err == nil {
-			index, err = c.Index, s.fetch.sink.Add(c)
-		}
-	}
-	// Any other sink is a disk, which blocks.
-	if _, inMemory := s.fetch.sink.(*image.Image); inMemory && s.role == source.Bulk {
-		cores.Background(work)
-	} else {
-		work()
-	}
-	return index, err
 }
 
 func (s *stream) nextChunk(buf []byte) (sealed []byte, ok bool) {
