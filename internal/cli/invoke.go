@@ -93,7 +93,7 @@ func sampleRequest(ctx context.Context, cluster *client.Client, name string) (ma
 	}
 	i := slices.IndexFunc(functions, func(f *apiv1.Function) bool { return f.Name == name })
 	if i < 0 {
-		return manifest.Request{}, fmt.Errorf("no function is named %q; `forktree status` lists them, and `forktree deploy` adds one", name)
+		return manifest.Request{}, noSuchFunction(name)
 	}
 	var fn manifest.Function
 	err = json.Unmarshal(functions[i].ManifestJson, &fn)

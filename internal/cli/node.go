@@ -173,8 +173,9 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 }
 
 func removeNodeCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "remove NAME",
+	var asJSON *bool
+	cmd := &cobra.Command{
+		Use:   "remove NODE",
 		Short: "Forget a node that is gone for good, and take back its share of each quota",
 		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
 its stored copies are made again elsewhere.
@@ -191,8 +192,9 @@ instances, and the quota would then be exceeded.`,
 			if err := cluster.RemoveNode(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", args[0])
-			return nil
+			return printResult(cmd, *asJSON, map[string]string{"removed": args[0]}, "Removed %s.", args[0])
 		},
 	}
+	asJSON = jsonFlag(cmd)
+	return cmd
 }

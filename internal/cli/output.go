@@ -33,6 +33,15 @@ func printJSON(w io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+// printResult prints the value, or else one line that words it.
+func printResult(cmd *cobra.Command, asJSON bool, value any, format string, args ...any) error {
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), value)
+	}
+	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	return err
+}
+
 func newTable(w io.Writer) *tabwriter.Writer { return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0) }
 
 func warnUnreachable(cmd *cobra.Command, nodes []*apiv1.Unreachable) {

@@ -75,10 +75,11 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 	node.AddCommand(removeNodeCommand())
 	root.AddCommand(
 		upCommand(), downCommand(),
-		deployCommand(), invokeCommand(), scaleCommand(),
+		newCommand(), deployCommand(), invokeCommand(), scaleCommand(),
+		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), statusCommand(),
-		node, tokenCommand(), loginCommand(), versionCommand(),
+		node, tokenCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
 	)
 	return root
 }
@@ -87,6 +88,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	// Whatever fails before a command runs is cobra's verdict on the command line.
 	ran := false
 	markRuns(root, &ran)
+	addCompletion(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	var exit Exit
 	switch {
@@ -112,6 +114,11 @@ func markRuns(cmd *cobra.Command, ran *bool) {
 			*ran = true
 			return run(cmd, args)
 		}
+	}
+	if !cmd.Runnable() && cmd.HasParent() {
+		// Cobra would answer a mistyped subcommand with the help, and success.
+		cmd.Args = cobra.NoArgs
+		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
 	}
 	for _, child := range cmd.Commands() {
 		markRuns(child, ran)

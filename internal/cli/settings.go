@@ -94,7 +94,8 @@ func settingsIn(dir string) (s settings, err error) {
 }
 
 func loginCommand() *cobra.Command {
-	return &cobra.Command{
+	var asJSON *bool
+	cmd := &cobra.Command{
 		Use:     "login URL...",
 		Short:   "Save the addresses and API token of a cluster on other machines",
 		Long:    "Save the control URLs of some of a cluster's nodes, and the API token from " + apiTokenEnv + ".",
@@ -112,10 +113,11 @@ func loginCommand() *cobra.Command {
 			if err := s.save(); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Logged in to a cluster of %s.\n", count(len(response.Members), "node"))
-			return nil
+			return printResult(cmd, *asJSON, response, "Logged in to a cluster of %s.", count(len(response.Members), "node"))
 		},
 	}
+	asJSON = jsonFlag(cmd)
+	return cmd
 }
 
 func (s settings) save() error {

@@ -15,7 +15,9 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the nodes and functions, and what is wrong with them",
 		Long:  "List the nodes and functions. The command fails if a node or etcd does not answer.",
-		Args:  cobra.NoArgs,
+		Example: `  forktree status
+  forktree status --json | jq -r '.unreachable[].node'`,
+		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

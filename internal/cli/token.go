@@ -17,32 +17,40 @@ func tokenCommand() *cobra.Command {
 		Example: `  (umask 077; forktree token new > join-token)
   forktree token api --token-file join-token`,
 	}
+	var asJSON bool
+	printToken := func(cmd *cobra.Command, token string) error {
+		return printResult(cmd, asJSON, map[string]string{"token": token}, "%s", token)
+	}
 	token.AddCommand(&cobra.Command{
-		Use:   "new",
-		Short: "Print a fresh join token, the secret that all of a cluster's nodes share",
-		Args:  cobra.NoArgs,
+		Use:     "new",
+		Example: "  (umask 077; forktree token new > join-token)",
+		Short:   "Print a fresh join token, the secret that all of a cluster's nodes share",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintln(cmd.OutOrStdout(), identity.NewToken())
-			return err
+			return printToken(cmd, identity.NewToken())
 		},
 	})
 
 	var file string
 	api := &cobra.Command{
-		Use:   "api",
-		Short: "Print the token for the control API and the dashboard",
-		Long:  "Print the API token that belongs to a join token, or else that of the cluster in " + homeEnv + ".",
-		Args:  cobra.NoArgs,
+		Use:     "api",
+		Short:   "Print the token for the control API and the dashboard",
+		Long:    "Print the API token that belongs to a join token, or else that of the cluster in " + homeEnv + ".",
+		Example: "  forktree token api --token-file join-token",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			token, err := apiToken(file)
 			if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), token)
+				err = printToken(cmd, token)
 			}
 			return err
 		},
 	}
 	api.Flags().StringVar(&file, "token-file", "", "file that holds the join token (or set "+joinTokenEnv+")")
 	token.AddCommand(api)
+	for _, cmd := range token.Commands() {
+		cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
+	}
 	return token
 }
 

@@ -163,10 +163,12 @@ func watchCluster(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 }
 
 func downCommand() *cobra.Command {
-	return &cobra.Command{
-		Use:   "down",
-		Short: "Stop the local cluster and delete its data",
-		Args:  cobra.NoArgs,
+	var asJSON *bool
+	cmd := &cobra.Command{
+		Use:     "down",
+		Short:   "Stop the local cluster and delete its data",
+		Example: "  forktree down",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			dir, err := home()
 			if err != nil {
@@ -174,16 +176,17 @@ func downCommand() *cobra.Command {
 			}
 			cluster, err := local.Open(dir)
 			if errors.Is(err, local.ErrNoCluster) {
-				fmt.Fprintf(cmd.OutOrStdout(), "No cluster is up in %s.\n", dir)
-				return nil
+				return printResult(cmd, *asJSON, map[string]int{"stopped": 0}, "No cluster is up in %s.", dir)
 			} else if err != nil {
 				return err
 			}
 			if err := cluster.Down(); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Stopped %s and deleted the cluster's data.\n", count(len(cluster.Nodes), "node"))
-			return nil
+			nodes := len(cluster.Nodes)
+			return printResult(cmd, *asJSON, map[string]int{"stopped": nodes}, "Stopped %s and deleted the cluster's data.", count(nodes, "node"))
 		},
 	}
+	asJSON = jsonFlag(cmd)
+	return cmd
 }

@@ -1,0 +1,167 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+func secretCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "secret",
+		Short: "Keep passwords and keys out of manifests and snapshots",
+		Long: `Secrets are stored encrypted, and no command shows one. A function reads those
+that its manifest lists under "secrets", with sdk.Secret. Those under "databases"
+hold PostgreSQL addresses, and only its nodes read them.`,
+		Example: `  forktree secret set payment-key < key.txt
+  forktree secret list`,
+	}
+	cmd.AddCommand(setSecretCommand(), listSecretsCommand(), deleteSecretCommand())
+	return cmd
+}
+
+func setSecretCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "set SECRET",
+		Short: "Set or replace a secret, from standard input",
+		Long: `Set or replace a secret. Running instances get the new value, with no deploy.
+
+The value comes from standard input, less one final newline, or from a file. It is
+never an argument, since any user can read a command line.`,
+		Example: `  forktree secret set payment-key           # asks for it
+  printf %s "$DATABASE_URL" | forktree secret set orders
+  forktree secret set signing-key --from-file key.der`,
+		Args: cobra.ExactArgs(1),
+	}
+	file := cmd.Flags().String("from-file", "", "take this file's bytes, exactly")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		value, err := readSecret(cmd, *file)
+		if err != nil {
+			return err
+		}
+		if err := manifest.CheckSecret(args[0], value); err != nil {
+			return usageError{err}
+		}
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		set, err := cluster.SetSecret(cmd.Context(), args[0], value)
+		if err != nil {
+			return err
+		}
+		warnFormerValue(cmd, set.Unreachable)
+		return printResult(cmd, *asJSON, set, "Set %s, at version %d.", args[0], set.Secret.GetVersion())
+	}
+	return cmd
+}
+
+func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
+	const enough = manifest.MaxSecretBytes + 2 // to tell that it is too long
+	if file != "" {
+		opened, err := os.Open(file)
+		if err != nil {
+			return nil, err
+		}
+		defer opened.Close()
+		return io.ReadAll(io.LimitReader(opened, enough))
+	}
+	input := bufio.NewReader(io.LimitReader(os.Stdin, enough))
+	read := func() ([]byte, error) { return io.ReadAll(input) }
+	if echoing, err := unix.IoctlGetTermios(unix.Stdin, unix.TCGETS); err == nil {
+		silent := *echoing
+		silent.Lflag = silent.Lflag&^unix.ECHO | unix.ECHONL
+		if err := unix.IoctlSetTermios(unix.Stdin, unix.TCSETS, &silent); err != nil {
+			return nil, err
+		}
+		defer unix.IoctlSetTermios(unix.Stdin, unix.TCSETS, echoing)
+		cmd.PrintErr("Value (it is not shown): ")
+		read = func() ([]byte, error) { return input.ReadBytes('\n') }
+	}
+	// An interrupt does not end a read, and the terminal must be put right.
+	var value []byte
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = read()
+		failure <- err
+	}()
+	select {
+	case err := <-failure:
+		return bytes.TrimSuffix(value, []byte("\n")), err
+	case <-cmd.Context().Done():
+		return nil, cmd.Context().Err()
+	}
+}
+
+func warnFormerValue(cmd *cobra.Command, nodes []*apiv1.Unreachable) {
+	for _, node := range nodes {
+		cmd.PrintErrf("warning: %s has not confirmed the change (%s); if it runs, it keeps what it had until it hears from etcd\n", node.Node, node.Error)
+	}
+}
+
+func listSecretsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "list",
+		Aliases: []string{"ls"},
+		Short:   "List the secrets, and the functions that use them",
+		Example: "  forktree secret list",
+		Args:    cobra.NoArgs,
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		list, err := cluster.Secrets(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if *asJSON || len(list.Secrets) == 0 {
+			return printResult(cmd, *asJSON, list, "No secret is set. `forktree secret set` adds one.")
+		}
+		table := newTable(cmd.OutOrStdout())
+		fmt.Fprintln(table, "SECRET\tVERSION\tUPDATED\tUSED BY")
+		for _, s := range list.Secrets {
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", s.Name, s.Version, s.Updated.AsTime().Local().Format(time.DateTime), strings.Join(s.UsedBy, ", "))
+		}
+		return table.Flush()
+	}
+	return cmd
+}
+
+func deleteSecretCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "delete SECRET",
+		Short:   "Delete a secret that no function uses",
+		Example: "  forktree secret delete payment-key",
+		Args:    cobra.ExactArgs(1),
+	}
+	force := cmd.Flags().Bool("force", false, "delete it even if a function uses it")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		deleted, err := cluster.DeleteSecret(cmd.Context(), args[0], *force)
+		if err != nil {
+			return err
+		}
+		warnFormerValue(cmd, deleted.Unreachable)
+		return printResult(cmd, *asJSON, deleted, "Deleted %s.", args[0])
+	}
+	return cmd
+}
