@@ -57,7 +57,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 		if !e.filling || len(feed.Lazy) == 0 {
 			return nil, false, nil
 		}
-		e.lazyParents = feed.Lazy
+		e.feed.Lazy, e.feed.Eager = feed.Lazy, feed.Eager
 		if e.fetch != nil {
 			e.fetch.AddLazy(feed.Lazy)
 		} else if e.fromDisk && !e.lazy {
@@ -77,7 +77,7 @@ func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Fee
 		return evicted, false, err
 	}
 	stored := d.copies[id]
-	e := &entry{image: img, filling: true, lazyParents: feed.Lazy, fromDisk: stored != nil}
+	e := &entry{image: img, filling: true, feed: feed, fromDisk: stored != nil}
 	e.lazy = e.fromDisk && len(feed.Lazy) > 0 // the disk resolves faults, and takes no slot
 	e.status.LazyPending = !e.fromDisk && len(feed.Lazy) > 0
 	var ctx context.Context
@@ -138,6 +138,9 @@ func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed sou
 	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()])
 	d.mu.Lock()
 	done.Mode = mode(e.lazy)
+	if e.lazy && e.fetch != nil {
+		done.Reason = fmt.Sprint("a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
+	}
 	e.filling, e.fetch, e.status.LazyPending = false, nil, false
 	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents
 	d.touchLocked(e)
@@ -189,7 +192,7 @@ func (d *Depot) load(ctx context.Context, img *image.Image, stored *storedCopy) 
 // download fills the rest of an image from other nodes.
 func (d *Depot) download(ctx context.Context, e *entry, feed source.Feed) error {
 	d.mu.Lock()
-	feed.Lazy = e.lazyParents
+	feed.Lazy = e.feed.Lazy
 	f := d.client.NewFetch(e.image.Manifest(), feed, e.image)
 	e.fetch, e.fromDisk = f, false
 	d.mu.Unlock()

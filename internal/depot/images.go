@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -30,10 +31,11 @@ type entry struct {
 	fromDisk bool
 	status   link.Status
 
-	lazyParents []string // from the latest feed that named any
-	lazy        bool     // faults have, or had, a fast way to be resolved
-	lazyParent  string   // the latest that granted a link
-	orphans     int      // streams and links that are looking for a parent
+	feed       source.Feed // its lazy parents are from the latest that named any
+	startable  bool        // before it was whole
+	lazy       bool        // faults have, or had, a fast way to be resolved
+	lazyParent string      // the latest that granted a link
+	orphans    int         // streams and links that are looking for a parent
 }
 
 func (e *entry) footprint() int64 { return image.Footprint(e.image.Manifest()) }

@@ -19,7 +19,7 @@ type ImageStatus struct {
 	Held        snapshot.Bitmap // which ones
 	Faults      int             // chunks that a clone or a lazy child had to wait for
 
-	Startable   bool // it is whole, or it is Lazy and the code is here
+	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough; it stays set
 	Whole       bool
 	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
 	LazyPending bool // the answer to a first request for a lazy link is still out
@@ -47,7 +47,10 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
-		s.Startable = s.Whole || e.lazy && closed(img.CodeReady())
+		if e.lazy && !e.startable && closed(img.CodeReady()) {
+			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total))
+		}
+		s.Startable = s.Whole || e.startable
 		all = append(all, s)
 	}
 	slices.SortFunc(all, func(a, b ImageStatus) int { return compareIDs(a.ID, b.ID) })

@@ -64,6 +64,7 @@ type Fetch struct {
 	addLazy chan []string
 	bulk    [source.MaxStripes]atomic.Pointer[stream] // the accepted streams
 	running sync.WaitGroup
+	faults  faultTimer
 
 	// Only Run's goroutine changes these.
 	machine *source.Machine
@@ -99,6 +100,10 @@ func (f *Fetch) AddLazy(parents []string) {
 	default: // an equally fresh request is waiting
 	}
 }
+
+// FaultTime is how long the lazy link has lately taken to bring a chunk, or 0 if
+// it has brought none. The code is timed too, so it is known before a clone starts.
+func (f *Fetch) FaultTime() time.Duration { return f.faults.recent() }
 
 // Run returns when the sink is whole, or cannot become so. By then every
 // connection is closed and the slot is free.

@@ -34,6 +34,7 @@ func (s *stream) runLazy(received *atomic.Int64) {
 
 	f.running.Go(func() { s.request(img) })
 	s.receive(received, func(i int) {
+		f.faults.answered(i)
 		wantCode()
 		if bulk := f.bulk[i%f.stripes].Load(); bulk != nil {
 			select {
@@ -56,6 +57,7 @@ func (s *stream) request(img *image.Image) {
 		var out []byte
 		for i, ok := wants.Next(); ok; i, ok = wants.Next() {
 			if !img.Has(i) {
+				s.fetch.faults.asked(i)
 				out = appendIndexFrame(out, frameWant, i)
 			}
 		}

@@ -32,6 +32,9 @@ type Policy struct {
 	// Mode chooses between a lazy and a full fork, and says why.
 	Mode func(ModeFacts) (lazy bool, why string)
 
+	// EagerLazy starts lazy clones however slow their faults are.
+	EagerLazy bool
+
 	// Outlets, if set, names the nodes that send a site's image to other sites,
 	// given those that hold it, are receiving it, and will get it next.
 	Outlets func(holders, arriving, next []string) []string
@@ -54,7 +57,7 @@ func DefaultPolicy() Policy {
 		Automatic:   true,
 		Staff:       staff,
 		Fill:        0.7,
-		ImageLead:   1500 * time.Millisecond,
+		ImageLead:   750 * time.Millisecond,
 		Destination: heat.Destination,
 		Parent:      heat.Parent,
 		Stripes:     8,

@@ -240,6 +240,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 			feed.Stripes = append(feed.Stripes, distinct(append(lineage, lastResort...), j.name))
 		}
 		feed.Lazy, why.Mode = s.lazyParents(j.surveyed, holders, feed.Stripes[0], links)
+		feed.Eager = s.hold.Mode == "lazy" || s.policy.EagerLazy
 		if s.policy.Amend != nil {
 			feed = s.policy.Amend(j.name, feed, s.fn.Publishers)
 		}

@@ -55,7 +55,7 @@ func All() []Policy {
 		{Name: "knative-clone", Summary: "Knative's decider, with our forks", Plan: manual, Knative: true},
 		{Name: "star", Summary: "every node copies the whole image from the publishers", Plan: with(star)},
 		{Name: "doubling", Summary: "a tree of whole-image copies", Plan: with(doubling), Doubling: true},
-		{Name: "lazy-only", Summary: "lazy forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(true) })},
+		{Name: "lazy-only", Summary: "lazy forks alone", Plan: with(func(p *plan.Policy) { p.Mode, p.EagerLazy = always(true), true })},
 		{Name: "full-only", Summary: "full forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(false) })},
 		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Destination, p.Parent = unrated, unrated })},
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},

@@ -4,6 +4,8 @@
 // simulator run the same code.
 package source
 
+import "time"
+
 // MaxStripes is the most stripes that a feed may have.
 const MaxStripes = 64
 
@@ -16,4 +18,19 @@ type Feed struct {
 
 	// Lazy lists the parents to try for the lazy link. Empty means a full fork.
 	Lazy []string
+	// Eager starts lazy clones however slow the link turns out to be.
+	Eager bool `cbor:",omitempty"`
+}
+
+// maxFaultCost is the most that a touch of memory may be expected to wait. A
+// request makes tens of touches, each after the last, within a deadline of
+// hundreds of milliseconds.
+const maxFaultCost = 8 * time.Millisecond
+
+// WorthStarting reports whether a lazy clone would answer in time, given what a
+// fault takes and the share of the image that is missing. Where faults queue
+// behind bulk data it would not, and would keep each request that it took from
+// an instance that could.
+func (f Feed) WorthStarting(fault time.Duration, missing float64) bool {
+	return f.Eager || time.Duration(missing*float64(fault)) <= maxFaultCost
 }
