@@ -75,7 +75,9 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 // decide adds the function's plan to those of each site.
 func (c *census) decide(plans [][]SitePlan) {
 	hold := c.holds.current(c.now, c.fn.Name).above(c.fn.Min)
-	c.outlook.HoldOrder = hold.Order
+	if c.now >= c.doubtUntil {
+		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
+	}
 	for _, s := range c.counted {
 		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}

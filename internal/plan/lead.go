@@ -21,6 +21,8 @@ type lead struct {
 	since    time.Duration
 	planners []*plannerState // sorted by site
 	states   map[string]*fleetFunction
+	// After a long stall, reports that waited to be read pass for new until then.
+	doubtUntil time.Duration
 
 	// The live sites as of the last step, and the distances between them.
 	sites      []*plannerState
@@ -63,6 +65,9 @@ func (l *lead) hearReport(now time.Duration, from, site string, report *SiteRepo
 
 // step reports whether any planner is left.
 func (l *lead) step(now time.Duration) bool {
+	if l.last > 0 && now > l.due+idlePeriod {
+		l.doubtUntil = now + idlePeriod + fleetSlack
+	}
 	if stalled := l.last > 0 && now > l.due+fleetSlack/2; stalled {
 		for _, p := range l.planners {
 			p.heardAt += now - max(l.due, p.heardAt)

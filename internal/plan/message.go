@@ -145,8 +145,8 @@ type SiteSummary struct {
 	Want, Ready, Live int
 	Rights, Room      int
 	Limit             int     // what its nodes can run now; rights that are on their way out do not count
-	Useful            int     // room on nodes that have or are getting the image
-	Covered           float64 // the part of Useful that the planner counts on
+	Useful            int     // rights that nodes with the image, or getting it, could spend at once
+	Covered           float64 // what the planner counts on those nodes to run
 	Capacity          float64
 
 	// Nodes. All but Serving are the best few.

@@ -88,6 +88,10 @@ func btoi(b bool) int {
 	return 0
 }
 
+// useful is the rights that a node with the image should have in hand. They are
+// stranded if it dies, so it gets no more than a quarter of the quota unasked.
+func (s *survey) useful(n *surveyed) int { return min(n.room, (s.fn.Quota+3)/4) }
+
 func (s *survey) moveRights() {
 	if s.now < s.rebalanceAt && len(s.leaving) == 0 {
 		return
@@ -103,7 +107,7 @@ func (s *survey) moveRights() {
 	for i, n := range s.members {
 		accounts[i] = quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
 		if n.equipped() {
-			accounts[i].Useful = n.room
+			accounts[i].Useful = s.useful(n)
 			accounts[i].Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
 		byName[n.name] = n

@@ -192,11 +192,14 @@ func (s *survey) summary() SiteSummary {
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.Serving && !n.complete()
 		if n.equipped() {
-			sum.Useful += n.room
+			sum.Useful += s.useful(n)
 		}
 		if n.Capacity > 0 {
 			sum.Serving = append(sum.Serving, n.name)
 		}
+	}
+	if s.now < s.doubtUntil {
+		sum.Ready = 0 // nobody may be told of instances that have died since
 	}
 	streams := s.streams()
 	idlest := func(n *surveyed) int { return streams[n.name] }

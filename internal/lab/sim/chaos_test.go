@@ -296,20 +296,3 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 		})
 	}
 }
-
-// The schedules in testdata/open found weaknesses that are not mended yet. They
-// may lose requests, which is shown as a skip, but must break no promise.
-func TestSchedulesThatStillFail(t *testing.T) {
-	paths, _ := filepath.Glob("testdata/open/*.yaml")
-	for _, path := range paths {
-		t.Run(filepath.Base(path), func(t *testing.T) {
-			found := flaws(t, load(t, path), map[string]bool{})
-			if slices.ContainsFunc(found, func(flaw string) bool { return !strings.HasPrefix(flaw, "losses:") }) {
-				t.Fatal(found)
-			}
-			if len(found) > 0 {
-				t.Skip("known: ", found)
-			}
-		})
-	}
-}

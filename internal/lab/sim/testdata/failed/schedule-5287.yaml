@@ -1,4 +1,4 @@
-# Still loses 2%: a node dies for good with 8 of the 17 rights, and 2 more are given to it before that is noticed.
+# Lost 2% for good: a node died with 8 of the 17 rights, and 2 more were given to it before that was noticed.
 name: schedule-5287
 seed: 5287
 fleet:
