@@ -1,0 +1,16 @@
+name: seats-go
+runtime: process
+build: CGO_ENABLED=0 go build -buildvcs=false -ldflags='-s -w' -o server .
+command: [./server]
+port: 8080
+ready: /healthz
+after_clone: /after-clone
+concurrency: 4
+warmup_requests: 20
+
+env:
+  SEATS: 500000
+
+sample:
+  method: POST
+  path: /orders/42

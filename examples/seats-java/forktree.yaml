@@ -1,0 +1,20 @@
+# The build needs Debian's default-jdk-headless and libjetty9-java, and every node default-jre-headless.
+name: seats-java
+runtime: process
+build: |
+  mkdir lib
+  for jar in jetty9-server jetty9-http jetty9-io jetty9-util servlet-api; do cp /usr/share/java/$jar.jar lib; done
+  javac -cp 'lib/*' Seats.java
+command: [java, -XX:+UseSerialGC, -Xmx512m, --add-opens=java.base/java.lang=ALL-UNNAMED, -cp, ".:lib/*", Seats]
+port: 8080
+ready: /healthz
+after_clone: /after-clone
+concurrency: 4
+warmup_requests: 2000
+
+env:
+  SEATS: 500000
+
+sample:
+  method: POST
+  path: /orders/42

@@ -1,0 +1,17 @@
+# Every node needs Debian's python3-flask and python3-waitress. Or bring them along:
+#   build: pip install --target . flask waitress
+name: seats-python
+runtime: process
+command: [/usr/bin/python3, app.py]
+port: 8080
+ready: /healthz
+after_clone: /after-clone
+concurrency: 4
+warmup_requests: 20
+
+env:
+  SEATS: 500000
+
+sample:
+  method: POST
+  path: /orders/42
