@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -21,7 +22,7 @@ const (
 // would choose, which by default is 4 MB. Setting a size turns the kernel's
 // own tuning off, so it is left alone unless the system permits a larger one.
 func widenSendBuffer(conn net.Conn) {
-	tcp, ok := conn.(*net.TCPConn)
+	tcp, ok := conn.(syscall.Conn) // a modelled link is not one
 	if !ok {
 		return
 	}
