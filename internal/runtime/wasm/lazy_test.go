@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -26,13 +27,27 @@ import (
 	"github.com/forktree/forktree/internal/testenv"
 )
 
+// A dense image guards its clones in another way, so it gets the same tests.
+func TestOnDenseImages(t *testing.T) {
+	t.Run("answers", TestLazyCloneAnswersWithMostPagesAbsent)
+	t.Run("reborn", TestRebornCloneStillFetchesPages)
+	t.Run("lost", TestCloneOfALostImageNeverAnswers)
+}
+
+func emptyImage(t *testing.T, c snapshot.Contents) *imagetest.Feeder {
+	if strings.HasPrefix(t.Name(), "TestOnDenseImages/") {
+		return imagetest.EmptyDense(t, c, true)
+	}
+	return imagetest.Empty(t, c)
+}
+
 // lazyCheckout returns a checkout whose image holds its code and no memory.
 func lazyCheckout(t *testing.T) (subject, *imagetest.Feeder) {
 	t.Helper()
 	testenv.Need(t, image.LazySupported() == nil, "userfaultfd")
 	fn, module := wasmtest.Checkout(t, 64)
 	fn.Timeout = patience
-	feeder := imagetest.Empty(t, wasmtest.Warm(t, fn, module))
+	feeder := emptyImage(t, wasmtest.Warm(t, fn, module))
 	feeder.FeedCode()
 	return subject{fn, feeder.Image}, feeder
 }
@@ -51,7 +66,7 @@ func TestRebornCloneStillFetchesPages(t *testing.T) {
 	testenv.Need(t, image.LazySupported() == nil, "userfaultfd")
 	fn, module := wasmtest.Unruly(t)
 	fn.Timeout = patience
-	feeder := imagetest.Empty(t, wasmtest.Warm(t, fn, module))
+	feeder := emptyImage(t, wasmtest.Warm(t, fn, module))
 	feeder.FeedCode()
 	feeder.FeedFaults()
 	clone := subject{fn, feeder.Image}.clone(t)

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"time"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 	"golang.org/x/sys/unix"
@@ -64,10 +65,11 @@ type worker struct {
 func (w *worker) prepare() (err error) {
 	// The node shares a process group with its workers, and ends them itself.
 	signal.Ignore(unix.SIGINT, unix.SIGTERM)
-	// None of these three is needed for a right answer.
+	// None of these is needed for a right answer.
 	_ = os.WriteFile("/proc/self/comm", []byte(wire.WorkerName), 0)
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0) // die before the node does
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
+	askForShortTurns()
 
 	if w.meter, err = newMeter(); err != nil {
 		return err
@@ -169,5 +171,16 @@ func (s blockingSocket) Write(data, control []byte) (n int, err error) {
 		if n, err = unix.SendmsgN(int(s), data, control, nil, unix.MSG_NOSIGNAL); err != unix.EINTR {
 			return n, err
 		}
+	}
+}
+
+// askForShortTurns lets a request take a core from bulk work as soon as it wakes,
+// where otherwise it would wait out that work's turn. Its share of the processor
+// stays the same. Kernels before 6.12 ignore it.
+func askForShortTurns() {
+	const turn = 400 * time.Microsecond // about what one request computes
+	if attr, err := unix.SchedGetAttr(0, 0); err == nil {
+		attr.Runtime = uint64(turn)
+		_ = unix.SchedSetAttr(0, attr, 0)
 	}
 }
