@@ -26,6 +26,7 @@ type brood struct {
 	children            []string
 	clones              []*apiv1.Instance
 	buyers              *trial.Load
+	offered             time.Time // just before their load began
 }
 
 func hatch(t *testing.T) *brood {
@@ -54,6 +55,7 @@ func hatch(t *testing.T) *brood {
 		request.Mode = "lazy"
 		b.Scale(request, b.children[0])
 	}
+	b.offered = time.Now()
 	b.buyers = b.Offer(checkout, 40, b.children...)
 	time.Sleep(time.Second) // for requests to be inside clones, waiting for pages
 
@@ -88,6 +90,7 @@ func (b *brood) survivors() (count int) {
 func TestHundredsOfOrphansAreRescuedByAnotherHolder(t *testing.T) {
 	b := hatch(t)
 	b.Kill(b.parent)
+	killedAt := time.Since(b.offered)
 	b.reconnect()
 
 	clustertest.Eventually(t, func() error {
@@ -104,7 +107,8 @@ func TestHundredsOfOrphansAreRescuedByAnotherHolder(t *testing.T) {
 	}
 	t.Logf("the buyers' requests ended as %v", b.buyers.Stop().Endings())
 	for _, r := range b.buyers.Stop() {
-		if r.MayHaveRun {
+		// The parent may have been running some of them itself.
+		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > killedAt) {
 			t.Fatalf("a request that was in a clone failed: %+v", r)
 		}
 	}

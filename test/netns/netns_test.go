@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -48,11 +49,19 @@ func TestImageEntersASiteOnce(t *testing.T) {
 	n.Scale(trial.Hold(checkout, len(n.Nodes), n.Names()...))
 	n.awaitWholeImages(published.Snapshot, n.Names()...)
 	images := float64(n.bytesInto(site)-before) / float64(published.WireBytes)
-	t.Logf("%.3f images' worth of bytes entered a site for its four nodes", images)
+	buyers.AwaitGood(100) // by which time the nodes' events have come in
+
+	// A child that leaves its parent for another site brings its stripe in again.
+	moves := 0
+	for _, e := range n.Events(event.Rescued) {
+		if n.Node(e.Node).Site == site && n.Node(e.Event.Parent).Site != site {
+			moves++
+		}
+	}
+	t.Logf("%.3f images' worth of bytes entered a site for its four nodes, which turned to another site %d times", images, moves)
 	if images < 1 || images > 1.25 {
 		t.Error("the image should enter about once")
 	}
-	buyers.AwaitGood(100)
 	buyers.StopLossless()
 }
 

@@ -1,0 +1,67 @@
+# Fault tests, and the bugs they found
+
+The promises are in [docs/promises.md](../docs/promises.md). Every test here runs real processes under load, and is
+judged by the [checker](checker.md). Figures are from one 32-core VM, shared with other work and often overloaded by it.
+
+## Three kinds of test
+
+- **The soak** is a generated scenario for `bench`. Each 15 s round has a spike, a publish, a scale request and six or
+  seven overlapping faults, then a calm. A disk is spoilt every other round, since the promises assume one at a time.
+- **`test/faults`** needs states that a clock cannot hit on a slow machine, such as 208 clones that are ready but lack
+  most of their pages. So `internal/lab/trial` waits for states, where a scenario strikes at times.
+- **`test/netns`** turns the link model off, and lets the kernel drop and count. Each test runs again in namespaces of
+  its own, so even a killed one leaves no link or mount behind.
+
+Clocks were the hard part. Go reads them through the vDSO, so `LD_PRELOAD` does nothing, and a time namespace cannot
+move the wall clock. A skew in our own code would miss etcd's and TLS's readings, and any place that we forgot. The test
+instead builds the program with an overlay on `time.Now`, at the price of compiling everything a second time.
+
+## Bugs
+
+| Seen | Cause | Fix |
+|---|---|---|
+| An automatic scale-out never ended (a `bench` run) | A stand-in planner dropped it when the first came back | It ends it with a reason |
+| 404 for a function whose deploy had returned | That node had not heard from etcd yet | A first deploy waits for the nodes that it can reach |
+| Six requests lost in a site that had been cut off for 2 s | Nothing probed an idle connection, so they were spilled into the partition | Routes are pinged after 1 s of silence, and not used after 2 s |
+| With etcd down, a request for 12 stuck at 10 | The lead counted rights that a node had set aside to give away | A hold that is stuck is divided by what sites can run |
+| A deploy said to bring nodes back, when all were up | Full disks had stopped etcd | The message names the disks too |
+| A scale request was recorded as failed while its client was told ready | A node held another's deadline against its own wall clock, a year ahead | An implausible deadline is counted from when the record appeared, on the monotonic clock |
+| With etcd down, a request for 12 stuck at 7, with 16 usable rights | The site's planner spread it over nodes that had no rights, and counted the site's rights as enough | After 1.2 s it goes to the nodes that have them |
+| A cut-off site refused 23 requests at once, with 5 s to spare (two cores) | Probably the one node with instances had stalled, and the others had nowhere to send them | A node with no instance and no answering peer lets requests wait |
+| One execution more than there were requests (two cores) | The node counted one that never reached its killed instance | It counts only those that may have started |
+
+The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recovery.md).
+
+**Not fixed.**
+
+- Rights that are changing hands when etcd stops are unusable until it returns: up to 5 of 16 were seen. Giving in
+  smaller steps would bound that, but would slow every spike; it was not tried. We first blamed this for every stuck
+  request, which hid the planner's bug above.
+- At rest, rights gather on the nodes that hold the image. A site can be left with none, and then runs nothing while
+  etcd is down.
+- When nodes are starved of processor time, children take their parents for frozen or crawling and turn to other sites.
+  With twelve nodes on two cores that other work also used, 1.15 to 2.9 images entered a site in five runs, and four
+  of those broke the 1.25 that `TestImageEntersASiteOnce` allows. Excusing a stripe for each such move made the test
+  pass at 2.9, and so was taken back. A child should prefer its own site when it leaves a parent.
+
+**Tests that were wrong.** The full-disk test demanded 12 instances whatever was changing hands; it now demands every
+usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
+the killed parent was running itself.
+
+## Results
+
+| Soak | Requests | Faults | Rounds that ended 99% good | Violations |
+|---|---|---|---|---|
+| seed 1, 3 min | 545,162 | 66 | 12 of 12 | 0 |
+| seed 2, 8 min | 1,476,829 | 177 | 32 of 32 | 0 |
+| seed 4, 8 min | 1,454,350 | 185 | 30 of 32 | 0 |
+
+The soak has found no bug so far. These runs came before the last three fixes.
+
+- 208 lazy clones with under a quarter of their chunks: with another holder none died, and all 239 requests were
+  answered rightly. With none all were killed, and all 105 requests got `instance_failed`.
+- etcd stopped for 60 s (`go test ./test/faults -run Etcd -etcd-outage 60s`): none of the spike's 24,963 requests was lost.
+  The deadline there is 5 s, so this says nothing of latency.
+- Three times the load, twice: good answers at 98% and 100% of capacity. The quota is 8 and a request takes 200 ms, so
+  this tests admission, not a node that is out of processor time.
+- By the kernel's count, 1.003 and 1.004 images entered a site for its four nodes, when the machine was not starved.
