@@ -57,7 +57,7 @@ func DefaultPolicy() Policy {
 		Automatic:   true,
 		Staff:       staff,
 		Fill:        0.7,
-		ImageLead:   750 * time.Millisecond,
+		ImageLead:   time.Second,
 		Destination: heat.Destination,
 		Parent:      heat.Parent,
 		Stripes:     8,
@@ -69,7 +69,7 @@ func DefaultPolicy() Policy {
 
 // staff adds a share for imbalance between nodes, and a square root for the
 // chance bunching of arrivals, which matters more in a small pool.
-func staff(busy float64) float64 { return busy/0.92 + 0.3*math.Sqrt(busy) }
+func staff(busy float64) float64 { return busy/0.96 + 0.25*math.Sqrt(busy) }
 
 func chooseMode(f ModeFacts) (lazy bool, why string) {
 	switch {

@@ -14,6 +14,9 @@ import (
 const (
 	// nodeRoundTrip is the round trip inside a site, with a relay's own delay.
 	nodeRoundTrip = time.Millisecond
+	// releaseWaves is how many turns a site's nodes take at a newer snapshot. It
+	// is not urgent, and all at once they would take CPU from the requests.
+	releaseWaves = 4
 	// doorsLast keeps the choice of doors steady, since the lead builds on it.
 	doorsLast = time.Second
 	// rightsPatience is how long a planner counts on rights that have not come.
@@ -129,6 +132,7 @@ func (s *survey) spreadImage() {
 
 func (s *survey) chooseJoiners(importing bool) []joiner {
 	covered, holders := s.covered(), len(s.where((*surveyed).equipped))
+	receiving := len(s.where((*surveyed).receiving))
 	needOf := func(n *surveyed) string {
 		switch {
 		case !n.eligible():
@@ -137,10 +141,12 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return "" // it loads its own copy when it is asked for an instance
 		case s.pins[n.name] > 0:
 			return "a scale request names the node"
-		case n.Serving:
-			return "the node runs an older snapshot"
 		case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):
 			return "other sites take the image through this node"
+		case n.Serving && receiving < (len(s.members)+releaseWaves-1)/releaseWaves:
+			return "the node runs an older snapshot"
+		case n.Serving:
+			return ""
 		case s.pins != nil && !s.policy.Automatic:
 			return ""
 		case s.hold.Mode != "" && holders < s.plan.Outlook.Floor:
@@ -166,6 +172,7 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			continue
 		}
 		joiners = append(joiners, joiner{n, need, ratings[i:min(i+few, len(ratings))]})
+		receiving++
 		if !n.Serving {
 			covered, holders = covered+s.counted(n), holders+1
 		}

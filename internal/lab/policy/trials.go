@@ -24,7 +24,7 @@ func trials() []Policy {
 		trial("fill-85", "count on 85% of a node", func(p *plan.Policy) { p.Fill = 0.85 }),
 		trial("spread", "give the image to as many nodes as can use it", func(p *plan.Policy) { p.Fill = 0.25 }),
 		trial("lead-0", "move images only when they are needed", func(p *plan.Policy) { p.ImageLead = 0 }),
-		trial("lead-750", "move images 0.75 s ahead", func(p *plan.Policy) { p.ImageLead = 750 * time.Millisecond }),
+		trial("lead-1500", "move images 1.5 s ahead", func(p *plan.Policy) { p.ImageLead = 1500 * time.Millisecond }),
 		trial("lead-3000", "move images 3 s ahead", func(p *plan.Policy) { p.ImageLead = 3 * time.Second }),
 	}
 }

@@ -6,12 +6,14 @@ import (
 )
 
 // A count shrinks once need has stayed below one instance fewer, by some margin,
-// for some time. Noise passes neither test; a real fall passes the second soon.
+// for some time. Noise passes none of these tests, and the deeper a real fall
+// is, the sooner it passes one.
 var falls = [...]struct {
 	margin   float64
 	patience time.Duration
 }{
 	{0.03, 2 * time.Second},
+	{0.10, 600 * time.Millisecond},
 	{0.20, 200 * time.Millisecond},
 }
 
