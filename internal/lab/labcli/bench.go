@@ -14,10 +14,12 @@ import (
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 type benchFlags struct {
 	policy, out string
+	runtime     string
 	seed        uint64
 	profile     []float64
 }
@@ -41,6 +43,7 @@ Policies:
 		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], flags) },
 	}
 	cmd.Flags().StringVar(&flags.policy, "policy", policy.Default, "how to meet the load")
+	cmd.Flags().StringVar(&flags.runtime, "runtime", manifest.RuntimeWasm, "wasm, or process for the checkout in Node.js, which needs root and CRIU")
 	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED)")
 	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
@@ -56,7 +59,10 @@ func policyList() string {
 }
 
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
-	o := bench.Options{Out: flags.out, Progress: cmd.ErrOrStderr()}
+	o := bench.Options{Out: flags.out, Runtime: flags.runtime, Progress: cmd.ErrOrStderr()}
+	if o.Runtime != manifest.RuntimeWasm && o.Runtime != manifest.RuntimeProcess {
+		return fmt.Errorf("--runtime takes %s or %s", manifest.RuntimeWasm, manifest.RuntimeProcess)
+	}
 	if o.Scenario, err = scenario.Load(path); err != nil {
 		return err
 	}

@@ -35,11 +35,17 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err != nil {
 		return nil, err
 	}
-	// A lost image takes its template with it, and that its clones.
 	in, err := r.restore(ctx, t, spec.ID, spec.Function, img, img.CodeFile())
 	if err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
+	go func() {
+		select {
+		case <-img.Lost():
+			in.cell.Kill(img.Err())
+		case <-in.gone:
+		}
+	}()
 	return in, nil
 }
 

@@ -86,19 +86,16 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	defer j.Close()
-	if err := w.install(j, artifact); err != nil {
-		return err
-	}
-	parent := w.runtime.newInstance("warm-up", w.fn)
-	if err := parent.open(j, nil, nil, func() {}); err != nil {
+	parent, pid, err := w.startParent(ctx, j, artifact)
+	if err != nil {
 		return err
 	}
 	defer parent.end()
-	pid, err := w.coldStart(ctx, parent)
-	if err != nil {
+	if err := w.exercise(ctx, parent); err != nil {
 		return parent.postMortem("warming up", err)
 	}
 	w.progress("checkpointing")
+	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
 	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory)
 	if err != nil {
 		return err
@@ -136,28 +133,41 @@ func (w *warmup) environment() (pairs []string) {
 	return pairs
 }
 
-// coldStart leaves the server warm and idle.
-func (w *warmup) coldStart(ctx context.Context, parent *instance) (pid int, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, w.fn.WarmupTimeout, fmt.Errorf(
-		"it had not finished after %v; check that the server answers GET %s on 127.0.0.1:%d, or raise warmup_timeout in the manifest",
-		w.fn.WarmupTimeout, w.fn.Ready, w.fn.Port))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { parent.cell.Kill(context.Cause(ctx)) })()
+// startParent returns once the server says that it is ready.
+func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte) (parent *instance, pid int, err error) {
 	w.progress("starting the server")
-	if pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes}); err != nil {
-		return 0, err
+	if err := w.install(j, artifact); err != nil {
+		return nil, 0, err
 	}
+	parent = w.runtime.newInstance("warm-up", w.fn)
+	if err := parent.open(j, nil, nil, func() {}); err != nil {
+		return nil, 0, err
+	}
+	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
+	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
 	probe := abi.AppendRequest(nil, http.MethodGet, w.fn.Ready, w.fn.Name, nil, nil)
-	for deadline, _ := ctx.Deadline(); ; time.Sleep(readyPeriod) {
-		if err := parent.cell.Err(); err != nil {
-			return 0, err
-		}
-		response, _ := parent.client.do(nil, probe, deadline)
+	for ; err == nil; err = parent.cell.Err() {
+		response, _ := parent.client.do(nil, probe, time.Time{})
 		if answer, err := abi.ParseResponse(response); err == nil && answer.Status <= 299 {
-			break
+			return parent, pid, nil
 		}
+		time.Sleep(readyPeriod)
 	}
+	return nil, 0, parent.postMortem("starting the server", err)
+}
+
+// limit kills the instance if a step outlasts ctx or the manifest's timeout.
+func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done func()) {
+	ctx, cancel := context.WithTimeoutCause(ctx, w.fn.WarmupTimeout,
+		fmt.Errorf("it had not finished after %v; %s, or raise warmup_timeout in the manifest", w.fn.WarmupTimeout, advice))
+	stop := context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })
+	return func() { stop(); cancel() }
+}
+
+// exercise leaves the server warm and idle.
+func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 	w.progress("warming up")
+	defer w.limit(ctx, parent, "lower warmup_requests")()
 	var lanes errgroup.Group
 	var sent atomic.Int64
 	for range w.fn.Lanes() {
@@ -168,10 +178,10 @@ func (w *warmup) coldStart(ctx context.Context, parent *instance) (pid int, err 
 			return err
 		})
 	}
-	err = lanes.Wait()
+	err := lanes.Wait()
 	parent.client.hangUp()
 	time.Sleep(settleTime)
-	return pid, err
+	return err
 }
 
 func (in *instance) sample() error {

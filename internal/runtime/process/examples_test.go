@@ -1,0 +1,155 @@
+package process_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/lab/oracle"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+)
+
+var examples = []string{"checkout-node", "seats-python", "seats-java", "seats-go"}
+
+// order places one, and returns its random parts and the rest.
+func order(t testing.TB, in runtime.Instance, n int) (random []string, rest string) {
+	t.Helper()
+	body := ask(t, in, request("POST", fmt.Sprint("/orders/", n*487), fmt.Sprintf(`{"key":%d}`, n*487)))
+	var answer struct{ Order, Raffle string }
+	if err := json.Unmarshal([]byte(body), &answer); err != nil || answer.Order == "" {
+		t.Fatalf("%v: %s", err, body)
+	}
+	for _, part := range []string{answer.Order, answer.Raffle} {
+		if part != "" {
+			random, body = append(random, part), strings.ReplaceAll(body, part, "")
+		}
+	}
+	return random, body
+}
+
+func TestClonesAnswerAsTheirParentAndRepeatNoOrder(t *testing.T) {
+	for _, name := range examples {
+		t.Run(name, func(t *testing.T) {
+			fn, artifact := processtest.Example(t, name)
+			fn.Env["NODE_OPTIONS"] = "--expose-gc"
+			s := warm(t, fn, artifact)
+			parent, err := process.ColdStart(t.Context(), s.Runtime, fn, artifact)
+			if err != nil {
+				t.Fatal(err)
+			}
+			lazy, _ := s.lazy()
+			whole := s.whole()
+			clones := []runtime.Instance{s.clone(lazy.Image), s.clone(whole), s.clone(whole)}
+			if have, all := lazy.Image.Count(), lazy.Image.Manifest().Chunks(); have == all {
+				t.Errorf("the lazy clone needed all %d chunks to start", all)
+			}
+
+			seen := map[string]bool{}
+			collect := request("GET", "/checksum?collect=1", "")
+			for n := range 200 {
+				_, want := order(t, parent, n)
+				for i, clone := range clones {
+					if n == 100 && ask(t, clone, collect) != ask(t, parent, collect) {
+						t.Errorf("after a full collection clone %d has other data than its parent", i)
+					}
+					random, got := order(t, clone, n)
+					if got != want {
+						t.Fatalf("clone %d answers %s, and its parent %s", i, got, want)
+					}
+					for _, part := range random {
+						if seen[part] {
+							t.Fatalf("clone %d repeats %s in order %d", i, part, n)
+						}
+						seen[part] = true
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestNodeCheckoutMeetsTheSpecification(t *testing.T) {
+	fn, artifact := processtest.Example(t, "checkout-node")
+	s := warm(t, fn, artifact)
+	clone := s.clone(s.whole())
+	judge := oracle.New(oracle.Settings{HeapMB: processtest.HeapMB, Incompressible: 0.3, Lookups: 20, DataSeed: 1})
+	for _, key := range []uint64{0, 42, 1<<53 + 1, 1<<64 - 1} {
+		asked := oracle.Request{Key: key, Quantity: 3}
+		if _, err := judge.Check(asked, []byte(ask(t, clone, request("POST", "/", string(asked.AppendBody(nil, 1024)))))); err != nil {
+			t.Errorf("key %d: %v", key, err)
+		}
+	}
+}
+
+// The hook's JavaScript is tried on every source that Node.js offers.
+func TestNodeHookRenewsEverySource(t *testing.T) {
+	fn, artifact := processtest.Example(t, "checkout-node")
+	fn.Command = []string{"node", "--input-type=module", "-e", `
+		import { reseed } from './forktree/hook.js';
+		import crypto from 'node:crypto';
+		import http from 'node:http';
+		http.createServer((request, response) => {
+			if (request.url === '/after-clone') reseed();
+			response.end(request.url === '/after-clone' ? '' : [
+				Math.random(), crypto.randomBytes(16).toString('hex'), crypto.randomUUID(), crypto.randomInt(2 ** 47),
+				crypto.createECDH('prime256v1').generateKeys('hex'), // from OpenSSL's private generator, as in TLS
+			].join(' '));
+		}).listen(8080, '127.0.0.1');`}
+	s := warm(t, fn, artifact)
+	img := s.whole()
+	for _, hook := range []string{"/after-clone", ""} {
+		s.fn.AfterClone = hook
+		draw := func() []string { return strings.Fields(ask(t, s.clone(img), request("GET", "/", ""))) }
+		first, second := draw(), draw()
+		for i := range first {
+			if same := first[i] == second[i]; same && hook != "" {
+				t.Errorf("source %d gave two clones %s", i, first[i])
+			} else if !same && hook == "" && i < 4 {
+				t.Errorf("source %d differs without the hook, so the test shows nothing", i)
+			}
+		}
+	}
+}
+
+// BenchmarkStart times the way to a first answer, with the examples' own heaps.
+func BenchmarkStart(b *testing.B) {
+	for _, name := range examples {
+		b.Run(name, func(b *testing.B) {
+			fn, artifact := processtest.Example(b, name)
+			fn.Env["HEAP_MB"], fn.Env["SEATS"] = "600", "500000"
+			s := warm(b, fn, artifact)
+			b.Logf("%d MB of memory, %.1f MB of code, %d hot chunks", s.contents.Memory.Size()>>20, float64(s.contents.Code.Size())/(1<<20), len(s.contents.Hot))
+			img := s.whole()
+			measure := func(name string, start func(b *testing.B) runtime.Instance) {
+				b.Run(name, func(b *testing.B) {
+					for b.Loop() {
+						in := start(b)
+						ask(b, in, fn.SampleRequest())
+						b.StopTimer()
+						in.Kill()
+						<-in.Gone()
+						b.StartTimer()
+					}
+				})
+			}
+			measure("cold", func(b *testing.B) runtime.Instance {
+				in, err := process.ColdStart(b.Context(), s.Runtime, fn, artifact)
+				if err != nil {
+					b.Fatal(err)
+				}
+				return in
+			})
+			measure("first", func(b *testing.B) runtime.Instance {
+				b.StopTimer()
+				img.Close()
+				img = s.whole()
+				b.StartTimer()
+				return s.clone(img)
+			})
+			measure("local", func(*testing.B) runtime.Instance { return s.clone(img) })
+		})
+	}
+}

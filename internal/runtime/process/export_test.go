@@ -1,0 +1,24 @@
+package process
+
+import (
+	"context"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+// ColdStart starts a server as Warm does, but takes no snapshot of it.
+func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, artifact []byte) (runtime.Instance, error) {
+	w := &warmup{runtime: of.(*processRuntime), fn: fn, progress: func(string) {}}
+	tool, err := w.runtime.criu()
+	if err != nil {
+		return nil, err
+	}
+	j, err := tool.NewJail()
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, j.Close)
+	parent, _, err := w.startParent(ctx, j, artifact)
+	return parent, err
+}

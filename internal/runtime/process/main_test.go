@@ -1,0 +1,95 @@
+package process_test
+
+import (
+	"log/slog"
+	"net/http"
+	"testing"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A subject is a warmed function.
+type subject struct {
+	t testing.TB
+	runtime.Runtime
+	fn       manifest.Function
+	contents snapshot.Contents
+}
+
+func newRuntime(t testing.TB) runtime.Runtime {
+	r := process.New(process.Config{Log: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	t.Cleanup(func() { r.Close() })
+	return r
+}
+
+func warm(t testing.TB, fn manifest.Function, artifact []byte) *subject {
+	t.Helper()
+	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { closer.Close() })
+	s.contents = contents
+	return s
+}
+
+// warmUnruly has the unruly server run before as it starts.
+func warmUnruly(t testing.TB, before string, allowHosts ...string) *subject {
+	t.Helper()
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"], fn.AllowHosts = before, allowHosts
+	return warm(t, fn, artifact)
+}
+
+func (s *subject) whole() *image.Image { return imagetest.New(s.t, s.contents) }
+
+// lazy returns an image that gets only what is waited for, until stop.
+func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
+	feeder = imagetest.Empty(s.t, s.contents)
+	feeder.FeedCode()
+	return feeder, feeder.FeedFaults()
+}
+
+func (s *subject) clone(img *image.Image) runtime.Instance {
+	s.t.Helper()
+	in, err := s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: img})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return in
+}
+
+func request(method, uri, body string) []byte {
+	return abi.AppendRequest(nil, method, uri, "test", http.Header{"Content-Type": {"application/json"}}, []byte(body))
+}
+
+func ask(t testing.TB, in runtime.Instance, request []byte) string {
+	t.Helper()
+	raw, err := in.Invoke(nil, request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	response, err := abi.ParseResponse(raw)
+	if err != nil || response.Status != http.StatusOK {
+		t.Fatalf("status %d, %v: %s", response.Status, err, response.Body)
+	}
+	return string(response.Body)
+}
+
+func python(code string) []byte { return request("POST", "/", code) }
+
+// expect has the unruly server run code.
+func expect(t testing.TB, in runtime.Instance, code, want string) {
+	t.Helper()
+	if got := ask(t, in, python(code)); got != want {
+		t.Errorf("%s\ngot %q, want %q", code, got, want)
+	}
+}

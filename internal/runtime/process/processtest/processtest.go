@@ -1,0 +1,76 @@
+// Package processtest gives tests real servers for the process runtime.
+package processtest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// needs holds what each folder needs on the machine, beside CRIU and gcc.
+var needs = map[string][]string{
+	"checkout-node": {"/usr/bin/node", "/usr/bin/npm"},
+	"seats-python":  {"/usr/lib/python3/dist-packages/flask", "/usr/lib/python3/dist-packages/waitress"},
+	"seats-java":    {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar"},
+	"unruly":        {"/usr/bin/python3"},
+}
+
+var artifacts sync.Map // by folder
+
+// Need skips the test unless the machine can run the named folder.
+func Need(t testing.TB, name string) {
+	t.Helper()
+	testenv.Need(t, os.Geteuid() == 0, "root")
+	testenv.Tool(t, "criu")
+	testenv.Tool(t, "cc")
+	for _, path := range needs[name] {
+		_, err := os.Stat(path)
+		testenv.Need(t, err == nil, path)
+	}
+}
+
+// Example returns one of the examples, with a small heap and patient limits.
+func Example(t testing.TB, name string) (manifest.Function, []byte) {
+	t.Helper()
+	fn, artifact := load(t, filepath.Join("../../../../examples", name))
+	fn.Env["HEAP_MB"], fn.Env["SERVICE_MS"], fn.Env["SEATS"] = fmt.Sprint(HeapMB), "0", "100000"
+	fn.WarmupRequests = 20
+	return fn, artifact
+}
+
+// HeapMB is the heap of Example's checkout.
+const HeapMB = 24
+
+// Unruly returns a server that does what servers should not; see its source.
+func Unruly(t testing.TB) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, "unruly")
+}
+
+func load(t testing.TB, dir string) (manifest.Function, []byte) {
+	t.Helper()
+	Need(t, filepath.Base(dir))
+	_, here, _, _ := runtime.Caller(0)
+	dir = filepath.Join(filepath.Dir(here), dir)
+	fn, err := manifest.Load(dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fn.Deadline, fn.Timeout = 20*time.Second, time.Minute
+	artifact, built := artifacts.Load(dir)
+	if !built {
+		if artifact, err = process.Build(t.Context(), dir, fn); err != nil {
+			t.Fatal(err)
+		}
+		artifacts.Store(dir, artifact)
+	}
+	return fn, artifact.([]byte)
+}
