@@ -62,6 +62,7 @@ The soak has found no bug so far. These runs came before the last three fixes.
   answered rightly. With none all were killed, and all 105 requests got `instance_failed`.
 - etcd stopped for 60 s (`go test ./test/faults -run Etcd -etcd-outage 60s`): none of the spike's 24,963 requests was lost.
   The deadline there is 5 s, so this says nothing of latency.
-- Three times the load, twice: good answers at 98% and 100% of capacity. The quota is 8 and a request takes 200 ms, so
+- Three times the load: good answers at 98% to 100% of capacity in four runs. A fifth, on a very busy machine, failed
+  with 88% and 150 MB more memory; the cause is not known. The quota is 8 and a request takes 200 ms, so
   this tests admission, not a node that is out of processor time.
 - By the kernel's count, 1.003 and 1.004 images entered a site for its four nodes, when the machine was not starved.
