@@ -30,6 +30,7 @@ type function struct {
 	// The rest belongs to the loop.
 	record    catalog.Function
 	snapshot  snapshot.ID
+	fit       fitness
 	copy      plan.Copy
 	parents   []string
 	preloaded bool // the stored copy has been brought into memory once
@@ -70,15 +71,12 @@ func (l *loop) syncCatalog() {
 	var functions []*function
 	for _, name := range slices.Sorted(maps.Keys(view.Functions)) {
 		record := view.Functions[name]
-		f := l.function(name)
-		if f == nil {
-			f = &function{name: name, pool: dispatch.New(l.shared, name)}
-			f.front = l.gateway.Add(record.Spec, f.pool, l.fleet.Rank(l.Name))
-		}
+		f := l.functionFor(record)
 		l.syncRevisions(f, record)
 		l.syncRights(f, view)
 		functions = append(functions, f)
 	}
+	l.noteDeleted(view)
 	l.functions.Store(&functions)
 	l.syncPlanned()
 	l.syncImages()
@@ -150,6 +148,11 @@ func (l *loop) syncImages() {
 				from = memorySource(f.record.Spec, status)
 			}
 		}
+		if l.syncFit(&f.fit, f.name, f.record.Snapshot, f.snapshot); !f.fit.fits() {
+			from = nil
+		} else if from != nil {
+			from.CopyBytes = f.fit.CopyBytes
+		}
 		l.syncCanary(f, images, stored)
 		f.pool.SetSource(f.snapshot, from)
 		if f.copy == plan.Stored && !f.preloaded {
@@ -200,6 +203,7 @@ func (l *loop) dropRetired(f *function) {
 
 func (l *loop) observe() plan.Observation {
 	l.syncImages()
+	l.clearDeleted()
 	var seen plan.Observation
 	var private int64
 	for _, f := range *l.functions.Load() {
@@ -222,6 +226,7 @@ func (l *loop) observe() plan.Observation {
 	l.depot.Reserve(private)
 	l.depot.Expect(l.nextImage())
 	stats := l.depot.Stats()
+	l.setCeilings(seen.Functions, stats.MemoryFree)
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
@@ -237,7 +242,7 @@ func (l *loop) observe() plan.Observation {
 // nextImage returns a size that would hold any image that a spike could bring.
 func (l *loop) nextImage() (size image.Size) {
 	for _, f := range *l.functions.Load() {
-		if f.copy == plan.None && l.Room > 0 {
+		if f.copy == plan.None && l.Room > 0 && f.fit.fits() {
 			size = size.Union(image.SizeOf(f.record.Snapshot))
 		}
 	}
@@ -265,6 +270,8 @@ func (l *loop) fetch(f *function, feed source.Feed) {
 	var refusal string
 	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
 		refusal = "the node has no room"
+	} else if f.fit.Err != nil {
+		refusal = f.fit.Err.Error()
 	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
 		refusal = err.Error()
 	}

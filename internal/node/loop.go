@@ -36,6 +36,7 @@ type loop struct {
 	cpu         cpuMeter
 	markOrdered func()
 	watches     []*watch
+	deleted     map[string]*function
 }
 
 type letter struct {
@@ -53,6 +54,7 @@ func newLoop(n *node) *loop {
 		node: n, inbox: make(chan letter, inboxSize), calls: make(chan func()), born: time.Now(),
 		urgent: make(chan struct{}, 1), notable: make(chan struct{}, 1), ordered: make(chan struct{}),
 	}
+	l.deleted = map[string]*function{}
 	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
 	l.functions.Store(&[]*function{})
 	l.roles.Store(&roles{})

@@ -19,8 +19,12 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/snapshot"
 	"github.com/forktree/forktree/internal/transport"
@@ -29,6 +33,8 @@ import (
 type node struct {
 	Config
 	events    event.Log
+	output    output.Log
+	databases *pgpool.Pools
 	transport *transport.Transport
 	catalog   *catalog.Catalog
 	depot     *depot.Depot
@@ -72,9 +78,15 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.depot.Close()
-	if n.runtime, err = wasm.New(wasm.Config{Waiting: n.Waiting, Log: n.Log}); err != nil {
+	services := wasm.Services{Secret: n.secretReader(), Output: n.output.Add}
+	n.databases = pgpool.New(n.Name, services.Secret)
+	services.Databases = n.databases
+	defer n.databases.Close()
+	defaultRuntime, err := wasm.New(wasm.Config{Waiting: n.Waiting, Log: n.Log, Services: services})
+	if err != nil {
 		return err
 	}
+	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: process.New(process.Config{Log: n.Log, Output: n.output.Add})}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {
 		n.runtime = n.Hooks.WrapRuntime(n.runtime)

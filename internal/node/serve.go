@@ -34,6 +34,7 @@ func (n *node) serve(ctx context.Context) error {
 	go cores.Govern(ctx)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
+		Output: &n.output, Sealer: identity.NewSealer(n.Token),
 		Publisher: publisher, Peers: peers, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})
 

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// refitEvery is how soon a node notices that packages were installed or upgraded.
+const refitEvery = 15 * time.Second
+
+// A fitness is what the runtime has said of this node and one snapshot.
+type fitness struct {
+	runtime.Fit
+	snapshot snapshot.ID
+	known    bool
+	asked    <-chan runtime.Fit // nil unless an answer is due
+	askedAt  time.Time
+}
+
+func (f *fitness) fits() bool { return f.known && f.Err == nil }
+
+// syncFit never waits: until the first answer the node counts as unfit.
+func (l *loop) syncFit(fit *fitness, function string, m snapshot.Manifest, id snapshot.ID) {
+	if fit.snapshot != id {
+		*fit = fitness{snapshot: id}
+	}
+	if fit.asked == nil && time.Since(fit.askedAt) > refitEvery {
+		fit.asked, fit.askedAt = l.runtime.Fit(m), time.Now()
+	}
+	select {
+	case answer := <-fit.asked:
+		if answer.Err != nil && (fit.Err == nil || fit.Err.Error() != answer.Err.Error()) {
+			l.Log.Warn("this node cannot run the snapshot", "function", function, "why", answer.Err)
+			l.events.Add(event.Event{Kind: event.Refused, Function: function, Snapshot: id.String(), Reason: "unfit, and never chosen: " + answer.Err.Error()})
+		}
+		fit.Fit, fit.known, fit.asked = answer, true, nil
+	default:
+		if !fit.known {
+			l.changed() // look again soon
+		}
+	}
+}
+
+// setCeilings tells the pools, and the planner through locals.
+func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
+	for i, local := range locals {
+		if f := l.function(local.Function); f != nil {
+			locals[i].Ceiling = f.ceiling(local.Live, freeMemory)
+			f.pool.SetCeiling(locals[i].Ceiling)
+		}
+	}
+}
+
+// ceiling returns the most instances that fitness and memory allow, or nil if
+// only the node's room limits them. live instances are already paid for.
+func (f *function) ceiling(live int, freeMemory int64) *int {
+	switch {
+	case !f.fit.known:
+		return &live
+	case f.fit.Err != nil:
+		return new(0)
+	case f.fit.CopyBytes == 0:
+		return nil
+	}
+	if live == 0 && f.copy != plan.Arriving { // the image is absent, or counts as free for being idle
+		freeMemory -= image.Footprint(f.record.Snapshot)
+	}
+	return new(live + int(max(freeMemory, 0)/(f.fit.CopyBytes+f.record.Spec.DirtyBudgetBytes)))
+}
