@@ -47,8 +47,10 @@ the decompression on every node. HC saves 4% and doubles the compression in a de
 leaves 602-607 MB of the memory, and the one-eighth rule keeps nearly all of it raw.
 
 **The price is memory.** A relay never recompresses, so it keeps compressed payloads beside the image: 441 MB for this
-heap, 26 MB for the 90% one. Raw chunks are served from the image itself. The memory limit counts both. Freeing the
-payloads on a node that has stopped feeding others is not built.
+heap, 26 MB for the 90% one. At first an image needed that room to be admitted, and a node with 1,400 MB could not run
+three functions. Now payloads are a cache, dropped when the memory limit is reached. A seal holds the hashes of both the
+packed and the plain bytes, so such a node passes the chunk on plain, and its descendants do too. That costs half as many
+bytes again for this heap, where recompressing would cost 2.6 s of CPU for each child.
 
 ## Hash: BLAKE3
 
@@ -64,9 +66,9 @@ each function. Sent ahead of the chunks, it would take five round trips of slow 
 relay could forward anything. A Merkle proof on each chunk costs 448 bytes (0.7%), and took 1.6% of all CPU in a profile
 of the benchmarks. In return any chunk from anybody verifies by itself.
 
-## Filling memory: UFFDIO_COPY
+## Filling fresh memory: UFFDIO_COPY
 
-One 600 MB in-memory file, 64 KiB at a time, median of three:
+A node that has [touched memory](touched-memory.md) ready does none of this. One 600 MB in-memory file, 64 KiB at a time, median of three:
 
 | | 1 thread | 4 threads | CPU with 4 |
 |---|---|---|---|
@@ -76,10 +78,10 @@ One 600 MB in-memory file, 64 KiB at a time, median of three:
 
 It is also the only safe one. Where shared memory has huge pages, `pwrite` creates 2 MiB at once and a clone reads the
 rest as zeros (`TestHugePagesGiveZerosAfterPwriteButNotAfterCopy`). A store would show a clone a half-written page. And
-`UFFDIO_COPY` fails on a page that is already there, which is how a poisoned image is noticed. Stores are used only on a
-kernel without userfaultfd, where no clone starts before the image is whole.
+`UFFDIO_COPY` fails on a page that is already there, which is how a poisoned image is noticed. Stores are used only where no
+clone relies on holes.
 
-## Where it stands
+## Without touched memory
 
 `go test ./internal/depot -run - -bench 'Spread|Load'`, 600 MB of synthetic data, 90% random, all nodes in one process,
 mean of three, load average 4-9:
@@ -98,6 +100,31 @@ Beside other work (load average about 40) the 10 Gbit/s chain took 1.06-1.12 s. 
 in place of two (1.03-1.08 s), or writes of 11 chunks in place of 3 (1.10 s), made no clear difference.
 
 The profile: creating pages 36%, AES-GCM 14%, copies in Go 14%, sockets 14%, hashing 9%. The largest part is the kernel
-finding and clearing pages. This VM hands free memory back to its host, which probably explains the two slow rows; we
-did not confirm it. A pool of touched memory was not built: it would cost every idle node an image's worth, and twelve
-images filled as fast after 8 s of idleness (235 ms) as straight after each other (216-228 ms).
+finding and clearing pages. We first thought a pool of touched memory not worth its idle cost. With sixteen real
+nodes it turned out to [decide the result](touched-memory.md).
+
+## With it
+
+Twelve hops of the real checkout at once, with the machine full, took 23 CPU-seconds in the nodes:
+
+| Copies in Go | Sockets | lz4 | AES-GCM | BLAKE3 | The rest |
+|---|---|---|---|---|---|
+| 4.6 | 3.6 | 3.4 | 3.2 | 2.0 | 6.2 |
+
+Nothing stands out any more. Most of the copies' time goes to cold memory that must be reached anyway: the image, the arena,
+and the link model's bytes in flight. Unpacking straight into the image saved one (294-334 ms for each image, against
+329-369). The copies inside and around TLS come to about 1.2 s, and removing them would take a record layer of our own,
+which is not worth 5%. Compression still pays at 10 Gbit/s, by this profile's arithmetic: it costs about 4 s, and half as
+many bytes again would cost about 6.
+
+## Long paths
+
+One TCP connection carries at most its buffer in each round trip. Linux's default of 4 MB is 66 MB/s at 60 ms at best, so
+eight stripes stop near 4 Gbit/s. A node raises the send buffer of its page connections where `net.core.wmem_max` permits
+more than that. **This was not measured on a long path.** To fill 10 Gbit/s over 60-100 ms, set on every node:
+
+    net.ipv4.tcp_wmem = 4096 16384 33554432
+    net.ipv4.tcp_rmem = 4096 131072 33554432
+
+A stream still takes three round trips before its first byte: TCP, TLS and the hello. None was removed. TCP Fast Open is
+off for servers by default, Go's TLS has no early data, and dialling ahead needs a parent that is only chosen in the spike.
