@@ -18,7 +18,8 @@ deviations of Poisson noise (`TestNoiseIsNotARamp`).
 | a planner | the forecast 50 ms ahead: instances | 25 ms |
 | a planner, the lead | the forecast a second ahead: images and rights | 25 to 50 ms |
 
-Instances are sized for a whole site: `busy/0.92 + 0.3*sqrt(busy)`. Sizing each node alone was reasoned out, not built:
+Instances are sized for a whole site: `busy/0.96 + 0.25*sqrt(busy)`. With `/0.92` and `0.3`, the simulated
+`onsale-16` cost 1.37 for a p99 of 6.5 ms; this and a quicker fall give 1.31 and 7.2 ms. Sizing each node alone was reasoned out, not built:
 with three or four busy instances a node, rounding up alone would cost an eighth.
 
 **How far ahead to move images.** The simulator, five seeds, median (worst), commit 3c1a7ce:
@@ -31,7 +32,9 @@ with three or four busy instances a node, rounding up alone would cost an eighth
 | 3 s | 6.3 ms (6.5) | 0.39% (0.58) |
 
 Looking ahead is worth less than we thought, because holders start with spare room and requests can spill. Too far ahead
-hurts: every node fetches at once, and the transfers crowd each other and the requests.
+hurts: every node fetches at once, and the transfers crowd each other and the requests. On real processes sharing 32
+cores, `onsale-16` lost 0.81%, 0.89% and 5.8% at 1.5 s, and 0.37%, 0.46% and 2.9% at 0.75 s (commit ee70142, run in turn).
+We took 1 s.
 
 ## What went wrong
 
@@ -39,7 +42,7 @@ hurts: every node fetches at once, and the transfers crowd each other and the re
   `onsale-800` began its spike with 190 images where it should have had 160. That flattered us. The first 150 ms after
   a silence are now simply averaged.
 - **Scaling in took 2 to 4 s,** and `varied/second-wave-16` cost 1.84. A local fork takes 10 ms, so holding on buys
-  nothing. A count now falls after 200 ms if need is a fifth below it, and after 2 s if only just below; both waits grow
+  nothing. A count now falls after 200 ms if need is a fifth below it, and after 2 s if only just below; the waits grow
   with the measured start time. The cost fell to 1.60, and a minute of steady load still changes the count at most ten
   times (`TestSteadyDoesNotFlap`).
 - **Idle holders were woken by overflow.** A request spilled to a node with no instance made it fork one. Ten instances
