@@ -242,8 +242,10 @@ func from(stripes ...string) source.Feed {
 	return feed
 }
 
+// lazily adds a lazy link that makes the image startable however slow its faults
+// are, so that no test depends on the machine's speed.
 func lazily(feed source.Feed, parents ...string) source.Feed {
-	feed.Lazy = parents
+	feed.Lazy, feed.Eager = parents, true
 	return feed
 }
 
