@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"net"
@@ -67,6 +68,9 @@ func (x *Exchange) readHeader() error {
 	header := &x.request.Header
 	x.request.Reset()
 	err := header.Read(x.in)
+	if err == nil && x.endsInDoubt() {
+		err = errDoubtful
+	}
 	x.unreadable, x.answered = nil, false
 	x.head, x.last = header.IsHead(), err != nil || header.ConnectionClose() || !header.IsHTTP11()
 	x.bodyUnread = header.ContentLength() > 0 || x.chunked()
@@ -76,6 +80,22 @@ func (x *Exchange) readHeader() error {
 		x.unreadable = malformed
 	}
 	return err
+}
+
+var errDoubtful = errors.New("the end of the request is in doubt")
+
+// endsInDoubt catches what the parser lets by, though a proxy in front may see
+// the request end elsewhere: a line that ends in a bare LF, and a transfer
+// coding other than chunked.
+func (x *Exchange) endsInDoubt() bool {
+	const coding = "Transfer-Encoding:"
+	for line := range bytes.Lines(x.request.Header.RawHeaders()) {
+		if !bytes.HasSuffix(line, []byte("\r\n")) ||
+			len(line) > len(coding) && bytes.EqualFold(line[:len(coding)], []byte(coding)) && !x.chunked() {
+			return true
+		}
+	}
+	return false
 }
 
 func (x *Exchange) chunked() bool { return x.request.Header.ContentLength() == -1 }
