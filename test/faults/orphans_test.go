@@ -3,6 +3,7 @@ package faults_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -110,6 +111,18 @@ func TestHundredsOfOrphansAreRescuedByAnotherHolder(t *testing.T) {
 		// The parent may have been running some of them itself.
 		if r.MayHaveRun && (r.Code != "node_lost" || r.Sent > killedAt) {
 			t.Fatalf("a request that was in a clone failed: %+v", r)
+		}
+	}
+	// An error does not say which node was lost, so count that it was no child.
+	for _, child := range b.children {
+		var answered uint64
+		for _, r := range b.buyers.Stop() {
+			if strings.HasPrefix(r.Instance, child+"-") {
+				answered++
+			}
+		}
+		if ran := uint64(b.Status(child).Functions[checkout].Executed); ran != answered {
+			t.Errorf("%s's clones ran %d requests, but buyers got %d answers from them", child, ran, answered)
 		}
 	}
 }

@@ -77,6 +77,10 @@ func TestSalesAndScaleOutGoOnWhileEtcdIsDown(t *testing.T) {
 				return fmt.Errorf("%s has not scaled out: it has %d instances and %d rights", site, count, rights)
 			}
 		}
+		// What a site without rights cannot run, the others must.
+		if count := len(tr.Instances(checkout)); count < 6 {
+			return fmt.Errorf("the fleet has not scaled out: it has %d instances", count)
+		}
 		return nil
 	})
 	tr.Scale(trial.Hold(checkout, quota-4))

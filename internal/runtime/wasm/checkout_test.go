@@ -102,12 +102,12 @@ func TestCheckoutHeapIsWhatItsSettingsSay(t *testing.T) {
 		contents := wasmtest.Warm(t, fn, module)
 		var raw, packed float64
 		chunk := make([]byte, snapshot.ChunkSize)
-		for offset := int64(0); offset < contents.Memory.Size(); offset += 7 * snapshot.ChunkSize { // a sample will do
+		for offset := int64(0); offset < contents.Memory.Size(); offset += snapshot.ChunkSize {
 			value(contents.Memory.ReadAt(chunk, offset))
 			raw, packed = raw+float64(len(chunk)), packed+float64(len(encoder.EncodeAll(chunk, nil)))
 		}
 		sizeMB := float64(contents.Memory.Size() >> 20)
-		packedMB, leastMB := sizeMB*packed/raw, 0.99*heapMB*(share+(1-share)/4) // 1% for the sampling
+		packedMB, leastMB := sizeMB*packed/raw, heapMB*(share+(1-share)/4)
 		t.Logf("INCOMPRESSIBLE=%v: %.0f MiB, and %.0f MiB after zstd", share, sizeMB, packedMB)
 		if sizeMB < heapMB || sizeMB > heapMB*1.06 || packedMB < leastMB {
 			t.Errorf("want about %.0f MiB, and at least %.0f MiB after zstd", heapMB, leastMB)
