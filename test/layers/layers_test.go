@@ -1,0 +1,84 @@
+// Package layers holds the code to the shape that docs/architecture.md describes.
+package layers
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/forktree/forktree/"
+
+// layers lists the packages under internal/ from the top down. One may import
+// those of its own layer, and those below.
+var layers = [][]string{
+	{"lab", "clustertest"},
+	{"cli", "local", "doctor", "scaffold"},
+	{"node"},
+	{"api", "publish", "web", "metrics"},
+	{"gateway", "dispatch", "mesh"},
+	{"runtime", "sandbox", "outbound", "pgpool", "output"},
+	{"catalog"},
+	{"depot", "link", "reserve", "image", "snapshot"},
+	{"transport", "identity", "linkmodel"},
+	{"plan"},
+	{"manifest", "abi", "event", "cores", "rawio", "tracing", "testenv"},
+}
+
+// imports returns what each of the module's packages imports, tests aside.
+func imports(t *testing.T) map[string][]string {
+	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, module+"...").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	all := map[string][]string{}
+	for line := range strings.Lines(strings.ReplaceAll(string(out), module, "")) {
+		fields := strings.Fields(line)
+		all[fields[0]] = fields[1:]
+	}
+	return all
+}
+
+func under(path, parent string) bool { return path == parent || strings.HasPrefix(path, parent+"/") }
+
+func layerOf(path string) int {
+	return slices.IndexFunc(layers, func(layer []string) bool {
+		return slices.ContainsFunc(layer, func(name string) bool { return under(path, "internal/"+name) })
+	})
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for path, imported := range imports(t) {
+		if !under(path, "internal") {
+			continue
+		}
+		if layerOf(path) < 0 {
+			t.Errorf("%s is in no layer", path)
+		}
+		for _, other := range imported {
+			if below := layerOf(other); below >= 0 && below < layerOf(path) {
+				t.Errorf("%s imports %s, which is above it", path, other)
+			}
+		}
+	}
+}
+
+func TestDecisionsDoNoIO(t *testing.T) {
+	for path, imported := range imports(t) {
+		for _, other := range imported {
+			banned := slices.ContainsFunc([]string{"os", "net", "io", "sync", "syscall", "log"}, func(p string) bool { return under(other, p) })
+			if under(path, "internal/plan") && banned {
+				t.Errorf("%s imports %s", path, other)
+			}
+		}
+	}
+}
+
+func TestOnlyTheCatalogKnowsEtcd(t *testing.T) {
+	for path, imported := range imports(t) {
+		if !under(path, "internal/catalog") && slices.ContainsFunc(imported, func(other string) bool { return under(other, "go.etcd.io") }) {
+			t.Errorf("%s imports etcd", path)
+		}
+	}
+}
