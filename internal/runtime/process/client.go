@@ -107,6 +107,13 @@ func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int
 			return nil, false, fmt.Errorf("reading its response: %w", err)
 		}
 	}
+	fields := 0
+	for _, values := range response.Header {
+		fields += len(values)
+	}
+	if response.StatusCode > 599 || fields > abi.MaxFields {
+		return nil, false, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
+	}
 	conn.limit.N = math.MaxInt64
 	defer conn.buffer.Reset()
 	if _, err := conn.buffer.ReadFrom(io.LimitReader(response.Body, maxBodyBytes+1)); err != nil {

@@ -17,7 +17,7 @@ import (
 
 // needs holds what each folder needs on the machine, beside CRIU and gcc.
 var needs = map[string][]string{
-	"checkout-node": {"/usr/bin/node", "/usr/bin/npm"},
+	"checkout-node": {"/usr/bin/node"},
 	"seats-python":  {"/usr/lib/python3/dist-packages/flask", "/usr/lib/python3/dist-packages/waitress"},
 	"seats-java":    {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar"},
 	"unruly":        {"/usr/bin/python3"},

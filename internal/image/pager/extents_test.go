@@ -1,0 +1,47 @@
+package pager
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// Extents are compared with a table that has an entry for each page.
+func TestExtentsFollowTheAddressSpace(t *testing.T) {
+	const pages = 100
+	rapid.Check(t, func(t *rapid.T) {
+		list, table := Extents{{0, pages * pageSize, 3 * pageSize}}, map[uint64]uint64{}
+		for n := range uint64(pages) {
+			table[n] = n + 3
+		}
+		for range rapid.IntRange(0, 10).Draw(t, "changes") {
+			from, to := rapid.Uint64Range(0, pages).Draw(t, "from"), rapid.Uint64Range(0, pages).Draw(t, "to")
+			count := rapid.Uint64Range(0, 20).Draw(t, "count")
+			moves := rapid.Bool().Draw(t, "moves") && max(from, to)-min(from, to) >= count
+			if moves {
+				list = list.moved(from*pageSize, to*pageSize, count*pageSize)
+			} else {
+				list = list.Without(from*pageSize, (from+count)*pageSize)
+			}
+			for n := range count {
+				offset, ok := table[from+n]
+				if delete(table, from+n); moves && ok {
+					table[to+n] = offset
+				} else if moves {
+					delete(table, to+n)
+				}
+			}
+		}
+		for n := range uint64(2 * pages) {
+			run, gap := list.around(n * pageSize)
+			if run.Start > n*pageSize || run.End <= n*pageSize || !gap && run.Offset%chunkSize+run.End-run.Start > chunkSize {
+				t.Fatalf("page %d is filled with %+v", n, run)
+			}
+			for at := run.Start; at < run.End; at += pageSize {
+				if offset, ok := table[at/pageSize]; ok == gap || ok && offset*pageSize != run.Offset+at-run.Start {
+					t.Fatalf("page %d is filled with %+v, gap %v", at/pageSize, run, gap)
+				}
+			}
+		}
+	})
+}
