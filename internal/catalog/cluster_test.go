@@ -157,6 +157,10 @@ func (c *cluster) start() *cluster {
 	}
 	for _, p := range c.voters {
 		p.await("open")
+		// An operator has only the node's word that the next voter may be restarted.
+		if said := p.output(); !strings.Contains(said, "starting etcd") && !strings.Contains(said, "do not restart another voter") {
+			c.t.Errorf("%s opened before its voter had recovered, and gave no warning", p.config.Name)
+		}
 		p.await("starting etcd")
 	}
 	return c
