@@ -46,7 +46,8 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 
 **Tests that were wrong.** The full-disk test demanded 12 instances whatever was changing hands; it now demands every
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
-the killed parent was running itself.
+the killed parent was running itself. A review found the last two weaker after their repair, so the etcd test also
+demands its six instances of the fleet as a whole, and the rescue test an answer for every request that a child ran.
 
 ## Results
 

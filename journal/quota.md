@@ -19,8 +19,8 @@ the transaction, and counts them again only on a definite failure. An instance h
 exists until it has been reaped. `TestPursesNeverExceedTheQuota` runs this against late views and random timing.
 
 **Where rights go.** To running instances, then to the forecast, then to fill the room of nodes that hold the image, and
-the rest evenly. All rights are handed out ahead, so with etcd down the whole quota is still usable: requests spill to
-wherever the rights are. The lead plans images for both cases, rights moving and rights stuck.
+the rest evenly. All rights are handed out ahead, so with etcd down all but those in mid-gift are still usable: requests
+spill to wherever the rights are. The lead plans images for both cases, rights moving and rights stuck.
 
 ## What we found
 

@@ -19,7 +19,8 @@ func deployCommand() *cobra.Command {
 		Short: "Build, warm and snapshot a function, and publish it",
 		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
 take its snapshot. The command returns once the snapshot is synced to disk on two
-nodes and published. If a step fails, the function stays as it was.
+nodes and published. If a step fails, the function stays as it was, unless the
+error says that the snapshot is or may be published.
 
 Each deploy makes a numbered revision. On every node it takes over from the old
 one once it has as many instances ready.`,
