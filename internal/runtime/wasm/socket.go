@@ -89,13 +89,11 @@ func (s *socket) Write(data, control []byte) (n int, err error) {
 	var sendErr, watchErr error
 	full := false
 	err = s.ready.Read(func(uintptr) bool {
-		if control == nil && len(data) <= rawio.SmallBytes {
-			n, sendErr = rawio.Send(s.fd, data)
-		} else {
-			n, sendErr = unix.SendmsgN(int(s.fd), data, control, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
-		}
-		if sendErr == unix.EAGAIN && !full {
+		if n, sendErr = s.send(data, control); sendErr == unix.EAGAIN && !full {
 			full, watchErr = true, s.watch(unix.EPOLL_CTL_MOD, unix.EPOLLOUT)
+			// Room that came before the watch wakes nobody, if the set still lists
+			// the socket as ready from an earlier time.
+			n, sendErr = s.send(data, control)
 		}
 		return sendErr != unix.EAGAIN || watchErr != nil
 	})
@@ -103,4 +101,11 @@ func (s *socket) Write(data, control []byte) (n int, err error) {
 		watchErr = s.watch(unix.EPOLL_CTL_MOD, unix.EPOLLIN)
 	}
 	return n, cmp.Or(err, watchErr, os.NewSyscallError("sendmsg", sendErr))
+}
+
+func (s *socket) send(data, control []byte) (int, error) {
+	if control == nil && len(data) <= rawio.SmallBytes {
+		return rawio.Send(s.fd, data)
+	}
+	return unix.SendmsgN(int(s.fd), data, control, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
