@@ -32,7 +32,9 @@ func (s *Server) SetSecret(ctx context.Context, request *apiv1.SetSecretRequest)
 
 // DeleteSecret implements AuthorService.
 func (s *Server) DeleteSecret(ctx context.Context, request *apiv1.DeleteSecretRequest) (*apiv1.DeleteSecretResponse, error) {
-	if users := usersOf(s.config.Catalog.View(), request.Name); len(users) > 0 && !request.Force {
+	view := s.config.Catalog.View()
+	_, exists := view.Secrets[request.Name]
+	if users := usersOf(view, request.Name); exists && len(users) > 0 && !request.Force {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is used by %s; add --force to delete it all the same", request.Name, strings.Join(users, ", "))
 	}
 	err := write(ctx, func(ctx context.Context) error { return s.config.Catalog.DeleteSecret(ctx, request.Name) })

@@ -65,6 +65,7 @@ func (l *loop) dismiss(f *function) {
 		f.retired = append(f.retired, publication.Snapshot)
 	}
 	f.record, f.snapshot, f.canary = catalog.Function{}, snapshot.ID{}, nil
+	l.agent.Forget(f.name)
 	l.databases.Forget(f.name)
 	l.output.Forget(f.name)
 	l.watches = slices.DeleteFunc(l.watches, func(w *watch) bool {

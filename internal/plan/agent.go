@@ -99,6 +99,18 @@ func upToSelf(candidates []string, self string) []string {
 // SetFunctions replaces the deployed functions. Their order must be stable.
 func (a *Agent) SetFunctions(functions []*Function) { a.functions = functions }
 
+// Forget drops what was planned for a deleted function, so that the next one of
+// that name does not inherit its demand.
+func (a *Agent) Forget(function string) {
+	a.member.function(function).order = Order{}
+	if a.planner != nil {
+		delete(a.planner.states, function)
+	}
+	if a.lead != nil {
+		delete(a.lead.states, function)
+	}
+}
+
 // Hold takes an explicit request, from a client or from the catalog.
 func (a *Agent) Hold(now time.Duration, hold Hold) { a.learn(now, []Hold{hold}) }
 
