@@ -231,4 +231,22 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 	if got := price(changed[0]); got != oldPrices[0] {
 		t.Errorf("after a rollback the offer costs %d, not %d", got, oldPrices[0])
 	}
+
+	// The nodes hold the base of revision 2 again, but its patch is gone.
+	var files []string
+	for _, node := range cluster.Nodes {
+		stored, _ := filepath.Glob(clustertest.CopyPath(node, "*"))
+		files = append(files, stored...)
+	}
+	removed := 0
+	for _, path := range files {
+		m, _ := snapshot.VerifyFile(path)
+		if _, _, isPatch := m.PatchEnds(); isPatch && os.Remove(path) == nil {
+			removed++
+		}
+	}
+	sh.run("traffic", "shop", "2=100")
+	if got := price(changed[0]); removed != 4 || got/10_000 != 5 {
+		t.Errorf("with %d copies of patches removed, the offer costs %d", removed, got)
+	}
 }
