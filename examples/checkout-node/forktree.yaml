@@ -10,6 +10,8 @@ ready: /healthz
 after_clone: /after-clone
 concurrency: 8
 warmup_requests: 2000  # so that clones are born with compiled code
+share_memory: true     # clones copy only the pages that they write to
+dirty_budget_mb: 200   # and are replaced once those come to this much
 
 quota: 96
 deadline: 250ms

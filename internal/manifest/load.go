@@ -91,6 +91,7 @@ func settingsOf(f *Function) settings {
 		"port":            &f.Port,
 		"ready":           &f.Ready,
 		"after_clone":     &f.AfterClone,
+		"share_memory":    &f.ShareMemory,
 		"concurrency":     &f.Concurrency,
 		"warmup_requests": &f.WarmupRequests,
 		"sample": settings{

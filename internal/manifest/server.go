@@ -17,6 +17,9 @@ type Server struct {
 	Ready      string   `json:"ready,omitempty"`       // a path that answers GET with 2xx once the server is warm
 	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
 
+	// ShareMemory has clones map the heap from the node's image, copy-on-write.
+	ShareMemory bool `json:"share_memory,omitempty"`
+
 	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; 0 means 1
 	WarmupRequests int `json:"warmup_requests,omitempty"` // times that the parent answers the sample; 0 means 1
 }
@@ -32,6 +35,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.Port == 0, "port", advice)
 		require(f.Ready == "", "ready", advice)
 		require(f.AfterClone == "", "after_clone", advice)
+		require(!f.ShareMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
 		return

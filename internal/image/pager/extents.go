@@ -8,7 +8,12 @@ import (
 
 // An Extent says that the addresses from Start up to End hold the snapshot's
 // memory from Offset on. All three are whole pages.
-type Extent struct{ Start, End, Offset uint64 }
+type Extent struct {
+	Start, End, Offset uint64
+	// Shared says that the process has a private mapping of that memory there,
+	// so that its pages need only be let in, not copied.
+	Shared bool `json:",omitempty"`
+}
 
 // Extents are sorted and do not overlap. Their methods return new lists, so a
 // list can be shared between clones, and between a process and its child.
@@ -21,7 +26,7 @@ func (list Extents) after(addr uint64) int {
 
 func (e Extent) clip(start, end uint64) Extent {
 	start, end = max(start, e.Start), min(end, e.End)
-	return Extent{start, end, e.Offset + start - e.Start}
+	return Extent{start, end, e.Offset + start - e.Start, e.Shared}
 }
 
 // Within returns the parts that lie between start and end.
@@ -55,12 +60,13 @@ func (list Extents) moved(from, to, length uint64) Extents {
 }
 
 // around returns the run of pages that is best filled together with the one at
-// addr: as much of the same chunk as lies next to it, or else of the same gap.
-func (list Extents) around(addr uint64) (run Extent, gap bool) {
+// addr: what lies next to it in the same window of the snapshot's memory, or
+// else in the same gap.
+func (list Extents) around(addr, window uint64) (run Extent, gap bool) {
 	i := list.after(addr)
 	if i < len(list) && list[i].Start <= addr {
-		into := (list[i].Offset + addr - list[i].Start) % chunkSize
-		return list[i].clip(addr-min(addr, into), addr+chunkSize-into), false
+		into := (list[i].Offset + addr - list[i].Start) % window
+		return list[i].clip(addr-min(addr, into), addr+window-into), false
 	}
 	run.Start = addr - addr%chunkSize
 	run.End = run.Start + chunkSize

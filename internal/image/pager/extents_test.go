@@ -10,7 +10,7 @@ import (
 func TestExtentsFollowTheAddressSpace(t *testing.T) {
 	const pages = 100
 	rapid.Check(t, func(t *rapid.T) {
-		list, table := Extents{{0, pages * pageSize, 3 * pageSize}}, map[uint64]uint64{}
+		list, table := Extents{{End: pages * pageSize, Offset: 3 * pageSize}}, map[uint64]uint64{}
 		for n := range uint64(pages) {
 			table[n] = n + 3
 		}
@@ -33,7 +33,7 @@ func TestExtentsFollowTheAddressSpace(t *testing.T) {
 			}
 		}
 		for n := range uint64(2 * pages) {
-			run, gap := list.around(n * pageSize)
+			run, gap := list.around(n*pageSize, chunkSize)
 			if run.Start > n*pageSize || run.End <= n*pageSize || !gap && run.Offset%chunkSize+run.End-run.Start > chunkSize {
 				t.Fatalf("page %d is filled with %+v", n, run)
 			}

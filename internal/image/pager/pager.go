@@ -1,4 +1,4 @@
-// Package pager fills the anonymous memory of an ordinary process tree from an
+// Package pager fills the memory of an ordinary process tree from an
 // image, page fault by page fault, while the tree frees, moves and forks it.
 //
 // When the last descriptor of a userfaultfd closes, its missing pages turn into
@@ -8,14 +8,12 @@
 package pager
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -25,6 +23,11 @@ import (
 
 const (
 	chunkSize = snapshot.ChunkSize
+	// Copying is dear, so pages are copied one by one until a streak of faults
+	// shows that the process is going through the whole chunk.
+	scanStreak = 3
+	// sharedWindow is how much of a whole image one fault lets in.
+	sharedWindow = 1 << 20
 	// maxSpaces is below the 253 descriptors that one message can carry.
 	maxSpaces = 200
 	// changePause is the wait for a process to finish changing its memory map.
@@ -36,6 +39,7 @@ var pageSize = uint64(os.Getpagesize())
 // A Source is a snapshot's memory. *image.Image is one.
 type Source interface {
 	WithMemory(ctx context.Context, chunk int, use func(plain []byte)) error
+	Whole() <-chan struct{}
 }
 
 // A Pager serves one process tree.
@@ -131,118 +135,4 @@ func (p *Pager) Close() {
 	p.running.Wait()
 	p.sender.Close()
 	p.anchor.Close()
-}
-
-// A space is one process's memory. One goroutine reads its events and fills its
-// pages, and the kernel refuses to fill while an event is unread. So no page is
-// filled from extents that are out of date.
-type space struct {
-	pager   *Pager
-	fd      int
-	file    *os.File
-	raw     syscall.RawConn
-	extents Extents
-	faults  []uint64 // pages that threads wait for; at most one a thread
-}
-
-func (s *space) serve() (err error) {
-	if s.raw, err = s.file.SyscallConn(); err != nil {
-		return err
-	}
-	buf := make([]byte, 32*messageSize)
-	for {
-		n, err := s.read(buf)
-		if err != nil {
-			return err
-		}
-		for m := range slices.Chunk(buf[:n], messageSize) {
-			err = errors.Join(err, s.note(m))
-		}
-		for err == nil && len(s.faults) > 0 {
-			var settled bool
-			if settled, err = s.resolve(s.faults[0]); !settled {
-				break
-			}
-			s.faults = slices.Delete(s.faults, 0, 1)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// read waits for messages, but only briefly if there are faults to try again.
-func (s *space) read(buf []byte) (n int, err error) {
-	waitErr := s.raw.Read(func(fd uintptr) bool {
-		n, err = unix.Read(int(fd), buf)
-		return err != unix.EAGAIN || len(s.faults) > 0
-	})
-	if waitErr == nil && (err == unix.EAGAIN || err == unix.EINTR) {
-		pause := unix.NsecToTimespec(changePause.Nanoseconds())
-		_ = unix.Nanosleep(&pause, nil) // time.Sleep would take a millisecond
-		return 0, nil
-	}
-	return n, cmp.Or(waitErr, err)
-}
-
-func (s *space) note(m message) error {
-	switch m.event() {
-	case eventFault:
-		if page := m.arg(1) &^ (pageSize - 1); !slices.Contains(s.faults, page) {
-			s.faults = append(s.faults, page)
-		}
-	case eventRemove, eventUnmap:
-		s.extents = s.extents.Without(m.arg(0), m.arg(1))
-	case eventRemap:
-		s.extents = s.extents.moved(m.arg(0), m.arg(1), m.arg(2))
-	case eventFork:
-		return s.pager.Serve(m.childFD(), s.extents)
-	}
-	return nil
-}
-
-// resolve fills a page and its neighbours. The fault is not settled if the
-// process is changing its memory map, and events must be read first.
-func (s *space) resolve(page uint64) (settled bool, err error) {
-	run, gap := s.extents.around(page)
-	if gap {
-		return s.place(page, run, nil)
-	}
-	lendErr := s.pager.source.WithMemory(s.pager.ctx, int(run.Offset/chunkSize), func(plain []byte) {
-		from := run.Offset % chunkSize
-		if from+run.End-run.Start > uint64(len(plain)) {
-			err = errors.New("an extent lies beyond the snapshot's memory")
-			return
-		}
-		settled, err = s.place(page, run, plain[from:])
-	})
-	return settled, cmp.Or(lendErr, err)
-}
-
-// place tries ever smaller parts of the run. Some of its pages may be there
-// already, or lie in another mapping.
-func (s *space) place(page uint64, run Extent, data []byte) (settled bool, err error) {
-	controlErr := s.raw.Control(func(fd uintptr) {
-		var errno unix.Errno
-		for _, part := range [...][2]uint64{{run.Start, run.End}, {page, run.End}, {page, page + pageSize}} {
-			from := data
-			if data != nil {
-				from = data[part[0]-run.Start:]
-			}
-			var done uint64
-			if done, errno = fill(fd, part[0], part[1]-part[0], from); part[0]+done > page {
-				settled = true
-				return
-			}
-		}
-		switch errno {
-		case unix.EAGAIN:
-		case unix.EEXIST, unix.ENOENT, unix.ESRCH: // filled meanwhile, unmapped, or gone
-			wake(fd, page)
-			settled = true
-		default:
-			err = fmt.Errorf("filling a page: %w", errno)
-		}
-	})
-	return settled, cmp.Or(controlErr, err)
 }

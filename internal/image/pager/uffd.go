@@ -2,6 +2,7 @@ package pager
 
 import (
 	"encoding/binary"
+	"fmt"
 	"sync"
 	"unsafe"
 
@@ -16,9 +17,13 @@ const (
 	eventRemove = 0x15
 	eventUnmap  = 0x16
 
-	ioctlWake = 0x8010AA02
-	ioctlCopy = 0xC028AA03
-	ioctlZero = 0xC020AA04
+	ioctlWake     = 0x8010AA02
+	ioctlCopy     = 0xC028AA03
+	ioctlZero     = 0xC020AA04
+	ioctlRegister = 0xC020AA00
+	ioctlContinue = 0xC020AA07
+
+	registerMissing, registerMinor = 1, 4
 
 	messageSize = 32
 )
@@ -30,25 +35,49 @@ func (m message) event() byte      { return m[0] }
 func (m message) arg(i int) uint64 { return binary.NativeEndian.Uint64(m[8+8*i:]) }
 func (m message) childFD() int     { return int(binary.NativeEndian.Uint32(m[8:])) }
 
-// fill creates pages at addr from data, or of zeros if that is nil, and wakes
-// whoever waits for them. It returns the bytes done, which may fall short.
-func fill(uffd uintptr, addr, length uint64, data []byte) (uint64, unix.Errno) {
-	if data == nil {
+// A filler makes pages appear, and wakes whoever waits for them. It returns the
+// bytes done, which may fall short.
+type filler func(uffd uintptr, addr, length uint64) (uint64, unix.Errno)
+
+// plainly returns the filler for a request that needs no data.
+func plainly(request uintptr) filler {
+	return func(uffd uintptr, addr, length uint64) (uint64, unix.Errno) {
 		arg := struct {
 			start, length, mode uint64
 			done                int64
 		}{start: addr, length: length}
-		errno := ioctl(uffd, ioctlZero, unsafe.Pointer(&arg))
+		errno := ioctl(uffd, request, unsafe.Pointer(&arg))
 		return uint64(max(arg.done, 0)), errno
 	}
-	arg := struct {
-		dst          uint64
-		src          *byte // a pointer, so that the collector and a moving stack know of it
-		length, mode uint64
-		done         int64
-	}{dst: addr, src: &data[:length][0], length: length}
-	errno := ioctl(uffd, ioctlCopy, unsafe.Pointer(&arg))
-	return uint64(max(arg.done, 0)), errno
+}
+
+var withZeros, withMappedPages = plainly(ioctlZero), plainly(ioctlContinue)
+
+// withCopyOf returns the filler for data that belongs at start.
+func withCopyOf(data []byte, start uint64) filler {
+	return func(uffd uintptr, addr, length uint64) (uint64, unix.Errno) {
+		arg := struct {
+			dst          uint64
+			src          *byte // a pointer, so that the collector and a moving stack know of it
+			length, mode uint64
+			done         int64
+		}{dst: addr, src: &data[addr-start:][:length][0], length: length}
+		errno := ioctl(uffd, ioctlCopy, unsafe.Pointer(&arg))
+		return uint64(max(arg.done, 0)), errno
+	}
+}
+
+// Guard has every first touch of a shared extent reported. It must come after
+// the process has mapped them, and before it runs.
+func Guard(uffd int, extents Extents) error {
+	for _, e := range extents {
+		if arg := [4]uint64{e.Start, e.End - e.Start, registerMissing | registerMinor}; e.Shared {
+			if errno := ioctl(uintptr(uffd), ioctlRegister, unsafe.Pointer(&arg)); errno != 0 {
+				return fmt.Errorf("guarding shared memory, which needs Linux 5.14 or later: %w", errno)
+			}
+		}
+	}
+	return nil
 }
 
 func wake(uffd uintptr, page uint64) {

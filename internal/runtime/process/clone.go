@@ -7,12 +7,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"os"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -35,35 +36,33 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err != nil {
 		return nil, err
 	}
-	in, err := r.restore(ctx, t, spec.ID, spec.Function, img, img.CodeFile())
+	in, err := r.restore(ctx, t, spec.ID, spec.Function, img, jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()})
 	if err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	go func() {
-		select {
-		case <-img.Lost():
-			in.cell.Kill(img.Err())
-		case <-in.gone:
-		}
-	}()
+	go in.watch(img, t.checkpoint.CopyBytes+spec.Function.DirtyBudgetBytes)
 	return in, nil
 }
 
-// restore returns a clone whose hook has run.
-func (r *processRuntime) restore(ctx context.Context, t *template, id string, fn manifest.Function, memory pager.Source, mark *os.File) (*instance, error) {
+// restore returns a clone whose hook has run. One without a mark is a trial.
+func (r *processRuntime) restore(ctx context.Context, t *template, id string, fn manifest.Function, memory pager.Source, files jail.Files) (*instance, error) {
 	in := r.newInstance(id, fn)
 	pages, err := pager.New(memory, func(err error) { in.cell.Kill(fmt.Errorf("its pages cannot be had: %w", err)) })
 	if err != nil {
 		return nil, err
 	}
-	if err := in.open(t.jail, pages.Anchor(), mark, pages.Close); err != nil {
+	files.Anchor = pages.Anchor()
+	if err := in.open(t.jail, files, pages.Close); err != nil {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })()
-	setUp := warden.Order{MemoryLimit: fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: mark != nil}
-	if err = t.tool.Restore(ctx, t.jail, in.cell, t.checkpoint, pages, setUp); err != nil {
+	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Trial: files.Mark == nil,
+		SetUp: warden.Order{MemoryLimit: fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: files.Mark != nil},
+	})
+	if err != nil {
 		err = fmt.Errorf("restoring: %w", err)
-	} else if in.pid, err = in.cell.OuterPID(t.checkpoint.PID); err == nil {
+	} else {
 		err = in.afterClone()
 	}
 	if err != nil {

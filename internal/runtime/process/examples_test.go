@@ -32,42 +32,45 @@ func order(t testing.TB, in runtime.Instance, n int) (random []string, rest stri
 
 func TestClonesAnswerAsTheirParentAndRepeatNoOrder(t *testing.T) {
 	for _, name := range examples {
-		t.Run(name, func(t *testing.T) {
-			fn, artifact := processtest.Example(t, name)
-			fn.Env["NODE_OPTIONS"] = "--expose-gc"
-			s := warm(t, fn, artifact)
-			parent, err := process.ColdStart(t.Context(), s.Runtime, fn, artifact)
-			if err != nil {
-				t.Fatal(err)
-			}
-			lazy, _ := s.lazy()
-			whole := s.whole()
-			clones := []runtime.Instance{s.clone(lazy.Image), s.clone(whole), s.clone(whole)}
-			if have, all := lazy.Image.Count(), lazy.Image.Manifest().Chunks(); have == all {
-				t.Errorf("the lazy clone needed all %d chunks to start", all)
-			}
+		t.Run(name, func(t *testing.T) { bothWays(t, func(t *testing.T) { compareWithParent(t, name) }) })
+	}
+}
 
-			seen := map[string]bool{}
-			collect := request("GET", "/checksum?collect=1", "")
-			for n := range 200 {
-				_, want := order(t, parent, n)
-				for i, clone := range clones {
-					if n == 100 && ask(t, clone, collect) != ask(t, parent, collect) {
-						t.Errorf("after a full collection clone %d has other data than its parent", i)
-					}
-					random, got := order(t, clone, n)
-					if got != want {
-						t.Fatalf("clone %d answers %s, and its parent %s", i, got, want)
-					}
-					for _, part := range random {
-						if seen[part] {
-							t.Fatalf("clone %d repeats %s in order %d", i, part, n)
-						}
-						seen[part] = true
-					}
-				}
+func compareWithParent(t *testing.T, name string) {
+	fn, artifact := processtest.Example(t, name)
+	fn.ShareMemory, fn.DirtyBudgetBytes = strings.HasSuffix(t.Name(), sharing), 1<<30
+	fn.Env["NODE_OPTIONS"] = "--expose-gc"
+	s := warm(t, fn, artifact)
+	parent, err := process.ColdStart(t.Context(), s.Runtime, fn, artifact)
+	if err != nil {
+		t.Fatal(err)
+	}
+	lazy, _ := s.lazy()
+	whole := s.whole()
+	clones := []runtime.Instance{s.clone(lazy.Image), s.clone(whole), s.clone(whole)}
+	if have, all := lazy.Image.Count(), lazy.Image.Manifest().Chunks(); have == all {
+		t.Errorf("the lazy clone needed all %d chunks to start", all)
+	}
+
+	seen := map[string]bool{}
+	collect := request("GET", "/checksum?collect=1", "")
+	for n := range 200 {
+		_, want := order(t, parent, n)
+		for i, clone := range clones {
+			if n == 100 && ask(t, clone, collect) != ask(t, parent, collect) {
+				t.Errorf("after a full collection clone %d has other data than its parent", i)
 			}
-		})
+			random, got := order(t, clone, n)
+			if got != want {
+				t.Fatalf("clone %d answers %s, and its parent %s", i, got, want)
+			}
+			for _, part := range random {
+				if seen[part] {
+					t.Fatalf("clone %d repeats %s in order %d", i, part, n)
+				}
+				seen[part] = true
+			}
+		}
 	}
 }
 

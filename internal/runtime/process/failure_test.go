@@ -68,9 +68,9 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		var state map[string]any
 		json.Unmarshal(s.contents.State, &state)
 		state[key] = value
-		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state)), MemoryBytes: 123})
+		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state))})
 	}
-	if got := fit("Nothing", 0); got != (runtime.Fit{CopyBytes: 123}) {
+	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123}) {
 		t.Errorf("on its own machine: %+v", got)
 	}
 	if !strings.Contains(string(s.contents.State), "/usr/bin/python3") {

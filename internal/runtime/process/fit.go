@@ -16,6 +16,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -26,6 +27,8 @@ type platform struct {
 	Kernel string            // the series, such as 6.1; the vDSO's functions and the saved registers vary with it
 	CPU    []string          // the server may have chosen, or compiled, code for any of these
 	Files  map[string]string // the digests of the machine's files that are open or mapped
+
+	CopyBytes int64 // see runtime.Fit
 }
 
 var (
@@ -50,10 +53,10 @@ var thisMachine = sync.OnceValue(func() platform {
 	return p
 })
 
-func (r *processRuntime) describeMachine(files []string) ([]byte, error) {
+func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint) ([]byte, error) {
 	p := thisMachine()
-	p.Files = map[string]string{}
-	for _, path := range files {
+	p.Files, p.CopyBytes = map[string]string{}, checkpoint.CopyBytes
+	for _, path := range checkpoint.Files {
 		if !strings.HasPrefix(path, "/usr/") && !strings.HasPrefix(path, "/opt/") && !strings.HasPrefix(path, "/lib") {
 			continue // the others travel with the snapshot, or are the kernel's
 		}
@@ -67,21 +70,22 @@ func (r *processRuntime) describeMachine(files []string) ([]byte, error) {
 
 func (r *processRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
 	answer := make(chan runtime.Fit, 1)
-	r.spawn(func() {
-		_, err := r.criu()
-		if err == nil {
-			err = r.compare(m.State)
-		}
-		answer <- runtime.Fit{Err: err, CopyBytes: m.MemoryBytes}
-	})
+	r.spawn(func() { answer <- r.fit(m) })
 	return answer
 }
 
-func (r *processRuntime) compare(state []byte) error {
-	var want platform
-	if err := json.Unmarshal(state, &want); err != nil {
-		return fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)
+func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
+	if _, err := r.criu(); err != nil {
+		return runtime.Fit{Err: err}
 	}
+	var want platform
+	if err := json.Unmarshal(m.State, &want); err != nil {
+		return runtime.Fit{Err: fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)}
+	}
+	return runtime.Fit{Err: r.compare(want), CopyBytes: want.CopyBytes}
+}
+
+func (r *processRuntime) compare(want platform) error {
 	have := thisMachine()
 	lacking := slices.DeleteFunc(want.CPU, func(flag string) bool { return slices.Contains(have.CPU, flag) })
 	switch {

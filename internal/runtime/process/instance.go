@@ -7,9 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
@@ -26,8 +28,11 @@ type instance struct {
 	cell    *jail.Cell
 	pid     int
 	client  client
+	worn    atomic.Bool // it has more memory of its own than its node has set aside
 	gone    chan struct{}
 }
+
+const watchPeriod = 500 * time.Millisecond
 
 var errKilled = errors.New("it was killed")
 
@@ -40,8 +45,8 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 
 // open makes the instance's cell and its ways out. afterwards is called once no
 // process is left, or if there never is one.
-func (in *instance) open(j *jail.Jail, anchor, mark *os.File, afterwards func()) (err error) {
-	if in.cell, err = j.Open(in.output, anchor, mark); err != nil {
+func (in *instance) open(j *jail.Jail, files jail.Files, afterwards func()) (err error) {
+	if in.cell, err = j.Open(in.output, files); err != nil {
 		afterwards()
 		return err
 	}
@@ -101,6 +106,9 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	if err := in.cell.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
+	if in.worn.Load() { // its other requests may finish before the caller kills it
+		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
+	}
 	response, err := in.client.do(dst, request, time.Now().Add(in.fn.Timeout))
 	if err != nil {
 		in.cell.Kill(err)
@@ -109,6 +117,27 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 		}
 	}
 	return response, err
+}
+
+// watch kills a clone whose image is lost, and notices when it outgrows budget.
+func (in *instance) watch(img *image.Image, budget int64) {
+	ticker := time.NewTicker(watchPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			var size, resident, shared int64 // pages
+			statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", in.pid))
+			if fmt.Sscan(string(statm), &size, &resident, &shared); (resident-shared)*int64(os.Getpagesize()) > budget {
+				in.worn.Store(true)
+			}
+		case <-img.Lost():
+			in.cell.Kill(img.Err())
+			return
+		case <-in.gone:
+			return
+		}
+	}
 }
 
 // ask is Invoke for the runtime's own requests.

@@ -3,6 +3,7 @@ package process_test
 import (
 	"log/slog"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -41,11 +42,15 @@ func warm(t testing.TB, fn manifest.Function, artifact []byte) *subject {
 	return s
 }
 
+// sharing names the subtests in which the unruly server has share_memory.
+const sharing = "shared"
+
 // warmUnruly has the unruly server run before as it starts.
 func warmUnruly(t testing.TB, before string, allowHosts ...string) *subject {
 	t.Helper()
 	fn, artifact := processtest.Unruly(t)
 	fn.Env["BEFORE"], fn.AllowHosts = before, allowHosts
+	fn.ShareMemory = strings.HasSuffix(t.Name(), "/"+sharing)
 	return warm(t, fn, artifact)
 }
 
@@ -54,6 +59,9 @@ func (s *subject) whole() *image.Image { return imagetest.New(s.t, s.contents) }
 // lazy returns an image that gets only what is waited for, until stop.
 func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
 	feeder = imagetest.Empty(s.t, s.contents)
+	if s.fn.ShareMemory { // the harder case: what has not come is there, and wrong
+		feeder = imagetest.EmptyDense(s.t, s.contents, true)
+	}
 	feeder.FeedCode()
 	return feeder, feeder.FeedFaults()
 }

@@ -3,12 +3,15 @@ package process_test
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -21,10 +24,24 @@ import (
 )
 
 // Each case works on pages that the clone has not been given yet.
-func TestLazyCloneFreesMovesAndForksItsMemory(t *testing.T) {
+func TestLazyCloneFreesMovesAndForksItsMemory(t *testing.T) { bothWays(t, freeMoveAndFork) }
+
+// bothWays runs a test with clones that copy their memory, and that share it.
+func bothWays(t *testing.T, test func(*testing.T)) {
+	t.Run("copied", test)
+	t.Run(sharing, test)
+}
+
+func freeMoveAndFork(t *testing.T) {
 	s := warmUnruly(t, `wiped = mmap.mmap(-1, PAGE, flags=mmap.MAP_PRIVATE); wiped.madvise(18); wiped[0] = 7`) // MADV_WIPEONFORK
 	lazy, _ := s.lazy()
 	in := s.clone(lazy.Image)
+	maps := ask(t, in, python(`answer = open("/proc/self/maps").read()`))
+	if strings.Contains(maps, "memfd:") != s.fn.ShareMemory {
+		t.Errorf("share_memory is %v, and the clone maps:\n%s", s.fn.ShareMemory, maps)
+	}
+	expect(t, in, `look(20, 2); area[21*PAGE] = 0; area.madvise(mmap.MADV_DONTNEED, 20*PAGE, 2*PAGE)
+answer = look(20, 2)`, "zeros") // the one case of pages that it has
 	expect(t, in, `area.madvise(mmap.MADV_DONTNEED, 35*PAGE, 3*PAGE)
 answer = look(32, 3), look(35, 3), look(38, 10)`, "('intact', 'zeros', 'intact')")
 	expect(t, in, `call("munmap", base + 100*PAGE, 20*PAGE)
@@ -45,7 +62,9 @@ for n in range(210):
 answer = answer, look(500, 300)`, "(0, 'intact')")
 }
 
-func TestServerOfSeveralProcessesIsCloned(t *testing.T) {
+func TestServerOfSeveralProcessesIsCloned(t *testing.T) { bothWays(t, cloneSeveralProcesses) }
+
+func cloneSeveralProcesses(t *testing.T) {
 	s := warmUnruly(t, `near, far = socket.socketpair()
 if os.fork() == 0:
     area.madvise(mmap.MADV_DONTNEED, 0, PAGE)
@@ -55,7 +74,9 @@ if os.fork() == 0:
 	expect(t, s.clone(lazy.Image), `near.send(b"?"); answer = near.recv(99).decode(), look(0, 1000)`, "('zeros intact', 'intact')")
 }
 
-func TestCloneWhosePagesAreLostIsKilledBeforeAnswering(t *testing.T) {
+func TestCloneWhosePagesAreLostIsKilledBeforeAnswering(t *testing.T) { bothWays(t, losePages) }
+
+func losePages(t *testing.T) {
 	s := warmUnruly(t, "pass")
 	lazy, stop := s.lazy()
 	in := s.clone(lazy.Image)
@@ -68,7 +89,20 @@ func TestCloneWhosePagesAreLostIsKilledBeforeAnswering(t *testing.T) {
 	<-in.Gone()
 }
 
-const nodeVariable = "FORKTREE_TEST_NODE"
+func TestCloneThatOutgrowsItsBudgetTakesNoMore(t *testing.T) {
+	s := warmUnruly(t, "pass")
+	in := s.clone(s.whole())
+	expect(t, in, `global hog; hog = b"x" * (100 << 20)`, "")
+	var err error
+	for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
+		_, err = in.Invoke(nil, python(""))
+	}
+	if !errors.Is(err, runtime.ErrNotStarted) {
+		t.Errorf("got %v", err)
+	}
+}
+
+const nodeVariable, slowDeath = "FORKTREE_TEST_NODE", "node, slowly"
 
 // The copy needs no other missing page to tell what it has read: it goes straight
 // to a file that the test holds open.
@@ -83,9 +117,12 @@ to = ctypes.addressof(ctypes.c_char.from_buffer(witness))`
 // TestNodeProcess is the next test's node, in a process of its own. It prints
 // its clone's number once that waits for a page that will never come.
 func TestNodeProcess(t *testing.T) {
-	if os.Getenv(nodeVariable) == "" {
-		return
+	if os.Getenv(nodeVariable) != "" {
+		bothWays(t, beNode)
 	}
+}
+
+func beNode(t *testing.T) {
 	s := warmUnruly(t, "pass")
 	lazy, stop := s.lazy()
 	in := s.clone(lazy.Image)
@@ -111,17 +148,30 @@ func TestNodeProcess(t *testing.T) {
 			<-wants.More()
 		}
 	}
+	if os.Getenv(nodeVariable) == slowDeath {
+		// A dying process closes its descriptors before its children are told.
+		// That moment is drawn out here.
+		for _, entry := range must(os.ReadDir("/proc/self/fd")) {
+			if target, _ := os.Readlink("/proc/self/fd/" + entry.Name()); strings.Contains(target, "userfaultfd") {
+				unix.Dup2(0, must(strconv.Atoi(entry.Name())))
+			}
+		}
+		time.Sleep(300 * time.Millisecond)
+	}
 	fmt.Println(in.PID())
 	io.Copy(io.Discard, os.Stdin)
 }
 
-func TestCloneNeverReadsZeros(t *testing.T) {
+func TestCloneNeverReadsZeros(t *testing.T) { bothWays(t, killAroundAWaitingClone) }
+
+func killAroundAWaitingClone(t *testing.T) {
 	processtest.Need(t, "unruly")
-	for _, victim := range []string{"node", "warden", "both"} {
+	way := path.Base(t.Name())
+	for _, victim := range []string{"node", slowDeath, "warden", "both"} {
 		t.Run(victim, func(t *testing.T) {
 			t.Parallel()
-			node := exec.Command(os.Args[0], "-test.run=^TestNodeProcess$")
-			node.Env, node.Stderr = append(os.Environ(), nodeVariable+"=1"), t.Output()
+			node := exec.Command(os.Args[0], "-test.run=^TestNodeProcess$/"+way)
+			node.Env, node.Stderr = append(os.Environ(), nodeVariable+"="+victim), t.Output()
 			node.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 			defer must(node.StdinPipe()).Close()
 			said := bufio.NewReader(must(node.StdoutPipe()))
@@ -141,7 +191,8 @@ func TestCloneNeverReadsZeros(t *testing.T) {
 			ended := must(unix.PidfdOpen(clone, 0))
 			defer unix.Close(ended)
 
-			if err := syscall.Kill(map[string]int{"node": node.Process.Pid, "warden": warden, "both": -node.Process.Pid}[victim], syscall.SIGKILL); err != nil {
+			target := cmp.Or(map[string]int{"warden": warden, "both": -node.Process.Pid}[victim], node.Process.Pid)
+			if err := syscall.Kill(target, syscall.SIGKILL); err != nil {
 				t.Fatal(err)
 			}
 			for n, err := 0, error(unix.EINTR); n <= 0; n, err = unix.Poll([]unix.PollFd{{Fd: int32(ended), Events: unix.POLLIN}}, 60_000) {

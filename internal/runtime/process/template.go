@@ -44,7 +44,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 	if get == nil {
 		get = sync.OnceValues(func() (*template, error) {
 			var t *template
-			err := r.compare(img.Manifest().State)
+			err := r.fit(img.Manifest()).Err
 			if err == nil {
 				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes))
 			}

@@ -96,7 +96,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	w.progress("checkpointing")
 	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
-	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory)
+	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, w.fn.ShareMemory)
 	if err != nil {
 		return err
 	}
@@ -126,6 +126,9 @@ func (w *warmup) environment() (pairs []string) {
 		// CRIU can save neither Go's multipath sockets nor libuv's io_uring.
 		"GODEBUG": "multipathtcp=0", "UV_USE_IO_URING": "0",
 	}
+	if w.fn.ShareMemory {
+		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
+	}
 	maps.Copy(env, w.fn.Env)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		pairs = append(pairs, name+"="+env[name])
@@ -140,7 +143,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		return nil, 0, err
 	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
-	if err := parent.open(j, nil, nil, func() {}); err != nil {
+	if err := parent.open(j, jail.Files{}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
@@ -204,7 +207,7 @@ func (in *instance) postMortem(step string, err error) error {
 }
 
 func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Checkpoint) (err error) {
-	if w.state, err = w.runtime.describeMachine(checkpoint.Files); err != nil {
+	if w.state, err = w.runtime.describeMachine(checkpoint); err != nil {
 		return err
 	}
 	tmp, err := os.OpenRoot(parent.Path("/tmp"))
@@ -234,7 +237,7 @@ func (w *warmup) tryClone(ctx context.Context) error {
 	defer t.jail.Close()
 	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout)
 	defer cancel()
-	clone, err := w.runtime.restore(ctx, t, "warm-up", w.fn, w, nil)
+	clone, err := w.runtime.restore(ctx, t, "warm-up", w.fn, w, jail.Files{Memory: w.memory})
 	if err != nil {
 		return fmt.Errorf("trying a clone: %w", err)
 	}
@@ -244,6 +247,9 @@ func (w *warmup) tryClone(ctx context.Context) error {
 	}
 	return nil
 }
+
+// Whole implements pager.Source. It never is, so each chunk is asked for.
+func (w *warmup) Whole() <-chan struct{} { return nil }
 
 // WithMemory implements pager.Source for the trial clone.
 func (w *warmup) WithMemory(_ context.Context, chunk int, use func([]byte)) error {

@@ -73,7 +73,7 @@ func (t *Tool) check(ctx context.Context) error {
 		return err
 	}
 	var said strings.Builder
-	cell, err := j.Open(&said, nil, nil)
+	cell, err := j.Open(&said, jail.Files{})
 	if err != nil {
 		return err
 	}

@@ -30,12 +30,15 @@ type Checkpoint struct {
 	PID     int                   // the server's first process
 	Output  string                // the pipe that it printed to, as /proc names it
 	Extents map[int]pager.Extents // for each process
-	Files   []string              // regular files that are open or mapped
+	// CopyBytes is the memory that each clone may come to hold without writing to it.
+	CopyBytes int64
+	Files     []string // regular files that are open or mapped
 }
 
 // Dump saves the server, and leaves it stopped. It writes the pages that a pager
-// can supply to memory, and all else to the jail's folder Images.
-func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer) (Checkpoint, error) {
+// can supply to memory, and all else to the jail's folder Images. With share,
+// clones will map most of the first process's pages and not copy them.
+func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}}
 	var err error
@@ -56,15 +59,20 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	for _, entry := range processes.Entries {
-		pid := int(entry.Message.(*pstree.PstreeEntry).GetPid())
+		process := entry.Message.(*pstree.PstreeEntry)
+		pid := int(process.GetPid())
 		smaps, err := os.ReadFile(cell.Path(fmt.Sprintf("/proc/%d/smaps", pid)))
 		if err == nil && len(smaps) > 0 { // a zombie has no memory
 			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)))
+		}
+		if err == nil && share && pid == c.PID {
+			c.Extents[pid], err = s.share(pid, process.Threads, c.Extents[pid])
 		}
 		if err != nil {
 			return c, fmt.Errorf("reading the checkpoint of process %d: %w", pid, err)
 		}
 	}
+	c.CopyBytes = s.allBytes - c.sharedBytes()
 	c.Files, err = s.files()
 	return c, err
 }
@@ -85,9 +93,10 @@ func wipedOnFork(smaps string) (areas []pager.Extent) {
 }
 
 type splitter struct {
-	root   *os.Root
-	memory io.Writer
-	size   uint64 // of memory so far
+	root     *os.Root
+	memory   io.Writer
+	size     uint64 // of memory so far
+	allBytes int64  // with the pages that are not lazy
 }
 
 func (s *splitter) decode(name string, entry proto.Message) (*crit.CriuImage, error) {
@@ -136,6 +145,7 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	if info, err := pages.Stat(); err != nil || uint64(info.Size()) != offset {
 		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use 3.17")
 	}
+	s.allBytes += int64(offset)
 	for _, area := range wiped {
 		lazy = lazy.Without(area.Start, area.End)
 	}
@@ -147,7 +157,7 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	}
 	return lazy, errors.Join(
 		s.rewrite(pagesName, func(f *os.File) error { return gather(f, pages, eager) }),
-		s.rewrite(path.Join(Images, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(index) }),
+		s.encode(name, index),
 	)
 }
 

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -19,15 +20,51 @@ import (
 // restoreFinished is what CRIU sends its lazy-pages daemon in place of a process.
 const restoreFinished = 0x52535446
 
-// Restore brings the checkpoint to life in a new cell, with pages as its
-// lazy-pages daemon. setUp holds the settings of the cell's first order.
-func (t *Tool) Restore(ctx context.Context, j *jail.Jail, cell *jail.Cell, c Checkpoint, pages *pager.Pager, setUp warden.Order) error {
+// A Restoration is the making of one clone.
+type Restoration struct {
+	Checkpoint
+	Jail  *jail.Jail
+	Cell  *jail.Cell   // new, and opened with the pager's anchor and the snapshot's memory
+	Pager *pager.Pager // it is CRIU's lazy-pages daemon
+	SetUp warden.Order // the settings of the cell's first order
+	Trial bool         // check what needs checking only once for a snapshot
+
+	firstUffd int // the first process's; a duplicate, or 0
+}
+
+// Restore brings the checkpoint to life, and returns the machine's number for
+// its first process. After an error the cell must be killed.
+func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) {
+	defer func() {
+		if r.firstUffd != 0 {
+			unix.Close(r.firstUffd)
+		}
+	}()
+	if err := t.restoreStopped(ctx, &r); err != nil {
+		return 0, err
+	}
+	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
+		return 0, err
+	}
+	if err := pager.Guard(r.firstUffd, r.Extents[r.PID]); err != nil {
+		return 0, err
+	}
+	if r.Trial {
+		if err := checkUntouched(fmt.Sprintf("/proc/%d/pagemap", pid), r.Extents[r.PID]); err != nil {
+			return 0, err
+		}
+	}
+	_, err = r.Cell.Run(ctx, warden.Order{Resume: true})
+	return pid, err
+}
+
+func (t *Tool) restoreStopped(ctx context.Context, r *Restoration) error {
 	work := "run/restore-" + rand.Text()
-	if err := j.Root.Mkdir(work, 0o700); err != nil {
+	if err := r.Jail.Root.Mkdir(work, 0o700); err != nil {
 		return err
 	}
-	defer j.Root.RemoveAll(work)
-	dir, err := j.Root.Open(work)
+	defer r.Jail.Root.RemoveAll(work)
+	dir, err := r.Jail.Root.Open(work)
 	if err != nil {
 		return err
 	}
@@ -42,27 +79,29 @@ func (t *Tool) Restore(ctx context.Context, j *jail.Jail, cell *jail.Cell, c Che
 		conn, err := listener.AcceptUnix()
 		if err == nil {
 			defer conn.Close()
-			err = receive(conn, c, pages)
+			err = r.receive(conn)
 		}
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) { // else CRIU has given up, and says why
-			cell.Kill(err)
+			r.Cell.Kill(err)
 		}
 		received <- err
 	}()
 
-	order := t.imageOrder("restore", work, "--restore-detached", "--lazy-pages",
-		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, c.Output),
-		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, warden.AnchorPath))
-	setUp.Argv, setUp.Env, setUp.Restores = order.Argv, order.Env, c.PID
-	if err := run(ctx, j, cell, setUp, work); err != nil {
-		return err
+	order := t.imageOrder("restore", work, "--restore-detached", "--leave-stopped", "--lazy-pages",
+		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, r.Output),
+		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, warden.AnchorPath),
+		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.MemoryFD, memoryPath))
+	r.SetUp.Argv, r.SetUp.Env, r.SetUp.Restores = order.Argv, order.Env, r.PID
+	if err = run(ctx, r.Jail, r.Cell, r.SetUp, work); err != nil {
+		r.Cell.Kill(err)
+		listener.Close()
 	}
-	return <-received
+	return cmp.Or(err, <-received)
 }
 
 // receive hands each process's userfaultfd to the pager as it comes, because
 // processes fault while they are still being restored.
-func receive(conn *net.UnixConn, c Checkpoint, pages *pager.Pager) error {
+func (r *Restoration) receive(conn *net.UnixConn) error {
 	for {
 		var pid int32
 		if err := binary.Read(conn, binary.NativeEndian, &pid); err != nil || pid == restoreFinished {
@@ -75,12 +114,17 @@ func receive(conn *net.UnixConn, c Checkpoint, pages *pager.Pager) error {
 		if err != nil {
 			return fmt.Errorf("receiving a userfaultfd from CRIU: %w", err)
 		}
-		extents, known := c.Extents[int(pid)]
+		extents, known := r.Extents[int(pid)]
 		if !known {
-			unix.Close(uffd) // CRIU still has it, and is killed before it lets anything run
-			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
+			err = fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
+		} else if int(pid) == r.PID {
+			r.firstUffd, err = unix.FcntlInt(uintptr(uffd), unix.F_DUPFD_CLOEXEC, 1)
 		}
-		if err := pages.Serve(uffd, extents); err != nil {
+		if err != nil {
+			unix.Close(uffd) // the process is killed without ever having run
+			return err
+		}
+		if err := r.Pager.Serve(uffd, extents); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package jail
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -30,20 +31,19 @@ type Cell struct {
 	cause   atomic.Pointer[error]
 }
 
-// Open starts a cell with no network but loopback. Its programs print to output,
-// and hold anchor open. mark is the image's code. Both may be nil.
-func (j *Jail) Open(output io.Writer, anchor, mark *os.File) (*Cell, error) {
-	if anchor == nil { // the warden's own descriptors must not take its number
-		null, err := os.Open(os.DevNull)
-		if err != nil {
-			return nil, err
-		}
-		defer null.Close()
-		anchor = null
+// Files are what a clone's cell is given. Package warden says what each is for.
+type Files struct{ Anchor, Memory, Mark *os.File }
+
+// Open starts a cell with no network but loopback. Its programs print to output.
+func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
+	null, err := os.Open(os.DevNull) // keeps the warden's own descriptors off the numbers of those that are nil
+	if err != nil {
+		return nil, err
 	}
+	defer null.Close()
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{warden.Name}, Env: []string{"GOMAXPROCS=1"},
-		Stderr: output, ExtraFiles: []*os.File{anchor, mark},
+		Stderr: output, ExtraFiles: []*os.File{cmp.Or(files.Anchor, null), cmp.Or(files.Memory, null), cmp.Or(files.Mark, null)},
 		SysProcAttr: &syscall.SysProcAttr{
 			Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
 			Pdeathsig:  unix.SIGKILL,
@@ -51,7 +51,7 @@ func (j *Jail) Open(output io.Writer, anchor, mark *os.File) (*Cell, error) {
 	}
 	var orders io.Writer
 	var replies io.Reader
-	err := j.inside(func() (err error) {
+	err = j.inside(func() (err error) {
 		if orders, err = cmd.StdinPipe(); err != nil {
 			return err
 		}

@@ -36,7 +36,8 @@ const (
 const (
 	OutputFD = 2
 	AnchorFD = 3 // also that of its children
-	MarkFD   = 4 // the image's code, if Order.Mark is set
+	MemoryFD = 4 // the snapshot's, for CRIU
+	MarkFD   = 5 // the image's code, if Order.Mark is set
 )
 
 // AnchorPath is a file that a new server holds open as AnchorFD. In its clones a
@@ -50,8 +51,10 @@ type Order struct {
 	// the reply waits for it to end.
 	Server bool
 	// Restores is the number of the function's first process, if the program
-	// leaves that running.
+	// leaves that behind.
 	Restores int
+	// Resume starts no program, but lets every stopped process go on.
+	Resume bool
 
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
@@ -113,6 +116,10 @@ func run(replies *json.Encoder) error {
 		var err error
 		select {
 		case order := <-next:
+			if order.Resume {
+				err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
+				break
+			}
 			var pid int
 			if pid, err = start(order); err != nil {
 				return err
@@ -162,7 +169,7 @@ func prepare() error {
 	return errors.Join(
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
 		// The node passes on whatever descriptors it was itself started with.
-		unix.CloseRange(MarkFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
+		unix.CloseRange(MemoryFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
 		unix.Sethostname([]byte("function")),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	)
@@ -197,6 +204,9 @@ func start(order Order) (int, error) {
 	}
 	defer null.Close()
 	attr := &syscall.ProcAttr{Dir: "/app", Env: order.Env, Files: []uintptr{null.Fd(), OutputFD, OutputFD, AnchorFD}}
+	if order.Restores != 0 {
+		attr.Files = append(attr.Files, MemoryFD)
+	}
 	if !order.Server {
 		return syscall.ForkExec(order.Argv[0], order.Argv, attr)
 	}

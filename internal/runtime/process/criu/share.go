@@ -1,0 +1,166 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+
+	"github.com/checkpoint-restore/go-criu/v7/crit"
+	core "github.com/checkpoint-restore/go-criu/v7/crit/images/criu-core"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/fdinfo"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/fown"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/mm"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/regfile"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/vma"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/image/pager"
+)
+
+const (
+	// memoryPath is the made-up name under which CRIU is handed the snapshot's memory.
+	memoryPath = "run/memory"
+	// minShared keeps the number of mappings down, since each takes time to restore.
+	minShared = 128 << 10
+
+	// The status of an area, in CRIU's terms.
+	plainAnonymous = 0x201
+	privateFile    = 0x41
+)
+
+// share rewrites a process's checkpoint, so that its long runs of pages are
+// restored as private mappings of the snapshot's memory. It marks them in the
+// extents that it returns.
+func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (pager.Extents, error) {
+	pinned, err := s.pinned(threads)
+	if err != nil {
+		return nil, err
+	}
+	fileID, err := s.addMemoryFile()
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("mm-%d.img", pid)
+	image, err := s.decode(name, &mm.MmEntry{})
+	if err != nil {
+		return nil, err
+	}
+	space := image.Entries[0].Message.(*mm.MmEntry)
+	var areas []*vma.VmaEntry
+	var marked pager.Extents
+	for _, area := range space.Vmas {
+		plain := area.GetStatus() == plainAnonymous && area.GetProt() == unix.PROT_READ|unix.PROT_WRITE && area.GetFlags()&unix.MAP_GROWSDOWN == 0
+		done := area.GetStart()
+		cut := func(end uint64) *vma.VmaEntry {
+			part := proto.CloneOf(area)
+			if part.Start, part.End = new(done), &end; end > done {
+				areas, done = append(areas, part), end
+			}
+			return part
+		}
+		for _, run := range joined(extents.Within(area.GetStart(), area.GetEnd())) {
+			run.Shared = plain && run.End-run.Start >= minShared &&
+				!slices.ContainsFunc(pinned, func(addr uint64) bool { return run.Start <= addr && addr < run.End })
+			if marked = append(marked, run); run.Shared {
+				cut(run.Start)
+				part := cut(run.End)
+				part.Status, part.Flags = proto.Uint32(privateFile), new(part.GetFlags()&^unix.MAP_ANONYMOUS)
+				part.Shmid, part.Pgoff, part.Fdflags = new(uint64(fileID)), new(run.Offset), proto.Uint32(unix.O_RDONLY)
+			}
+		}
+		cut(area.GetEnd())
+	}
+	space.Vmas = areas
+	return marked, s.encode(name, image)
+}
+
+// joined merges the extents that follow each other in both address and offset.
+func joined(extents pager.Extents) (runs pager.Extents) {
+	for _, e := range extents {
+		if last := len(runs) - 1; last >= 0 && runs[last].End == e.Start && runs[last].Offset+runs[last].End-runs[last].Start == e.Offset {
+			runs[last].End = e.End
+		} else {
+			runs = append(runs, e)
+		}
+	}
+	return runs
+}
+
+// pinned returns the addresses that the kernel may use for the threads while
+// they are being restored, which is before shared pages can be guarded.
+func (s *splitter) pinned(threads []uint32) (addresses []uint64, err error) {
+	for _, thread := range threads {
+		image, err := s.decode(fmt.Sprintf("core-%d.img", thread), &core.CoreEntry{})
+		if err != nil {
+			return nil, err
+		}
+		c := image.Entries[0].Message.(*core.CoreEntry)
+		addresses = append(addresses, c.GetThreadCore().GetRseqEntry().GetRseqAbiPointer(), c.GetThreadCore().GetFutexRla(),
+			c.GetThreadInfo().GetClearTidAddr(), c.GetTiAarch64().GetClearTidAddr())
+	}
+	return addresses, nil
+}
+
+func (s *splitter) addMemoryFile() (id uint32, err error) {
+	files, err := s.decode("files.img", &fdinfo.FileEntry{})
+	if err != nil {
+		return 0, err
+	}
+	for _, entry := range files.Entries {
+		id = max(id, entry.Message.(*fdinfo.FileEntry).GetId()+1)
+	}
+	zero := proto.Uint32(0)
+	files.Entries = append(files.Entries, &crit.CriuEntry{Message: &fdinfo.FileEntry{
+		Type: fdinfo.FdTypes_REG.Enum(), Id: &id,
+		Reg: &regfile.RegFileEntry{
+			Id: &id, Name: new("/" + memoryPath), Flags: proto.Uint32(unix.O_RDONLY), Pos: proto.Uint64(0),
+			Fown: &fown.FownEntry{Uid: zero, Euid: zero, Signum: zero, PidType: zero, Pid: zero},
+		},
+	}})
+	return id, s.encode("files.img", files)
+}
+
+func (s *splitter) encode(name string, image *crit.CriuImage) error {
+	return s.rewrite(path.Join(Images, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(image) })
+}
+
+// sharedBytes is the memory that clones map, and copy only where they write.
+func (c Checkpoint) sharedBytes() (total int64) {
+	for _, e := range c.Extents[c.PID] {
+		if e.Shared {
+			total += int64(e.End - e.Start)
+		}
+	}
+	return total
+}
+
+// checkUntouched reads the page table of a process that has not run yet. A
+// shared page that is there was reached without the pager, and on a node whose
+// image is still arriving it would have been a wrong one.
+func checkUntouched(pagemapPath string, extents pager.Extents) error {
+	const entryBytes, present = 8, 0x80 // in an entry's last byte
+	table, err := os.Open(pagemapPath)
+	if err != nil {
+		return err
+	}
+	defer table.Close()
+	page := uint64(os.Getpagesize())
+	for _, e := range extents {
+		if !e.Shared {
+			continue
+		}
+		entries := make([]byte, (e.End-e.Start)/page*entryBytes)
+		if _, err := table.ReadAt(entries, int64(e.Start/page*entryBytes)); err != nil {
+			return err
+		}
+		for entry := range slices.Chunk(entries, entryBytes) {
+			if entry[entryBytes-1]&present != 0 {
+				return errors.New("CRIU touches memory that would be shared; turn share_memory off in the manifest")
+			}
+		}
+	}
+	return nil
+}
