@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/sandbox"
 )
 
@@ -42,7 +43,7 @@ type Finding struct {
 func Examine(ctx context.Context, data string) []Finding {
 	return []Finding{
 		processor(), instances(ctx), lazyForks(), landlock(), memory(), hugePages(),
-		disk(data), openFiles(), socketBuffers(), toolchain(ctx),
+		disk(data), openFiles(), socketBuffers(), toolchain(ctx), processRuntime(ctx),
 	}
 }
 
@@ -169,6 +170,13 @@ func toolchain(ctx context.Context) Finding {
 		found = "none"
 	}
 	return judge("Go", version.Compare(found, oldest) >= 0, Warning, found, "building a function needs "+oldest+" or later; a node needs none")
+}
+
+func processRuntime(ctx context.Context) Finding {
+	if _, err := criu.Find(ctx); err != nil {
+		return Finding{"CRIU", Warning, "only WebAssembly functions can run here", err.Error()}
+	}
+	return Finding{"CRIU", OK, "ordinary servers can be cloned too", ""}
 }
 
 // setting returns nothing for a file that this kernel lacks.
