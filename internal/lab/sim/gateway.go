@@ -158,6 +158,9 @@ func (v *visit) run() {
 func (v *visit) replied(r result, quote time.Duration) {
 	v.call.calls.remove(v)
 	v.here.router.Replied(v.here.now, v.call.other.node.name, quote)
+	if r.refusal() {
+		v.here.router.Refused(v.here.now, v.call.other.node.name)
+	}
 	v.call, v.callee = nil, nil
 	v.attempted(r)
 }

@@ -84,14 +84,17 @@ type Router struct {
 	usable func(node string) bool
 	table  *Table
 	quotes map[string]*quote
+	toll   toll
+	due    time.Duration // when the request last chosen for should be answered
 }
 
 // A quote is what is known of another node's queue.
 type quote struct {
-	wait        time.Duration
-	at          time.Duration
-	sentSince   int
-	outstanding int
+	wait      time.Duration
+	at        time.Duration
+	sentSince int
+	due       []time.Duration // of the outstanding requests, oldest first
+	window    window
 }
 
 // New returns a router with no table yet. usable says whether a node is
@@ -140,7 +143,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	affordable := max(q.Budget*2/3-q.Service, q.Budget/4)
 	best, bestCost := Choice{}, time.Duration(1<<62)
 	if q.Wait <= affordable {
-		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2
+		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2-r.toll.at(now)
 	}
 	alone := true // no other node is answering
 	consider := func(c Choice, handicap time.Duration) {
@@ -148,9 +151,12 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 			return
 		}
 		alone = false
+		if q := r.quotes[c.Node]; q != nil && q.window.full(now, len(q.due)) {
+			return
+		}
 		wait := r.estimate(now, c.Node, q.Service)
 		if wait+c.RoundTrip <= affordable && wait+handicap < bestCost {
-			best, bestCost = c, wait+handicap
+			best, bestCost, r.due = c, wait+handicap, now+wait+c.RoundTrip+q.Service
 		}
 	}
 	// Load that the site cannot take has to travel anyway, and making it queue
@@ -190,13 +196,21 @@ func (r *Router) Sent(node string) {
 		r.quotes[node] = q
 	}
 	q.sentSince++
-	q.outstanding++
+	q.due = append(q.due, r.due)
 }
 
 // Replied records the end of a forwarded request, with the wait the node quoted.
 func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
 	q := r.quotes[node]
-	*q = quote{wait: min(wait, time.Second/4), at: now, outstanding: q.outstanding - 1}
+	r.toll.add(now, now-q.due[0]) // replies out of order leave the mean as it is
+	*q = quote{wait: min(wait, time.Second/4), at: now, due: q.due[1:], window: q.window}
+	q.window.replied(wait)
+}
+
+// Refused follows Replied if the node had no room for the request.
+func (r *Router) Refused(now time.Duration, node string) {
+	q := r.quotes[node]
+	q.window.refused(now, len(q.due))
 }
 
 // estimate is the quoted wait, less what has drained since, plus what this node
@@ -206,7 +220,7 @@ func (r *Router) estimate(now time.Duration, node string, service time.Duration)
 	if q == nil {
 		return 0
 	}
-	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, q.outstanding))*service/4
+	return max(0, q.wait-(now-q.at)) + time.Duration(min(q.sentSince, len(q.due)))*service/4
 }
 
 func (r *Router) drawPeer() Choice {
