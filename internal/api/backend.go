@@ -17,12 +17,19 @@ type Backend interface {
 
 	// State is cheap enough to poll ten times a second.
 	State() NodeState
+
+	// Drain takes the node out of service, and returns once it is empty. The
+	// drain goes on if ctx ends first. Resume undoes it.
+	Drain(ctx context.Context) error
+	Resume(ctx context.Context) error
 }
 
 // NodeState is what one node knows of itself.
 type NodeState struct {
 	Planner   string // the node that this one takes for its site's planner
 	Leads     bool   // other sites' planners report to this node
+	Draining  bool
+	Heat      float64 // see heat.Temperature
 	Instances []Instance
 	Functions map[string]FunctionState
 	// Control-plane messages sent since the node started.

@@ -22,6 +22,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
 		ReserveBytes: state.ReserveBytes, ReserveMissingBytes: state.ReserveMissingBytes,
+		Draining:  state.Draining,
 		Functions: map[string]*apiv1.FunctionState{},
 		Depot:     describeDepot(stats),
 	}

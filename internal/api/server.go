@@ -36,6 +36,7 @@ type Config struct {
 	Sealer     identity.Sealer
 	Publisher  *publish.Publisher
 	Peers      *Peers
+	Metrics    http.Handler
 	// Token is the API token that the control port demands.
 	Token string
 	// Dashboard serves the dashboard's page.
@@ -62,6 +63,8 @@ func (s *Server) Control() http.Handler {
 	private.Handle(apiv1.NewReleaseServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
 	private.Handle(apiv1.NewAuthorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	private.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	private.Handle("GET /metrics", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
@@ -84,6 +87,7 @@ func (s *Server) Peer() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(apiv1.NewFollowServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	return mux
 }

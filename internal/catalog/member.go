@@ -19,6 +19,8 @@ type Member struct {
 	GatewayURL string `json:"gateway_url,omitempty"`
 	ControlURL string `json:"control_url,omitempty"`
 	Room       int    `json:"room"` // instances, of all functions together
+	// Draining says that the node is out of service, or was when it stopped.
+	Draining bool `json:"draining,omitempty"`
 }
 
 func searchMembers(sorted []Member, name string) (int, bool) {

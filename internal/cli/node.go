@@ -69,6 +69,7 @@ type nodeOptions struct {
 	config               node.Config
 	limits               nodeLimits
 	tokenFile, linkModel string
+	logFormat            string
 }
 
 // NodeCommand returns the command that runs one node. adjust, if not nil, may
@@ -78,7 +79,8 @@ func NodeCommand(adjust func(*node.Config) error) *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: `Run one node in front, until it is interrupted. It is a gateway, a host for
-instances and a source of pages.
+instances and a source of pages. When interrupted it drains first; a second
+interrupt ends it at once.
 
 All nodes of a cluster share one join token, from --token-file or ` + joinTokenEnv + `.
 The cluster's catalog lives in etcd. Either one or three nodes embed it (give each
@@ -131,6 +133,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.External.KeyFile, "etcd-key", "", "its key")
 	flags.BoolVar(&c.Recover, "recover-catalog", false, "for one start, revive etcd without the voters that are lost; confirmed writes may be lost too")
 
+	flags.AddFlagSet(productionFlags(c, &o.logFormat))
 	flags.AddFlagSet(limitFlags(&o.limits))
 	flags.StringVar(&o.linkModel, "link-model", "", "file of modelled links that the nodes on one machine share, as \"up\" makes")
 }
@@ -141,6 +144,9 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 		return config, err
 	}
 	o.limits.apply(&config)
+	if err := resolveProduction(&config, o.logFormat, o.limits.logLevel); err != nil {
+		return config, err
+	}
 	if len(config.External.Endpoints) > 0 && len(config.Voters)+len(config.Join) > 0 {
 		return config, usagef("--etcd takes the place of --voter and --join; give one kind only")
 	}
@@ -180,6 +186,7 @@ func removeNodeCommand() *cobra.Command {
 		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
 its stored copies are made again elsewhere.
 
+To retire a working node, stop it first, which drains it.
 Be sure that the node has stopped. One that is only cut off may still be running
 instances, and the quota would then be exceeded.`,
 		Example: "  forktree node remove edge7",

@@ -60,7 +60,11 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 			continue
 		}
 		used, free := node.Depot.GetSlotsUsed(), node.Depot.GetSlotsFree()
-		fmt.Fprintf(table, "up\t%d/%d\t%d\t%d/%d\t%s\n", len(node.Instances), member.Room, len(node.Images), used, used+free, roles(node))
+		state := "up"
+		if node.Draining {
+			state = "draining"
+		}
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images), used, used+free, roles(node))
 	}
 }
 

@@ -12,6 +12,8 @@ type Log struct {
 	mu   sync.Mutex
 	ring []Event // event n is at (n-1) % logCapacity
 	last uint64
+
+	counts map[Class]uint64
 }
 
 // Add stamps the event and keeps it, in place of the oldest if the log is full.
@@ -19,6 +21,7 @@ func (l *Log) Add(e Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
+	l.count(e)
 	e.Seq, e.Time = l.last, time.Now()
 	if len(l.ring) < logCapacity {
 		l.ring = append(l.ring, e)

@@ -33,11 +33,12 @@ type Exchange struct {
 	in       *bufio.Reader
 	request  fasthttp.Request
 
-	unreadable *problem // set if the header was not HTTP, or too long
-	head       bool     // the method is HEAD
-	last       bool     // the connection ends with this answer
-	bodyUnread bool
-	answered   bool
+	unreadable  *problem // set if the header was not HTTP, or too long
+	head        bool     // the method is HEAD
+	last        bool     // the connection ends with this answer
+	bodyUnread  bool
+	answered    bool
+	traceparent string // if set, it replaces the client's
 
 	// Scratch space: the request and the response in package abi's format, and
 	// the response in HTTP's.

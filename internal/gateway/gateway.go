@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/tracing"
 )
 
 // Peers reach other nodes' gateways; see package mesh.
@@ -25,12 +26,22 @@ type Peers interface {
 	Call(node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
 }
 
+// Options are what an operator may add to a gateway.
+type Options struct {
+	Hosts  Hosts
+	Tracer *tracing.Tracer // nil is off
+}
+
 // A Gateway is one node's front door.
 type Gateway struct {
 	node  string
 	peers Peers
 	wake  func()
 	born  time.Time
+
+	options   Options
+	draining  atomic.Bool
+	checkedAt atomic.Int64 // when readiness was last asked about
 
 	idPrefix    string // differs after a restart
 	lastID      atomic.Uint64
@@ -41,9 +52,9 @@ type Gateway struct {
 
 // New returns a gateway with no functions. wake is called, and must not block,
 // when requests come after a quiet spell.
-func New(node string, peers Peers, wake func()) *Gateway {
+func New(node string, peers Peers, wake func(), options Options) *Gateway {
 	g := &Gateway{
-		node: node, peers: peers, wake: wake, born: time.Now(),
+		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
 		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), largeBodies: semaphore.NewWeighted(largeBodyBudget),
 	}
 	g.functions.Store(&map[string]*Function{})
@@ -63,6 +74,7 @@ type Function struct {
 	answered, refused, failed atomic.Uint64
 	spilled                   atomic.Uint64
 	requestTime               atomic.Int64
+	latencies                 latencies
 
 	mu     sync.Mutex
 	router *route.Router

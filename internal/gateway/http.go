@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -9,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/tracing"
 )
 
 const (
@@ -23,17 +23,19 @@ const (
 	requestIDHeader = "Forktree-Request-Id"
 )
 
-// Handle serves /function/<name>/<path>, and /healthz.
+// Handle serves /function/<name>/<path>, the functions' own host names, and the
+// health checks.
 func (g *Gateway) Handle(x *Exchange) {
 	id := abi.Field{Name: requestIDHeader, Value: g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)}
 	uri, host := x.Target()
-	name, rest, ok := splitURI(uri)
+	name, rest, ok := g.options.Hosts.locate(host, uri)
 	f := (*g.functions.Load())[name]
+	x.last = x.last || g.draining.Load()
 	switch {
 	case x.unreadable != nil:
 		x.unreadable.write(x, id)
-	case uri == "/healthz" || strings.HasPrefix(uri, "/healthz?"):
-		x.answer(abi.Response{Status: http.StatusOK, Body: []byte("ok\n")}, id)
+	case isHealthCheck(uri):
+		g.answerHealthCheck(x, uri, id)
 	case !ok:
 		notFound.write(x, id)
 	case f == nil:
@@ -44,7 +46,11 @@ func (g *Gateway) Handle(x *Exchange) {
 }
 
 func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
+	span := f.traceClient(x)
 	answer, trouble := f.admit(x, uri, host, id)
+	if span != nil {
+		span.End(outcomeOf(id.Value, answer, trouble))
+	}
 	if trouble == nil {
 		if response, err := abi.ParseResponse(answer.Response); err == nil {
 			f.answered.Add(1)
@@ -107,15 +113,21 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	}
 	began := time.Now()
 	answer, trouble := f.serve(x.response, x.encoded, route.Client, began.Add(spec.Deadline))
-	f.requestTime.Add(int64(time.Since(began)))
+	took := time.Since(began)
+	f.requestTime.Add(int64(took))
+	f.latencies.record(took, spec.Deadline, trouble == nil)
 	return answer, trouble
 }
 
 // encode reads the body, and leaves the request in x.encoded.
 func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *problem {
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
+	traced := x.traceparent != ""
+	if traced {
+		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
+	}
 	for rawName, value := range x.request.Header.AllInOrder() {
-		if name := string(rawName); passesThrough(name) && !strings.EqualFold(name, "Host") {
+		if name := string(rawName); passesThrough(name) && !strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
 		}
 	}

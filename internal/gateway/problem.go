@@ -23,6 +23,7 @@ var (
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
+	draining        = &problem{"draining", http.StatusServiceUnavailable, false, "The node is out of service. Send requests to another."}
 	instanceFailed  = &problem{"instance_failed", http.StatusBadGateway, true, "The instance died while it had the request."}
 	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is not well formed."}
 	nodeLost        = &problem{"node_lost", http.StatusBadGateway, true, "The node that had the request stopped answering."}

@@ -16,6 +16,10 @@ import (
 // peer that is alive.
 const replyMargin = time.Second
 
+// tableAge is how long a draining node holds back a refusal. The sender's table
+// may list no other node, and it would use up its tries before the next came.
+const tableAge = 100 * time.Millisecond
+
 // serve finds the request an instance. It tries again only when it is certain
 // that the function has not seen the request, or the function allows it.
 func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
@@ -99,6 +103,9 @@ func (f *Function) forward(to route.Choice, request []byte, due time.Time) (disp
 
 	f.mu.Lock()
 	f.router.Replied(f.gateway.now(), to.Node, reply.wait)
+	if reply.problem == overloaded {
+		f.router.Refused(f.gateway.now(), to.Node)
+	}
 	f.mu.Unlock()
 	return reply.answer, reply.problem
 }
@@ -120,7 +127,14 @@ func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
 	buffer := peerBuffers.Get().(*[newBuffer]byte)
 	defer peerBuffers.Put(buffer)
 	var reply handBack
+	span := g.tracePeer(call)
 	reply.answer, reply.problem = f.serve(buffer[:0], call.request, call.origin, time.Now().Add(call.budget))
+	if span != nil {
+		span.End(outcomeOf("", reply.answer, reply.problem))
+	}
+	if reply.problem == overloaded && g.draining.Load() {
+		time.Sleep(min(tableAge, call.budget/4))
+	}
 	reply.wait, _ = f.pool.Outlook()
 	return reply.encode()
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -11,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/forktree/forktree/internal/rawio"
 )
 
 const (
@@ -40,6 +39,7 @@ type Handler func(*Exchange)
 type Server struct {
 	listener net.Listener
 	handler  Handler
+	tls      *tls.Config // nil for plain HTTP
 	log      *slog.Logger
 	draining atomic.Bool
 	serving  sync.WaitGroup
@@ -64,7 +64,7 @@ func (s *Server) Serve() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &client{server: s, conn: rawio.Wrap(conn.(*net.TCPConn))}
+		c := &client{server: s, conn: s.streamOf(conn)}
 		s.mu.Lock()
 		if s.draining.Load() {
 			conn.Close()
@@ -106,7 +106,7 @@ func (s *Server) stop(each func(*client)) {
 // A client is one connection. Between requests it holds no buffer.
 type client struct {
 	server *Server
-	conn   *rawio.Conn
+	conn   stream
 
 	mu   sync.Mutex // guards idle, and the read deadline that goes with it
 	idle bool

@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/tracing"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -24,6 +25,14 @@ type Config struct {
 	// the one listened on, or the machine's name if that is a wildcard.
 	Advertise string
 	Network   transport.Network // between nodes; default TCP
+
+	GatewayCerts, GatewayKeys []string // files, in pairs; with none the gateway speaks plain HTTP
+	Hosts                     gateway.Hosts
+	MetricsListen             string // optional; the control port has the metrics too, behind its token
+	Tracing                   tracing.Config
+	// A node that is told to stop drains for DrainTimeout at most. If a load
+	// balancer checks it, it keeps its gateway open for DrainDelay at least.
+	DrainDelay, DrainTimeout time.Duration
 
 	// Where the catalog lives; see catalog.Config.
 	Join     []string

@@ -51,6 +51,9 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 	for i, local := range locals {
 		if f := l.function(local.Function); f != nil {
 			locals[i].Ceiling = f.ceiling(local.Live, freeMemory)
+			if l.drainer.reached(empty) {
+				locals[i].Ceiling = new(0)
+			}
 			f.pool.SetCeiling(locals[i].Ceiling)
 		}
 	}

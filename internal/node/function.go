@@ -17,6 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -36,6 +37,7 @@ type function struct {
 	preloaded bool // the stored copy has been brought into memory once
 	outlook   plan.Outlook
 	giving    bool
+	routes    *route.Table  // the last that were ordered; nil at first
 	retired   []snapshot.ID // older snapshots whose images may still be here
 	canary    *canary       // nil unless the traffic is split
 	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
@@ -57,10 +59,14 @@ func (l *loop) syncMembers(view *catalog.View) {
 		return
 	}
 	siteOf := map[string]string{l.Name: l.Site}
+	var draining []string
 	for _, m := range view.Members {
 		siteOf[m.Name] = m.Site
+		if m.Draining {
+			draining = append(draining, m.Name)
+		}
 	}
-	l.members, l.fleet = view.Members, plan.NewFleet(siteOf)
+	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, draining...)
 }
 
 func (l *loop) syncCatalog() {
@@ -227,6 +233,7 @@ func (l *loop) observe() plan.Observation {
 	l.depot.Expect(l.nextImage())
 	stats := l.depot.Stats()
 	l.setCeilings(seen.Functions, stats.MemoryFree)
+	l.understate(seen.Functions)
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
@@ -235,6 +242,7 @@ func (l *loop) observe() plan.Observation {
 		if stats.LazyUnsupported != nil {
 			seen.Heat.FreeSlots = 0
 		}
+		l.lastHeat.Store(seen.Heat)
 	}
 	return seen
 }
@@ -255,7 +263,10 @@ func (l *loop) obey(f *function, order plan.Order) {
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
 		l.fetch(f, fetch.Feed)
 	}
-	f.pool.SetTarget(order.Instances)
+	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
+		f.pool.SetTarget(order.Instances)
+	}
+	f.routes = order.Routes
 	f.front.SetRoutes(order.Routes)
 	if len(order.Routes.Peers)+len(order.Routes.Sites) > 0 {
 		l.markOrdered()

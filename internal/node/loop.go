@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
 )
 
 // inboxSize holds several rounds of messages from a few hundred sites. Beyond
@@ -27,6 +28,7 @@ type loop struct {
 	ordered   chan struct{} // closed once a planner has said where requests go
 	functions atomic.Pointer[[]*function]
 	roles     atomic.Pointer[roles]
+	lastHeat  atomic.Pointer[heat.Report]
 
 	born        time.Time
 	agent       *plan.Agent

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/forktree/forktree/internal/api"
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
@@ -27,6 +28,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/tracing"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -42,6 +44,11 @@ type node struct {
 	mesh      *mesh.Mesh
 	gateway   *gateway.Gateway
 	loop      *loop
+	peers     *api.Peers
+
+	certificates *gateway.Certificates // nil without TLS
+	drainer      drainer
+	stopping     atomic.Bool
 
 	controlMessages, controlBytes atomic.Uint64
 }
@@ -59,6 +66,11 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer unlock()
+	tracer, err := n.prepareGateway()
+	if err != nil {
+		return err
+	}
+	defer tracer.Close()
 	credentials, err := identity.New(n.Token, n.Name)
 	if err != nil {
 		return err
@@ -96,7 +108,7 @@ func Run(ctx context.Context, config Config) error {
 		Serve: func(from string, payload []byte) []byte { return n.gateway.ServePeer(from, payload) },
 	})
 	defer n.mesh.Close()
-	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake)
+	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{Hosts: n.Hosts, Tracer: tracer})
 	n.loop.start(&dispatch.Node{
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
 		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,
@@ -109,10 +121,23 @@ func Run(ctx context.Context, config Config) error {
 	return n.serve(ctx)
 }
 
+// prepareGateway finds mistakes in the settings before the node has joined.
+func (n *node) prepareGateway() (tracer *tracing.Tracer, err error) {
+	if len(n.GatewayCerts) > 0 {
+		if n.certificates, err = gateway.LoadCertificates(n.GatewayCerts, n.GatewayKeys, n.Log); err != nil {
+			return nil, err
+		}
+	}
+	return tracing.New(n.Tracing, n.Name, n.Site, n.Log)
+}
+
 func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	self := catalog.Member{
 		Name: n.Name, Site: n.Site, Room: n.Room, PeerAddr: n.advertised(n.transport.Addr()),
 		GatewayURL: "http://" + n.advertised(n.GatewayListen), ControlURL: "https://" + n.advertised(n.ControlListen),
+	}
+	if n.certificates != nil {
+		self.GatewayURL = "https://" + n.advertised(n.GatewayListen)
 	}
 	if isLoopback(n.ControlListen) {
 		self.ControlURL = "http://" + n.ControlListen

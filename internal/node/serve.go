@@ -12,40 +12,44 @@ import (
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/publish"
 	"github.com/forktree/forktree/internal/transport"
 	"github.com/forktree/forktree/internal/web"
 )
 
 const (
-	// drainTime is how long a stopping node waits for the requests that it has.
-	drainTime     = 3 * time.Second
+	// closeTime is the least that a stopping node waits for its clients' last answers.
+	closeTime     = 3 * time.Second
 	headerTimeout = 10 * time.Second
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
-func (n *node) serve(ctx context.Context) error {
-	peers := api.NewPeers(n.dialer(api.Protocol))
+func (n *node) serve(stop context.Context) error {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop)) // outlasts the drain
+	defer cancel()
+	n.peers = api.NewPeers(n.dialer(api.Protocol))
+	scrape := metrics.Handler(n.gather)
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
-		Peers: peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
+		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token),
-		Publisher: publisher, Peers: peers, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
+		Publisher: publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})
 
-	failed := make(chan error, 2)
+	failed := make(chan error, 3)
 	start := func(server *http.Server, listener net.Listener) *http.Server {
 		go func() { failed <- server.Serve(listener) }()
 		return server
 	}
 	defer start(&http.Server{Handler: control.Peer(), ReadHeaderTimeout: headerTimeout}, n.transport.Listener(api.Protocol)).Close()
 
-	n.loop.awaitOrders(ctx)
+	n.loop.awaitOrders(stop)
 	listener, err := transport.TCP{}.Listen(n.GatewayListen)
 	if err != nil {
 		return fmt.Errorf("opening the gateway: %w", err)
@@ -55,6 +59,9 @@ func (n *node) serve(ctx context.Context) error {
 		handler = n.Hooks.WrapGateway(handler)
 	}
 	front := gateway.NewServer(listener, handler, n.Log)
+	if n.certificates != nil {
+		front.UseTLS(n.certificates)
+	}
 	go front.Serve()
 	defer front.Close()
 
@@ -62,6 +69,12 @@ func (n *node) serve(ctx context.Context) error {
 		return fmt.Errorf("opening the control port: %w", err)
 	}
 	defer start(&http.Server{Handler: control.Control(), ReadHeaderTimeout: headerTimeout}, listener).Close()
+	if n.MetricsListen != "" {
+		if listener, err = (transport.TCP{}).Listen(n.MetricsListen); err != nil {
+			return fmt.Errorf("opening the metrics port: %w", err)
+		}
+		defer start(&http.Server{Handler: scrape, ReadHeaderTimeout: headerTimeout}, listener).Close()
+	}
 	n.Log.Info("serving", "site", n.Site, "gateway", n.GatewayListen, "control", n.ControlListen)
 
 	select {
@@ -69,12 +82,20 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	case <-n.catalog.Done():
 		return n.catalog.Err()
-	case <-ctx.Done():
-		drain, cancel := context.WithTimeout(context.Background(), drainTime)
-		defer cancel()
-		front.Drain(drain)
+	case <-stop.Done():
+		n.shutDown(control, front)
 		return nil
 	}
+}
+
+func (n *node) shutDown(control *api.Server, front *gateway.Server) {
+	draining, cancel := context.WithTimeout(context.Background(), n.DrainTimeout)
+	defer cancel()
+	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
+	defer cancel()
+	n.leave(draining)
+	control.AwaitCalls(draining)
+	front.Drain(closing)
 }
 
 func (n *node) listenControl() (net.Listener, error) {
@@ -94,6 +115,7 @@ func (n *node) State() api.NodeState {
 	roles := n.loop.roles.Load()
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
+		Draining: n.drainer.reached(replacing), Heat: n.heat(),
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	held := n.depot.Stats()

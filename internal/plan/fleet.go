@@ -17,8 +17,8 @@ type Fleet struct {
 	leads  []string
 }
 
-// NewFleet takes each node's site.
-func NewFleet(siteOf map[string]string) *Fleet {
+// NewFleet takes each node's site. Nodes that are draining come last for every role.
+func NewFleet(siteOf map[string]string, draining ...string) *Fleet {
 	f := &Fleet{nodes: map[string][]string{}, siteOf: siteOf}
 	for node, site := range siteOf {
 		if f.nodes[site] == nil {
@@ -30,9 +30,12 @@ func NewFleet(siteOf map[string]string) *Fleet {
 	for _, site := range f.sites {
 		nodes := f.nodes[site]
 		slices.Sort(nodes)
-		if len(f.leads) < leadCandidates {
-			f.leads = append(f.leads, nodes[len(nodes)-1]) // the least likely to be a planner too
+		staying := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(draining, node) })
+		if len(f.leads) < leadCandidates && len(staying) > 0 {
+			f.leads = append(f.leads, staying[len(staying)-1]) // the least likely to be a planner too
 		}
+		leaving := slices.DeleteFunc(nodes, func(node string) bool { return !slices.Contains(draining, node) })
+		f.nodes[site] = append(staying, leaving...)
 	}
 	return f
 }

@@ -205,7 +205,7 @@ func (s *survey) summary() SiteSummary {
 	idlest := func(n *surveyed) int { return streams[n.name] }
 	sum.Holders = s.best(few, (*surveyed).complete, idlest)
 	sum.Arriving = s.best(few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
-	sum.Short = s.best(2*few, func(*surveyed) bool { return true }, func(n *surveyed) int {
+	sum.Short = s.best(2*few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
 		if n.equipped() {
 			return n.Rights - n.room
 		}

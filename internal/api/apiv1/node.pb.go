@@ -91,8 +91,10 @@ type NodeStatusResponse struct {
 	// Memory kept touched for a spike, and what is still to be touched.
 	ReserveBytes        int64 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	ReserveMissingBytes int64 `protobuf:"varint,16,opt,name=reserve_missing_bytes,json=reserveMissingBytes,proto3" json:"reserve_missing_bytes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The node is out of service, or on its way out.
+	Draining      bool `protobuf:"varint,30,opt,name=draining,proto3" json:"draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatusResponse) Reset() {
@@ -235,6 +237,13 @@ func (x *NodeStatusResponse) GetReserveMissingBytes() int64 {
 		return x.ReserveMissingBytes
 	}
 	return 0
+}
+
+func (x *NodeStatusResponse) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
 }
 
 // An Instance is a process that counts against its function's quota.
@@ -1497,7 +1506,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xf6\x05\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x92\x06\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1516,7 +1525,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12)\n" +
 	"\x10catalog_revision\x18\x0e \x01(\x03R\x0fcatalogRevision\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +
-	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x1aX\n" +
+	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x12\x1a\n" +
+	"\bdraining\x18\x1e \x01(\bR\bdraining\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\"\x8d\x02\n" +

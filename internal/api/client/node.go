@@ -18,6 +18,7 @@ type Node struct {
 	apiv1.NodeServiceClient
 	apiv1.ReleaseServiceClient
 	apiv1.AuthorServiceClient
+	apiv1.OperatorServiceClient
 }
 
 // NewNode returns a client of the control port at url. Over https it accepts
@@ -25,11 +26,12 @@ type Node struct {
 func NewNode(url, apiToken string) *Node {
 	httpClient := &http.Client{Transport: newBearer(url, apiToken)}
 	return &Node{
-		URL:                  url,
-		FleetServiceClient:   apiv1.NewFleetServiceClient(httpClient, url),
-		NodeServiceClient:    apiv1.NewNodeServiceClient(httpClient, url),
-		AuthorServiceClient:  apiv1.NewAuthorServiceClient(httpClient, url),
-		ReleaseServiceClient: apiv1.NewReleaseServiceClient(httpClient, url),
+		URL:                   url,
+		FleetServiceClient:    apiv1.NewFleetServiceClient(httpClient, url),
+		NodeServiceClient:     apiv1.NewNodeServiceClient(httpClient, url),
+		AuthorServiceClient:   apiv1.NewAuthorServiceClient(httpClient, url),
+		OperatorServiceClient: apiv1.NewOperatorServiceClient(httpClient, url),
+		ReleaseServiceClient:  apiv1.NewReleaseServiceClient(httpClient, url),
 	}
 }
 

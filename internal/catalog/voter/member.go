@@ -66,6 +66,7 @@ func runMember(argument string) error {
 		return err
 	}
 	m.server = etcd.Server
+	go m.yieldWhenAsked()
 	failed := make(chan error, 4)
 	go func() { failed <- m.serveClients() }()
 	go func() { failed <- m.serveCommitted() }()

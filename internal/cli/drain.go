@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func drainNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE",
+		Short: "Take a node out of service without losing a request",
+		Long: `Take a node out of service. It fails /readyz, has other nodes take over its work,
+finishes its requests, and gives away its quota rights and its roles. It keeps
+running, and passes on any request that still reaches it.
+
+"forktree node resume" or a restart puts it back. A node does all this by itself
+on SIGTERM, so a restart needs no drain beforehand.`,
+		Example: "  forktree node drain edge7",
+		Args:    cobra.ExactArgs(1),
+	}
+	within := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the node to be empty")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		cmd.PrintErrf("Draining %s...\n", args[0])
+		if err := cluster.Drain(cmd.Context(), args[0], *within); err != nil {
+			return fmt.Errorf("drain %s: %w", args[0], err)
+		}
+		return printResult(cmd, *asJSON, map[string]string{"drained": args[0]}, "Drained %s. Stop it, or run `forktree node resume %[1]s`.", args[0])
+	}
+	return cmd
+}
+
+func resumeNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "resume NODE",
+		Short:   "Put a drained node back in service",
+		Example: "  forktree node resume edge7",
+		Args:    cobra.ExactArgs(1),
+	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		if err := cluster.Resume(cmd.Context(), args[0]); err != nil {
+			return fmt.Errorf("resume %s: %w", args[0], err)
+		}
+		return printResult(cmd, *asJSON, map[string]string{"resumed": args[0]}, "%s is back in service.", args[0])
+	}
+	return cmd
+}

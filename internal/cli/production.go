@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"log/slog"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/forktree/forktree/internal/node"
+)
+
+// productionFlags are those of `node` that docs/operations.md explains.
+func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
+	flags := pflag.NewFlagSet("production", pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.StringArrayVar(&c.GatewayCerts, "gateway-cert", nil, "PEM `file` of a certificate chain, which makes the gateway speak HTTPS; may be repeated")
+	flags.StringArrayVar(&c.GatewayKeys, "gateway-key", nil, "`file` of its key; renewing the two needs no restart")
+	flags.StringToStringVar(&c.Hosts.Functions, "host", nil, "serve a function at a host name, as `HOST=FUNCTION`; may be repeated")
+	flags.StringVar(&c.Hosts.Domain, "domain", "", "serve every function at its own name under this domain")
+	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
+	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
+	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "address for Prometheus to scrape without a token")
+	flags.StringVar(&c.Tracing.Endpoint, "otlp-endpoint", "", "send traces to this OpenTelemetry collector's gRPC port, as in http://collector:4317")
+	flags.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share to trace of requests that bring no traceparent")
+	flags.StringVar(logFormat, "log-format", "text", "text or json")
+	return flags
+}
+
+func resolveProduction(c *node.Config, logFormat string, level slog.Level) error {
+	switch {
+	case logFormat != "text" && logFormat != "json":
+		return usagef("--log-format must be text or json")
+	case len(c.GatewayCerts) != len(c.GatewayKeys):
+		return usagef("give one --gateway-key for each --gateway-cert, in the same order")
+	case c.Tracing.Ratio < 0 || c.Tracing.Ratio > 1:
+		return usagef("--trace-ratio must be from 0 to 1")
+	case c.DrainDelay < 0 || c.DrainTimeout < c.DrainDelay:
+		return usagef("--drain-delay must be from 0 to --drain-timeout")
+	}
+	if logFormat == "json" {
+		c.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	}
+	functions := map[string]string{}
+	for host, function := range c.Hosts.Functions {
+		if strings.ContainsAny(host, ":/*") {
+			return usagef("--host takes a plain name such as shop.example.com, not %q; for a wildcard use --domain", host)
+		}
+		functions[strings.ToLower(host)] = function
+	}
+	c.Hosts.Functions, c.Hosts.Domain = functions, strings.ToLower(strings.Trim(c.Hosts.Domain, "."))
+	return nil
+}

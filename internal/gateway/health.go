@@ -1,0 +1,44 @@
+package gateway
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+)
+
+const (
+	livePath  = "/healthz" // the process answers
+	readyPath = "/readyz"  // and wants requests
+
+	// balancerMemory is longer than any sensible gap between health checks.
+	balancerMemory = time.Minute
+)
+
+// SetDraining fails the readiness check, and makes each answer the last on its
+// connection. Requests that still come are served as ever.
+func (g *Gateway) SetDraining(draining bool) { g.draining.Store(draining) }
+
+// Balanced reports whether anything has checked readiness lately.
+func (g *Gateway) Balanced() bool {
+	at := time.Duration(g.checkedAt.Load())
+	return at > 0 && g.now()-at < balancerMemory
+}
+
+func isHealthCheck(uri string) bool {
+	path, _, _ := strings.Cut(uri, "?")
+	return path == livePath || path == readyPath
+}
+
+func (g *Gateway) answerHealthCheck(x *Exchange, uri string, id abi.Field) {
+	response := abi.Response{Status: http.StatusOK, Body: []byte("ok\n")}
+	if strings.HasPrefix(uri, readyPath) {
+		g.checkedAt.Store(int64(g.now()))
+		if g.draining.Load() {
+			draining.write(x, id)
+			return
+		}
+	}
+	x.answer(response, id)
+}

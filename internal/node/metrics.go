@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/metrics"
+	"github.com/forktree/forktree/internal/plan/heat"
+)
+
+// scrapePing is how long a scrape waits to learn whether etcd answers.
+const scrapePing = 2 * time.Second
+
+var forkModes = []string{"local", "lazy", "full"}
+
+// gather reports the node's metrics; docs/monitoring.md lists the main ones.
+func (n *node) gather(sink metrics.Sink) {
+	sink = sink.With("site", n.Site).With("node", n.Name)
+	n.gatherNode(sink)
+	n.gatherDepot(sink)
+	counts := n.events.Counts()
+	for _, f := range *n.loop.functions.Load() {
+		n.gatherRequests(sink.With("function", f.name), f)
+		n.gatherInstances(sink.With("function", f.name), f, counts)
+	}
+}
+
+func (n *node) gatherNode(sink metrics.Sink) {
+	roles := n.loop.roles.Load()
+	const role = "Whether the node plays the role."
+	sink.With("role", "planner").Flag("role", role, roles.planner == n.Name)
+	sink.With("role", "lead").Flag("role", role, roles.leads)
+	sink.With("role", "etcd_leader").Flag("role", role, n.catalog.IsLeader())
+	sink.Flag("draining", "Whether the node is out of service, or on its way out.", n.drainer.reached(replacing))
+	sink.Gauge("heat", "How much of the node's free resources is taken, from 0 to 1.", n.heat())
+	sink.Gauge("room", "Instances that the node may run.", float64(n.Room))
+	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))
+	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
+	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
+	ctx, cancel := context.WithTimeout(context.Background(), scrapePing)
+	defer cancel()
+	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", n.catalog.Ping(ctx) == nil)
+	if n.certificates != nil {
+		sink.Gauge("certificate_expiry_timestamp_seconds", "When the first of the gateway's certificates runs out.", float64(n.certificates.Expiry().Unix()))
+	}
+}
+
+func (n *node) heat() float64 {
+	if report := n.loop.lastHeat.Load(); report != nil {
+		return heat.Temperature(*report)
+	}
+	return 0
+}
+
+func (n *node) gatherDepot(sink metrics.Sink) {
+	stats := n.depot.Stats()
+	sink.Gauge("link_slots", "Lazy links that the node may have.", float64(stats.SlotsUsed+stats.SlotsFree))
+	sink.Gauge("link_slots_used", "Lazy links that the node has.", float64(stats.SlotsUsed))
+	sink.Gauge("children", "Nodes that this one is sending an image to.", float64(stats.Children))
+	sink.Gauge("image_bytes", "Memory that images take.", float64(stats.ImageBytes))
+	sink.Gauge("reserve_bytes", "Memory kept touched for the next image.", float64(stats.ReserveBytes))
+	sink.Gauge("reserve_missing_bytes", "Memory that the reserve lacks.", float64(stats.ReserveMissingBytes))
+	sink.Flag("lazy_forks_supported", "Whether the node can use userfaultfd.", stats.LazyUnsupported == nil)
+	const orphans = "Orphans of a lost parent, and what became of them."
+	sink.With("fate", "seen").Counter("orphans_total", orphans, uint64(stats.Orphans.Seen))
+	sink.With("fate", "rescued").Counter("orphans_total", orphans, uint64(stats.Orphans.Rescued))
+	sink.With("fate", "killed").Counter("orphans_total", orphans, uint64(stats.Orphans.Killed))
+}
+
+func (n *node) gatherRequests(sink metrics.Sink, f *function) {
+	counters, latencies, status := f.front.Counters(), f.front.Latencies(), f.pool.Status()
+	const ended = "Requests that entered at this node, by how they ended."
+	sink.With("outcome", "answered").Counter("requests_total", ended, counters.Answered)
+	sink.With("outcome", "refused").Counter("requests_total", ended, counters.Refused)
+	sink.With("outcome", "failed").Counter("requests_total", ended, counters.Failed)
+	sink.Counter("requests_late_total", "Requests that were answered after their deadline.", latencies.Late)
+	sink.Counter("spills_total", "Times that a request was handed to another node.", counters.Spilled)
+	sink.Counter("executions_total", "Requests run here, wherever they entered.", status.Executed)
+	sink.Gauge("requests_queued", "Requests that wait for an instance here.", float64(status.Queued))
+	sink.Durations("request_duration_seconds", "From the end of a request's body to its answer.", latencies.Count, counters.RequestTime, latencies.Within)
+}
+
+func (n *node) gatherInstances(sink metrics.Sink, f *function, counts map[event.Class]uint64) {
+	status, record := f.pool.Status(), n.catalog.View().Functions[f.name]
+	sink.Gauge("instances", "Instances that count against the quota.", float64(status.Live))
+	sink.Gauge("instances_ready", "Instances that take requests.", float64(status.Ready))
+	sink.Gauge("quota", "The function's quota, for the whole fleet.", float64(record.Spec.Quota))
+	sink.Gauge("quota_rights", "The part of the quota that this node holds.", float64(status.Rights))
+	sink.Flag("stored_copy", "Whether this node's disk holds the main snapshot.", slices.Contains(n.depot.Stored(), record.Snapshot.ID()))
+	for _, mode := range forkModes {
+		class := event.Class{Kind: event.InstanceStarted, Function: f.name, Mode: mode}
+		sink.With("mode", mode).Counter("forks_total", "Instances started.", counts[class])
+	}
+	const scaleOuts = "Automatic scale-outs that this node saw to their end as a planner."
+	sink.With("outcome", "ready").Counter("scale_outs_total", scaleOuts, counts[event.Class{Kind: event.ScaleOutReady, Function: f.name}])
+	sink.With("outcome", "failed").Counter("scale_outs_total", scaleOuts, counts[event.Class{Kind: event.ScaleOutFailed, Function: f.name}])
+}

@@ -1,0 +1,124 @@
+package ops
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/local"
+)
+
+const checkout = "checkout"
+
+// startShop's trial checks the quota and the stored copies; the balancer checks the answers.
+func startShop(t *testing.T, sites []int, quota int) *trial.Trial {
+	t.Parallel()
+	tr := trial.Start(t, trial.Config{
+		Config:    local.Config{Sites: sites, Args: []string{"--drain-delay=3s"}},
+		Functions: []trial.Function{{Name: checkout, Quota: quota, HeapMB: 8, Service: 5 * time.Millisecond, Unrecorded: true}},
+	})
+	tr.Deploy(checkout)
+	tr.Scale(trial.Hold(checkout, min(quota, 4)))
+	return tr
+}
+
+func TestRollingRestartLosesNoRequest(t *testing.T) {
+	for name, c := range map[string]struct {
+		sites       []int
+		quota, rate int
+	}{
+		"two sites":                    {[]int{3, 2}, 12, 300},
+		"a full quota of one":          {[]int{3}, 1, 50},
+		"sites that are a single node": {[]int{1, 1, 1}, 4, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := startShop(t, c.sites, c.quota)
+			buyers := startBalancer(t, tr.Nodes, c.rate)
+			for _, node := range tr.Nodes {
+				buyers.awaitAnswers(int64(c.rate / 2))
+				must(t, node.Stop(time.Minute))
+				mustContain(t, node.LogTail(20), "drained")
+				clustertest.Restart(t, node)
+				buyers.awaitHealthy(node)
+			}
+			buyers.awaitAnswers(int64(c.rate / 2))
+			buyers.stopLossless()
+		})
+	}
+}
+
+func statusOf(t *testing.T, node *local.Node) *apiv1.NodeStatusResponse {
+	status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+	must(t, err)
+	return status
+}
+
+func TestDrainedNodeKeepsNothingAndCanResume(t *testing.T) {
+	tr := startShop(t, []int{2, 2}, 8)
+	buyers := startBalancer(t, tr.Nodes, 100)
+	for _, node := range tr.Nodes { // so each role is given up at least once
+		run(t, forktree(t, tr.Cluster, "node", "drain", node.Name))
+		s := statusOf(t, node)
+		if !s.Draining || len(s.Instances) > 0 || s.Functions[checkout].Rights > 0 || s.Planner == s.Name || s.LeadsEtcd {
+			t.Errorf("a drained node is left with: %v", s)
+		}
+		clustertest.Eventually(t, func() error {
+			if statusOf(t, node).LeadsPlanners {
+				return fmt.Errorf("%s still leads", node.Name)
+			}
+			return nil
+		})
+		for path, want := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
+			if got, body := fetch(t, http.DefaultClient, node.GatewayURL()+path); got != want {
+				t.Errorf("%s gives %d, want %d: %s", path, got, want, body)
+			}
+		}
+		buyers.order(node) // from a balancer that has not noticed
+		mustContain(t, run(t, forktree(t, tr.Cluster, "status")), "draining")
+
+		run(t, forktree(t, tr.Cluster, "node", "resume", node.Name))
+		buyers.awaitHealthy(node)
+	}
+	buyers.stopLossless()
+	tr.Scale(trial.Hold(checkout, 8, "s0-n0", "s0-n1", "s1-n0", "s1-n1"))
+}
+
+func TestRemovingANodeLosesNoRequestAndNoQuota(t *testing.T) {
+	tr := startShop(t, []int{4}, 8)
+	leaving := tr.Node("s0-n3") // it is no voter
+	published := tr.Deploy(checkout, leaving.Name)
+	tr.Scale(trial.Hold(checkout, 8))
+	buyers := startBalancer(t, tr.Nodes, 100)
+
+	if out, err := forktree(t, tr.Cluster, "node", "remove", leaving.Name).CombinedOutput(); err == nil {
+		t.Fatalf("a running node was removed: %s", out)
+	}
+	must(t, leaving.Stop(time.Minute))
+	tr.Scale(trial.Hold(checkout, 8)) // the node has stranded no right
+	run(t, forktree(t, tr.Cluster, "node", "remove", leaving.Name))
+	clustertest.Eventually(t, func() error {
+		copies := clustertest.SoundCopies(tr.Cluster, published.Snapshot)
+		if copies = slices.DeleteFunc(copies, func(name string) bool { return name == leaving.Name }); len(copies) < 2 {
+			return fmt.Errorf("only %v store the snapshot", copies)
+		}
+		return nil
+	})
+	buyers.awaitAnswers(50)
+	buyers.stopLossless()
+	clustertest.Restart(t, leaving) // it may join again
+}
+
+func TestLastNodeInServiceIsNotDrained(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
+	run(t, forktree(t, cluster, "node", "drain", "s0-n0"))
+	out, err := forktree(t, cluster, "node", "drain", "s0-n1").CombinedOutput()
+	if mustContain(t, string(out), "no other node"); err == nil {
+		t.Error("the command succeeded")
+	}
+}
