@@ -3,8 +3,16 @@ runtime: process
 build: |
   test -d node_modules || npm ci --prefer-offline
   cc -shared -fPIC -o forktree/reseed.node forktree/reseed.c
-# The options keep V8 from collecting the whole heap just because it is idle.
-command: [node, --no-memory-reducer, --max-old-space-size=4000, --v8-pool-size=1, server.js]
+  cc -shared -fPIC -o forktree/adjoin.so forktree/adjoin.c
+command:
+  - env
+  - LD_PRELOAD=/app/forktree/adjoin.so
+  - node
+  - --no-memory-reducer        # or V8 goes through the whole heap whenever it is idle
+  - --max-semi-space-size=4    # every clone needs its own
+  - --max-old-space-size=4000
+  - --v8-pool-size=1
+  - server.js
 port: 8080
 ready: /healthz
 after_clone: /after-clone

@@ -27,7 +27,7 @@ const (
 	// shows that the process is going through the whole chunk.
 	scanStreak = 3
 	// sharedWindow is how much of a whole image one fault lets in.
-	sharedWindow = 1 << 20
+	sharedWindow = 4 << 20
 	// maxSpaces is below the 253 descriptors that one message can carry.
 	maxSpaces = 200
 	// changePause is the wait for a process to finish changing its memory map.
