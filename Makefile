@@ -1,4 +1,4 @@
-# Building and testing need only Go and a C compiler.
+# Building needs only Go and a C compiler. Tests skip what else they lack; .ci/run lists it.
 
 BUF      := github.com/bufbuild/buf/cmd/buf@v1.75.0
 SCENARIO ?= scenarios/onsale-16.yaml
