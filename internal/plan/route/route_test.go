@@ -20,3 +20,49 @@ func TestSilentPeersAreWaitedForOnlyByANodeWithNoInstance(t *testing.T) {
 		}
 	}
 }
+
+const testBudget, testService = 250 * time.Millisecond, 3 * time.Millisecond
+
+func onePeer() *Router {
+	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
+	r.SetTable(&Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
+	return r
+}
+
+func TestSlowHopsKeepRequestsAtHome(t *testing.T) {
+	q := Question{Origin: Client, Budget: testBudget, Wait: 30 * time.Millisecond, Service: testService}
+	for hop, want := range map[time.Duration]Verdict{time.Millisecond: Forward, 50 * time.Millisecond: Queue} {
+		r, now := onePeer(), time.Duration(0)
+		for i := 0; i < 50 && r.Choose(now, q).Verdict == Forward; i++ {
+			r.Sent("peer")
+			now += testService + hop
+			r.Replied(now, "peer", 0)
+		}
+		if got := r.Choose(now, q).Verdict; got != want {
+			t.Errorf("with hops of %v the verdict is %v, want %v", hop, got, want)
+		}
+		if r.Choose(now+2*time.Second, q).Verdict != Forward {
+			t.Errorf("hops of %v were never tried again", hop)
+		}
+	}
+}
+
+func TestANodeThatRefusesIsOfferedLittle(t *testing.T) {
+	r, q := onePeer(), Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}
+	offer := func(now time.Duration) (sent int) {
+		for ; sent < 10 && r.Choose(now, q).Verdict == Forward; sent++ {
+			r.Sent("peer")
+		}
+		return sent
+	}
+	r.Sent("peer")
+	r.Replied(0, "peer", 100*time.Millisecond)
+	r.Refused(0, "peer")
+	if atOnce, later := offer(0), offer(pause); atOnce != 0 || later != 1 {
+		t.Errorf("it was offered %d at once and %d after the pause, want 0 and 1", atOnce, later)
+	}
+	r.Replied(2*pause, "peer", 0)
+	if sent := offer(2 * pause); sent != 10 {
+		t.Errorf("once its queue had gone it was offered only %d", sent)
+	}
+}

@@ -1,0 +1,78 @@
+package fleet
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// Each machine is an address of its own in 127/8, drawn so that runs do not meet.
+func TestRehearsalOnOneMachine(t *testing.T) {
+	dir, binary := t.TempDir(), clustertest.Binary(t)
+	s, _ := quietRun(t)
+	s.Events = []scenario.Event{{At: time.Second, Do: scenario.Kill, Target: scenario.AnyNode, Count: 1}}
+	layout, network := Layout{Nodes: s.Fleet.Nodes(), Port: 7700}, rand.IntN(1<<14)
+	for i := range layout.Nodes {
+		layout.Hosts = append(layout.Hosts, fmt.Sprintf("127.%d.%d.%d", 128+network>>8, network&255, i+1))
+	}
+	token := filepath.Join(dir, "token")
+	if err := os.WriteFile(token, []byte(identity.NewToken()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	machines, ctx := errgroup.WithContext(t.Context())
+	var paths []string
+	for i, n := range layout.Nodes {
+		o := Options{
+			Scenario: s, Policy: policy.All()[0], Layout: layout, Node: i, Load: OwnShare(layout, i), Home: true,
+			TokenFile: token, Data: filepath.Join(dir, n.Name), Binary: binary, Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
+			Patience: 5 * time.Minute, Lead: 8 * time.Second, Settle: 5 * time.Second,
+		}
+		if i == 1 {
+			o.Example = filepath.Join(clustertest.Root(t), "examples/checkout")
+		}
+		path := o.Data + ".json.gz"
+		paths = append(paths, path)
+		machines.Go(func() error {
+			summary, err := Run(ctx, o)
+			if err != nil {
+				return err
+			}
+			return WriteFile(path, summary)
+		})
+	}
+	if err := machines.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	summaries, err := ReadFiles[Summary](paths)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := Merge(s, summaries, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := result.Functions["checkout"]
+	if len(result.Violations) > 0 || f.Good+f.Late == 0 || f.PeakInstances < 2 || len(result.Events[0].Hit) != 1 {
+		t.Errorf("%d answers from %d instances, events %v, violations %q", f.Good+f.Late, f.PeakInstances, result.Events, result.Violations)
+	}
+	// A crowded machine may make the generator lag, but nothing may be missing.
+	for _, reason := range result.InvalidBecause {
+		if !strings.Contains(reason, "generator fell") {
+			t.Error(reason)
+		}
+	}
+}
