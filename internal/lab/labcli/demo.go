@@ -22,10 +22,11 @@ import (
 func demoCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
-		Use:   "demo",
-		Short: "Run an on-sale with cold starts and with forks, side by side",
-		Args:  cobra.NoArgs,
-		RunE:  func(cmd *cobra.Command, _ []string) error { return runDemo(cmd, out) },
+		Use:     "demo",
+		Short:   "Run an on-sale with cold starts and with forks, side by side",
+		Example: "  forktree demo --out out/demo",
+		Args:    cobra.NoArgs,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return runDemo(cmd, out) },
 	}
 	cmd.Flags().StringVar(&out, "out", filepath.Join("out", "demo"), "the folder for the reports")
 	return cmd

@@ -21,8 +21,9 @@ func fleetCommand() *cobra.Command {
 		Long: `Start "probe" or "run" on every machine, by whatever means you manage them with,
 collect the small file that each writes, and give those to "floor" or "merge".
 docs/fleet.md has the whole procedure.`,
+		Example: "  forktree fleet merge scenarios/onsale-16.yaml summaries/*.json.gz",
 	}
-	cmd.AddCommand(probeCommand(), floorCommand(), fleetRunCommand(), mergeCommand())
+	cmd.AddCommand(probeCommand(), floorCommand(), fleetRunCommand(), summarizing(mergeCommand()))
 	return cmd
 }
 
@@ -59,9 +60,10 @@ func probeCommand() *cobra.Command {
 	var where place
 	var start int64
 	cmd := &cobra.Command{
-		Use:   "probe SCENARIO.yaml",
-		Short: "Measure this machine's links and memory, while all others do",
-		Args:  cobra.ExactArgs(1),
+		Use:     "probe SCENARIO.yaml",
+		Short:   "Measure this machine's links and memory, while all others do",
+		Example: "  forktree fleet probe scenarios/onsale-16.yaml --hosts hosts --host edge1 --start $START",
+		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			_, layout, node, err := where.resolve(args[0])
 			if err != nil {
@@ -85,9 +87,10 @@ func probeCommand() *cobra.Command {
 func floorCommand() *cobra.Command {
 	var wireMB, memoryMB float64
 	cmd := &cobra.Command{
-		Use:   "floor PROBE...",
-		Short: "Sum up a fleet's probes, and work out the least time that a fork can take",
-		Args:  cobra.MinimumNArgs(1),
+		Use:     "floor PROBE...",
+		Short:   "Sum up a fleet's probes, and work out the least time that a fork can take",
+		Example: "  forktree fleet floor probes/*.json.gz",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			probes, err := fleet.ReadFiles[fleet.Probe](paths)
 			if err != nil {
@@ -112,7 +115,8 @@ func fleetRunCommand() *cobra.Command {
 the load, and writes a summary when the run has ended. Exactly one machine needs
 --conduct: it deploys, starts the first instances and sets the start time. A
 machine without --host has no node.`,
-		Args: cobra.MinimumNArgs(1),
+		Example: "  forktree fleet run scenarios/onsale-16.yaml --hosts hosts --host edge1",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			o.NodeArgs, o.Log = args[1:], slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			if o.Scenario, o.Layout, o.Node, err = where.resolve(args[0]); err != nil {

@@ -16,7 +16,7 @@ import (
 func Commands() []*cobra.Command {
 	lab := &cobra.Command{Use: "lab", Short: "Processes that a bench run starts", Hidden: true}
 	lab.AddCommand(nodeCommand(), loadCommand(), costsCommand())
-	return []*cobra.Command{benchCommand(), soakCommand(), simCommand(), fleetCommand(), demoCommand(), lab}
+	return []*cobra.Command{summarizing(benchCommand()), soakCommand(), summarizing(simCommand()), fleetCommand(), demoCommand(), lab}
 }
 
 func nodeCommand() *cobra.Command {
