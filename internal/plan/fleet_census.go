@@ -29,10 +29,11 @@ type fleetFunction struct {
 type census struct {
 	*lead
 	*fleetFunction
-	now     time.Duration
-	fn      *Function
-	counted []*counted // the sites that know the function
-	outlook Outlook
+	now         time.Duration
+	fn          *Function
+	counted     []*counted // the sites that know the function
+	outlook     Outlook
+	calmService time.Duration
 }
 
 type counted struct {
@@ -65,10 +66,12 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		c.outlook.FleetHeld += s.Rights
 		if s.Service > 0 {
 			c.outlook.Service += s.Service * time.Duration(s.Ready+1)
+			c.calmService += s.CalmService * time.Duration(s.Ready+1)
 			weight += s.Ready + 1
 		}
 	}
 	c.outlook.Service /= time.Duration(max(weight, 1))
+	c.calmService /= time.Duration(max(weight, 1))
 	return c
 }
 
@@ -141,23 +144,23 @@ func (c *census) divideFloor(hold Hold) {
 			sites[i].plan.Outlook.Floor = floor
 			// A hold comes with a load, whose forecast would add nodes a moment
 			// later, when every uplink of the tree is taken. Let them join now.
-			sites[i].plan.Prepare = floor + floor/3
+			sites[i].plan.Prepare = floor + floor*3/4
 		}
 	}
 }
 
-func (c *census) match(ahead time.Duration, scale float64, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
+func (c *census) match(load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
 	sites := make([]spill.Site, len(c.counted))
 	for i, s := range c.counted {
-		sites[i] = spill.Site{Load: scale * c.busy(s, ahead), Capacity: utilization * capacity(s)}
+		sites[i] = spill.Site{Load: load(s), Capacity: utilization * capacity(s)}
 	}
 	return sites, spill.Match(sites, func(from, to int) time.Duration {
 		return c.roundTrips[c.counted[from].index][c.counted[to].index]
 	})
 }
 
-func (c *census) busy(s *counted, ahead time.Duration) float64 {
-	return s.Entry.Forecast(ahead) * cmp.Or(c.outlook.Service, unknownService).Seconds()
+func (s *counted) busy(ahead, service time.Duration) float64 {
+	return s.Entry.Forecast(ahead) * cmp.Or(service, unknownService).Seconds()
 }
 
 // planCapacity works out what each site will have to carry once the forecast
@@ -166,9 +169,10 @@ func (c *census) planCapacity() []spill.Flow {
 	if !c.policy.Automatic {
 		return nil
 	}
+	soon := func(s *counted) float64 { return s.busy(c.policy.ImageLead, c.calmService) }
 	forecast := 1e-9
 	for _, s := range c.counted {
-		forecast += c.busy(s, c.policy.ImageLead)
+		forecast += soon(s)
 	}
 	scale := min(1, utilization*float64(c.outlook.FleetHeld)/forecast)
 
@@ -179,7 +183,7 @@ func (c *census) planCapacity() []spill.Flow {
 		func(s *counted) float64 { return float64(min(s.Room, s.Rights)) },
 		func(s *counted) float64 { return float64(s.Room) },
 	} {
-		sites, flows := c.match(c.policy.ImageLead, scale, capacity)
+		sites, flows := c.match(func(s *counted) float64 { return scale * soon(s) }, capacity)
 		for _, flow := range flows {
 			sites[flow.To].Load += flow.Load
 		}
@@ -196,7 +200,6 @@ func (c *census) planCapacity() []spill.Flow {
 // planSpill tells each site where its excess should go now. Sites that it will
 // or may need are listed with next to no weight, so that connections open early.
 func (c *census) planSpill(expected []spill.Flow) {
-	const token = 1e-3
 	offer := func(from, to *counted, weight float64) {
 		listed := func(s route.Site) bool { return s.Nodes[0] == to.Serving[0] }
 		if len(to.Serving) > 0 && !slices.ContainsFunc(from.plan.Spill, listed) {
@@ -205,12 +208,12 @@ func (c *census) planSpill(expected []spill.Flow) {
 			})
 		}
 	}
-	_, flows := c.match(2*fleetPeriod, 1, func(s *counted) float64 { return s.Capacity })
+	_, flows := c.match(func(s *counted) float64 { return s.busy(2*fleetPeriod, c.outlook.Service) }, func(s *counted) float64 { return s.Capacity })
 	for _, flow := range flows {
 		offer(c.counted[flow.From], c.counted[flow.To], flow.Load)
 	}
 	for _, flow := range expected {
-		offer(c.counted[flow.From], c.counted[flow.To], token)
+		offer(c.counted[flow.From], c.counted[flow.To], route.Standby)
 	}
 	byIndex := make([]*counted, len(c.sites))
 	expecting := len(c.imports) > 0
@@ -223,7 +226,7 @@ func (c *census) planSpill(expected []spill.Flow) {
 		left := standby
 		for _, near := range c.nearest[s.index] {
 			if to := byIndex[near]; to != nil && len(to.Serving) > 0 {
-				offer(s, to, token)
+				offer(s, to, route.Standby)
 				if left--; left == 0 {
 					break
 				}

@@ -107,7 +107,7 @@ func (c *census) outlets(s *counted, hold Hold) []string {
 	joining := 0.0
 	if short := float64(max(s.plan.Prepare, s.plan.Outlook.Floor)) - s.Covered; short > 0 {
 		nodeRoom := float64(s.Room) / float64(max(1, c.sites[s.index].report.Nodes))
-		joining = math.Ceil(short / max(1, nodeRoom*c.policy.Fill))
+		joining = math.Ceil(short / max(1, nodeRoom))
 	}
 	if len(hold.Nodes) > 0 && s.plan.Outlook.Floor > 0 {
 		// No node but those named may be given the image.

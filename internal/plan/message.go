@@ -139,7 +139,8 @@ type SiteSummary struct {
 
 	Entry     demand.Trend
 	Sustained bool // requests have kept coming for a good while
-	Service   time.Duration
+	// Now, and before images began to move; 0 if unknown.
+	Service, CalmService time.Duration
 
 	// Instances.
 	Want, Ready, Live int

@@ -18,8 +18,8 @@ type Policy struct {
 
 	// Staff is the number of instances for a load, in busy instances.
 	Staff func(busy float64) float64
-	// Fill is the share of a node's room that is counted on before another
-	// node is given the image. The rest is there for local forks.
+	// Fill is the share of its holders' room that a site would like to use.
+	// The rest is there for local forks, and is added when copying is cheap.
 	Fill float64
 	// ImageLead is how far ahead of demand images are started moving.
 	ImageLead time.Duration

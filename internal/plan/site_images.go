@@ -14,9 +14,10 @@ import (
 const (
 	// nodeRoundTrip is the round trip inside a site, with a relay's own delay.
 	nodeRoundTrip = time.Millisecond
-	// releaseWaves is how many turns a site's nodes take at a newer snapshot. It
-	// is not urgent, and all at once they would take CPU from the requests.
-	releaseWaves = 4
+	// Every copy takes CPU from requests. Those that can wait go to a site's
+	// nodes in waves, and not while copies slow requests by more than slowedBy.
+	waves    = 4
+	slowedBy = 1.1
 	// doorsLast keeps the choice of doors steady, since the lead builds on it.
 	doorsLast = time.Second
 	// rightsPatience is how long a planner counts on rights that have not come.
@@ -24,14 +25,13 @@ const (
 )
 
 // counted is how many instances the planner expects of a node with the image.
-// Some rights can be brought to it while the image travels, unless the ledger
-// turns out to be down.
+// Rights are brought to it while the image travels, unless the ledger turns out
+// to be down.
 func (s *survey) counted(n *surveyed) float64 {
-	expected := float64(n.Rights)
-	if !s.starved() {
-		expected = max(expected, float64(n.room)/2)
+	if s.starved() {
+		return float64(min(n.Rights, n.room))
 	}
-	return min(expected, max(min(1, float64(n.room)), s.policy.Fill*float64(n.room)))
+	return float64(n.room)
 }
 
 // starved says that the nodes with the image have been waiting for rights.
@@ -133,6 +133,10 @@ func (s *survey) spreadImage() {
 func (s *survey) chooseJoiners(importing bool) []joiner {
 	covered, holders := s.covered(), len(s.where((*surveyed).equipped))
 	receiving := len(s.where((*surveyed).receiving))
+	unhurried := func() bool {
+		slowed := s.calmService > 0 && float64(s.service) > slowedBy*float64(s.calmService)
+		return !slowed && receiving < (len(s.members)+waves-1)/waves
+	}
 	needOf := func(n *surveyed) string {
 		switch {
 		case !n.eligible():
@@ -143,7 +147,7 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return "a scale request names the node"
 		case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):
 			return "other sites take the image through this node"
-		case n.Serving && receiving < (len(s.members)+releaseWaves-1)/releaseWaves:
+		case n.Serving && unhurried():
 			return "the node runs an older snapshot"
 		case n.Serving:
 			return ""
@@ -152,7 +156,9 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 		case s.hold.Mode != "" && holders < s.plan.Outlook.Floor:
 			return "a scale request with a mode is spread as widely as it can be"
 		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
-			return fmt.Sprintf("the site should be ready for %d instances, and counts on %.1f", s.prepare, covered)
+			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
+		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
+			return "the site's holders would have little room left for local forks"
 		case importing && holders == 0 && s.fn.EverySite:
 			return "the manifest asks for a copy in every site"
 		case importing && holders == 0 && s.pins == nil:
@@ -221,7 +227,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 	}
 	streams := s.streams()
 	for _, n := range sources {
-		request.Sources = append(request.Sources, tree.Member{Name: n.name, Streams: streams[n.name]})
+		request.Sources = append(request.Sources, tree.Member{Name: n.name, Streams: streams[n.name], Busy: n.fast() && n.Ready > 0})
 	}
 	for _, j := range joiners {
 		request.Joiners = append(request.Joiners, tree.Member{Name: j.name})

@@ -28,18 +28,18 @@ const (
 // be able to start without moving an image.
 func (s *survey) size() {
 	load := s.entry.Add(s.imported)
-	staffFor := func(ahead time.Duration) float64 {
-		return s.policy.Staff(load.Forecast(ahead) * s.service.Seconds())
+	staffFor := func(ahead, service time.Duration) float64 {
+		return s.policy.Staff(load.Forecast(ahead) * service.Seconds())
 	}
 	room := s.total(func(n *surveyed) int { return n.room })
-	s.want = s.steady.Update(s.now, min(staffFor(reactionTime+s.startTime), float64(room)), s.startTime)
+	s.want = s.steady.Update(s.now, min(staffFor(reactionTime+s.startTime, s.service), float64(room)), s.startTime)
 	if s.now-s.activeAt < s.fn.Idle {
 		s.want = max(s.want, 1)
 	}
 	s.prepare = max(s.plan.Prepare, s.plan.Outlook.Floor)
 	if s.policy.Automatic {
 		rights := s.total(func(n *surveyed) int { return n.Rights })
-		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.policy.ImageLead))), rights))
+		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.policy.ImageLead, cmp.Or(s.calmService, s.service)))), rights))
 	}
 }
 
@@ -128,6 +128,7 @@ func (s *survey) moveRights() {
 
 func (s *survey) routes() *route.Table {
 	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1}
+	t.Planned = slices.ContainsFunc(t.Sites, func(site route.Site) bool { return site.Weight > route.Standby })
 	excess, spare := s.entry.Forecast(0)*s.service.Seconds(), 0.0
 	// A request sent to a node without instances makes it fork one, so such nodes
 	// are offered only if there are no others.

@@ -25,9 +25,12 @@ type siteFunction struct {
 	plan    SitePlan
 	leaving []quota.Move // rights that the lead has asked for
 
-	steady   demand.Steady
-	activeAt time.Duration
-	quietAt  time.Duration // when requests last came slower than sustainedRate
+	// calmService is the service time before images began to move. They slow
+	// requests down, which must not be taken as a reason to move more of them.
+	calmService time.Duration
+	steady      demand.Steady
+	activeAt    time.Duration
+	quietAt     time.Duration // when requests last came slower than sustainedRate
 
 	ordered      map[string]*ordered // fetches that their nodes have not confirmed
 	doors        []string
@@ -123,6 +126,9 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 	} else {
 		s.service = cmp.Or(s.plan.Outlook.Service, unknownService)
 	}
+	if moving := s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving); s.timed && (!moving || s.calmService == 0 || s.service < s.calmService) {
+		s.calmService = s.service
+	}
 	if s.entry.Once < sustainedRate || p.since == now {
 		s.quietAt = now
 	}
@@ -184,7 +190,7 @@ func (s *survey) summary() SiteSummary {
 		Covered:   s.covered(), Doors: s.nextDoors(),
 	}
 	if s.timed {
-		sum.Service = s.service
+		sum.Service, sum.CalmService = s.service, s.calmService
 	}
 	for _, n := range s.members {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room

@@ -20,6 +20,8 @@ type Table struct {
 	Sites []Site
 	// Export is the share of the overflow that the site cannot take itself.
 	Export float64
+	// Planned says that the lead has found room for it, and so weighted Sites.
+	Planned bool
 	// Expecting says that more capacity is about to appear.
 	Expecting bool
 }
@@ -29,6 +31,9 @@ type Peer struct {
 	Node   string
 	Weight float64
 }
+
+// Standby is the weight of a site that is listed only in case it is needed.
+const Standby = 1e-3
 
 // A Site is another site that can serve.
 type Site struct {
@@ -163,8 +168,13 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	// here for a round trip first would slow every other request as well.
 	export := q.Origin == Client && r.random.Float64() < r.table.Export
 	if export {
-		consider(r.drawSite(), 0)
-		consider(r.drawSite(), 0)
+		// Nor does it pay the toll, unless the lead has found no room for it.
+		var waived time.Duration
+		if r.table.Planned {
+			waived = r.toll.at(now)
+		}
+		consider(r.drawSite(), -waived)
+		consider(r.drawSite(), -waived)
 	}
 	if q.Origin != SameSite && (!export || bestCost > patience/2) {
 		consider(r.drawPeer(), 0)

@@ -16,7 +16,8 @@ import (
 // A Member is a site or a node.
 type Member struct {
 	Name    string
-	Streams int // that it already sends
+	Streams int  // that it already sends
+	Busy    bool // with requests, which sending would slow
 }
 
 // A Request asks for joiners to be attached to sources.
@@ -107,6 +108,9 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		// subtrees, so it is charged double.
 		overload := time.Duration(2*max(0, streams-r.Stripes)) * r.Transfer / time.Duration(r.Stripes)
 		cost := r.delay(p, child) + overload
+		if p.Busy {
+			cost += r.Transfer / time.Duration(r.Stripes) // less than an overload
+		}
 		if best == nil || cost < bestCost || cost == bestCost && p.Streams < best.Streams {
 			best, bestCost = p, cost
 		}
