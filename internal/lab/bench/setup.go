@@ -27,6 +27,8 @@ const (
 	stagingPatience = 5 * time.Minute
 	// Rights count as settled once none has moved for rightsQuiet.
 	rightsQuiet, rightsPatience = time.Second, 40 * time.Second
+	// A virtual machine may take a minute to give sixteen nodes their reserves.
+	reservePatience = 2 * time.Minute
 )
 
 // setUp brings the fleet to the state in which the scenario begins.
@@ -230,12 +232,15 @@ func (r *run) startInstances(ctx context.Context) error {
 func (r *run) awaitRights(ctx context.Context) error {
 	r.console.step("letting quota rights settle")
 	var last map[[2]string]int32
-	began, changed := time.Now(), time.Now()
+	began, changed, patience := time.Now(), time.Now(), rightsPatience
 	for sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
 		rights := map[[2]string]int32{}
 		for node, status := range r.watcher.alive() {
 			for function, state := range status.Functions {
 				rights[[2]string{node, function}] = state.Rights
+			}
+			if status.ReserveMissingBytes > 0 {
+				patience = reservePatience
 			}
 			if status.ReserveMissingBytes > 0 || slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }) {
 				changed = time.Now()
@@ -244,8 +249,8 @@ func (r *run) awaitRights(ctx context.Context) error {
 		if !maps.Equal(rights, last) {
 			last, changed = rights, time.Now()
 		}
-		if time.Since(began) > rightsPatience {
-			r.note("rights or images were still moving after %v with no load", rightsPatience)
+		if time.Since(began) > patience {
+			r.note("rights or images were still moving after %v with no load", time.Since(began).Round(time.Second))
 			break
 		}
 	}
