@@ -2,12 +2,10 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"sync"
 
 	"connectrpc.com/connect"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
@@ -118,20 +116,4 @@ func stranded(ledger []catalog.Parcel, unreachable []*apiv1.Unreachable) (list [
 		sums[key].Count += int32(parcel.Count)
 	}
 	return list
-}
-
-// serveStatus is Status for the dashboard.
-func (s *Server) serveStatus(w http.ResponseWriter, r *http.Request) {
-	status, _ := s.Status(r.Context(), nil)
-	for _, fn := range status.Functions {
-		fn.ManifestJson = nil // its environment may hold secrets, and a viewer may only look
-	}
-	text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(status)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
-	}
-	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store")
-	w.Write(text)
 }

@@ -49,6 +49,8 @@ type Server struct {
 	started time.Time
 	deploys turnstile
 	scales  turnstile
+	sweeper sweeper
+	digest  digest
 }
 
 // NewServer returns a server that runs nothing until its handlers are called.
@@ -76,7 +78,8 @@ func (s *Server) Control() http.Handler {
 	if page := s.config.Dashboard; page != nil {
 		mux.Handle("GET /{$}", guard.viewers(page))
 		mux.Handle("GET "+dashboardPath+"{$}", guard.viewers(page))
-		mux.Handle("GET "+dashboardPath+"status", guard.viewers(http.HandlerFunc(s.serveStatus)))
+		mux.Handle("GET "+dashboardPath+"status", guard.viewers(answerJSON(s.overview)))
+		mux.Handle("GET "+dashboardPath+"story", guard.viewers(answerJSON(s.story)))
 	}
 	return mux
 }
@@ -89,6 +92,8 @@ func (s *Server) Peer() http.Handler {
 	mux.Handle(apiv1.NewFollowServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	mux.Handle(apiv1.NewStoreServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle("GET "+glancePath, answerJSON(func(*http.Request) *Glance { return s.glance() }))
+	mux.Handle("GET "+siteGlancesPath, answerJSON(func(*http.Request) []*Glance { return s.siteGlances() }))
 	return mux
 }
 

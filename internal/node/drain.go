@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,9 +36,9 @@ const (
 	planningRound = 500 * time.Millisecond
 	// imagePatience bounds each wait for images to arrive on other nodes.
 	imagePatience = 10 * time.Second
-	// announcePatience is how long a drain waits for etcd. Without it, others
+	// catalogPatience is how long a drain waits for etcd. Without it, others
 	// take over the node's roles when it falls silent, as after a crash.
-	announcePatience = 3 * time.Second
+	catalogPatience = 2 * time.Second
 	drainPoll        = 20 * time.Millisecond
 	// heirCount spreads the rights a little; planners move them on from there.
 	heirCount = 4
@@ -139,7 +138,7 @@ func (n *node) runDrain(ctx context.Context, d *drain) {
 		}
 	}
 	n.Log.Info("draining")
-	await("another voter to lead etcd", announcePatience, func() bool { return !n.catalog.YieldLeadership() })
+	await("another voter to lead etcd", catalogPatience, func() bool { return !n.catalog.YieldLeadership() })
 	announced := n.announce(ctx)
 	if len(*n.loop.functions.Load()) > 0 {
 		pause(2 * planningRound) // one for new planners to take over
@@ -159,18 +158,29 @@ func (n *node) runDrain(ctx context.Context, d *drain) {
 	// This goes on, since a deploy or a late gift can bring new rights.
 	for gap := drainPoll; pause(gap); {
 		announced = announced || n.announce(ctx)
-		left := n.shed(ctx)
-		if d.waitingFor.Store(&left); left == "" {
+		instances, rights, heirless := n.shed(ctx)
+		d.waitingFor.Store(new(fmt.Sprintf("%d instances to finish, and for etcd and another node to take %d rights", instances, rights)))
+		// Rights that cannot move are no reason to put off a stop. They wait for the node's return.
+		stuck := heirless || rights > 0 && !n.catalogAnswers(ctx)
+		if instances == 0 && (rights == 0 || stuck && n.stopping.Load()) {
 			emptied()
+		}
+		if gap = drainPoll; stuck || instances+rights == 0 {
 			gap = planningRound
 		}
 	}
 }
 
 func (n *node) announce(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, announcePatience)
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	return n.catalog.SetDraining(ctx, true) == nil
+}
+
+func (n *node) catalogAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	return n.catalog.Ping(ctx) == nil
 }
 
 // expecting reports whether images are on their way for a function that this node runs.
@@ -184,24 +194,17 @@ func (l *loop) expecting() (expecting bool) {
 }
 
 // shed starts to give unused rights away, and says what the node still has.
-func (n *node) shed(ctx context.Context) (left string) {
-	var heirs []string
-	var held []string
+func (n *node) shed(ctx context.Context) (instances, rights int, heirless bool) {
+	findHeirs := sync.OnceValue(func() []string { return n.heirs(ctx) })
 	for _, f := range *n.loop.functions.Load() {
 		status := f.pool.Status()
-		if status.Live > 0 {
-			held = append(held, fmt.Sprintf("%d instances of %s to finish", status.Live, f.name))
-		} else if status.Rights > 0 {
-			held = append(held, fmt.Sprintf("etcd and another node to take %d rights of %s", status.Rights, f.name))
-		}
+		instances, rights = instances+status.Live, rights+status.Rights
 		unused := status.Rights - status.Live
 		if unused <= 0 || status.Leaving > 0 {
 			continue
 		}
-		if heirs == nil {
-			heirs = n.heirs(ctx)
-		}
-		to := map[string]int{}
+		heirs, to := findHeirs(), map[string]int{}
+		heirless = len(heirs) == 0
 		for i, heir := range heirs {
 			to[heir] = (unused + len(heirs) - 1 - i) / len(heirs)
 		}
@@ -212,7 +215,7 @@ func (n *node) shed(ctx context.Context) (left string) {
 			}
 		})
 	}
-	return strings.Join(held, ", and ")
+	return instances, rights, heirless
 }
 
 // heirs names a few nodes that answer and are in service. It prefers this

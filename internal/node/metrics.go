@@ -3,15 +3,11 @@ package node
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/plan/heat"
 )
-
-// scrapePing is how long a scrape waits to learn whether etcd answers.
-const scrapePing = 2 * time.Second
 
 var forkModes = []string{"local", "lazy", "full"}
 
@@ -39,9 +35,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))
 	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
 	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
-	ctx, cancel := context.WithTimeout(context.Background(), scrapePing)
-	defer cancel()
-	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", n.catalog.Ping(ctx) == nil)
+	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", n.catalogAnswers(context.Background()))
 	if n.certificates != nil {
 		sink.Gauge("certificate_expiry_timestamp_seconds", "When the first of the gateway's certificates runs out.", float64(n.certificates.Expiry().Unix()))
 	}

@@ -1,9 +1,12 @@
 package ops
 
 import (
+	"errors"
+	"flag"
 	"fmt"
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,12 +18,18 @@ import (
 
 const checkout = "checkout"
 
+// The defaults suit a busy machine. journal/draining.md has runs with others.
+var (
+	heapMB   = flag.Int("heap-mb", 8, "the checkout's heap")
+	deadline = flag.Duration("deadline", 5*time.Second, "the checkout's deadline")
+)
+
 // startShop's trial checks the quota and the stored copies; the balancer checks the answers.
 func startShop(t *testing.T, sites []int, quota int) *trial.Trial {
 	t.Parallel()
 	tr := trial.Start(t, trial.Config{
 		Config:    local.Config{Sites: sites, Args: []string{"--drain-delay=3s"}},
-		Functions: []trial.Function{{Name: checkout, Quota: quota, HeapMB: 8, Service: 5 * time.Millisecond, Unrecorded: true}},
+		Functions: []trial.Function{{Name: checkout, Quota: quota, HeapMB: *heapMB, Deadline: *deadline, Service: 5 * time.Millisecond, Unrecorded: true}},
 	})
 	tr.Deploy(checkout)
 	tr.Scale(trial.Hold(checkout, min(quota, 4)))
@@ -41,7 +50,7 @@ func TestRollingRestartLosesNoRequest(t *testing.T) {
 			buyers := startBalancer(t, tr.Nodes, c.rate)
 			for _, node := range tr.Nodes {
 				buyers.awaitAnswers(int64(c.rate / 2))
-				must(t, node.Stop(time.Minute))
+				must(t, node.Stop(patience))
 				mustContain(t, node.LogTail(20), "drained")
 				clustertest.Restart(t, node)
 				buyers.awaitHealthy(node)
@@ -98,7 +107,7 @@ func TestRemovingANodeLosesNoRequestAndNoQuota(t *testing.T) {
 	if out, err := forktree(t, tr.Cluster, "node", "remove", leaving.Name).CombinedOutput(); err == nil {
 		t.Fatalf("a running node was removed: %s", out)
 	}
-	must(t, leaving.Stop(time.Minute))
+	must(t, leaving.Stop(patience))
 	tr.Scale(trial.Hold(checkout, 8)) // the node has stranded no right
 	run(t, forktree(t, tr.Cluster, "node", "remove", leaving.Name))
 	clustertest.Eventually(t, func() error {
@@ -111,6 +120,40 @@ func TestRemovingANodeLosesNoRequestAndNoQuota(t *testing.T) {
 	buyers.awaitAnswers(50)
 	buyers.stopLossless()
 	clustertest.Restart(t, leaving) // it may join again
+}
+
+func TestNodesThatAllStopAtOnceDoNotWaitForEachOther(t *testing.T) {
+	t.Parallel()
+	cluster := startEcho(t, local.Config{Sites: []int{2, 2}, Args: []string{"--drain-timeout=1h"}}, "s0-n0")
+	for _, node := range cluster.Nodes {
+		must(t, syscall.Kill(node.PID(), syscall.SIGTERM))
+	}
+	clustertest.Eventually(t, func() error {
+		if slices.ContainsFunc(cluster.Nodes, (*local.Node).Running) {
+			return errors.New("a node still runs")
+		}
+		return nil
+	})
+}
+
+func TestStoppingNodeFinishesALongRequest(t *testing.T) {
+	t.Parallel()
+	cluster := startEcho(t, local.Config{Sites: []int{2}}, "s0-n1")
+	node := cluster.Node("s0-n1")
+	stopped := make(chan error, 1)
+	go func() {
+		for t.Context().Err() == nil {
+			if s, _ := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{}); s.GetFunctions()["echo"].GetOffered() > 0 {
+				break
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		stopped <- node.Stop(patience)
+	}()
+	if status, body := fetch(t, http.DefaultClient, node.GatewayURL()+"/function/echo/sleep?ms=6000"); status != http.StatusOK {
+		t.Errorf("%d: %s", status, body)
+	}
+	must(t, <-stopped)
 }
 
 func TestLastNodeInServiceIsNotDrained(t *testing.T) {

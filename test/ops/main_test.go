@@ -20,6 +20,9 @@ import (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
+// patience only matters to a test that is going to fail.
+const patience = time.Minute
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {

@@ -1,0 +1,60 @@
+"use strict";
+
+const MODES = ["local", "lazy", "full", "starting"];
+
+const byId = (id) => document.getElementById(id);
+const whole = (n) => Math.round(n).toLocaleString("en");
+const sum = (items, of) => items.reduce((total, item) => total + (of(item) ?? 0), 0);
+const instancesOf = (node) => sum(MODES, (mode) => node.instances?.[mode]);
+const plural = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
+const natural = new Intl.Collator("en", { numeric: true }).compare;
+const clock = (time) => new Date(time).toTimeString().slice(0, 8);
+const duration = (seconds) => (seconds < 1 ? `${whole(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`);
+
+// Elements are built, never parsed from text, so a name cannot inject markup.
+function html(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+// What the page shows: the last overview, and the node that was clicked.
+const shown = { overview: null, nodes: new Map(), chosen: null };
+
+// prepare clears a canvas, at the screen's resolution, and returns what drawing needs.
+function prepare(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  const [across, down] = [width, height].map((size) => Math.round(size * devicePixelRatio));
+  if (canvas.width !== across || canvas.height !== down) Object.assign(canvas, { width: across, height: down });
+  const pen = canvas.getContext("2d");
+  pen.reset();
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = "11px system-ui, sans-serif";
+  const style = getComputedStyle(canvas);
+  const names = ["panel", "line", "text", "quiet", "lazy", "full", "local", "bad", "rescued"];
+  return { pen, width, height, colour: Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`)])) };
+}
+
+function describe(node) {
+  if (node.down) return ["does not answer"];
+  const modes = MODES.filter((mode) => node.instances?.[mode]).map((mode) => `${node.instances[mode]} ${mode}`);
+  const { image } = node;
+  const origin = image?.source ? `${image.lazy ? "lazy" : "full"} fork from ${image.source}` : "image from its own disk";
+  return [
+    `${plural(instancesOf(node), "instance")}${modes.length ? ` (${modes.join(", ")})` : ""}, ${plural(node.rights ?? 0, "right")}, room for ${node.room}`,
+    `heat ${node.heat.toFixed(2)}, ${node.slots_used ?? 0} of ${node.slots} link slots`,
+    image && origin + (image.percent < 100 ? `, ${image.percent}% here` : ""),
+    { orphaned: "orphan: looking for a new parent", rescued: "lost a parent, and was rescued", "image-lost": "lost its image" }[node.orphan],
+    [node.draining && "draining", ...(node.roles ?? []), node.stored && "stored copy"].filter(Boolean).join(", "),
+  ].filter(Boolean);
+}
+
+function showTip(event, name) {
+  const [tip, node] = [byId("tip"), shown.nodes.get(name)];
+  tip.hidden = !node;
+  if (!node) return;
+  tip.textContent = [name, ...describe(node)].join("\n");
+  tip.style.left = `${Math.min(event.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
+  tip.style.top = `${Math.min(event.clientY + 14, innerHeight - tip.offsetHeight - 8)}px`;
+}

@@ -1,0 +1,72 @@
+// The panel that says why a fork went where it did.
+
+const RIVALS_SHOWN = 3;
+
+async function choose(name) {
+  shown.chosen = name;
+  drawChosen();
+  drawSites(shown.overview);
+  moveTree();
+  if (!name) return;
+  byId("why-story").replaceChildren(html("h3", "", "Asking its planner…"));
+  let parts;
+  try {
+    parts = tell(await ask("story", { function: shown.overview.function.name, node: name }));
+  } catch (error) {
+    parts = [html("p", "bad", `No answer: ${error.message}`)];
+  }
+  if (shown.chosen === name) byId("why-story").replaceChildren(...parts);
+}
+
+function drawChosen() {
+  const node = shown.nodes.get(shown.chosen);
+  byId("why").hidden = !node;
+  if (!node) return;
+  byId("why-title").replaceChildren(node.name, html("span", "quiet", ` in site ${node.site}`));
+  byId("why-now").replaceChildren(...describe(node).map((line) => html("p", "", line)));
+}
+
+function tell(story) {
+  const why = story.findLast((event) => event.why)?.why;
+  const section = (title, ...content) => [html("h3", "", title), ...content];
+  const steps = story.map((event) => html("tr", "", html("td", "quiet", clock(event.time)), html("td", "", wordsFor(event))));
+  const history = steps.length ? section("What happened", html("table", "steps", ...steps)) : [];
+  if (!why) {
+    const node = shown.nodes.get(shown.chosen);
+    const text = node?.stored ? "The snapshot is stored on this node's disk, so no planner had to send it here."
+      : node?.image ? "The planner that chose this node has restarted, or no longer has the record."
+      : "No planner has chosen this node for the function.";
+    return [...section("Why here", html("p", "", text)), ...history];
+  }
+  return [
+    ...section("Why one more node", html("p", "", why.need)),
+    ...section(`Why this node: heat scores by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))),
+    ...section("Why this mode", html("p", "", why.mode)),
+    ...section("From whom", html("p", "", [...new Set(why.parents)].join(", ") + (why.lazy_parent ? `; page faults go to ${why.lazy_parent}` : ""))),
+    ...history,
+  ];
+}
+
+function ratingTable(ratings) {
+  const row = (tag, name, cellOf) => html("tr", "", html(tag, "quiet", name), ...ratings.map((rating) => html(tag, "", cellOf(rating))));
+  const valueOf = (rating, name) => rating.terms.find((term) => term.name === name)?.value ?? 0;
+  const names = ratings[0].terms.map((term) => term.name).filter((name) => ratings.some((rating) => valueOf(rating, name) !== 0));
+  return html("table", "terms",
+    row("th", "", (rating) => rating.node),
+    ...names.map((name) => row("td", name, (rating) => valueOf(rating, name).toFixed(2))),
+    row("td", "score; higher is better", (rating) => rating.score.toFixed(2)));
+}
+
+function wordsFor({ kind, mode, parent, reason, took_ns: took = 0 }) {
+  const words = {
+    placed: `chosen for a ${mode} fork`,
+    refused: "turned the order down",
+    "fetch-started": "began to get the image",
+    "fetch-done": `had all of it after ${duration(took / 1e9)}${parent ? `, most from ${parent}` : ""}`,
+    orphaned: `lost its parent ${parent}`,
+    rescued: `was rescued by ${parent} after ${duration(took / 1e9)}`,
+    "image-lost": "found no holder, so its clones were killed",
+    evicted: "dropped the image",
+  };
+  return (words[kind] ?? kind) + (reason ? `: ${reason}` : "");
+}
