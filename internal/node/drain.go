@@ -39,7 +39,7 @@ const (
 	// catalogPatience is how long a drain waits for etcd. Without it, others
 	// take over the node's roles when it falls silent, as after a crash.
 	catalogPatience = 2 * time.Second
-	drainPoll        = 20 * time.Millisecond
+	drainPoll       = 20 * time.Millisecond
 	// heirCount spreads the rights a little; planners move them on from there.
 	heirCount = 4
 )
