@@ -70,6 +70,11 @@ func (p *planner) hearReport(now time.Duration, from string, report *Report) {
 	if n.report == nil || report.Next < n.report.Next || pressing(n.report, report) {
 		p.reportSoon(now)
 	}
+	for i := 0; n.report != nil && i < min(len(n.report.Functions), len(report.Functions)); i++ {
+		if is := &report.Functions[i]; is.Rights > n.report.Functions[i].Rights {
+			p.function(is.Function).rightsCameAt = now
+		}
+	}
 	n.report, n.heardAt = report, now
 	if report.Heat != nil {
 		n.heat, n.heatAt = *report.Heat, now

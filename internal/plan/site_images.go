@@ -34,9 +34,10 @@ func (s *survey) counted(n *surveyed) float64 {
 	return float64(n.room)
 }
 
-// starved says that the nodes with the image have been waiting for rights.
+// starved says that the nodes with the image have been waiting for rights, and
+// that none have come. On a ramp they always trail a little.
 func (s *survey) starved() bool {
-	return s.starvedSince != 0 && s.now >= s.starvedSince+rightsPatience
+	return s.starvedSince != 0 && s.now >= max(s.starvedSince, s.rightsCameAt)+rightsPatience
 }
 
 func (s *survey) covered() float64 {

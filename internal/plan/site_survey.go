@@ -37,6 +37,7 @@ type siteFunction struct {
 	doorsUntil   time.Duration
 	starvedSince time.Duration
 	floorMetAt   time.Duration
+	rightsCameAt time.Duration // to any node of the site
 	rebalanceAt  time.Duration
 
 	scaleOut   *ScaleOut
