@@ -48,7 +48,7 @@ func All() []Policy {
 		return p
 	}
 	manual := with(func(p *plan.Policy) { p.Automatic = false })
-	return append([]Policy{
+	return []Policy{
 		{Name: Default, Summary: "the product as shipped", Plan: shipped},
 		{Name: "cold", Summary: "our decisions, with cold starts", Plan: shipped, Staged: true, Cold: true},
 		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual, Staged: true, Cold: true, Knative: true},
@@ -61,7 +61,7 @@ func All() []Policy {
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
 		{Name: "scheduled", Summary: "the on-sale announced with `forktree schedule`", Plan: shipped, Scheduled: true},
-	}, trials()...)
+	}
 }
 
 // Named finds a policy.
