@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/api"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/web"
 )
@@ -58,6 +61,33 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 	b.awaitText("health", "1 of 9 nodes down")
 	run(t, forktree(t, tr.Cluster, "node", "drain", "s2-n2"))
 	b.await(`document.querySelector(".node.draining")?.dataset.node === "s2-n2"`)
+}
+
+func TestDashboardMarksARealOrphan(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium", "chromium")
+	tr := trial.Start(t, trial.Config{
+		Config:    local.Config{Sites: []int{3}, Links: &linkmodel.Spec{}},
+		Functions: []trial.Function{{Name: checkout, Quota: 4, HeapMB: 32}},
+	})
+	stored := tr.Deploy(checkout).StoredOn
+	child := tr.Node(slices.DeleteFunc(tr.Names(), func(name string) bool { return slices.Contains(stored, name) })[0])
+	b := openBrowser(t, child.ControlURL(), child.ControlURL()+"/?token="+tr.APIToken())
+	fork := fmt.Sprintf("tree.forks.get(%q)", child.Name)
+
+	must(t, tr.Links.SetNodeRate(child.Name, 20))
+	var scaling sync.WaitGroup
+	defer scaling.Wait()
+	scaling.Go(func() { tr.TryScale(trial.Hold(checkout, 1, child.Name), child.Name) })
+	b.await(fork + "?.source && " + fork + ".node.image.percent < 100")
+	parent := evaluate[string](b, fork+".source")
+	tr.Kill(parent)
+	b.await(fork + `.node.orphan === "rescued"`)
+	must(t, tr.Links.SetNodeRate(child.Name, 10_000))
+	b.awaitText("figures", "1 rescued")
+	b.clickFork(child.Name)
+	b.awaitText("why-story", "lost its parent "+parent)
+	b.awaitText("why-story", "was rescued by")
 }
 
 // One machine cannot run 800 nodes, so the page is given a drawn on-sale.

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 )
 
@@ -27,8 +28,9 @@ var (
 // startShop's trial checks the quota and the stored copies; the balancer checks the answers.
 func startShop(t *testing.T, sites []int, quota int) *trial.Trial {
 	t.Parallel()
+	links := &linkmodel.Spec{SiteMbit: 1000, SiteRTT: func(_, _ string) time.Duration { return 60 * time.Millisecond }}
 	tr := trial.Start(t, trial.Config{
-		Config:    local.Config{Sites: sites, Args: []string{"--drain-delay=3s"}},
+		Config:    local.Config{Sites: sites, Links: links, Args: []string{"--drain-delay=3s"}},
 		Functions: []trial.Function{{Name: checkout, Quota: quota, HeapMB: *heapMB, Deadline: *deadline, Service: 5 * time.Millisecond, Unrecorded: true}},
 	})
 	tr.Deploy(checkout)

@@ -1,0 +1,53 @@
+# Draining: others start before a node stops
+
+**Problem.** A stopping node used to close its port and wait three seconds. To the rest of the fleet that is a crash:
+peers lose the requests that they have handed it, its rights are stranded, and its roles stay empty until it is missed.
+
+## Three steps
+
+Each is a change in what the node reports, so planners needed no rule for draining.
+
+1. It reports no room, and keeps serving. Planners give the image and the instances to others.
+2. It reports no capacity, and so leaves the routing tables.
+3. It ends its instances and gives its rights to nodes that have just answered it.
+
+**Roles** pass by a mark on the member's record in etcd, which puts the node last in every order of succession. The
+other way, that it simply stops playing them, was not built: members would miss it at different times, and it would find
+no planner and take the role back. With etcd down there is no mark, and its roles pass when it exits, as after a crash.
+
+## When one node has all the rights
+
+Then nobody can start before it has stopped, and requests have to wait. Three nodes, a quota of one:
+
+| The node leaves the tables | Result |
+|---|---|
+| half a second before it stops, like any other | none lost, but the slowest took 570 ms |
+| as it stops | the test failed. Peers know no other node, and can use up a request's three tries in no time |
+| as it stops, and holds each refusal back for up to 100 ms | none lost; the slowest took 33-115 ms in four runs |
+
+## Measurements
+
+One 32-core VM, shared with other work (load average 45-90), one run each. Every node is restarted in turn, behind a
+client that checks `/readyz` and repeats nothing: `go test ./test/ops -run Rolling -v -heap-mb 100 -deadline 250ms`.
+Sites are 60 ms apart, on modelled links of 1 Gbit/s.
+
+| Fleet | Orders | Lost | Slowest |
+|---|---|---|---|
+| two sites, of three and two nodes | 6,685 | 0 | 46 ms |
+| three sites of one node | 1,569 | 0 | 83 ms |
+| three nodes, a quota of one | 591 | 0 | 84 ms |
+
+The load was far below the fleet's room. Draining in the middle of a spike was not measured.
+
+## What the hooks cost
+
+Draining, metrics, host names and tracing (off) came in one commit, 06e915f. A request gained one atomic load and one
+atomic addition. `test/cost` ran once on it and once on its parent, side by side:
+
+| | Before | After |
+|---|---|---|
+| Node, µs a request | 141 | 148 |
+| Instance, which did not change | 237 | 249 |
+| An idle member, % of a core | 0.64 | 0.67 |
+
+Both rose by 5%, so the difference cannot be told from noise. A worker initialises the same 228 packages as before.
