@@ -22,5 +22,11 @@ These were reasoned and then checked in the simulator, not built each way. At th
 **Found on real machines:** estimates of the wait can be badly wrong while a machine is short of CPU or pages. The wait
 is now never taken to be less than the time that the first request in the queue has really stood there.
 
-**Left alone:** when a few holders face forty sites at once, each entry node learns by itself that they are full, and
-about one futile hand-over is made for each request until images arrive.
+**A toll on hops.** On 100 small machines every node came to forward all of its own requests while running others', since
+the best of several stale quotes always beats one's own queue. Hops now pay a toll that follows how late they really
+come back, and a node that refuses is offered less (see real-machines.md). In the simulator the toll then held back the
+busiest site's exports, and the p99 of a 400-node on-sale rose from 24 ms to 115 ms. Exports that the lead has found
+room for are now exempt.
+
+**Left alone:** at a full quota, rights stay with the sites that took the spill, so the busiest site goes on exporting
+load that it has room for.

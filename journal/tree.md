@@ -34,13 +34,13 @@ function, `tree.Striped`, builds the trees both between sites and inside them.
   nodes that it feeds.
 - **Latecomers.** A hold's nodes were planned at once, and the forecast added one more a site 50 ms later, when every
   uplink was taken. Making latecomers wait helped 40 sites (18.6% to 17.7% lost) but hurt `orphans-16` (3.5% to 4.2%).
-  Giving a hold a third more nodes from the start helped both (15.6% and 2.8%).
+  Giving a hold more nodes from the start helped both (15.6% and 2.8%).
 - **Orphans form a chain.** A child falls back to its elder sibling, and only the eldest to the grandparent, which thus
   sends no more than before.
 
 ## Packing or spreading
 
-`Policy.Fill` is the share of a node's room that is counted on before the next node is given the image.
+At first, a fixed share of a node's room (the fill) was counted on before the next node was given the image.
 
 | Fill | `burst-16` lost | 40 sites lost | `varied/slow-links-16` lost |
 |---|---|---|---|
@@ -51,3 +51,23 @@ function, `tree.Striped`, builds the trees both between sites and inside them.
 We expected packing to win, as it moves fewer copies. On fast links a further copy is free, because each receiver brings
 its own uplink, and packing leaves no room for local forks. On slow links spreading loses, because it fills every node's
 link while requests need it. 0.7 has the best worst case.
+
+**Real processes disagreed.** Where copies share CPUs with requests, a copy is not free. Worse, there was a loop: copies
+slowed requests, slower requests looked like more load, and more load ordered more copies. `slots-24` made twenty, each
+taking 2 s in place of 0.4 s. Lowering the copies' priority had already lost (see touched-memory.md). So now:
+
+- images are planned on the service time from before they began to move;
+- the copies that the forecast needs, at a fill of 1, are made at once;
+- the further ones, down to a fill of 0.7, go to a quarter of a site at a time, and only while requests are not slowed;
+- a joiner draws from a node that is still receiving, in preference to a holder that is busy with requests.
+
+Lost checkouts on real processes, one 32-vCPU machine, the two commits run in turn, seeds 1 to 3:
+
+| | fixed fill of 0.7 (e6ab353) | the above (164a8f9) |
+|---|---|---|
+| `onsale-16` | 4.5%, 1.9%, 0.02% | 0, 0.001%, 0 |
+| `slots-24` | 15.9%, 7.0%, 7.1% | 0.18%, 0.02%, 2.3% |
+
+The simulator had shown no loss for either: it underrates what a crowded CPU does to a request's wake-ups. In the 2.3%
+run five copies were ordered at once. Our reading is that the planner took rights that were merely trailing the ramp for
+rights that would never come; it now concludes that only when none have arrived for 600 ms.
