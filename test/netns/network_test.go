@@ -43,10 +43,10 @@ func start(t *testing.T, sites []int, functions ...trial.Function) *network {
 		n.run(n.ip, "link add %s up type bridge", name)
 		n.run(n.ip, "link add %s-uplink up master %[1]s type veth peer name core-%[1]s", name)
 		n.run(n.ip, "link set core-%s up master core", name)
-		n.run(n.ip, "address add 10.77.%d.254/24 dev %s", site, name)
+		n.run(n.ip, "address add 10.201.%d.254/24 dev %s", site, name)
 		for i := range nodes {
 			node := local.NodeName(site, i)
-			n.hosts[node] = fmt.Sprintf("10.77.%d.%d", site, i+1)
+			n.hosts[node] = fmt.Sprintf("10.201.%d.%d", site, i+1)
 			n.run(n.ip, "netns add %s", node)
 			n.run(n.ip, "link add %s up master %s type veth peer name eth0 netns %[1]s", node, name)
 			n.run(n.ip, "-n %s address add %s/16 dev eth0", node, n.hosts[node])
