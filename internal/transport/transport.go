@@ -12,6 +12,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/forktree/forktree/internal/identity"
@@ -61,7 +62,7 @@ func New(config Config) (*Transport, error) {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
-	listener, err := config.Network.Listen(config.Listen)
+	listener, err := listen(config.Network, config.Listen)
 	if err != nil {
 		return nil, fmt.Errorf("listen for peers: %w", err)
 	}
@@ -205,4 +206,15 @@ func (t *Transport) track(raw net.Conn) (*wire, error) {
 	}
 	t.wires[w] = struct{}{}
 	return w, nil
+}
+
+// listen waits a moment for a port that is in use. A process that was being
+// started as the last listener closed holds a copy of it until it has executed.
+func listen(network Network, addr string) (net.Listener, error) {
+	for giveUp := time.Now().Add(time.Second); ; time.Sleep(10 * time.Millisecond) {
+		listener, err := network.Listen(addr)
+		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(giveUp) {
+			return listener, err
+		}
+	}
 }
