@@ -46,11 +46,13 @@ func compareWithParent(t *testing.T, name string) {
 		t.Fatal(err)
 	}
 	lazy, _ := s.lazy()
-	whole := s.whole()
-	clones := []runtime.Instance{s.clone(lazy.Image), s.clone(whole), s.clone(whole)}
+	clones := []runtime.Instance{s.clone(lazy.Image)}
+	// Count now: left to itself, a server's collector goes on to touch everything.
 	if have, all := lazy.Image.Count(), lazy.Image.Manifest().Chunks(); have == all {
 		t.Errorf("the lazy clone needed all %d chunks to start", all)
 	}
+	whole := s.whole()
+	clones = append(clones, s.clone(whole), s.clone(whole))
 
 	seen := map[string]bool{}
 	collect := request("GET", "/checksum?collect=1", "")
