@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"slices"
 )
 
 // SampleHeader is set to "1" on the manifest's sample request when forktree
@@ -89,6 +90,15 @@ func (b *Builder) Fields() int { return b.fields }
 func (b *Builder) End(body []byte) []byte {
 	binary.LittleEndian.PutUint32(b.encoded[b.countAt:], uint32(b.fields))
 	return appendString(b.encoded, body)
+}
+
+// EndBlank is End for a body that the caller will read into place.
+func (b *Builder) EndBlank(size int) (encoded, body []byte) {
+	encoded = b.End(nil)
+	at := len(encoded)
+	binary.LittleEndian.PutUint32(encoded[at-4:], uint32(size))
+	encoded = slices.Grow(encoded, size)[:at+size]
+	return encoded, encoded[at:]
 }
 
 // ParseRequest decodes a request. Its Body points into b; its strings do not.

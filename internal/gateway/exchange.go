@@ -22,8 +22,9 @@ import (
 
 const (
 	maxHeaderBytes = 32 << 10
-	// Buffers that have grown beyond keptBuffer are left to the collector.
-	newBuffer, keptBuffer = 4 << 10, 64 << 10
+	// An exchange does not keep a buffer that has grown beyond keptBuffer. Up to
+	// keptLargeBuffer, a request's is kept for the next large request.
+	newBuffer, keptBuffer, keptLargeBuffer = 4 << 10, 64 << 10, 2 << 20
 )
 
 // An Exchange is a client's request, and the means to answer it.
@@ -58,8 +59,24 @@ func newExchange(conn net.Conn, draining *atomic.Bool) *Exchange {
 
 func (x *Exchange) release() {
 	x.request.ReleaseBody(keptBuffer)
-	if max(cap(x.encoded), cap(x.out)) <= keptBuffer {
+	if buffer := x.encoded; cap(buffer) > keptBuffer {
+		if x.encoded = nil; cap(buffer) <= keptLargeBuffer {
+			largeBuffers.Put(&buffer)
+		}
+	}
+	if cap(x.out) <= keptBuffer {
 		exchanges.Put(x)
+	}
+}
+
+// largeBuffers spares the heap the requests that an overloaded node refuses.
+var largeBuffers sync.Pool // of *[]byte
+
+func (x *Exchange) borrowLargeBuffer() {
+	if cap(x.encoded) <= keptBuffer {
+		if buffer, ok := largeBuffers.Get().(*[]byte); ok {
+			x.encoded = *buffer
+		}
 	}
 }
 
@@ -119,22 +136,40 @@ func (x *Exchange) readBody(limit int64) ([]byte, *problem) {
 	if !x.bodyUnread {
 		return nil, nil
 	}
+	x.inviteBody()
+	const parseForms = false
+	err := x.request.ContinueReadBody(x.in, int(max(limit, 1)), parseForms) // 0 would mean no limit
+	if trouble := x.endBody(err); trouble != nil {
+		return nil, trouble
+	}
+	return x.request.Body(), nil
+}
+
+// readBodyInto reads a body of a known size, without a copy in the parser.
+func (x *Exchange) readBodyInto(body []byte) *problem {
+	x.inviteBody()
+	_, err := io.ReadFull(x.in, body)
+	return x.endBody(err)
+}
+
+func (x *Exchange) inviteBody() {
 	if x.request.MayContinue() {
 		x.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
 		io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
 	}
-	const parseForms = false
-	err := x.request.ContinueReadBody(x.in, int(max(limit, 1)), parseForms) // 0 would mean no limit
+}
+
+func (x *Exchange) endBody(err error) *problem {
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, tooSlow
+		return tooSlow
 	case errors.Is(err, fasthttp.ErrBodyTooLarge):
-		return nil, tooLarge
+		return tooLarge
 	case err != nil:
-		return nil, malformed
+		return malformed
 	}
 	x.bodyUnread = false
-	return x.request.Body(), nil
+	return nil
 }
 
 // answer sends the response, with the platform's own fields after the others.

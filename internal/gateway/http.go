@@ -121,6 +121,11 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 
 // encode reads the body, and leaves the request in x.encoded.
 func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *problem {
+	size := x.request.Header.ContentLength()
+	large := size > smallBody && int64(size) <= bodyLimit
+	if large {
+		x.borrowLargeBuffer()
+	}
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
 	traced := x.traceparent != ""
 	if traced {
@@ -133,6 +138,11 @@ func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *prob
 	}
 	if b.AddField([]byte(id.Name), []byte(id.Value)); b.Fields() > abi.MaxFields {
 		return tooManyHeaders
+	}
+	if large {
+		var body []byte
+		x.encoded, body = b.EndBlank(size)
+		return x.readBodyInto(body)
 	}
 	body, trouble := x.readBody(bodyLimit)
 	x.encoded = b.End(body)

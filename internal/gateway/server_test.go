@@ -151,7 +151,7 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 
 func TestABodyCutShortIsNotServed(t *testing.T) {
 	s := serve(t, echo)
-	for _, raw := range []string{"Content-Length: 2\r\n\r\nx", "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n"} {
+	for _, raw := range []string{"Content-Length: 2\r\n\r\nx", "Content-Length: 500000\r\n\r\nx", "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n"} {
 		c := call(t, s, post+raw)
 		c.CloseWrite()
 		c.expect(t, "POST", 400, "bad_request")
