@@ -29,6 +29,8 @@ instead builds the program with an overlay on `time.Now`, at the price of compil
 | With etcd down, a request for 12 stuck at 7, with 16 usable rights | The site's planner spread it over nodes that had no rights, and counted the site's rights as enough | After 1.2 s it goes to the nodes that have them |
 | A cut-off site refused 23 requests at once, with 5 s to spare (two cores) | Probably the one node with instances had stalled, and the others had nowhere to send them | A node with no instance and no answering peer lets requests wait |
 | One execution more than there were requests (two cores) | The node counted one that never reached its killed instance | It counts only those that may have started |
+| Up to 2.9 images entered a site (two cores) | Children took a stalled parent for frozen, and stayed with another site | They allow it more while their own ticks are late, and go back when it answers ([orphans.md](orphans.md)) |
+| Ready lazy clones held requests for 8-10 s, with `--mode lazy` and holders at 70 Mbit/s | The expected wait for pages was learnt only from requests that had ended | The link's fault time sets a floor, at 32 faults a request. A clone gets nothing while that is over the deadline |
 
 The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recovery.md).
 
@@ -39,15 +41,25 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
   request, which hid the planner's bug above.
 - At rest, rights gather on the nodes that hold the image. A site can be left with none, and then runs nothing while
   etcd is down.
-- When nodes are starved of processor time, children take their parents for frozen or crawling and turn to other sites.
-  With twelve nodes on two cores that other work also used, 1.15 to 2.9 images entered a site in five runs, and four
-  of those broke the 1.25 that `TestImageEntersASiteOnce` allows. Excusing a stripe for each such move made the test
-  pass at 2.9, and so was taken back. A child should prefer its own site when it leaves a parent.
+- `TestImageEntersASiteOnce`, which allows 1.25 images, still fails at times on starved cores. With twelve nodes and four
+  busy loops on two cores, three runs before the fix gave 1.5, 2.7 and 2.9. After it six of nine gave 1.01 or less, and
+  the others 1.4, 1.6 and 2.0. In the first two, children left the importing node as frozen; a stall over 300 ms cannot
+  be told from a freeze in time. In the third, two nodes were told to import a second apart, probably by a planner that
+  had given the first up for dead. Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
+- The overload test failed once on a very busy machine, with 88% of capacity and 150 MB more memory. Its log shows
+  planners falling silent then, and stopping the nodes for 1.2 s gives 84% to 86%. **The memory is not explained:** stops,
+  stutters and starvation added 31 MB at most. The search did find each large body allocated twice, even when refused.
+  It is now read once, into a buffer that is used again. With four nodes and 24 busy loops on one core, two runs each
+  gave 90% and 92% before, and 95% and 96% after.
+- One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. The
+  children kept changing parents, and often drew on the slow holder all at once.
 
 **Tests that were wrong.** The full-disk test demanded 12 instances whatever was changing hands; it now demands every
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
 the killed parent was running itself. A review found the last two weaker after their repair, so the etcd test also
 demands its six instances of the fleet as a whole, and the rescue test an answer for every request that a child ran.
+Both tests of the 208 clones relied on slow clones being given requests that they could not answer in time. To keep
+requests inside those clones, their parent now runs none itself, and the deadline is 30 s instead of 5 s.
 
 ## Results
 
@@ -63,7 +75,7 @@ The soak has found no bug so far. These runs came before the last three fixes.
   answered rightly. With none all were killed, and all 105 requests got `instance_failed`.
 - etcd stopped for 60 s (`go test ./test/faults -run Etcd -etcd-outage 60s`): none of the spike's 24,963 requests was lost.
   The deadline there is 5 s, so this says nothing of latency.
-- Three times the load: good answers at 98% to 100% of capacity in four runs. A fifth, on a very busy machine, failed
-  with 88% and 150 MB more memory; the cause is not known. The quota is 8 and a request takes 200 ms, so
+- Three times the load: good answers at 98% to 100% of capacity in four runs. A fifth failed, as told above.
+  The quota is 8 and a request takes 200 ms, so
   this tests admission, not a node that is out of processor time.
 - By the kernel's count, 1.003 and 1.004 images entered a site for its four nodes, when the machine was not starved.

@@ -16,6 +16,11 @@ are in `internal/plan/source`, whose `testdata` shows each of them as a timeline
 | no source left | searches: asks the holders what they have, 4 at a time and widening to 256 |
 | nothing gained for 3 s, and a whole search found nothing | loses the image, which kills its clones |
 
+A parent in the child's own site is worth more, since any other brings the stripe over the site's link again (scenario
+`home`). A child that leaves one dials it again at once, and goes back if it answers within 2 s. A child whose own ticks
+run late allows it 16 times that delay, up to 2 s, and so misses the freeze target while it is starved itself. And if
+the parent is slow only because it is waiting too, it gets 3.2 s. The effect is in [faults.md](faults.md).
+
 A search attaches only to a node that has a chunk the child lacks, and prefers one that has them all. So a child cannot
 wait on its own descendant for good, even when a planner's feeds form a cycle (`TestCycleIsBroken`).
 

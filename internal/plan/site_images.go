@@ -253,6 +253,11 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 			}
 			feed.Stripes = append(feed.Stripes, distinct(append(lineage, lastResort...), j.name))
 		}
+		for _, name := range slices.Concat(feed.Stripes...) {
+			if s.fleet.siteOf[name] != s.fleet.siteOf[j.name] && !slices.Contains(feed.Far, name) {
+				feed.Far = append(feed.Far, name)
+			}
+		}
 		feed.Lazy, why.Mode = s.lazyParents(j.surveyed, holders, feed.Stripes[0], links)
 		feed.Eager = s.hold.Mode == "lazy" || s.policy.EagerLazy
 		if s.policy.Amend != nil {

@@ -49,6 +49,7 @@ type Machine struct {
 	// while ticks are overdue: a node that was paused or starved of CPU heard
 	// nothing through its own fault, and must not blame its parents.
 	now, awake, lastTick time.Duration
+	late                 lateness
 
 	stripes []*stripe
 	lazy    lazyLink
@@ -57,6 +58,7 @@ type Machine struct {
 	lastID  ConnID
 
 	suspectUntil map[string]time.Duration
+	fellSilent   map[string]time.Duration // when a node was last given up for frozen or dead
 	strikes      map[string]int
 	bestRate     float64 // chunks a second that any stripe has kept up
 
@@ -80,7 +82,7 @@ type conn struct {
 func New(config Config, now time.Duration) *Machine {
 	m := &Machine{
 		config: config, now: now, lastTick: now,
-		suspectUntil: map[string]time.Duration{}, strikes: map[string]int{},
+		suspectUntil: map[string]time.Duration{}, fellSilent: map[string]time.Duration{}, strikes: map[string]int{},
 	}
 	n := min(max(len(config.Feed.Stripes), 1), MaxStripes)
 	for i := range n {
@@ -132,10 +134,13 @@ func (m *Machine) Missing(now time.Duration, stripe, chunks int) {
 func (m *Machine) Accepted(now time.Duration, id ConnID) {
 	if c := m.hear(now, id); c != nil && !c.accepted && c.role != Probe {
 		c.accepted = true
-		if c.role == Bulk {
-			m.adopt(c)
-		} else {
+		switch {
+		case c.role == Lazy:
 			m.grantLazy(c)
+		case c == c.stripe.home:
+			m.goHome(c.stripe)
+		default:
+			m.adopt(c)
 		}
 		m.advance()
 	}
@@ -165,9 +170,10 @@ func (m *Machine) Failed(now time.Duration, id ConnID, cause Cause) {
 // Tick lets time pass.
 func (m *Machine) Tick(now time.Duration) {
 	m.setClock(now)
+	m.noteLateness()
 	m.lastTick = m.now
 	for _, c := range slices.Clone(m.conns) {
-		if m.awake-c.heard > m.patienceWith(c) {
+		if m.awake-c.heard > m.patienceWith(c)+m.leeway(c) {
 			m.close(c)
 			m.fail(c, Frozen)
 		}
@@ -198,6 +204,13 @@ func (m *Machine) patienceWith(c *conn) time.Duration {
 }
 
 func (m *Machine) fail(c *conn, cause Cause) {
+	if s := c.stripe; s != nil && c == s.home {
+		s.home, s.calledHome = nil, m.awake
+		return
+	}
+	if cause == Frozen || cause == Crashed && c.accepted { // a parent hangs up on a child that stalls
+		m.fellSilent[c.node] = m.awake
+	}
 	if cause == BadChunk {
 		m.strikes[c.node]++
 	}
@@ -219,6 +232,7 @@ func (m *Machine) advance() {
 	}
 	for _, s := range m.stripes {
 		m.advanceStripe(s)
+		m.callHome(s)
 	}
 	if !slices.ContainsFunc(m.stripes, func(s *stripe) bool { return s.missing > 0 }) {
 		m.end(Action{Kind: Done})

@@ -77,7 +77,7 @@ func (m *Machine) judgePace(s *stripe) {
 		return
 	}
 	rate, last := float64(p.chunks)/elapsed.Seconds(), p.lastRate
-	ownFault := time.Duration(2*p.behind)*TickEvery > elapsed
+	ownFault := time.Duration(2*p.behind)*TickEvery > elapsed || m.leeway(s.stream) > paceWindow
 	waiting := p.caughtUp
 	ramping := last > 0 && rate > 1.5*last+rateNoise
 	p.windowBegan, p.lastRate, p.chunks, p.behind, p.caughtUp = m.awake, rate, 0, 0, false
@@ -94,6 +94,9 @@ func (m *Machine) judgePace(s *stripe) {
 		limit := slowWindows
 		if waiting {
 			limit = slowWindowsWaiting
+		}
+		if waiting && m.near(s, s.parent) {
+			limit *= nearFactor
 		}
 		if p.slow++; p.slow >= limit<<(2*p.backoff) {
 			m.beginTrial(s, rate)

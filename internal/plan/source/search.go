@@ -92,7 +92,7 @@ func (m *Machine) needy(s *stripe) bool {
 	case m.config.Patient:
 		return m.awake-s.fed > hopelessAfter-lostAfter
 	}
-	return m.awake-s.fed > starveAfter
+	return m.awake-s.fed > starveAfter+m.leeway(s.stream)
 }
 
 func (m *Machine) searching(s *stripe) bool {

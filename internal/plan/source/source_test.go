@@ -12,7 +12,7 @@ import (
 
 // TestScenarios runs the scripts in testdata. Pass -rewrite to accept new output.
 //
-//	fetch [chunks=N] [holders=(a,b)] [strangers=N] [lazy=(a,b)] [patient]
+//	fetch [chunks=N] [holders=(a,b)] [strangers=N] [lazy=(a,b)] [far=(a,b)] [patient]
 //	        starts a fetch; each line below lists one stripe's sources.
 //	        Strangers are frozen holders, named after the others.
 //	peer name=(a,b) [state=S] [rate=N] [rtt=MS] [offer=none|some|all] [slots=BOOL] [waits=BOOL] [ramp=BOOL]
@@ -20,6 +20,7 @@ import (
 //	lazy parents=(a,b)   adds a lazy link.
 //	run ms=N [behind]    lets time pass, with the child too busy to read if behind.
 //	pause ms=N           lets time pass with the child stopped.
+//	parents              prints each stripe's parent.
 //	probes               prints how many probes were made.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -46,6 +47,8 @@ func TestScenarios(t *testing.T) {
 				w.now += time.Duration(ms) * time.Millisecond
 				w.machine.Tick(w.now) // the timer may well fire before the sockets are read
 				w.act()
+			case "parents":
+				return strings.Join(w.machine.Parents(), " ")
 			case "probes":
 				return fmt.Sprintf("%d, at most %d at once", w.probes, w.mostOpen)
 			default:
@@ -64,6 +67,7 @@ func scanFetch(t *testing.T, d *datadriven.TestData, w *world) Config {
 	d.MaybeScanArgs(t, "holders", &holders)
 	d.MaybeScanArgs(t, "strangers", &strangers)
 	d.MaybeScanArgs(t, "lazy", &config.Feed.Lazy)
+	d.MaybeScanArgs(t, "far", &config.Feed.Far)
 	for i := range strangers {
 		holders = append(holders, fmt.Sprint("stranger", i))
 		w.peers[holders[len(holders)-1]] = &peer{state: "frozen"}
@@ -126,6 +130,7 @@ func TestEveryFetchEnds(t *testing.T) {
 			w.peers[name] = anyPeer.Draw(t, name)
 		}
 		feed := Feed{Stripes: rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Lazy: some.Draw(t, "lazy")}
+		feed.Far = some.Draw(t, "far")
 		w.start(Config{Self: "self", Feed: feed, Chunks: 2000, Holders: func() []string { return append(names, "healthy") }})
 		for range rapid.IntRange(0, 10).Draw(t, "changes") {
 			w.run(time.Duration(rapid.IntRange(1, 600).Draw(t, "ms")) * time.Millisecond)

@@ -16,6 +16,10 @@ type stripe struct {
 	dials  []*conn // not yet accepted
 	parent string  // of the latest stream
 
+	home       *conn // a call to a near source that fell silent, not yet accepted
+	calledHome time.Duration
+	returns    int
+
 	orphan orphan
 	// leaving is why the dials are to replace a stream that still works.
 	leaving Cause
@@ -53,6 +57,7 @@ func (m *Machine) rescued(o *orphan, c *conn) {
 func (m *Machine) advanceStripe(s *stripe) {
 	if s.missing == 0 {
 		m.closeDials(s)
+		m.hangUpHome(s)
 		if s.stream != nil {
 			m.close(s.stream)
 			s.stream = nil
@@ -77,7 +82,7 @@ func (m *Machine) advanceStripe(s *stripe) {
 // mayDial reports whether the stripe's dials, if any, all seem to hang.
 func (m *Machine) mayDial(s *stripe) bool {
 	for _, c := range s.dials {
-		wait := hedgeAfter
+		wait := hedgeAfter + m.leeway(c)
 		if m.suspect(c.node) { // another connection has found it wanting
 			wait /= 2
 		}
@@ -104,11 +109,14 @@ func (m *Machine) adopt(c *conn) {
 	s.dials = without(s.dials, c)
 	for _, slow := range s.dials {
 		if slow.id < c.id && slow.firstAnswer == 0 { // overtaken, so other stripes need not wait for it
-			m.suspectUntil[slow.node] = m.awake + suspectFor
+			m.suspectUntil[slow.node], m.fellSilent[slow.node] = m.awake+suspectFor, m.awake
 			m.orphaned(&s.orphan, slow, Frozen)
 		}
 	}
 	m.closeDials(s)
+	if m.near(s, c.node) {
+		m.hangUpHome(s)
+	}
 	if old := s.stream; old != nil {
 		m.close(old)
 		m.orphaned(&s.orphan, old, s.leaving)

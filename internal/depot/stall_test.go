@@ -1,0 +1,36 @@
+package depot
+
+import (
+	"testing"
+	"time"
+)
+
+// A modelled latency is a floor, so a busy machine cannot change the outcome.
+func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
+	t.Parallel()
+	needLazy(t)
+	const latency = 20 * time.Millisecond // 8 ms is the most that is worth it
+	f := newFleet(t, "a1", "a2", "a3")
+	hold, let := holdBulk()
+	f.publisher("a1", hold)
+	slow := func(c *Config) { c.LazyLatency = latency }
+	choosy, forced := f.start("a2", patient, slow), f.start("a3", patient, slow)
+	feed := lazily(from("a1"), "a1")
+	forced.fetch(feed)
+	feed.Eager = false
+	img := choosy.fetch(feed)
+
+	eventually(t, "the code", func() bool { return closed(img.CodeReady()) && choosy.status().Lazy && forced.status().Startable })
+	if s := choosy.status(); s.Startable {
+		t.Errorf("a clone could start on a slow link: %+v", s)
+	}
+	if s := forced.status(); s.Stall < 10*latency {
+		t.Errorf("a request is expected to wait only %v for its pages", s.Stall)
+	}
+
+	let()
+	f.awaitRight(img)
+	if s := choosy.status(); !s.Startable || s.Stall != 0 {
+		t.Errorf("once whole: %+v", s)
+	}
+}
