@@ -30,7 +30,6 @@ instead builds the program with an overlay on `time.Now`, at the price of compil
 | A cut-off site refused 23 requests at once, with 5 s to spare (two cores) | Probably the one node with instances had stalled, and the others had nowhere to send them | A node with no instance and no answering peer lets requests wait |
 | One execution more than there were requests (two cores) | The node counted one that never reached its killed instance | It counts only those that may have started |
 | Up to 2.9 images entered a site (two cores) | Children took a stalled parent for frozen, and stayed with another site | They allow it more while their own ticks are late, and go back when it answers ([orphans.md](orphans.md)) |
-| Ready lazy clones held requests for 8-10 s, with `--mode lazy` and holders at 70 Mbit/s | The expected wait for pages was learnt only from requests that had ended | The link's fault time sets a floor, at 32 faults a request. A clone gets nothing while that is over the deadline |
 
 The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recovery.md).
 
@@ -51,6 +50,9 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
   stutters and starvation added 31 MB at most. The search did find each large body allocated twice, even when refused.
   It is now read once, into a buffer that is used again. With four nodes and 24 busy loops on one core, two runs each
   gave 90% and 92% before, and 95% and 96% after.
+- With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
+  504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
+  deadline. The tests were put back, and the change taken out. Without `--mode`, no clone starts on so slow a link.
 - One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. The
   children kept changing parents, and often drew on the slow holder all at once.
 
@@ -58,8 +60,6 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
 the killed parent was running itself. A review found the last two weaker after their repair, so the etcd test also
 demands its six instances of the fleet as a whole, and the rescue test an answer for every request that a child ran.
-Both tests of the 208 clones relied on slow clones being given requests that they could not answer in time. To keep
-requests inside those clones, their parent now runs none itself, and the deadline is 30 s instead of 5 s.
 
 ## Results
 

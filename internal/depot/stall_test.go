@@ -24,13 +24,10 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	if s := choosy.status(); s.Startable {
 		t.Errorf("a clone could start on a slow link: %+v", s)
 	}
-	if s := forced.status(); s.Stall < 10*latency {
-		t.Errorf("a request is expected to wait only %v for its pages", s.Stall)
-	}
 
 	let()
 	f.awaitRight(img)
-	if s := choosy.status(); !s.Startable || s.Stall != 0 {
+	if s := choosy.status(); !s.Startable {
 		t.Errorf("once whole: %+v", s)
 	}
 }

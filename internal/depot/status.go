@@ -2,11 +2,9 @@ package depot
 
 import (
 	"slices"
-	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
-	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -20,7 +18,6 @@ type ImageStatus struct {
 	Have, Total int             // chunks
 	Held        snapshot.Bitmap // which ones
 	Faults      int             // chunks that a clone or a lazy child had to wait for
-	Stall       time.Duration   // see source.Stall
 
 	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough; it stays set
 	Whole       bool
@@ -50,14 +47,8 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
-		var fault time.Duration // the disk's are not timed
-		if e.fetch != nil {
-			fault = e.fetch.FaultTime()
-		}
-		missing := 1 - float64(s.Have)/float64(s.Total)
-		s.Stall = source.Stall(fault, missing)
 		if e.lazy && !e.startable && closed(img.CodeReady()) {
-			e.startable = e.feed.WorthStarting(fault, missing)
+			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total))
 		}
 		s.Startable = s.Whole || e.startable
 		all = append(all, s)

@@ -80,11 +80,6 @@ func (p *Pool) reconcileMix(want int) {
 	if p.source != nil && p.ctx.Err() == nil {
 		p.changeMix(want)
 	}
-	p.serveQueue()
-}
-
-// serveQueue pairs waiting requests with idle instances.
-func (p *Pool) serveQueue() {
 	for p.queue.Len() > 0 && p.ready <= p.purse.Usable() {
 		in := p.takeIdle()
 		if in == nil {
@@ -182,7 +177,7 @@ func (p *Pool) runsOtherThanCanary() bool {
 // takeIdle returns an instance for one request, or nil.
 func (p *Pool) takeIdle() *instance {
 	at := p.nextIdle()
-	if at < 0 || p.stalled() {
+	if at < 0 {
 		return nil
 	}
 	in := p.idle[at]

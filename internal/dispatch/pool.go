@@ -64,8 +64,6 @@ type Source struct {
 	// CopyBytes is how much of the image each instance may come to copy.
 	CopyBytes int64
 	Missing   float64 // the share of it that is not in memory
-	// Stall is the least that a request would wait for that share.
-	Stall time.Duration
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
 	Load func() error
@@ -133,16 +131,9 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
-		p.sizer.Missing, p.sizer.LeastStall = p.source.Missing, p.source.Stall
+		p.sizer.Missing = p.source.Missing
 	}
-	p.serveQueue()
 	p.reconcile()
-}
-
-// stalled says that the instances would keep a request past its deadline,
-// waiting for pages. They get none: in the queue it can still be refused.
-func (p *Pool) stalled() bool {
-	return p.source != nil && p.source.Stall > p.source.Function.Deadline
 }
 
 // Status is a pool's state at one moment.

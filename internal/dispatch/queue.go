@@ -157,7 +157,7 @@ func (p *Pool) release(in *instance) {
 // offer finds work for an instance's free lanes, with mu held.
 func (p *Pool) offer(in *instance) {
 	if in.retired == "" {
-		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split() && !p.stalled(); in.busy++ {
+		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split(); in.busy++ {
 			p.grant(in)
 		}
 		if in.busy == in.lanes {

@@ -178,7 +178,6 @@ func (l *loop) storedSource(f *function) *dispatch.Source {
 
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
 	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
-	from.Stall = status.Stall
 	switch {
 	case status.FromDisk:
 	case status.Lazy:

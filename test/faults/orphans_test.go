@@ -13,7 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -35,16 +34,8 @@ func hatch(t *testing.T) *brood {
 	const nodes = childNodes + 3
 	cluster := fleet(nodes)
 	cluster.Args = []string{fmt.Sprint("--room=", clonesEach)}
-	// A clone with slow faults gets a request only if no quicker instance can take
-	// it, and its deadline allows. So the parent runs none, and the deadline is long.
-	const parent = "s0-n6"
-	cluster.Customize = func(spec *local.NodeSpec) {
-		if spec.Name == parent {
-			spec.Args = []string{"--room=0"}
-		}
-	}
-	b := &brood{parent: parent, Trial: start(t, cluster, trial.Function{
-		Name: checkout, Quota: nodes * clonesEach, HeapMB: 128, Deadline: 30 * time.Second,
+	b := &brood{parent: "s0-n6", Trial: start(t, cluster, trial.Function{
+		Name: checkout, Quota: nodes * clonesEach, HeapMB: 128,
 		// A request may wait long for its pages without its instance being killed for that.
 		Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second },
 	})}

@@ -40,9 +40,6 @@ type Sizer struct {
 	Target    int
 	Automatic bool    // forks for its own queue, beyond Target
 	Missing   float64 // the share of the image that has not arrived
-	// LeastStall is what a request would wait for pages by the link's timing.
-	// Requests that are stuck have not ended, and so have taught nothing.
-	LeastStall time.Duration
 
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
@@ -95,7 +92,7 @@ func (s *Sizer) Service() time.Duration {
 
 // faults is how long the next request is expected to wait for pages.
 func (s *Sizer) faults() time.Duration {
-	return max(s.LeastStall, time.Duration(s.Missing*float64(cmp.Or(s.stall, firstStall))))
+	return time.Duration(s.Missing * float64(cmp.Or(s.stall, firstStall)))
 }
 
 // Speed is what an instance here gets done, as a share of one that has all its pages.

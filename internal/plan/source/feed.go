@@ -29,23 +29,10 @@ type Feed struct {
 // hundreds of milliseconds.
 const maxFaultCost = 8 * time.Millisecond
 
-// touchesPerRequest is how many chunks a request is taken to need.
-const touchesPerRequest = 32
-
-// Stall is the least that a request should be expected to wait for pages, by
-// the link's own timing. It is 0 while faults are quick: requests then end soon
-// enough to be timed themselves, which is more exact.
-func Stall(fault time.Duration, missing float64) time.Duration {
-	if cost := time.Duration(missing * float64(fault)); cost > maxFaultCost {
-		return touchesPerRequest * cost
-	}
-	return 0
-}
-
 // WorthStarting reports whether a lazy clone would answer in time, given what a
 // fault takes and the share of the image that is missing. Where faults queue
 // behind bulk data it would not, and would keep each request that it took from
 // an instance that could.
 func (f Feed) WorthStarting(fault time.Duration, missing float64) bool {
-	return f.Eager || Stall(fault, missing) == 0
+	return f.Eager || time.Duration(missing*float64(fault)) <= maxFaultCost
 }

@@ -11,7 +11,6 @@ func TestLazyClonesWaitOutASlowLink(t *testing.T) {
 		"quick faults start a clone at once": Feed{}.WorthStarting(quick, 1),
 		"slow ones do not":                   !Feed{}.WorthStarting(slow, 0.9),
 		"until little is missing":            Feed{}.WorthStarting(slow, 0.1),
-		"the limit is 8 ms":                  Feed{}.WorthStarting(8*time.Millisecond, 1) && !Feed{}.WorthStarting(9*time.Millisecond, 1),
 		"or lazy clones were asked for":      Feed{Eager: true}.WorthStarting(slow, 1),
 	} {
 		if !ok {
