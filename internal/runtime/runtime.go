@@ -41,7 +41,7 @@ type CloneSpec struct {
 type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
 	// to dst. It gives up after the function's timeout. After any error the
-	// instance is dead or dying, and must not be used again.
+	// instance must not be used again, and is to be killed if it is not dying.
 	Invoke(dst, request []byte) ([]byte, error)
 
 	// Kill ends the process without waiting. It may be called at any time.

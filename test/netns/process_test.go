@@ -20,29 +20,35 @@ func TestServerIsClonedToAnotherHostInBothModes(t *testing.T) {
 	if !testenv.Isolated(t) {
 		return
 	}
-	n := start(t, []int{4}, trial.Function{
-		Name: fn.Name, Quota: fn.Quota, Module: artifact, Unrecorded: true, Adjust: func(to *manifest.Function) { *to = fn },
-	})
-	published := n.Deploy(fn.Name, "s0-n0")
-	others := slices.DeleteFunc(n.Names(), func(node string) bool { return slices.Contains(published.StoredOn, node) })
-	sums := map[string]bool{}
-	for i, mode := range []string{"", "lazy", "full"} {
-		node := append([]string{"s0-n0"}, others...)[i]
-		request := trial.Hold(fn.Name, 1, node)
-		request.Mode = mode
-		clustertest.Eventually(t, func() error {
-			if _, err := n.Client().Scale(t.Context(), request); err != nil {
-				return err
-			}
-			response, sum := clustertest.Get(t, n.Node(node).GatewayURL()+"/function/seats-python/checksum?collect=1")
-			if id := response.Header.Get("Forktree-Instance"); response.StatusCode != 200 || !strings.HasPrefix(id, node) {
-				return fmt.Errorf("%s answered %d: %s", id, response.StatusCode, sum)
-			}
-			sums[string(sum)] = true
-			return nil
+	// Each mode has a function of its own, since a node fetches an image only once.
+	var functions []trial.Function
+	for _, mode := range []string{"full", "lazy"} {
+		functions = append(functions, trial.Function{
+			Name: mode, Quota: fn.Quota, Module: artifact, Unrecorded: true,
+			Adjust: func(to *manifest.Function) { *to = fn; to.Name = mode },
 		})
-		if in := n.Instances(fn.Name, node)[0]; mode != "" && (in.Mode != mode || in.ParentNode == node) {
-			t.Errorf("%s should be a %s fork from another node: %v", node, mode, in)
+	}
+	n := start(t, []int{3}, functions...)
+	sums := map[string]bool{}
+	for _, f := range functions {
+		published := n.Deploy(f.Name, "s0-n0")
+		request := trial.Hold(f.Name, len(n.Nodes), n.Names()...)
+		request.Mode = f.Name
+		n.Scale(request)
+		for _, in := range n.Instances(f.Name) {
+			if !slices.Contains(published.StoredOn, in.Node) && (in.Mode != request.Mode || in.ParentNode == in.Node) {
+				t.Errorf("%s should have a %s fork from another node: %v", in.Node, request.Mode, in)
+			}
+		}
+		for _, node := range n.Nodes {
+			clustertest.Eventually(t, func() error {
+				response, sum := clustertest.Get(t, node.GatewayURL()+"/function/"+f.Name+"/checksum?collect=1")
+				if id := response.Header.Get("Forktree-Instance"); response.StatusCode != 200 || !strings.HasPrefix(id, node.Name) {
+					return fmt.Errorf("%s answered %d: %s", id, response.StatusCode, sum)
+				}
+				sums[string(sum)] = true
+				return nil
+			})
 		}
 	}
 	if len(sums) != 1 {

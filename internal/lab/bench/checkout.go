@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
@@ -12,6 +13,9 @@ import (
 
 // example is the function that every scenario deploys, from the checkout's root.
 const example = "examples/checkout"
+
+// longestWarmup bounds the samples that a server answers before its snapshot.
+const longestWarmup = 6 * time.Second
 
 // exampleFor returns the version of it that runs on a runtime.
 func exampleFor(runtime string) string {
@@ -41,6 +45,7 @@ func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
 	fn.Concurrency = 0 // in a scenario a request holds its instance
+	fn.WarmupRequests = min(fn.WarmupRequests, int(longestWarmup/max(f.Service, 1)))
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
 	// The warm-up's garbage needs room beside the heap, up to all that 32 bits address.
