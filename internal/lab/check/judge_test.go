@@ -63,6 +63,14 @@ func goodRun() *run {
 	return r
 }
 
+// rollBack goes back to "aa" at second 70.
+func (r *run) rollBack(reads ...Read) {
+	r.Deploys = append(r.Deploys, Deploy{"f", 1, "aa", at(70), at(71)})
+	r.Copies[0].Until, r.Copies[1].Until = time.Time{}, time.Time{}
+	r.Reads[2].Snapshot = "aa"
+	r.Reads = append(r.Reads, reads...)
+}
+
 func alive(snapshot string, from, to float64) Process {
 	return Process{"a0", 7, snapshot, at(from - 0.02), at(from), at(to), at(to + 0.02)}
 }
@@ -145,6 +153,11 @@ func TestPublishedTwice(t *testing.T) {
 		}},
 		{"publish forgotten", "no single order", func(r *run) { r.Reads[2].Snapshot = "aa" }},
 		{"node goes back", "the older", func(r *run) { r.Reads = append(r.Reads, Read{"a1", "f", "aa", at(60), at(60), true}) }},
+		{"rollback", "", func(r *run) { r.rollBack(Read{"a1", "f", "aa", at(72), at(72), true}) }},
+		{"node goes back before a rollback", "the older", func(r *run) { r.rollBack(Read{"a1", "f", "aa", at(60), at(60), true}) }},
+		{"node undoes a rollback", "the older", func(r *run) {
+			r.rollBack(Read{"a1", "f", "aa", at(72), at(72), true}, Read{"a1", "f", "bb", at(80), at(80), true})
+		}},
 		{"failed deploy took effect", "", func(r *run) { r.Deploys[1].Snapshot = "" }},
 		{"failed deploy did nothing", "", func(r *run) { r.Deploys = append(r.Deploys, Deploy{"f", 3, "", at(50), at(51)}) }},
 		{"failed deploy explains no step back", "no single order", func(r *run) {

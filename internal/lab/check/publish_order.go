@@ -119,29 +119,46 @@ func readsInOrder(h *History) []Read {
 // judgeCachedReads checks that no node goes back to an older snapshot, as one
 // would that answered from an old disk before catching up.
 func judgeCachedReads(h *History, v *Verdict) {
-	last := map[[2]string]Read{}
+	type view struct {
+		Read
+		since time.Time // what it showed took effect no earlier
+	}
+	last := map[[2]string]view{}
 	for _, r := range readsInOrder(h) {
 		key := [2]string{r.Node, r.Function}
-		if before, seen := last[key]; seen && !before.Ended.After(r.Began) && h.certainlyOlder(r.Snapshot, before.Snapshot) {
+		before := last[key]
+		if before.Ended.After(r.Began) {
+			before = view{} // the two may have happened in either order
+		}
+		since, possible := h.tookEffect(r, before.since)
+		if !possible || r.Snapshot == "" && before.Snapshot != "" {
 			v.add(PublishedTwice, 1, "%s showed snapshot %s of %s at %s, and the older %q at %s",
 				r.Node, short(before.Snapshot), r.Function, clock(before.Ended), short(r.Snapshot), clock(r.Ended))
 		}
-		last[key] = r
+		last[key] = view{r, since}
 	}
 }
 
-// certainlyOlder reports whether every deploy of a returned before any of b began.
-func (h *History) certainlyOlder(a, b string) bool {
-	if a == "" || b == "" {
-		return b != ""
+// tookEffect returns the earliest moment, from floor on, at which the snapshot
+// that a read showed can have become current. A rollback deploys a snapshot once
+// more, and excuses only the reads that end after it began.
+func (h *History) tookEffect(r Read, floor time.Time) (since time.Time, possible bool) {
+	deploys := h.deploysOf(r.Snapshot)
+	if r.Snapshot == "" || len(deploys) == 0 {
+		return floor, true // judged elsewhere
 	}
-	deploysA, deploysB := h.deploysOf(a), h.deploysOf(b)
-	for _, da := range deploysA {
-		if da.Snapshot == "" || slices.ContainsFunc(deploysB, func(db Deploy) bool { return !da.Ended.Before(db.Began) }) {
-			return false
+	slices.SortFunc(deploys, func(a, b Deploy) int { return a.Began.Compare(b.Began) })
+	for i, d := range deploys {
+		superseded := d.Snapshot != "" && d.Ended.Before(floor)
+		if superseded || i > 0 && d.Began.After(r.Ended) {
+			continue
 		}
+		if d.Began.After(floor) {
+			return d.Began, true
+		}
+		return floor, true
 	}
-	return len(deploysA) > 0 && len(deploysB) > 0
+	return time.Time{}, false
 }
 
 // describeOps tells the history, leaving out reads that repeat the one before.
