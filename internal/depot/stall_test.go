@@ -1,8 +1,11 @@
 package depot
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/image/imagetest"
 )
 
 // A modelled latency is a floor, so a busy machine cannot change the outcome.
@@ -29,5 +32,27 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	f.awaitRight(img)
 	if s := choosy.status(); !s.Startable {
 		t.Errorf("once whole: %+v", s)
+	}
+}
+
+// With one chunk missing, even a fault that takes seconds is worth the wait.
+func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
+	t.Parallel()
+	needLazy(t)
+	f := newFleet(t, "a1", "a2")
+	hold, _ := holdBulk()
+	f.publisher("a1", hold)
+	child := f.start("a2", patient)
+	feed := lazily(from("a1"), "a1")
+	feed.Eager = false
+	img := child.fetch(feed)
+
+	eventually(t, "the code", func() bool { return closed(img.CodeReady()) && child.status().Lazy })
+	whole := imagetest.New(t, f.contents)
+	for i := range f.manifest.Chunks() - 1 {
+		check(t, whole.WithChunk(i, func(seal, payload []byte) error { return img.Put(slices.Concat(seal, payload)) }))
+	}
+	if s := child.status(); !s.Startable || s.Whole {
+		t.Errorf("want a lazy start, got %+v", s)
 	}
 }
