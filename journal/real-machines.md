@@ -1,0 +1,72 @@
+# What real machines broke
+
+The figures and the hardware are in [docs/performance-fleet.md](../docs/performance-fleet.md). This is what went wrong at each
+size, in order.
+
+## How a run is started
+
+Every machine runs one command that starts its own node, load and checker, and none takes orders from another. They need a
+common start time, and set-up takes 20 to 50 s, depending on the fleet and the policy. A time given in advance would waste paid
+minutes or come too soon, so the conductor records it in the catalog, as the deadline of a scale request. A summary came to 13 KB at most.
+
+A generator sends to the node on its own machine. Spreading it over the site would have put every request through the tunnel,
+which real buyers' requests would not cost the node.
+
+## 300 nodes on one machine
+
+Nothing broke.
+
+## 16 machines
+
+**Lazy clones did almost no work.** Eight of them on a node ran 0 to 100 requests/s until the image was 85% there, where eight whole
+ones run 2,450. The simulator had a fault wait 1.3 ms behind bulk data; here the last faults of a fetch took 2 to 133 ms. A
+request that reached a lazy clone stayed there, so an estimate that learned from finished requests learned nothing. Now the lazy link
+times its own answers, beginning with the code, and no clone starts while a fault's time multiplied by the missing share is over 8 ms.
+`--mode lazy` overrides that.
+
+**A wrong conclusion.** One run with `full-only` lost 0.19% against 2.8%, and we blamed lazy clones for the whole loss. With the new
+rule the loss was 4.2%. Then the very binary that had lost 0.19% lost 3.9%. So the rule has not been shown to save checkouts; it
+stays for the per-node figures above. What held in every run is that a two-core holder falls to between 250 and 1,700 requests/s
+when it starts to feed children. The 100-machine fleet gave those nodes four cores.
+
+**The checker trusted clocks, twice.** It dated a stored copy by the file's change time, so a holder whose clock had been set an
+hour ahead seemed to store its copy after the deploy returned: 3 false violations. It now goes by the file's age on the monotonic
+clock. Then 99 connections seemed to break up to 13 ms before their node was killed, as the generator was on another machine.
+Measured afterwards, clocks were up to 49 ms apart. Allowing slack would have excused real faults too, so each machine measures its
+offset instead. Both tests were then repeated with the same faults and seeds, and showed no violation.
+
+**A deploy hung** in its warm-up for 112 s after the whole fleet had lost power, and seven more queued behind it. The same symptom
+turned up on one machine, where the cause was a lost wake-up when a large frame filled the worker's socket (b53b049). We did not repeat
+the power test after that fix.
+
+## 100 machines
+
+**Forwarding collapsed, and stayed so.** The first on-sale lost 38.7%, and was still refusing a tenth of the load with 99 images
+whole. Nodes with eight instances forwarded all their own requests while they ran other nodes'. Once every node has a queue, the
+best of several stale quotes always looks shorter than one's own. A hop cost about 0.4 ms of CPU in the tunnel alone, which kept the
+queues standing. At 16 machines there had been CPU to spare.
+
+A router now measures how much later than quoted its forwarded requests come back, and charges a hop twice that (`route/toll.go`).
+
+**Holders spent their CPU refusing.** In the burst, 98 nodes forwarded 30,000 requests/s to the two with instances, which ran 130 to
+900 of their possible 4,900. A router now keeps a small window towards a node that has refused (`route/window.go`).
+
+| One run each, both changes together | Before | After |
+|---|---|---|
+| On-sale, lost | 38.7% | 19.7% |
+| Forwards a second at the steady peak of 112,500 | 125,000 | 47,000 |
+| `cold`, lost | 40.1% | 19.8% |
+| Burst, forwards a second while images move | 24,000 to 39,000 | 1,400 to 36,000 |
+| Burst, capacity | 8.4 s | 8.5 s |
+
+The window did not shorten the burst, which the links bound. In the simulator at its default costs, the two changes moved
+`burst-100` from 3.7% to 3.9% lost.
+
+## Still open
+
+- **Slow links defeat forking on demand.** With a floor of 5.1 s, images must be placed ahead: `staged` lost 2.9%.
+- **Rights do not follow a site's own demand when the quota is spent.** The busiest site had room for 160 instances, kept about 106
+  rights, and exported half its load to the end. The sites that took that load count it as their demand, which we think is why.
+- **Busy parents look dead.** The on-sale had 47 changes of parent for "frozen" and 113 for "crawling", with no fault. All were rescued, but
+  in the burst up to 2.1 images entered one site.
+- **800 machines** could not be had. Joining, etcd and the lead planner are untested on real machines beyond 100.
