@@ -39,6 +39,24 @@ got its name does not count.
 Each attempt is checked alone and then only summed. Ids go to a temporary file in 256 buckets, and repeats are found one
 bucket at a time. Five million attempts took 5.7 s and 45 MB of heap.
 
+## Two checks from outside
+
+The checker shares its authors' blind spots, so a second recorder was written from the documents. It drives nine nodes
+through the command line and HTTP, and has its own oracle, its own count of processes, and a guest that reports each of
+its runs to a witness. It shares only the link model, whose count of lazy links it trusts. It is not in this repository.
+
+| Check | Requests | Faults | Promises broken |
+|---|---|---|---|
+| First: kills, spoilt disks, freezes, cuts and slow links, during deploys, rollbacks and scale-outs | 760,350 | 236 | 0 |
+| Second, on later code: the same, with 75 drains, and two runs of four on the process runtime | 854,997 | 360 | 0 |
+
+The first found request smuggling: the gateway ran a second request hidden behind `Transfer-Encoding: identity`, or behind
+headers that ended in a bare LF. Commit b8f7bb3 fixed both.
+
+In the second, a drain excused nothing, and while drains were the only fault all 29,033 requests got a 200. It also
+found a gap in this checker: a rollback, recorded as one more deploy, excused a node for going back at any time in the
+run. It now excuses only later reads. Neither check covered loss of power, clock jumps or partitions in the kernel.
+
 ## What it cannot see
 
 - An excess over the quota that lasts less than two scans, or a process that lives for less than one, may be missed.
