@@ -28,5 +28,9 @@ come back, and a node that refuses is offered less (see real-machines.md). In th
 busiest site's exports, and the p99 of a 400-node on-sale rose from 24 ms to 115 ms. Exports that the lead has found
 room for are now exempt.
 
+**When the lead dies on the ramp** its last weights stay in force. On one seed of `faults-800` two leads and the busiest
+site's planner died in a row; for 1.3 s that site sent its excess to places that had filled up, and 0.85% was lost. A
+request whose weighted draws find only long waits now tries the listed sites evenly, which brought that seed to 0.11%.
+
 **Left alone:** at a full quota, rights stay with the sites that took the spill, so the busiest site goes on exporting
 load that it has room for.

@@ -94,5 +94,8 @@ outage and 445 a lost image. Two failed. What the schedules have found:
   rights, so one that was asked for more never got its neighbour's spare (`testdata/failed`).
 - **Mended:** in one of the 10,000 a planner that had been frozen called a scale-out ready, on reports that had waited
   2.5 s to be read. After a long stall it now withholds results until such reports have expired (`testdata/failed`).
+- **Mended:** in a later 10,000, one site never took a new snapshot. Its planner held copies back while requests were
+  slower than before images moved, and the lead said that images were moving until that site had its copy
+  (`testdata/failed`). All 10,000 pass since.
 - **Mended:** one of the 10,000 went on losing 2%, after a holder died for good with 10 of 17 rights. Rights fill a
   holder's room so that it can fork at once; now it gets at most a quarter of the quota unasked (`testdata/failed`).

@@ -173,15 +173,15 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 		if r.table.Planned {
 			waived = r.toll.at(now)
 		}
-		consider(r.drawSite(), -waived)
-		consider(r.drawSite(), -waived)
+		consider(r.drawSite(byWeight), -waived)
+		consider(r.drawSite(byWeight), -waived)
 	}
 	if q.Origin != SameSite && (!export || bestCost > patience/2) {
 		consider(r.drawPeer(), 0)
 		consider(r.drawPeer(), 0)
 	}
 	for tries := 0; q.Origin == Client && tries < 3 && bestCost > maxPatience; tries++ {
-		c := r.drawSite()
+		c := r.drawSite(evenly) // the weights may be those of a lead that has died
 		consider(c, c.RoundTrip)
 		consider(r.drawPeer(), 0)
 	}
@@ -249,9 +249,12 @@ func (r *Router) drawPeer() Choice {
 	return Choice{}
 }
 
-func (r *Router) drawSite() Choice {
+func byWeight(s Site) float64 { return s.Weight }
+func evenly(Site) float64     { return 1 }
+
+func (r *Router) drawSite(weight func(Site) float64) Choice {
 	sites := r.table.Sites
-	first := draw(r.random, sites, func(s Site) float64 { return s.Weight })
+	first := draw(r.random, sites, weight)
 	for i := range sites {
 		site := sites[(first+i)%len(sites)]
 		// Looking past its own entrances finds the ones it used before the list grew.
