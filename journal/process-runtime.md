@@ -57,6 +57,7 @@ between the runs too.
 | again; the generator fell 35 ms behind | 40.6% | 52 | 76 | 165 |
 | again | 65.7% | 51 | 51 | 204 |
 | again | 25.1% | 42 | 97 | 151 |
+| **on a quiet machine, commit 58612c2** | **0.022%** | 68 | 90 | 8 |
 
 `orphans-16`, with the fourth row's build, kept every promise: 6 orphans, all rescued, and 18.7% lost.
 
@@ -73,11 +74,12 @@ V8 scatters its heap over 2,500 mappings. Preloading a few lines that drop its a
 tables from 20 MB to 1.5 MB, and its first 300 requests from 7.9-9.0 ms each to 6.0 (3.8 ms later on). A clone then has
 20 MB of its own after 900 requests.
 
-**What is left is the processor.** In the best run nodes and instances took 164 core-seconds, about 1.1 ms a request,
+**What is left is the processor.** In the 3.0% run nodes and instances took 164 core-seconds, about 1.1 ms a request,
 of which Node.js took 0.75. Loss rose with the other work, which shows how little is to spare. A clone also takes
-80-130 ms to start, and about 1 s when dozens do, against 4-11 ms for WebAssembly. The best run is flattered, too: its
+80-130 ms to start, and about 1 s when dozens do, against 4-11 ms for WebAssembly. That run is flattered, too: its
 first clones were slow, so the planner had 45 instances and 9 images up before the spike. It overshot so in three
-of the last four runs, once to 83 instances for 800 requests a second. No run had the machine to itself.
+of the last four runs, once to 83 instances for 800 requests a second. Only the last run had the machine
+to itself. It began the spike with 4 images and 9 instances, and cost 1.61.
 
 A wrong guess: V8's compiler took 11% of the machine during the spike, so more warming should help. A clone's first
 2,400 requests took 1.03 s of CPU after 2,000 samples, 1.02 s after 20,000, 1.02 s with `--no-opt` and 0.93 s with a
