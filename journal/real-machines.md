@@ -36,8 +36,8 @@ Measured afterwards, clocks were up to 49 ms apart. Allowing slack would have ex
 offset instead. Both tests were then repeated with the same faults and seeds, and showed no violation.
 
 **A deploy hung** in its warm-up for 112 s after the whole fleet had lost power, and seven more queued behind it. The same symptom
-turned up on one machine, where the cause was a lost wake-up when a large frame filled the worker's socket (b53b049). We did not repeat
-the power test after that fix.
+turned up on one machine, where the cause was a lost wake-up when a large frame filled the worker's socket (b53b049). After that fix the
+power test ran without a hang; so had its first run, so one run proves little.
 
 ## 100 machines
 
