@@ -53,6 +53,8 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 - With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
   deadline. The tests were put back, and the change taken out. Without `--mode`, no clone starts on so slow a link.
+- If a quota is lowered below what unreachable nodes hold, the reachable ones give up all their rights, and the function
+  is down until the others return or are removed.
 - One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. The
   children kept changing parents, and often drew on the slow holder all at once.
 
@@ -60,8 +62,14 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
 the killed parent was running itself. A review found the last two weaker after their repair, so the etcd test also
 demands its six instances of the fleet as a whole, and the rescue test an answer for every request that a child ran.
+The lowered-quota test froze a node and demanded that the deploy finish meanwhile. Once that node held 5 rights against a
+new quota of 4, which nobody may take from it, and the deploy rightly said so. The test now gives it two beforehand.
 
 ## Results
+
+The full soak, `forktree soak --seed 1 --for 30m` at commit 164a8f9 on a busy 32-core machine: 5,444,087 requests, 688
+faults and 120 scale requests, with no violation. 113 of its 120 rounds ended with 99% good answers; the other seven
+were not looked into.
 
 | Soak | Requests | Faults | Rounds that ended 99% good | Violations |
 |---|---|---|---|---|

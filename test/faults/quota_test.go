@@ -151,8 +151,16 @@ func TestLoweredQuotaIsReachedAndKept(t *testing.T) {
 		Adjust: func(fn *manifest.Function) { fn.Quota = quota },
 	})
 	tr.Deploy(checkout)
+	// Left to the planners, the sleeper may have no rights, which tests nothing,
+	// or the whole new quota, which nobody may take from it. This gives it two.
+	tr.Scale(trial.Hold(checkout, before, tr.Names()...))
 	buyers := tr.Offer(checkout, 200)
+	buyers.AwaitGood(20)
+	tr.Scale(trial.Hold(checkout, 0))
 	tr.AwaitInstances(checkout, before)
+	if rights := tr.Status("s0-n2").Functions[checkout].Rights; rights < 1 || rights >= after {
+		t.Fatalf("the sleeper holds %d rights", rights)
+	}
 
 	// A node that sleeps through the change wakes with rights that are now too many.
 	resume := tr.Pause("s0-n2")
