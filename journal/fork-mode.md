@@ -23,6 +23,11 @@ Lazy wins inside a site, and most where the image takes seconds. Full wins betwe
 somewhere else to go: a far fault takes a round trip, so a lazy clone there makes buyers late. On an ordinary ramp with
 fast links the mode does not matter, since the image is whole before it is needed.
 
+**On real processes lazy has not been shown to save a checkout.** With shared cores, `full-only` did as well or better
+(`onsale-16` at ee70142: 0.0006%, 0.32% and 1.0% against 0.81%, 0.89% and 5.8%; `burst-16` at 3b982a2: 11.0% against
+11.1%), and on rented machines the noise was larger than the difference. What it does give is the first answer, three
+times sooner.
+
 ## Wrong guesses
 
 - **"Full when the image is moved ahead of need."** It seemed free, and cheaper in CPU (commit 952da8b). But need arrives

@@ -162,7 +162,7 @@ func TestLoweredQuotaIsReachedAndKept(t *testing.T) {
 		t.Fatalf("the sleeper holds %d rights", rights)
 	}
 
-	// A node that sleeps through the change wakes with rights that are now too many.
+	// A node sleeps through the change, so the others must give up more than their share.
 	resume := tr.Pause("s0-n2")
 	quota = after
 	lowered := tr.Deploy(checkout, "s0-n0")
