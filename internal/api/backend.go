@@ -2,9 +2,9 @@ package api
 
 import (
 	"context"
-	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/dispatch"
 )
 
 // A Backend is the running node, as far as the API needs it beyond the
@@ -29,23 +29,13 @@ type NodeState struct {
 	Planner   string // the node that this one takes for its site's planner
 	Leads     bool   // other sites' planners report to this node
 	Draining  bool
-	Heat      float64 // see heat.Temperature
-	Instances []Instance
+	Heat      float64         // see heat.Temperature
+	Instances []dispatch.Info // processes that count against their quotas
 	Functions map[string]FunctionState
 	// Control-plane messages sent since the node started.
 	ControlMessages, ControlBytes uint64
 	// Memory kept touched for a spike, and what is still to be touched.
 	ReserveBytes, ReserveMissingBytes int64
-}
-
-// An Instance is a process that counts against its function's quota.
-type Instance struct {
-	ID, Function, Snapshot string
-	Mode                   string // local, lazy or full
-	Parent                 string // the node's own name for a local fork
-	PID                    int
-	Ready                  bool
-	Started                time.Time
 }
 
 // FunctionState holds one function's figures on one node. Counters run from

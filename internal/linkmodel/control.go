@@ -53,13 +53,6 @@ func (m *Model) Heal(id PartitionID) {
 	m.fleet.allocated.And(others)
 }
 
-// Reachable reports whether what one node sends gets to another now.
-func (m *Model) Reachable(from, to string) bool {
-	i, knownFrom := m.nodeByName[from]
-	j, knownTo := m.nodeByName[to]
-	return knownFrom && knownTo && !m.cut(i, j)
-}
-
 func (m *Model) cut(from, to int) bool {
 	sender, receiver := m.nodes[from].partitions.Load(), m.nodes[to].partitions.Load()
 	return sender&^receiver&m.fleet.cutOutbound.Load() != 0 || receiver&^sender&m.fleet.cutInbound.Load() != 0

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"os"
 	"sync"
-	"time"
 
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/identity"
@@ -96,11 +95,6 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// Stop ends every node, as Node.Stop does, and keeps their data for the next Up.
-func (c *Cluster) Stop(grace time.Duration) error {
-	return c.each(func(n *Node) error { return n.Stop(grace) })
 }
 
 // Down kills every node, and deletes the cluster with all its data and logs.

@@ -127,9 +127,7 @@ func (n *node) State() api.NodeState {
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 		}
-		for _, info := range f.pool.Instances() {
-			state.Instances = append(state.Instances, api.Instance(info))
-		}
+		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}
 	return state
 }

@@ -73,9 +73,6 @@ func NewAgent(self string, fleet *Fleet, policy Policy, random *rand.Rand) *Agen
 	return a
 }
 
-// SetPolicy replaces the policy.
-func (a *Agent) SetPolicy(policy Policy) { a.policy = policy }
-
 // SetFleet replaces the membership. One that lacks this node is ignored.
 func (a *Agent) SetFleet(fleet *Fleet) {
 	site, ok := fleet.siteOf[a.self]

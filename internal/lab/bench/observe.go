@@ -18,15 +18,7 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 		r.note("%d attempts ended as %s", summary.Errors[cause], cause)
 	}
 	o := r.seen
-	o.InvalidBecause = append(o.InvalidBecause, verdict.Unchecked...)
-	o.Promises = report.Promises{
-		PublishedTwice: verdict.Counts[check.PublishedTwice], OneSnapshot: verdict.Counts[check.OneSnapshot],
-		OneResponse: verdict.Counts[check.OneResponse], ScaleOutEnds: verdict.Counts[check.ScaleOutEnds],
-		Quota: verdict.Counts[check.Quota], LinkSlots: verdict.Counts[check.LinkSlots],
-	}
-	for _, violation := range verdict.Violations {
-		o.Violations = append(o.Violations, violation.String())
-	}
+	verdict.AddTo(&o)
 	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
 	o.Network = r.network(s)
 	o.Network.PeakLinks = verdict.PeakLinks

@@ -231,17 +231,8 @@ func (m *merger) judge(faults []OperatorFault) check.Verdict {
 	}
 	verdict := check.Judge(histories...)
 
-	o := &m.seen
-	o.InvalidBecause = append(o.InvalidBecause, verdict.Unchecked...)
-	o.Promises = report.Promises{
-		PublishedTwice: verdict.Counts[check.PublishedTwice], OneSnapshot: verdict.Counts[check.OneSnapshot],
-		OneResponse: verdict.Counts[check.OneResponse], ScaleOutEnds: verdict.Counts[check.ScaleOutEnds],
-		Quota: verdict.Counts[check.Quota], LinkSlots: verdict.Counts[check.LinkSlots],
-	}
-	for _, violation := range verdict.Violations {
-		o.Violations = append(o.Violations, violation.String())
-	}
-	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
+	verdict.AddTo(&m.seen)
+	m.seen.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
 	return verdict
 }
 
