@@ -130,6 +130,12 @@ func isEtcd(pid int) bool {
 	return strings.HasPrefix(string(commandLine), "forktree-etcd")
 }
 
+// IdleSeconds is how long the cores that this process may use have been idle, together.
+func IdleSeconds() float64 {
+	busy, all := readCores()
+	return float64(all-busy) / ticksPerSecond
+}
+
 func readCores() (busy, all int64) {
 	var allowed unix.CPUSet
 	unix.SchedGetaffinity(0, &allowed)

@@ -63,6 +63,14 @@ func (l Layout) listen(node, port int) string {
 	return ":" + strconv.Itoa(l.Port+port)
 }
 
+// loopback is how a machine reaches one of its own ports without the network.
+func (l Layout) loopback(node, port int) string {
+	if l.onLoopback(node) {
+		return l.addr(node, port)
+	}
+	return "127.0.0.1" + l.listen(node, port)
+}
+
 func (l Layout) controlURL(node int) string {
 	if l.onLoopback(node) {
 		return "http://" + l.addr(node, controlPort)

@@ -3,10 +3,11 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"io"
 	"net"
+	"runtime"
 	"slices"
-	"text/tabwriter"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,20 +19,41 @@ import (
 // A probe's steps follow the wall clock, so that all machines take each
 // together. Each machine then sends and receives at once, as a relay does.
 const (
-	nearAt, farAt, fillAt = time.Second, 5 * time.Second, 9 * time.Second
-	sendFor               = 3 * time.Second
-	pings                 = 9
-	probeFillBytes        = 600 << 20
+	hashAt, hashFor           = 100 * time.Millisecond, 600 * time.Millisecond
+	dialAt                    = 800 * time.Millisecond
+	localCallsAt, siteCallsAt = 1000 * time.Millisecond, 2700 * time.Millisecond
+	callFor                   = 1500 * time.Millisecond
+	streamsAt, streamFor      = 4400 * time.Millisecond, 2000 * time.Millisecond
+	nearAt, nearFor           = 6600 * time.Millisecond, 3000 * time.Millisecond
+	farAt, farFor             = 9900 * time.Millisecond, 1500 * time.Millisecond
+	fillAt                    = 12200 * time.Millisecond
 
+	pings          = 9
+	pathPatience   = 8 * time.Second
+	probeFillBytes = 600 << 20
+
+	// A message's first byte says what to do with it.
 	echo, discard = 'e', 'd'
 )
 
-// A Probe is one machine's measure of its links and its memory.
+// A Probe is one machine's measure of its links, its processor and its memory.
 type Probe struct {
-	Node string `json:"node"`
+	Node  string `json:"node"`
+	Cores int    `json:"cores"`
 	// Near is to the next node of the site, and Far to one of the next site.
 	Near Path `json:"near"`
 	Far  Path `json:"far"`
+	// SiteRTTMS has this machine's share of the other sites, by name.
+	SiteRTTMS map[string]float64 `json:"site_rtt_ms,omitempty"`
+
+	// HashMB is the megabytes a second that each core hashes while all do.
+	HashMB float64 `json:"hash_mb_s"`
+	// LocalCalls go to the machine itself. SiteCalls and Streams go to its
+	// neighbours, as theirs come to it.
+	LocalCalls Calls   `json:"local_calls"`
+	SiteCalls  Calls   `json:"site_calls"`
+	Streams    Streams `json:"streams"`
+
 	// Megabytes a second into memory that was never used, and into it again.
 	FreshFillMB   float64 `json:"fresh_fill_mb_s"`
 	TouchedFillMB float64 `json:"touched_fill_mb_s"`
@@ -53,16 +75,42 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 		return nil, err
 	}
 	defer listener.Close()
-	go serveEach(listener, serveProbe)
+	var received atomic.Int64
+	go serveEach(listener, func(conn net.Conn) { serveProbe(conn, &received) })
+	await := func(step time.Duration) bool { return sleep(ctx, time.Until(start.Add(step))) }
 
 	site := l.site(node)
-	near, far := site[(slices.Index(site, node)+1)%len(site)], (node+len(site))%len(l.Nodes)
-	p := &Probe{Node: l.Nodes[node].Name}
-	sleep(ctx, time.Until(start.Add(nearAt)))
-	p.Near = measurePath(ctx, l.addr(near, probePort))
-	sleep(ctx, time.Until(start.Add(farAt)))
-	p.Far = measurePath(ctx, l.addr(far, probePort))
-	if !sleep(ctx, time.Until(start.Add(fillAt))) {
+	neighbour := func(i int) string {
+		return l.addr(site[(slices.Index(site, node)+1+i%max(1, len(site)-1))%len(site)], probePort)
+	}
+	p := &Probe{Node: l.Nodes[node].Name, Cores: runtime.NumCPU()}
+	await(hashAt)
+	p.HashMB = hashRate(hashFor)
+
+	// A first packet to a stranger may take seconds, so connections are made ahead.
+	await(dialAt)
+	ahead, hangUp := context.WithDeadline(ctx, start.Add(streamsAt+streamFor))
+	defer hangUp()
+	var neighbours []net.Conn
+	var dialling, pinging sync.WaitGroup
+	dialling.Go(func() { neighbours = dialSeveral(ahead, neighbour, start.Add(siteCallsAt)) })
+	pinging.Go(func() { p.SiteRTTMS = pingSites(ahead, l, node) })
+	own := dialSeveral(ahead, func(int) string { return l.loopback(node, probePort) }, start.Add(siteCallsAt))
+
+	await(localCallsAt)
+	p.LocalCalls = measureCalls(own)
+	dialling.Wait()
+	await(siteCallsAt)
+	p.SiteCalls = measureCalls(neighbours)
+	await(streamsAt)
+	p.Streams = measureStreams(ahead, neighbours, &received)
+	pinging.Wait()
+
+	await(nearAt)
+	p.Near = measurePath(ctx, neighbour(0), nearFor)
+	await(farAt)
+	p.Far = measurePath(ctx, l.addr((node+len(site))%len(l.Nodes), probePort), farFor)
+	if !await(fillAt) {
 		return nil, ctx.Err()
 	}
 	if p.FreshFillMB, err = fillRate(); err != nil {
@@ -87,38 +135,83 @@ func serveEach(listener net.Listener, serve func(net.Conn)) {
 	}
 }
 
-// serveProbe echoes until it reads any other byte, and then discards.
-func serveProbe(conn net.Conn) {
+// serveProbe echoes until a message says otherwise, and then discards and counts.
+func serveProbe(conn net.Conn, received *atomic.Int64) {
 	buffer := make([]byte, 256<<10)
-	for {
-		if _, err := conn.Read(buffer[:1]); err != nil || buffer[0] != echo {
-			break
-		}
-		conn.Write(buffer[:1])
+	n, err := conn.Read(buffer)
+	for ; err == nil && buffer[0] == echo; n, err = conn.Read(buffer) {
+		conn.Write(buffer[:n])
 	}
-	for err := error(nil); err == nil; {
-		_, err = conn.Read(buffer)
+	for ; err == nil; n, err = conn.Read(buffer) {
+		received.Add(int64(n))
 	}
 }
 
-func measurePath(ctx context.Context, addr string) Path {
-	ctx, cancel := context.WithTimeout(ctx, 4*sendFor)
+// dialProbe returns a connection that ends with ctx, dropping what is unsent.
+func dialProbe(ctx context.Context, addr string, by time.Time) (net.Conn, error) {
+	dialling, cancel := context.WithDeadline(ctx, by)
 	defer cancel()
-	conn, err := transport.TCP{}.Dial(ctx, addr)
-	if err != nil {
-		return Path{Error: err.Error()}
+	conn, err := transport.TCP{}.Dial(dialling, addr)
+	if err == nil {
+		conn.(*net.TCPConn).SetLinger(0)
+		context.AfterFunc(ctx, func() { conn.Close() })
 	}
-	defer conn.Close()
-	context.AfterFunc(ctx, func() { conn.Close() })
+	return conn, err
+}
 
-	var trips []time.Duration
+// ping returns the quickest of several round trips, in milliseconds.
+func ping(conn net.Conn) (float64, error) {
+	quickest := pathPatience
 	for range pings {
 		began, message := time.Now(), []byte{echo}
 		conn.Write(message)
 		if _, err := conn.Read(message); err != nil {
-			return Path{Error: err.Error()}
+			return 0, err
 		}
-		trips = append(trips, time.Since(began))
+		quickest = min(quickest, time.Since(began))
+	}
+	return quickest.Seconds() * 1000, nil
+}
+
+// pingSites deals the other sites out among the nodes of this one.
+func pingSites(ctx context.Context, l Layout, node int) map[string]float64 {
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	home, trips := l.site(node), map[string]float64{}
+	rank, self := slices.Index(home, node), l.Nodes[node]
+	others := l.Nodes[len(l.Nodes)-1].SiteIndex
+	for first := 0; first < len(l.Nodes); first += len(l.site(first)) {
+		there := l.Nodes[first]
+		turn := (there.SiteIndex - self.SiteIndex + others) % (others + 1)
+		if there.Site == self.Site || turn%len(home) != rank%min(others, len(home)) {
+			continue
+		}
+		all.Go(func() {
+			conn, err := dialProbe(ctx, l.addr(first+rank%len(l.site(first)), probePort), time.Now().Add(pathPatience))
+			if err != nil {
+				return
+			}
+			if trip, err := ping(conn); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				trips[there.Site] = trip
+			}
+		})
+	}
+	all.Wait()
+	return trips
+}
+
+func measurePath(ctx context.Context, addr string, sendFor time.Duration) Path {
+	ctx, cancel := context.WithTimeout(ctx, sendFor+pathPatience)
+	defer cancel()
+	conn, err := dialProbe(ctx, addr, time.Now().Add(pathPatience))
+	if err != nil {
+		return Path{Error: err.Error()}
+	}
+	trip, err := ping(conn)
+	if err != nil {
+		return Path{Error: err.Error()}
 	}
 
 	var meter bench.CPUMeter
@@ -135,7 +228,7 @@ func measurePath(ctx context.Context, addr string) Path {
 	cpu, _ := meter.Read(nil).Since(before)
 	megabytes := float64(sent) / 1e6
 	return Path{
-		RTTMS: slices.Min(trips).Seconds() * 1000, Mbit: 8 * megabytes / time.Since(began).Seconds(),
+		RTTMS: trip, Mbit: 8 * megabytes / time.Since(began).Seconds(),
 		CPUMS: 1000 * (cpu["harness"] + cpu["other"]) / megabytes,
 	}
 }
@@ -154,39 +247,4 @@ func fillRate() (megabytesPerSecond float64, err error) {
 		}
 	}
 	return probeFillBytes / 1e6 / time.Since(began).Seconds(), nil
-}
-
-// WriteFloor tabulates a fleet's probes, and works out its floor for an image:
-// the slower of moving it and of filling memory with it, on the median machine.
-func WriteFloor(out io.Writer, probes []Probe, wireMB, memoryMB float64) error {
-	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(w, "%d machines\tleast\t10%%\tmedian\t90%%\tmost\tfailed\n", len(probes))
-	row := func(name string, figure func(Probe) float64) (median float64) {
-		var values []float64
-		for _, p := range probes {
-			if value := figure(p); value > 0 {
-				values = append(values, value)
-			}
-		}
-		if slices.Sort(values); len(values) == 0 {
-			values = []float64{0}
-		}
-		at := func(percent int) float64 { return values[(len(values)-1)*percent/100] }
-		fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", name, at(0), at(10), at(50), at(90), at(100), len(probes)-len(values))
-		return at(50)
-	}
-	row("round trip in a site, ms", func(p Probe) float64 { return p.Near.RTTMS })
-	row("round trip to the next site, ms", func(p Probe) float64 { return p.Far.RTTMS })
-	mbit := row("one connection in a site, Mbit/s", func(p Probe) float64 { return p.Near.Mbit })
-	row("one connection to the next site, Mbit/s", func(p Probe) float64 { return p.Far.Mbit })
-	row("CPU to relay a megabyte, ms", func(p Probe) float64 { return p.Near.CPUMS })
-	fresh := row("filling fresh memory, MB/s", func(p Probe) float64 { return p.FreshFillMB })
-	touched := row("filling touched memory, MB/s", func(p Probe) float64 { return p.TouchedFillMB })
-	if err := w.Flush(); err != nil {
-		return err
-	}
-	move := 8 * wireMB / mbit
-	_, err := fmt.Fprintf(out, "moving %.0f MB takes %.2f s; filling %.0f MB takes %.2f s fresh and %.2f s touched\nfloor_s=%.2f\n",
-		wireMB, move, memoryMB, memoryMB/fresh, memoryMB/touched, max(move, memoryMB/touched))
-	return err
 }

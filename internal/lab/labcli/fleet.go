@@ -61,7 +61,7 @@ func probeCommand() *cobra.Command {
 	var start int64
 	cmd := &cobra.Command{
 		Use:     "probe SCENARIO.yaml",
-		Short:   "Measure this machine's links and memory, while all others do",
+		Short:   "Measure this machine's links, processor and memory, while all others do",
 		Example: "  forktree fleet probe scenarios/onsale-16.yaml --hosts hosts --host edge1 --start $START",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -277,7 +278,7 @@ func trySeed(t *testing.T, seed uint64, met map[string]bool) {
 	}
 	t.Errorf("seed %d: %s", seed, strings.Join(found, "; "))
 	if *keep != "" {
-		if err := os.WriteFile(filepath.Join(*keep, name), text, 0o644); err != nil {
+		if err := errors.Join(os.MkdirAll(*keep, 0o755), os.WriteFile(filepath.Join(*keep, name), text, 0o644)); err != nil {
 			t.Error(err)
 		}
 	}
