@@ -41,7 +41,7 @@ type Function struct {
 
 const (
 	processScanInterval = 15 * time.Millisecond
-	diskScanInterval    = 50 * time.Millisecond
+	diskScanInterval    = 3 * processScanInterval // so that one wake-up serves both
 )
 
 // A Checker records one machine's share of a run. Its methods are safe for

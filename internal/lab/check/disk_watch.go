@@ -23,10 +23,11 @@ const maxHeldBytes = 4 << 30
 type diskWatch struct {
 	nodes []Node
 
-	mu      sync.Mutex // guards the fields below
-	all     []*storedFile
-	present map[string]*storedFile // by path
-	err     error
+	mu       sync.Mutex // guards the fields below
+	all      []*storedFile
+	present  map[string]*storedFile // by path
+	lastScan moment                 // when it began
+	err      error
 }
 
 type storedFile struct {
@@ -42,6 +43,8 @@ func newDiskWatch(nodes []Node) *diskWatch {
 func (w *diskWatch) scan() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	began := thisMoment()
+	defer func() { w.lastScan = began }()
 	for path, f := range w.present {
 		if info, err := os.Stat(path); err != nil || !unchanged(f.info, info) {
 			f.Until = time.Now()
@@ -83,10 +86,8 @@ func (w *diskWatch) hold(node, id, path string) error {
 		return err
 	}
 	// The change time is that of the rename or the last write, whichever came
-	// later. It dates the copy far better than this scan does. Going by its
-	// age gives the time a monotonic reading, as the checker's others have.
-	now := time.Now()
-	from := now.Add(time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()).Sub(now))
+	// later. It dates the copy far better than this scan does.
+	from := dateBetween(time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()), w.lastScan, thisMoment())
 	f := &storedFile{Copy: Copy{Node: node, Snapshot: id, From: from}, file: file, info: info}
 	w.all, w.present[path] = append(w.all, f), f
 	return nil

@@ -19,14 +19,15 @@ const imageMark = "memfd:forktree:"
 // processWatch follows the processes in the nodes' process groups. One
 // goroutine at a time may use it.
 type processWatch struct {
-	nodes    []Node
-	leaders  map[string]int // each node's latest PID
-	groups   map[int]string // process groups that still have members, and their nodes
-	members  map[int]*member
-	lastScan time.Time // when it began
-	ended    []Process
-	found    Findings
-	err      error // the first that left the watch blind to something
+	nodes     []Node
+	leaders   map[string]int // each node's latest PID
+	groups    map[int]string // process groups that still have members, and their nodes
+	members   map[int]*member
+	newcomers newcomers
+	lastScan  time.Time // when it began
+	ended     []Process
+	found     Findings
+	err       error // the first that left the watch blind to something
 }
 
 // member is a process in a node's group. Snapshot is empty while it is blank.
@@ -54,45 +55,44 @@ func (w *processWatch) scan() {
 }
 
 func (w *processWatch) discover() {
+	newGroup := false
 	for _, n := range w.nodes {
 		if n.PID == nil {
 			continue
 		}
 		if pid := n.PID(); pid > 0 && pid != w.leaders[n.Name] {
-			w.leaders[n.Name], w.groups[pid] = pid, n.Name
+			w.leaders[n.Name], w.groups[pid], newGroup = pid, n.Name, true
+		}
+	}
+	// An empty group's number may go to a stranger.
+	for group := range w.groups {
+		if unix.Kill(-group, 0) == unix.ESRCH {
+			delete(w.groups, group)
 		}
 	}
 	if len(w.groups) == 0 {
 		return
 	}
-	pids, err := listProcesses()
+	pids, err := w.newcomers.since(newGroup)
 	if err != nil {
 		w.blind(err)
 		return
 	}
-	inhabited := map[int]bool{}
 	for _, pid := range pids {
-		group, err := unix.Getpgid(pid)
-		node, ours := w.groups[group]
-		if err != nil || !ours {
+		if w.members[pid] != nil {
 			continue
 		}
-		inhabited[group] = true
-		if pid == group || w.members[pid] != nil {
+		group, err := unix.Getpgid(pid)
+		node, ours := w.groups[group]
+		if err != nil || !ours || pid == group {
 			continue
 		}
 		pidfd, err := unix.PidfdOpen(pid, 0)
-		if err != nil {
+		if err != nil { // a thread has none, and counts as gone
 			w.blind(fmt.Errorf("pidfd_open: %w", err))
 			continue
 		}
 		w.members[pid] = &member{Process: Process{Node: node, PID: pid, After: w.lastScan}, pidfd: pidfd, cpu: -1}
-	}
-	// An empty group's number may go to a stranger.
-	for group := range w.groups {
-		if !inhabited[group] {
-			delete(w.groups, group)
-		}
 	}
 }
 
@@ -170,25 +170,6 @@ func (w *processWatch) finish(h *History) {
 	if w.err != nil {
 		h.Unchecked = append(h.Unchecked, "some instance processes: "+w.err.Error())
 	}
-}
-
-func listProcesses() ([]int, error) {
-	proc, err := os.Open("/proc")
-	if err != nil {
-		return nil, err
-	}
-	defer proc.Close()
-	names, err := proc.Readdirnames(-1)
-	pids := make([]int, 0, len(names))
-	for _, name := range names {
-		if name[0] > '9' {
-			continue
-		}
-		if pid, err := strconv.Atoi(name); err == nil {
-			pids = append(pids, pid)
-		}
-	}
-	return pids, err
 }
 
 // cpuTime reads the clock that clock_getcpuclockid(3) would name.
