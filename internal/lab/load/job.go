@@ -43,6 +43,8 @@ type Job struct {
 	// Enough ends the traffic early when it is closed. Requests that are open
 	// still get their answers and their records. It is for Run alone.
 	Enough <-chan struct{} `json:"-"`
+
+	ownProcess bool // it is run by Main
 }
 
 // Progress is the state of a run, reported four times a second.

@@ -6,12 +6,21 @@ import (
 	"io"
 	"net/netip"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/rawio"
 )
 
 // A poller waits on many non-blocking sockets from one thread.
+//
+// Its frequent calls bypass Go's scheduler, whose monitor thread would otherwise
+// wake for each of them and take a third of the generator's CPU.
 type poller struct {
+	// alone lets it keep its processor while it sleeps, which only a process
+	// with no other work can afford. The runtime's signals still end the sleep.
+	alone  bool
 	fd     int
 	lastID int32
 	events [256]unix.EpollEvent
@@ -37,19 +46,24 @@ func (p *poller) close() { unix.Close(p.fd) }
 // wait sleeps until a socket is ready or the timeout has passed. It uses ppoll
 // because epoll_wait counts in whole milliseconds.
 func (p *poller) wait(timeout time.Duration) {
-	if timeout > 0 {
-		limit := unix.NsecToTimespec(int64(timeout))
-		unix.Ppoll([]unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}, &limit, nil)
+	if timeout <= 0 {
+		return
+	}
+	limit, watched := unix.NsecToTimespec(int64(timeout)), []unix.PollFd{{Fd: int32(p.fd), Events: unix.POLLIN}}
+	if p.alone {
+		unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&watched[0])), 1, uintptr(unsafe.Pointer(&limit)), 0, 0, 0)
+	} else {
+		unix.Ppoll(watched, &limit, nil)
 	}
 }
 
 // ready returns events without waiting, and whether there may be more.
 func (p *poller) ready() (events []unix.EpollEvent, more bool) {
-	n, err := unix.EpollWait(p.fd, p.events[:], 0)
-	if err != nil {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	if errno != 0 {
 		return nil, true
 	}
-	return p.events[:n], n == len(p.events)
+	return p.events[:n], int(n) == len(p.events)
 }
 
 // dial starts a connection, which reports an event once it is open or failed.
@@ -119,7 +133,7 @@ func addrOf(sa unix.Sockaddr) netip.AddrPort {
 
 // write writes what fits. With an error, nothing was written.
 func (s socket) write(data []byte) (int, error) {
-	n, err := unix.SendmsgN(s.fd, data, nil, nil, unix.MSG_NOSIGNAL)
+	n, err := rawio.Send(uintptr(s.fd), data)
 	if err == unix.EAGAIN || err == unix.EINTR {
 		return 0, nil
 	}
@@ -128,7 +142,7 @@ func (s socket) write(data []byte) (int, error) {
 
 // read returns what has arrived, which may be nothing, in buf.
 func (s socket) read(buf []byte) ([]byte, error) {
-	switch n, err := unix.Read(s.fd, buf); {
+	switch n, err := rawio.Receive(uintptr(s.fd), buf, 0); {
 	case err == unix.EAGAIN || err == unix.EINTR:
 		return nil, nil
 	case err != nil:

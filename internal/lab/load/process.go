@@ -44,6 +44,7 @@ func serve(ctx context.Context, in *json.Decoder, out *json.Encoder) (*Summary, 
 	if err := in.Decode(&job); err != nil {
 		return nil, fmt.Errorf("read the job, as JSON, from standard input: %w", err)
 	}
+	job.ownProcess = true
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	start := func() (time.Time, error) {

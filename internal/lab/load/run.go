@@ -151,6 +151,7 @@ func newGenerator(job Job) (*generator, error) {
 	if g.poller, err = newPoller(); err != nil {
 		return nil, err
 	}
+	g.poller.alone = job.ownProcess
 	if g.recorder, err = newRecorder(job.RecordPath); err != nil {
 		g.poller.close()
 		return nil, err
