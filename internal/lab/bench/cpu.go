@@ -44,7 +44,10 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 			fresh[group] = nodeTicks{node: stat.own, instances: stat.reaped}
 		}
 	}
-	entries, _ := os.ReadDir("/proc")
+	var entries []os.DirEntry
+	if len(fresh) > 0 {
+		entries, _ = os.ReadDir("/proc")
+	}
 	for _, entry := range entries {
 		pid, err := strconv.Atoi(entry.Name())
 		if err != nil {

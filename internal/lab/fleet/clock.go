@@ -61,7 +61,8 @@ func (m *machine) readFleetClock(ctx context.Context) {
 		}
 	}
 	if m.summary.ClockS = seconds(m.clock.offset); err != nil {
-		m.note("its record goes by its own clock: %v", err)
+		m.Log.Warn("the fleet's clock could not be read, so the run will be invalid", "err", err)
+		m.summary.ClockError = err.Error()
 	}
 }
 

@@ -68,6 +68,10 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 			all[2].Earlier = []check.History{{Processes: all[2].History.Processes}}
 			return all
 		}},
+		{name: "a clock was not measured", want: "s1-n0 could not read the fleet's clock", change: func(all []Summary) []Summary {
+			all[2].ClockError = "connection refused"
+			return all
+		}},
 		{name: "a broken connection", change: broken, want: "no kill or pause"},
 		{name: "the operator killed that node", change: broken, fault: "kill,s0-n1+s1-n0,0.5,2"},
 		{name: "the operator killed it later", change: broken, fault: "kill,s1-n0,1.5", want: "no kill or pause"},

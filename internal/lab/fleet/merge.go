@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -128,8 +129,8 @@ func (m *merger) tally() (*report.Tally, error) {
 	return tally, nil
 }
 
-// checkCoverage makes the run invalid unless every node was watched once and
-// all of the traffic was offered once.
+// checkCoverage makes the run invalid unless every node was watched once, all
+// of the traffic was offered once, and all records go by one clock.
 func (m *merger) checkCoverage() {
 	watched, offered := map[string]int{}, make([]float64, len(m.scenario.Fleet.Sites))
 	for _, one := range m.summaries {
@@ -141,6 +142,11 @@ func (m *merger) checkCoverage() {
 		}
 	}
 	var gaps []string
+	for _, one := range m.summaries {
+		if one.ClockError != "" {
+			gaps = append(gaps, fmt.Sprintf("%s could not read the fleet's clock: %s", cmp.Or(one.Node, "a machine with no node"), one.ClockError))
+		}
+	}
 	for _, n := range m.scenario.Fleet.Nodes() {
 		if watched[n.Name] != 1 {
 			gaps = append(gaps, fmt.Sprintf("%s has %d summaries", n.Name, watched[n.Name]))

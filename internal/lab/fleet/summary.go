@@ -37,6 +37,8 @@ type Summary struct {
 	Start     time.Time `json:"start"`
 	// ClockS is how far the fleet's clock was ahead of the machine's.
 	ClockS float64 `json:"clock_s"`
+	// ClockError is why that could not be measured. The times here then cannot be compared with others.
+	ClockError string `json:"clock_error,omitempty"`
 
 	Load      *load.Summary   `json:"load,omitempty"`
 	History   check.History   `json:"history"`
