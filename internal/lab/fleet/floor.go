@@ -33,6 +33,7 @@ func WriteFloor(out io.Writer, probes []Probe, wireMB, memoryMB float64) error {
 	row("CPU to relay a megabyte, ms", func(p Probe) float64 { return p.Near.CPUMS })
 	row("eight connections in a site, Mbit/s", func(p Probe) float64 { return p.Streams.Mbit() })
 	row("CPU to relay a megabyte over those, ms", func(p Probe) float64 { return p.Streams.CPUMSPerMB() })
+	row("round trip among those, ms", func(p Probe) float64 { return p.CrowdedCalls.MeanMS })
 	row("CPU for a call within the machine, µs", func(p Probe) float64 { return p.LocalCalls.CPUMicros() })
 	row("CPU for a call within the site, µs", func(p Probe) float64 { return p.SiteCalls.CPUMicros() })
 	row("hashing on each core, MB/s", func(p Probe) float64 { return p.HashMB })

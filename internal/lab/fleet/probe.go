@@ -53,6 +53,8 @@ type Probe struct {
 	LocalCalls Calls   `json:"local_calls"`
 	SiteCalls  Calls   `json:"site_calls"`
 	Streams    Streams `json:"streams"`
+	// CrowdedCalls go to a neighbour, one at a time, among the streams.
+	CrowdedCalls Calls `json:"crowded_calls"`
 
 	// Megabytes a second into memory that was never used, and into it again.
 	FreshFillMB   float64 `json:"fresh_fill_mb_s"`
@@ -91,11 +93,12 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	await(dialAt)
 	ahead, hangUp := context.WithDeadline(ctx, start.Add(streamsAt+streamFor))
 	defer hangUp()
-	var neighbours []net.Conn
+	var neighbours, spare []net.Conn
 	var dialling, pinging sync.WaitGroup
-	dialling.Go(func() { neighbours = dialSeveral(ahead, neighbour, start.Add(siteCallsAt)) })
+	dialling.Go(func() { neighbours = dialSeveral(ahead, connections, neighbour, start.Add(siteCallsAt)) })
+	dialling.Go(func() { spare = dialSeveral(ahead, 1, neighbour, start.Add(siteCallsAt)) })
 	pinging.Go(func() { p.SiteRTTMS = pingSites(ahead, l, node) })
-	own := dialSeveral(ahead, func(int) string { return l.loopback(node, probePort) }, start.Add(siteCallsAt))
+	own := dialSeveral(ahead, connections, func(int) string { return l.loopback(node, probePort) }, start.Add(siteCallsAt))
 
 	await(localCallsAt)
 	p.LocalCalls = measureCalls(own)
@@ -103,6 +106,10 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	await(siteCallsAt)
 	p.SiteCalls = measureCalls(neighbours)
 	await(streamsAt)
+	pinging.Go(func() {
+		await(streamsAt + streamsRamp)
+		p.CrowdedCalls = measureCalls(spare)
+	})
 	p.Streams = measureStreams(ahead, neighbours, &received)
 	pinging.Wait()
 

@@ -95,8 +95,8 @@ func hashRate(spell time.Duration) (megabytesPerCoreSecond float64) {
 }
 
 // dialSeveral leaves out the connections that could not be made in time.
-func dialSeveral(ctx context.Context, addr func(i int) string, by time.Time) []net.Conn {
-	conns := make([]net.Conn, connections)
+func dialSeveral(ctx context.Context, count int, addr func(i int) string, by time.Time) []net.Conn {
+	conns := make([]net.Conn, count)
 	var all sync.WaitGroup
 	for i := range conns {
 		all.Go(func() {
