@@ -43,6 +43,7 @@ type conn struct {
 	flushing bool
 	pinged   bool // and not yet answered
 	lastID   uint64
+	sentID   uint64 // calls up to this one have been written
 	calls    map[uint64]chan []byte
 }
 
@@ -142,20 +143,29 @@ func (c *conn) call(timeout time.Duration, parts [][]byte) ([]byte, error) {
 		return nil, ErrNotSent
 	}
 	c.mesh.wakeWatchdog()
-	if flush {
-		c.flush() // if this blocks, the watchdog ends it
-	}
-	timer := time.NewTimer(timeout)
+	timer := time.AfterFunc(timeout, func() { c.giveUp(id) })
 	defer timer.Stop()
-	select {
-	case reply, ok := <-replies:
-		if ok {
-			return reply, nil
-		}
-	case <-timer.C:
-		c.take(id)
+	if flush {
+		c.flush() // if this blocks, the watchdog or the timer ends it
+	}
+	if reply, ok := <-replies; ok {
+		return reply, nil
 	}
 	return nil, ErrNoReply
+}
+
+// giveUp ends a call whose time is over. If it has not even been written, the
+// link crawls while the peer is still heard, which the watchdog lets by. Only
+// hanging up frees a caller from its write, and drops a backlog that is as late.
+func (c *conn) giveUp(id uint64) {
+	c.mu.Lock()
+	unwritten := id > c.sentID
+	c.mu.Unlock()
+	if unwritten {
+		c.close()
+	} else if replies := c.take(id); replies != nil {
+		close(replies)
+	}
 }
 
 func (c *conn) take(id uint64) chan []byte {
@@ -192,7 +202,7 @@ func (c *conn) sendLater(k kind, id uint64, payload []byte) {
 // goroutine, since the caller has a request of its own to finish.
 func (c *conn) flush() {
 	c.mu.Lock()
-	batch := c.backlog
+	batch, lastID := c.backlog, c.lastID
 	c.backlog, c.spare = c.spare[:0], nil
 	c.mu.Unlock()
 
@@ -203,6 +213,7 @@ func (c *conn) flush() {
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.sentID = lastID
 	if cap(batch) <= keptBuffer {
 		c.spare = batch
 	}

@@ -101,7 +101,8 @@ func (m *Mesh) Send(node string, payload []byte) {
 	m.dial(node, payload)
 }
 
-// Call sends the parts as one payload, and waits for the reply.
+// Call sends the parts as one payload, and waits for the reply. The timeout
+// covers both.
 func (m *Mesh) Call(node string, timeout time.Duration, parts ...[]byte) ([]byte, error) {
 	c := m.conn(node)
 	if c == nil {

@@ -83,6 +83,41 @@ func TestCallsToASilentPeerEnd(t *testing.T) {
 	}
 }
 
+// The watchdog cannot help here, as the peer is heard all the time.
+func TestCallEndsThoughItsWriteCrawls(t *testing.T) {
+	m := connect(t, func(conn net.Conn) {
+		defer conn.Close()
+		for t.Context().Err() == nil {
+			conn.Read(make([]byte, 100))
+			conn.Write(appendFrame(nil, kindPong, 0))
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	for c := m.conn("peer"); c.busy(); { // so that the call makes its own write
+		time.Sleep(time.Millisecond)
+	}
+	ended := make(chan error, 1)
+	go func() {
+		_, err := m.Call("peer", time.Second, make([]byte, 32<<20))
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		if !errors.Is(err, ErrNoReply) {
+			t.Errorf("got %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("a call with a timeout of one second has not ended after thirty")
+	}
+}
+
+// busy is true until the first ping has been answered, and during a write.
+func (c *conn) busy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.flushing || c.roundTrip.Load() == 0
+}
+
 func FuzzFrame(f *testing.F) {
 	f.Add(appendFrame(nil, kindCall, 7, []byte("payload")))
 	f.Fuzz(func(t *testing.T, b []byte) {
