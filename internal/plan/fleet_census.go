@@ -21,6 +21,7 @@ type fleetFunction struct {
 	snapshot    string
 	imports     map[string]*importing // by site
 	rebalanceAt time.Duration
+	stranded    int // rights that no site reported at the last rebalancing
 	floorTotal  int
 	floorMetAt  time.Duration // or when floorTotal was set
 }
@@ -250,9 +251,12 @@ func (c *census) moveRights() {
 		byName[s.name] = s
 	}
 	var leaving []quota.Move
-	if excess := c.fn.Minted - c.fn.Quota; excess > 0 {
-		leaving = []quota.Move{{To: quota.Nobody, Count: min(excess, c.outlook.FleetHeld)}}
+	// Reports lag behind the ledger, so just after a burn too few seem stranded.
+	stranded := max(0, c.fn.Minted-c.outlook.FleetHeld)
+	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 {
+		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
 	}
+	c.stranded = stranded
 	moves := quota.Rebalance(accounts, leaving)
 	for _, move := range moves {
 		recipients := []string{quota.Nobody}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/manifest"
@@ -20,9 +19,6 @@ var ErrOneNode = errors.New("a snapshot is published only once it is stored on t
 // may be called from several goroutines, but not after Deploy has returned.
 type Progress func(step string, done, total int64)
 
-// quotaPatience is the wait for nodes to give up rights above a lowered quota.
-const quotaPatience = 30 * time.Second
-
 // Deploy warms a function here, stores its snapshot here and on a second node,
 // and then publishes it in one transaction. After an error the function is as
 // it was, unless the error says otherwise. percent, if set, is the new
@@ -36,6 +32,9 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	}
 	if len(p.config.Catalog.View().Members) < 2 {
 		return catalog.Function{}, ErrOneNode
+	}
+	if err := p.checkQuota(ctx, fn, progress); err != nil {
+		return catalog.Function{}, err
 	}
 	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
 		return p.config.Runtime.Warm(ctx, fn, artifact, step)
@@ -125,30 +124,4 @@ func (p *Publisher) now(ctx context.Context) (revision int64, err error) {
 		err = fmt.Errorf("nothing was published, because etcd has no quorum; `forktree status` shows which nodes to bring back, and if all are up, see whether the voters' disks are full: %w", err)
 	}
 	return revision, err
-}
-
-// awaitQuota returns once no more rights exist than the function's quota, so
-// that a lowered quota holds from the moment the deploy returns.
-func (p *Publisher) awaitQuota(ctx context.Context, published catalog.Function, progress Progress) (catalog.Function, error) {
-	ctx, cancel := context.WithTimeout(ctx, quotaPatience)
-	defer cancel()
-	name, quota := published.Spec.Name, published.Spec.Quota
-	for excess := int64(published.Minted - quota); published.Minted > quota; {
-		progress(fmt.Sprintf("lowering the quota to %d", quota), excess-int64(published.Minted-quota), excess)
-		view := p.config.Catalog.View()
-		switch now := view.Functions[name]; {
-		case now.Generation > published.Generation:
-			return published, nil // a later deploy has set its own quota
-		case now.Generation == published.Generation && now.Minted < published.Minted:
-			published = now
-			continue
-		}
-		select {
-		case <-view.Stale():
-		case <-ctx.Done():
-			return published, fmt.Errorf("snapshot %s is published, but nodes still hold %d rights against the new quota of %d; "+
-				"`forktree status` shows any that a dead node strands", published.Snapshot.ID().Short(), published.Minted, quota)
-		}
-	}
-	return published, nil
 }

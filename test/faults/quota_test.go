@@ -3,6 +3,7 @@ package faults_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -189,4 +190,79 @@ func TestLoweredQuotaIsReachedAndKept(t *testing.T) {
 	if peak := tr.Verdict().Instances[checkout].Peak(reached, time.Now()); peak > after {
 		t.Errorf("%d instances ran after the quota had come down to %d", peak, after)
 	}
+}
+
+// lowerable returns a cluster under load in which the sleeper holds half of a
+// quota of 12, and a way to set the quota of the next deploy.
+func lowerable(t *testing.T, sleeper string) (tr *trial.Trial, buyers *trial.Load, quota *int) {
+	const before = 12
+	quota = new(before)
+	tr = start(t, fleet(3, 2), trial.Function{Name: checkout, Quota: before, Adjust: func(fn *manifest.Function) { fn.Quota = *quota }})
+	tr.Deploy(checkout, "s0-n0")
+	tr.Scale(trial.Hold(checkout, before, sleeper, "s0-n0"))
+	buyers = tr.Offer(checkout, 40, "s0-n0", "s0-n1")
+	buyers.AwaitGood(20)
+	if rights := tr.Status(sleeper).Functions[checkout].Rights; rights != before/2 {
+		t.Fatalf("the sleeper holds %d rights", rights)
+	}
+	return tr, buyers, quota
+}
+
+func TestQuotaThatAFrozenNodeWouldFillIsRefused(t *testing.T) {
+	const sleeper = "s1-n1"
+	tr, buyers, quota := lowerable(t, sleeper)
+	resume := tr.Pause(sleeper)
+	for _, *quota = range []int{4, 6} {
+		if _, err := tr.TryDeploy(checkout, "s0-n0"); err == nil || !strings.Contains(err.Error(), "nothing was published") || !strings.Contains(err.Error(), sleeper) {
+			t.Fatalf("lowering the quota to %d: %v", *quota, err)
+		}
+		buyers.AwaitGood(40)
+	}
+	if f := published(t, tr); f.Generation != 1 || f.Quota != 12 || f.Minted != 12 {
+		t.Errorf("the function has changed: %v", f)
+	}
+	resume()
+	tr.Deploy(checkout, "s0-n0")
+	buyers.AwaitGood(40)
+}
+
+func published(t *testing.T, tr *trial.Trial) *apiv1.Function {
+	t.Helper()
+	response, err := tr.Node("s0-n0").Client().Functions(t.Context(), &apiv1.FunctionsRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return response.Functions[0]
+}
+
+// The node freezes after the deploy has found it well, and before it publishes.
+func TestFunctionServesOnWhenANodeFreezesWhileItsQuotaIsLowered(t *testing.T) {
+	const sleeper, after = "s1-n1", 4
+	tr, buyers, quota := lowerable(t, sleeper)
+	*quota = after
+	const asking = "asking the nodes that hold rights"
+	var resume func()
+	asked := false
+	_, err := tr.TryDeployWatched(checkout, func(step string) {
+		if step == asking {
+			asked = true
+		} else if asked && resume == nil {
+			resume = tr.Pause(sleeper)
+		}
+	}, "s0-n0")
+	if err == nil || !strings.Contains(err.Error(), "is published, but") {
+		t.Fatalf("the deploy should say that the quota has not come down: %v", err)
+	}
+	buyers.AwaitGood(40)
+	if f := published(t, tr); f.Minted != 6+after {
+		t.Errorf("%d rights exist; the nodes that answer should have come down to %d, beside the sleeper's 6", f.Minted, after)
+	}
+	resume()
+	clustertest.Eventually(t, func() error {
+		if f := published(t, tr); f.Minted != after {
+			return fmt.Errorf("%d rights exist", f.Minted)
+		}
+		return nil
+	})
+	buyers.AwaitGood(40)
 }

@@ -128,18 +128,23 @@ const (
 
 // TryDeploy publishes the function with new data, preferring the named nodes.
 func (tr *Trial) TryDeploy(name string, via ...string) (*apiv1.Function, error) {
-	return tr.deploy(name, nil, via)
+	return tr.deploy(name, nil, nil, via)
+}
+
+// TryDeployWatched is TryDeploy, and calls watch as the node tells of its steps.
+func (tr *Trial) TryDeployWatched(name string, watch func(step string), via ...string) (*apiv1.Function, error) {
+	return tr.deploy(name, nil, func(step string, _, _ int64) { watch(step) }, via)
 }
 
 // DeployShare is Deploy for a revision that gets part of the traffic.
 func (tr *Trial) DeployShare(name string, percent int32, via ...string) *apiv1.Function {
 	tr.t.Helper()
-	published, err := tr.deploy(name, &percent, via)
+	published, err := tr.deploy(name, &percent, nil, via)
 	tr.must(err)
 	return published
 }
 
-func (tr *Trial) deploy(name string, percent *int32, via []string) (*apiv1.Function, error) {
+func (tr *Trial) deploy(name string, percent *int32, progress func(step string, done, total int64), via []string) (*apiv1.Function, error) {
 	f := tr.function(name)
 	tr.mu.Lock()
 	tr.versions[name]++
@@ -162,7 +167,7 @@ func (tr *Trial) deploy(name string, percent *int32, via []string) (*apiv1.Funct
 		module = f.Module
 	}
 	began := time.Now()
-	published, err := tr.Client(via...).DeployShare(tr.t.Context(), fn, module, percent, nil)
+	published, err := tr.Client(via...).DeployShare(tr.t.Context(), fn, module, percent, progress)
 	tr.versionOf.Store(published.GetSnapshot(), version)
 	tr.checker.Deploy(check.Deploy{Function: name, Version: version, Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	return published, err
