@@ -5,9 +5,10 @@ import (
 	"time"
 )
 
-// A stripe that is taken from another site crosses the site's link once more.
-// So a parent in the child's own site gets the benefit of the doubt, and a
-// child that has left one for its silence goes back if it speaks again.
+// A stripe that is taken from another site crosses the site's link once more, and
+// the last fallbacks anywhere are holders that are busy with requests. So a parent
+// in the child's own site gets the benefit of the doubt, and a child that has
+// left any of its sources for its silence goes back if it speaks again.
 const (
 	// A node whose own ticks are late is short of CPU, and in a spike so are its
 	// neighbours. It allows them leewayFactor times its worst delay, and
@@ -39,25 +40,46 @@ func (m *Machine) near(s *stripe, node string) bool {
 	return len(far) > 0 && slices.Contains(s.sources, node) && !slices.Contains(far, node)
 }
 
-// leeway is the extra time that a connection gets. It is 0 on a node that is on time.
+// leeway is the extra time that a connection gets. It is 0 on a node that is on
+// time, and whose parents are. Clones wait for a lazy link, so that gets none.
 func (m *Machine) leeway(c *conn) time.Duration {
-	if c.role != Bulk || !m.near(c.stripe, c.node) {
+	if c.role != Bulk {
+		return 0
+	}
+	return max(m.ownLeeway(c), m.stuttering(""))
+}
+
+func (m *Machine) ownLeeway(c *conn) time.Duration {
+	if !m.near(c.stripe, c.node) {
 		return 0
 	}
 	return min(leewayFactor*m.late.worst, maxSilence)
 }
 
-// callHome dials a near source that has just fallen silent, if the stripe is
-// turning elsewhere. A node that was only stalled answers when it runs again.
+// prefers reports whether a stripe would rather have one of its sources than
+// another node: a near source first, and otherwise the earlier in the feed.
+func (m *Machine) prefers(s *stripe, source, other string) bool {
+	if near := m.near(s, source); near != m.near(s, other) {
+		return near
+	}
+	rank := slices.Index(s.sources, other)
+	return rank < 0 || slices.Index(s.sources, source) < rank
+}
+
+// callHome dials a source that has just fallen silent, if the stripe is turning
+// to a worse one. A node that was only stalled answers when it runs again.
 // There is one call: after a longer freeze the node is too far behind to wait for.
 func (m *Machine) callHome(s *stripe) {
-	away := func(c *conn) bool { return c != nil && !m.near(s, c.node) }
-	leaving := away(s.stream) || s.stream == nil && slices.ContainsFunc(s.dials, away)
-	if s.missing == 0 || s.home != nil || s.returns == maxReturns || !leaving {
+	if s.missing == 0 || s.home != nil || s.returns == maxReturns {
 		return
 	}
 	for _, node := range s.sources {
-		if at := m.fellSilent[node]; at > s.calledHome && m.awake-at < dialTimeout && m.near(s, node) && m.askable(node) {
+		at := m.fellSilent[node]
+		if at <= s.calledHome || m.awake-at >= dialTimeout || !m.askable(node) || node == s.pace.outrun {
+			continue
+		}
+		worse := func(c *conn) bool { return c != nil && m.prefers(s, node, c.node) }
+		if worse(s.stream) || s.stream == nil && slices.ContainsFunc(s.dials, worse) {
 			s.home, s.calledHome = m.open(Bulk, node, s), m.awake
 			return
 		}
@@ -82,6 +104,7 @@ func (m *Machine) goHome(s *stripe) {
 	s.tried = slices.Index(s.sources, c.node) + 1
 	s.returns++
 	s.freezes++ // a false alarm, so the next silence must be longer
+	m.noteGap(c.node, minSilence+m.awake-m.fellSilent[c.node])
 	delete(m.suspectUntil, c.node)
 	m.adopt(c)
 }

@@ -59,6 +59,7 @@ type Machine struct {
 
 	suspectUntil map[string]time.Duration
 	fellSilent   map[string]time.Duration // when a node was last given up for frozen or dead
+	stutters     map[string]stutter
 	strikes      map[string]int
 	bestRate     float64 // chunks a second that any stripe has kept up
 
@@ -83,6 +84,7 @@ func New(config Config, now time.Duration) *Machine {
 	m := &Machine{
 		config: config, now: now, lastTick: now,
 		suspectUntil: map[string]time.Duration{}, fellSilent: map[string]time.Duration{}, strikes: map[string]int{},
+		stutters: map[string]stutter{},
 	}
 	n := min(max(len(config.Feed.Stripes), 1), MaxStripes)
 	for i := range n {
@@ -260,6 +262,9 @@ func (m *Machine) hear(now time.Duration, id ConnID) *conn {
 	m.setClock(now)
 	c := m.find(id)
 	if c != nil {
+		if c.role == Bulk && c.accepted {
+			m.noteGap(c.node, m.awake-c.heard)
+		}
 		c.heard, c.heardAt = m.awake, m.now
 		if c.firstAnswer == 0 {
 			c.firstAnswer = max(m.awake-c.opened, 1)

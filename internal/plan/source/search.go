@@ -10,6 +10,9 @@ const (
 	// looks elsewhere. It is long enough for an ancestor to find a new parent,
 	// so that one death does not scatter a whole subtree.
 	starveAfter = time.Second
+	// A near parent gets longer. If the site's door is starved, so is everyone
+	// behind it, and each that moved would bring the stripe in again.
+	starveNearAfter = 2500 * time.Millisecond
 
 	// A stripe is lost when it has gained nothing for lostAfter and a whole
 	// round has found nothing. Descendants stall at the same moment, so they
@@ -91,8 +94,10 @@ func (m *Machine) needy(s *stripe) bool {
 		return s.tried == len(s.sources)
 	case m.config.Patient:
 		return m.awake-s.fed > hopelessAfter-lostAfter
+	case m.near(s, s.parent):
+		return m.awake-s.fed > max(starveNearAfter, starveAfter+m.ownLeeway(s.stream))
 	}
-	return m.awake-s.fed > starveAfter+m.leeway(s.stream)
+	return m.awake-s.fed > starveAfter
 }
 
 func (m *Machine) searching(s *stripe) bool {

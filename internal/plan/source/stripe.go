@@ -16,7 +16,7 @@ type stripe struct {
 	dials  []*conn // not yet accepted
 	parent string  // of the latest stream
 
-	home       *conn // a call to a near source that fell silent, not yet accepted
+	home       *conn // a call to a source that fell silent, not yet accepted
 	calledHome time.Duration
 	returns    int
 
@@ -114,7 +114,7 @@ func (m *Machine) adopt(c *conn) {
 		}
 	}
 	m.closeDials(s)
-	if m.near(s, c.node) {
+	if s.home != nil && !m.prefers(s, s.home.node, c.node) {
 		m.hangUpHome(s)
 	}
 	if old := s.stream; old != nil {
