@@ -123,6 +123,7 @@ func (v *visit) forward(to route.Choice) {
 	c := d.peers[to.Node].conn
 	v.callee = d.spareVisits.take()
 	*v.callee = visit{buyer: v.buyer, origin: route.SameSite, worst: noRoute, due: v.due - d.now - to.RoundTrip, from: c.other, caller: v}
+	d.fn.step(d.site).forwarded++
 	if to.Remote {
 		v.callee.origin = route.OtherSite
 		d.fn.step(d.site).exported++

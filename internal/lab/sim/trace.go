@@ -14,9 +14,11 @@ import (
 
 // A siteStep is one function in one site during one step of the run.
 type siteStep struct {
-	offered, exported int
-	results           [results]int // of the buyers who were due here and now
-	gauges            [gauges]int  // at the step's end
+	offered   int
+	exported  int          // hops to other sites
+	forwarded int          // hops of any kind
+	results   [results]int // of the buyers who were due here and now
+	gauges    [gauges]int  // at the step's end
 }
 
 const (
@@ -71,14 +73,14 @@ func (w *world) sampleSites() {
 
 // columns are the step's figures in the trace's order.
 func (s *siteStep) columns() []int {
-	return append(append([]int{s.offered, s.exported}, s.gauges[:]...), s.results[:]...)
+	return append(append([]int{s.offered, s.exported, s.forwarded}, s.gauges[:]...), s.results[:]...)
 }
 
 // writeTrace writes a table with a row for each step, function and site, and one
 // for all sites together.
 func (w *world) writeTrace(to io.Writer) error {
 	out := bufio.NewWriter(to)
-	fmt.Fprintf(out, "at_s,function,site,offered,exported,%s,%s\n", strings.Join(gaugeNames[:], ","), strings.Join(resultNames[:], ","))
+	fmt.Fprintf(out, "at_s,function,site,offered,exported,forwarded,%s,%s\n", strings.Join(gaugeNames[:], ","), strings.Join(resultNames[:], ","))
 	for _, f := range w.functions {
 		for i, sites := range f.steps {
 			row := func(site string, columns []int) {
