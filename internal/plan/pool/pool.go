@@ -47,6 +47,10 @@ type Sizer struct {
 	start   time.Duration
 	served  int
 
+	// While instances are starting: since when none has become ready, and how long ago that was.
+	awaiting             bool
+	awaitedSince, waited time.Duration
+
 	kept      int
 	keptUntil time.Duration
 }
@@ -75,6 +79,7 @@ func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 // Started records how long an instance took to become ready, and its sample
 // request to run. A clone that waited for pages says nothing of the next fork.
 func (s *Sizer) Started(took, sample time.Duration, wholeImage bool) {
+	s.awaiting, s.waited = false, 0
 	if wholeImage {
 		s.start += (took - s.start) / 2
 	} else {
@@ -109,9 +114,20 @@ func (s *Sizer) Pace() time.Duration {
 // StartTime is the recent time from deciding on a local fork to its being ready.
 func (s *Sizer) StartTime() time.Duration { return s.start }
 
+// nextStart allows for a fork that is overdue, and so has not been timed yet.
+func (s *Sizer) nextStart() time.Duration { return max(s.start, s.waited) }
+
+func (s *Sizer) timeStarting(now time.Duration, state State) {
+	awaiting := state.Starting > 0 && s.Missing == 0
+	if !awaiting || !s.awaiting {
+		s.awaitedSince = now
+	}
+	s.awaiting, s.waited = awaiting, now-s.awaitedSince
+}
+
 // Capacity is the instances that the node has, or can have before anyone minds.
 func (s *Sizer) Capacity(state State) int {
-	if s.Automatic && s.start < slowStart {
+	if s.Automatic && s.nextStart() < slowStart {
 		return max(state.Ready, state.Limit)
 	}
 	return state.Ready
@@ -119,6 +135,7 @@ func (s *Sizer) Capacity(state State) int {
 
 // Want is how many instances the node should have, starting ones included.
 func (s *Sizer) Want(now time.Duration, state State) int {
+	s.timeStarting(now, state)
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
 		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))
@@ -142,7 +159,7 @@ func (s *Sizer) Wait(state State) time.Duration {
 		wait = work / time.Duration(state.Ready)
 	}
 	if capacity := s.Capacity(state); capacity > state.Ready {
-		wait = min(wait, tolerance+s.start+max(0, work/time.Duration(capacity)-s.Pace()))
+		wait = min(wait, tolerance+s.nextStart()+max(0, work/time.Duration(capacity)-s.Pace()))
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
 	return max(wait, state.Oldest) + s.faults()
