@@ -13,11 +13,16 @@ func (p *Pool) SetRights(parcels []quota.Parcel) {
 	p.reconcile()
 }
 
-// BeginGift sets rights aside. The gift may go to the ledger once Covered.
-func (p *Pool) BeginGift(to map[string]int) (quota.Gift, bool) {
+// BeginGift sets rights aside: unused ones, or with recall any, whose instances
+// then retire. The gift may go to the ledger once Covered.
+func (p *Pool) BeginGift(to map[string]int, recall bool) (quota.Gift, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	gift, ok := p.purse.Give(to, max(len(p.instances), p.sizer.Target))
+	kept := max(len(p.instances), p.sizer.Target)
+	if recall {
+		kept = 0
+	}
+	gift, ok := p.purse.Give(to, kept)
 	p.reconcile()
 	return gift, ok
 }

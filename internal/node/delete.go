@@ -90,7 +90,7 @@ func (l *loop) clearDeleted() {
 		l.dropRetired(f)
 		if status.Rights > 0 && !f.giving {
 			f.giving = true
-			go l.give(f, map[string]int{quota.Nobody: status.Rights})
+			go l.give(f, map[string]int{quota.Nobody: status.Rights}, false)
 		}
 	}
 }

@@ -211,7 +211,7 @@ func (n *node) shed(ctx context.Context) (instances, rights int, heirless bool) 
 		n.loop.do(func() {
 			if len(to) > 0 && !f.giving {
 				f.giving = true
-				go n.loop.give(f, to)
+				go n.loop.give(f, to, false)
 			}
 		})
 	}

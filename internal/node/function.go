@@ -273,7 +273,7 @@ func (l *loop) obey(f *function, order plan.Order) {
 	}
 	if len(order.Give) > 0 && !f.giving {
 		f.giving = true
-		go l.give(f, order.Give)
+		go l.give(f, order.Give, order.Recall)
 	}
 }
 

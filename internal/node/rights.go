@@ -15,14 +15,14 @@ const (
 	giftRetry   = 20 * time.Millisecond
 )
 
-// give moves unused rights to other nodes, in the background of everything else.
-func (l *loop) give(f *function, to map[string]int) {
+// give moves rights to other nodes, in the background of everything else.
+func (l *loop) give(f *function, to map[string]int, recall bool) {
 	// Rights that are set aside stay unusable until the ledger has answered, so
 	// an outage must not find them on their way.
 	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 	defer cancel()
 	if l.catalog.Ping(ctx) == nil {
-		if gift, ok := f.pool.BeginGift(to); ok && !l.commit(f, gift) {
+		if gift, ok := f.pool.BeginGift(to, recall); ok && !l.commit(f, gift) {
 			return
 		}
 	}

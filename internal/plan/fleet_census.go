@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/spill"
@@ -54,7 +53,7 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		l.states[fn.Name] = f
 	}
 	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}
-	weight := 0
+	var service, calmService meanService
 	for i, p := range l.sites {
 		at := slices.IndexFunc(p.report.Functions, func(s SiteSummary) bool { return s.Function == fn.Name })
 		if at < 0 {
@@ -65,14 +64,10 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		c.outlook.FleetReady += s.Ready
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights
-		if s.Service > 0 {
-			c.outlook.Service += s.Service * time.Duration(s.Ready+1)
-			c.calmService += s.CalmService * time.Duration(s.Ready+1)
-			weight += s.Ready + 1
-		}
+		service.add(s.Ready, s.Service)
+		calmService.add(s.Ready, s.CalmService)
 	}
-	c.outlook.Service /= time.Duration(max(weight, 1))
-	c.calmService /= time.Duration(max(weight, 1))
+	c.outlook.Service, c.calmService = service.mean(), calmService.mean()
 	return c
 }
 
@@ -150,10 +145,10 @@ func (c *census) divideFloor(hold Hold) {
 	}
 }
 
-func (c *census) match(load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
+func (c *census) match(level float64, load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
 	sites := make([]spill.Site, len(c.counted))
 	for i, s := range c.counted {
-		sites[i] = spill.Site{Load: load(s), Capacity: utilization * capacity(s)}
+		sites[i] = spill.Site{Load: load(s), Capacity: level * capacity(s)}
 	}
 	return sites, spill.Match(sites, func(from, to int) time.Duration {
 		return c.roundTrips[c.counted[from].index][c.counted[to].index]
@@ -184,7 +179,7 @@ func (c *census) planCapacity() []spill.Flow {
 		func(s *counted) float64 { return float64(min(s.Room, s.Rights)) },
 		func(s *counted) float64 { return float64(s.Room) },
 	} {
-		sites, flows := c.match(func(s *counted) float64 { return scale * soon(s) }, capacity)
+		sites, flows := c.match(utilization, func(s *counted) float64 { return scale * soon(s) }, capacity)
 		for _, flow := range flows {
 			sites[flow.To].Load += flow.Load
 		}
@@ -198,6 +193,24 @@ func (c *census) planCapacity() []spill.Flow {
 	return expected
 }
 
+// spillNow matches the present excess with the present capacity. In a fleet
+// that is nearly full, every site is filled to the same level: those that cope
+// would otherwise export to each other, and leave no room for those that do not.
+func (c *census) spillNow() []spill.Flow {
+	load := func(s *counted) float64 { return s.busy(2*fleetPeriod, c.outlook.Service) }
+	capacity := func(s *counted) float64 { return s.Capacity * relativeSpeed(s.Service, c.outlook.Service) }
+	fleetLoad, fleetCapacity := 0.0, 1e-9
+	for _, s := range c.counted {
+		fleetLoad, fleetCapacity = fleetLoad+load(s), fleetCapacity+capacity(s)
+	}
+	level := min(1, max(utilization, 1.01*fleetLoad/fleetCapacity))
+	for _, s := range c.counted {
+		s.plan.Level = level
+	}
+	_, flows := c.match(level, load, capacity)
+	return flows
+}
+
 // planSpill tells each site where its excess should go now. Sites that it will
 // or may need are listed with next to no weight, so that connections open early.
 func (c *census) planSpill(expected []spill.Flow) {
@@ -209,8 +222,7 @@ func (c *census) planSpill(expected []spill.Flow) {
 			})
 		}
 	}
-	_, flows := c.match(func(s *counted) float64 { return s.busy(2*fleetPeriod, c.outlook.Service) }, func(s *counted) float64 { return s.Capacity })
-	for _, flow := range flows {
+	for _, flow := range c.spillNow() {
 		offer(c.counted[flow.From], c.counted[flow.To], flow.Load)
 	}
 	for _, flow := range expected {
@@ -233,47 +245,5 @@ func (c *census) planSpill(expected []spill.Flow) {
 				}
 			}
 		}
-	}
-}
-
-func (c *census) moveRights() {
-	if c.now < c.rebalanceAt {
-		return
-	}
-	accounts := make([]quota.Account, len(c.counted))
-	byName := make(map[string]*counted, len(c.counted))
-	for i, s := range c.counted {
-		needed := max(s.plan.Outlook.Floor, s.staged)
-		if c.policy.Automatic && (s.Useful > 0 || c.imports[s.name] != nil) {
-			needed = max(needed, s.Want, int(math.Ceil(s.load/utilization)))
-		}
-		accounts[i] = quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Needed: min(needed, s.Room), Useful: s.Useful, Room: s.Room}
-		byName[s.name] = s
-	}
-	var leaving []quota.Move
-	// Reports lag behind the ledger, so just after a burn too few seem stranded.
-	stranded := max(0, c.fn.Minted-c.outlook.FleetHeld)
-	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 {
-		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
-	}
-	c.stranded = stranded
-	moves := quota.Rebalance(accounts, leaving)
-	for _, move := range moves {
-		recipients := []string{quota.Nobody}
-		if move.To != quota.Nobody {
-			recipients = byName[move.To].Short
-		}
-		// Deal to several nodes, so that one death strands little.
-		recipients = recipients[:min(len(recipients), max(1, quota.MaxRecipients/len(moves)))]
-		from := byName[move.From]
-		for i, node := range recipients {
-			if count := (move.Count + len(recipients) - 1 - i) / len(recipients); count > 0 {
-				from.plan.Give = append(from.plan.Give, quota.Move{To: node, Count: count})
-			}
-		}
-	}
-	c.rebalanceAt = c.now + 2*fleetPeriod
-	if len(moves) > 0 {
-		c.rebalanceAt = c.now + rebalanceEvery + 2*fleetPeriod
 	}
 }

@@ -94,6 +94,7 @@ type Order struct {
 	Instances int
 	Fetch     *Fetch
 	Give      map[string]int // rights; sent once
+	Recall    bool           `cbor:",omitempty"` // instances are retired to free them, if need be
 	Routes    *route.Table
 	Outlook   Outlook
 	ScaleOut  *ScaleOut
@@ -149,6 +150,8 @@ type SiteSummary struct {
 	Useful            int     // rights that nodes with the image, or getting it, could spend at once
 	Covered           float64 // what the planner counts on those nodes to run
 	Capacity          float64
+	Quick, Unspent    int // room on nodes that run the function at full speed, and how much of it lacks rights
+	Sluggish          int // nodes that would do as much with an instance fewer
 
 	// Nodes. All but Serving are the best few.
 	Serving  []string
@@ -170,6 +173,8 @@ type SitePlan struct {
 	Outlook  Outlook
 	Prepare  int // instances to have images for, other sites' spill included
 	Spill    []route.Site
+	// Level is how busy the site's instances may be before it spills; 0 if not known.
+	Level float64
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 
@@ -177,6 +182,7 @@ type SitePlan struct {
 	Import   [][]string   // for each stripe, whom to take it from
 	Doors    []string     // nodes that other sites will take it from
 	Give     []quota.Move // rights for other sites' nodes; sent once
+	Recall   bool         `cbor:",omitempty"` // they may be taken from running instances
 }
 
 // A Probe asks whether a node is there, or is its answer.

@@ -231,7 +231,7 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 		}
 	}
 	for _, to := range w.nodes {
-		if count := min(order.Give[to.self], l.Rights-l.Live); count > 0 {
+		if count := min(order.Give[to.self], l.Rights-l.Live*btoi(!order.Recall)); count > 0 {
 			l.Rights, to.local.Rights = l.Rights-count, to.local.Rights+count
 		}
 	}

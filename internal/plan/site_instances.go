@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/share"
 )
@@ -88,44 +87,6 @@ func btoi(b bool) int {
 	return 0
 }
 
-// useful is the rights that a node with the image should have in hand. They are
-// stranded if it dies, so it gets no more than a quarter of the quota unasked.
-func (s *survey) useful(n *surveyed) int { return min(n.room, (s.fn.Quota+3)/4) }
-
-func (s *survey) moveRights() {
-	if s.now < s.rebalanceAt && len(s.leaving) == 0 {
-		return
-	}
-	equipped := max(1, len(s.where((*surveyed).equipped)))
-	evenShare := (s.prepare + equipped - 1) / equipped
-	if slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.target > n.Rights }) {
-		evenShare = 0 // an instance that is asked for comes before one that may be
-	}
-	fast := len(s.where((*surveyed).fast)) // they carry the load until the others' images are whole
-	accounts := make([]quota.Account, len(s.members))
-	byName := make(map[string]*surveyed, len(s.members))
-	for i, n := range s.members {
-		accounts[i] = quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
-		if n.equipped() {
-			accounts[i].Useful = s.useful(n)
-			accounts[i].Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
-		}
-		byName[n.name] = n
-	}
-	moves := quota.Rebalance(accounts, s.leaving)
-	for _, move := range moves {
-		n := byName[move.From]
-		if n.give == nil {
-			n.give = map[string]int{}
-		}
-		n.give[move.To] += move.Count
-	}
-	s.leaving, s.rebalanceAt = nil, s.now+4*sitePeriod
-	if len(moves) > 0 {
-		s.rebalanceAt = s.now + rebalanceEvery
-	}
-}
-
 func (s *survey) routes() *route.Table {
 	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1}
 	t.Planned = slices.ContainsFunc(t.Sites, func(site route.Site) bool { return site.Weight > route.Standby })
@@ -139,7 +100,7 @@ func (s *survey) routes() *route.Table {
 			continue
 		}
 		own := n.Entry.Once * s.service.Seconds()
-		capacity := utilization * float64(n.Capacity) * n.worth()
+		capacity := max(utilization, s.plan.Level) * float64(n.Capacity) * n.worth()
 		excess -= capacity
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {

@@ -22,8 +22,9 @@ const (
 
 // siteFunction is what a planner remembers of a function between steps.
 type siteFunction struct {
-	plan    SitePlan
-	leaving []quota.Move // rights that the lead has asked for
+	plan     SitePlan
+	leaving  []quota.Move // rights that the lead has asked for
+	recalled bool         // they may be taken from running instances
 
 	// calmService is the service time before images began to move. They slow
 	// requests down, which must not be taken as a reason to move more of them.
@@ -73,12 +74,14 @@ type survey struct {
 type surveyed struct {
 	*nodeState
 	*NodeReport
-	index   int  // among the step's live nodes
-	current bool // it knows the same snapshot as the planner
-	room    int  // for this function
+	index   int     // among the step's live nodes
+	current bool    // it knows the same snapshot as the planner
+	room    int     // for this function
+	speed   float64 // of its instances, as a share of the site's mean
 	target  int
 	pending *Fetch
 	give    map[string]int
+	recall  bool
 }
 
 // receiving and sending describe the newest snapshot.
@@ -94,14 +97,15 @@ func (n *surveyed) worth() float64 {
 	if n.Slow {
 		return n.Speed
 	}
-	return 1
+	return n.speed
 }
 
 func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *survey {
 	s := &survey{planner: p, siteFunction: p.function(fn.Name), now: now, fn: fn, hold: p.holds.current(now, fn.Name).above(fn.Min)}
 	s.pins = s.hold.pinned(func(node string) bool { return p.fleet.siteOf[node] == p.site })
 	nodes := make([]surveyed, 0, len(live))
-	weight := 0
+	var service meanService
+	var startTimes []time.Duration
 	for i, state := range live {
 		at := slices.IndexFunc(state.report.Functions, func(r NodeReport) bool { return r.Function == fn.Name })
 		if at < 0 {
@@ -116,16 +120,18 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 			n.room = min(n.room, *r.Ceiling)
 		}
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
-		if r.Service > 0 {
-			s.service += r.Service * time.Duration(r.Ready+1)
-			weight += r.Ready + 1
+		service.add(r.Ready, r.Service)
+		if r.StartTime > 0 {
+			startTimes = append(startTimes, r.StartTime)
 		}
-		s.startTime = max(s.startTime, r.StartTime)
 	}
-	if s.timed = weight > 0; s.timed {
-		s.service /= time.Duration(weight)
-	} else {
-		s.service = cmp.Or(s.plan.Outlook.Service, unknownService)
+	if slices.Sort(startTimes); len(startTimes) > 0 {
+		s.startTime = startTimes[len(startTimes)/2] // one node's stuck fork is no reason to staff far ahead
+	}
+	s.timed = service.mean() > 0
+	s.service = cmp.Or(service.mean(), s.plan.Outlook.Service, unknownService)
+	for _, n := range s.members {
+		n.speed = relativeSpeed(n.Service, s.service)
 	}
 	if moving := s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving); s.timed && (!moving || s.calmService == 0 || s.service < s.calmService) {
 		s.calmService = s.service
@@ -178,7 +184,7 @@ func (s *survey) decide(orders []Orders) {
 	routes := s.routes()
 	for _, n := range s.members {
 		orders[n.index].Functions = append(orders[n.index].Functions, Order{
-			Function: s.fn.Name, Instances: n.target, Fetch: n.pending, Give: n.give,
+			Function: s.fn.Name, Instances: n.target, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
 		})
 	}
@@ -201,6 +207,11 @@ func (s *survey) summary() SiteSummary {
 		if n.equipped() {
 			sum.Useful += s.useful(n)
 		}
+		if s.brisk(n) {
+			sum.Quick += n.room
+			sum.Unspent += max(0, n.room-n.Rights)
+		}
+		sum.Sluggish += btoi(s.sluggish(n))
 		if n.Capacity > 0 {
 			sum.Serving = append(sum.Serving, n.name)
 		}
@@ -213,7 +224,7 @@ func (s *survey) summary() SiteSummary {
 	sum.Holders = s.best(few, (*surveyed).complete, idlest)
 	sum.Arriving = s.best(few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
 	sum.Short = s.best(2*few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
-		if n.equipped() {
+		if n.equipped() && !s.slowerThanFleet(n, briskWithin) {
 			return n.Rights - n.room
 		}
 		return n.Rights

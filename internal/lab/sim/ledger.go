@@ -119,8 +119,8 @@ func (w *world) notifyAll() {
 	}
 }
 
-// give moves unused rights, if the ledger answers a ping first.
-func (d *deployment) give(to map[string]int) {
+// give moves rights, if the ledger answers a ping first.
+func (d *deployment) give(to map[string]int, recall bool) {
 	d.giving = true
 	settle := func() {
 		d.syncCatalog()
@@ -134,7 +134,11 @@ func (d *deployment) give(to map[string]int) {
 		return
 	}
 	d.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
-		gift, ok := d.purse.Give(to, max(len(d.instances), d.sizer.Target))
+		kept := max(len(d.instances), d.sizer.Target)
+		if recall {
+			kept = 0
+		}
+		gift, ok := d.purse.Give(to, kept)
 		if d.reconcile(); !ok {
 			d.giving = false
 			return

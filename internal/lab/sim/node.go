@@ -253,7 +253,7 @@ func (d *deployment) obey(order plan.Order) {
 	d.setRoutes(order.Routes)
 	d.open = d.open || len(order.Routes.Peers)+len(order.Routes.Sites) > 0
 	if len(order.Give) > 0 && !d.giving {
-		d.give(order.Give)
+		d.give(order.Give, order.Recall)
 	}
 }
 

@@ -112,10 +112,8 @@ func (s *Sizer) Pace() time.Duration {
 }
 
 // StartTime is the recent time from deciding on a local fork to its being ready.
-func (s *Sizer) StartTime() time.Duration { return s.start }
-
-// nextStart allows for a fork that is overdue, and so has not been timed yet.
-func (s *Sizer) nextStart() time.Duration { return max(s.start, s.waited) }
+// One that is still under way counts as soon as it has taken longer.
+func (s *Sizer) StartTime() time.Duration { return max(s.start, s.waited) }
 
 func (s *Sizer) timeStarting(now time.Duration, state State) {
 	awaiting := state.Starting > 0 && s.Missing == 0
@@ -127,7 +125,7 @@ func (s *Sizer) timeStarting(now time.Duration, state State) {
 
 // Capacity is the instances that the node has, or can have before anyone minds.
 func (s *Sizer) Capacity(state State) int {
-	if s.Automatic && s.nextStart() < slowStart {
+	if s.Automatic && s.StartTime() < slowStart {
 		return max(state.Ready, state.Limit)
 	}
 	return state.Ready
@@ -159,7 +157,7 @@ func (s *Sizer) Wait(state State) time.Duration {
 		wait = work / time.Duration(state.Ready)
 	}
 	if capacity := s.Capacity(state); capacity > state.Ready {
-		wait = min(wait, tolerance+s.nextStart()+max(0, work/time.Duration(capacity)-s.Pace()))
+		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity)-s.Pace()))
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
 	return max(wait, state.Oldest) + s.faults()

@@ -66,8 +66,8 @@ func (p *Purse) Usable() int {
 	return max(0, usable)
 }
 
-// Give begins a gift, cut down to what inUse instances leave over. Only rights
-// for Nobody are taken from running instances. It fails if a gift is under way
+// Give begins a gift, cut down to what inUse instances leave over. Rights for
+// Nobody are taken from those too. It fails if a gift is under way
 // or there is nothing to do.
 func (p *Purse) Give(to map[string]int, inUse int) (Gift, bool) {
 	if p.gift != nil {

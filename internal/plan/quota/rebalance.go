@@ -12,6 +12,7 @@ type Account struct {
 	Name   string
 	Held   int
 	Used   int // by instances
+	First  int // the part of Needed that comes before any other account's rest
 	Needed int // for the demand that is forecast
 	Useful int // room on nodes that have the image, or soon will
 	Room   int
@@ -58,8 +59,13 @@ func Rebalance(accounts []Account, leaving []Move) []Move {
 			wanted = append(wanted, Move{To: a.Name, Count: goal - a.Held})
 		}
 	}
-	slices.SortStableFunc(donors, func(a, b Move) int { return cmp.Compare(b.Count, a.Count) })
+	return Pair(donors, wanted)
+}
 
+// Pair joins moves that have only a From with those that have only a To, the
+// largest donor first, until either kind runs out. It uses up both slices.
+func Pair(donors, wanted []Move) []Move {
+	slices.SortStableFunc(donors, func(a, b Move) int { return cmp.Compare(b.Count, a.Count) })
 	var moves []Move
 	for len(donors) > 0 && len(wanted) > 0 {
 		count := min(donors[0].Count, wanted[0].Count)
@@ -85,6 +91,7 @@ func goalsFor(total int, accounts []Account) []int {
 
 	tiers := []func(Account) (limit int, weight float64){
 		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Used) },
+		func(a Account) (int, float64) { return a.First, float64(a.First) },
 		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
 		func(a Account) (int, float64) { return a.Useful, float64(a.Useful) },
 		func(a Account) (int, float64) { return total, float64(a.Room) },

@@ -1,0 +1,111 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/forktree/forktree/internal/plan/quota"
+)
+
+const (
+	// recallShare is the most of a site's rights that one round takes from running
+	// instances. They serve nobody until the ledger has moved them.
+	recallShare = 0.125
+	// ownMargin keeps noise in two sites' demand from passing rights to and fro.
+	ownMargin = 0.05
+)
+
+func (c *census) moveRights() {
+	if c.now < c.rebalanceAt {
+		return
+	}
+	byName := make(map[string]*counted, len(c.counted))
+	accounts := make([]quota.Account, len(c.counted))
+	for i, s := range c.counted {
+		byName[s.name], accounts[i] = s, c.account(s)
+	}
+	var leaving []quota.Move
+	// Reports lag behind the ledger, so just after a burn too few seem stranded.
+	stranded := max(0, c.fn.Minted-c.outlook.FleetHeld)
+	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 {
+		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
+	}
+	c.stranded = stranded
+	moves := quota.Rebalance(accounts, leaving)
+	if c.policy.Automatic && leaving == nil {
+		for _, move := range c.recall(moves) {
+			moves, byName[move.From].plan.Recall = append(moves, move), true
+		}
+	}
+	for _, move := range moves {
+		recipients := []string{quota.Nobody}
+		if move.To != quota.Nobody {
+			recipients = byName[move.To].Short
+		}
+		// Deal to several nodes, so that one death strands little.
+		recipients = recipients[:min(len(recipients), max(1, quota.MaxRecipients/len(moves)))]
+		from := byName[move.From]
+		for i, node := range recipients {
+			if count := (move.Count + len(recipients) - 1 - i) / len(recipients); count > 0 {
+				from.plan.Give = append(from.plan.Give, quota.Move{To: node, Count: count})
+			}
+		}
+	}
+	c.rebalanceAt = c.now + 2*fleetPeriod
+	if len(moves) > 0 {
+		c.rebalanceAt = c.now + rebalanceEvery + 2*fleetPeriod
+	}
+}
+
+func (c *census) account(s *counted) quota.Account {
+	a := quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Useful: s.Useful, Room: s.Room}
+	a.Needed = min(s.Room, max(s.plan.Outlook.Floor, s.staged))
+	if c.policy.Automatic && (s.Useful > 0 || c.imports[s.name] != nil) {
+		own := int(math.Ceil(c.policy.Staff(s.busy(c.policy.ImageLead, c.calmService))))
+		a.First = min(s.Room, max(a.Needed, own, min(s.Want, s.Quick)))
+		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/utilization))))
+		a.First = min(a.First, a.Needed)
+	}
+	return a
+}
+
+// recall takes rights from running instances, where moving the unused ones has
+// not been enough. Those of sluggish nodes go to any site that could spend them
+// better. Those that serve other sites' spill go to a site that could then serve
+// its own buyers: left alone, the spill would keep itself going.
+func (c *census) recall(moves []quota.Move) []quota.Move {
+	held := make(map[string]int, len(c.counted))
+	for _, s := range c.counted {
+		held[s.name] = s.Rights
+	}
+	apply := func(moves []quota.Move) []quota.Move {
+		for _, m := range moves {
+			held[m.From] -= m.Count
+			held[m.To] += m.Count
+		}
+		return moves
+	}
+	apply(moves)
+	round := func(need, keep func(*counted) int) []quota.Move {
+		var donors, takers []quota.Move
+		for _, s := range c.counted {
+			has := held[s.name]
+			least := max(keep(s), s.plan.Outlook.Floor, s.staged, s.Rights-int(math.Ceil(recallShare*float64(s.Rights))))
+			if short := min(need(s), s.Rights+s.Unspent) - has; short > 0 {
+				takers = append(takers, quota.Move{To: s.name, Count: short})
+			} else if has > least {
+				donors = append(donors, quota.Move{From: s.name, Count: has - least})
+			}
+		}
+		return apply(quota.Pair(donors, takers))
+	}
+	own := func(s *counted) float64 { return c.policy.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
+	recalled := round(
+		func(s *counted) int { return s.Want },
+		func(s *counted) int { return s.Rights - s.Sluggish },
+	)
+	return append(recalled, round(
+		func(s *counted) int { return int(own(s) * (1 - ownMargin)) },
+		func(s *counted) int { return int(math.Ceil(own(s)*(1+ownMargin))) + 1 },
+	)...)
+}

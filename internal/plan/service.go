@@ -1,0 +1,35 @@
+package plan
+
+import "time"
+
+// A meanService is the service time of many instances together: their number
+// over the requests that they can run in a second. A plain average would let a
+// few crawling instances make all the others seem slow.
+type meanService struct {
+	instances, perSecond float64
+}
+
+// add counts a node or a site, unless it has not timed the function.
+func (m *meanService) add(ready int, service time.Duration) {
+	if service > 0 {
+		m.instances += float64(ready + 1)
+		m.perSecond += float64(ready+1) / service.Seconds()
+	}
+}
+
+// mean is 0 if nothing was added.
+func (m meanService) mean() time.Duration {
+	if m.perSecond == 0 {
+		return 0
+	}
+	return time.Duration(m.instances / m.perSecond * float64(time.Second)).Round(time.Microsecond)
+}
+
+// relativeSpeed is what an instance with its own service time gets done, as a
+// share of one with the mean.
+func relativeSpeed(own, mean time.Duration) float64 {
+	if own <= 0 || mean <= 0 {
+		return 1
+	}
+	return float64(mean) / float64(own)
+}

@@ -1,0 +1,70 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/quota"
+)
+
+// When the quota is spent, a node whose requests take sluggishBy times the
+// fleet's mean gives up a right each round, and one under briskWithin may get it.
+// Such a node is usually short of CPU, and gets no less done with fewer instances.
+const sluggishBy, briskWithin = 1.5, 1.25
+
+func (s *survey) slowerThanFleet(n *surveyed, factor float64) bool {
+	return relativeSpeed(n.Service, s.plan.Outlook.Service) < 1/factor
+}
+
+func (s *survey) sluggish(n *surveyed) bool { return n.Live > 1 && s.slowerThanFleet(n, sluggishBy) }
+func (s *survey) brisk(n *surveyed) bool    { return n.fast() && !s.slowerThanFleet(n, briskWithin) }
+
+// useful is the rights that a node with the image should have in hand. They are
+// stranded if it dies, so it gets no more than a quarter of the quota unasked.
+func (s *survey) useful(n *surveyed) int { return min(n.room, (s.fn.Quota+3)/4) }
+
+func (s *survey) moveRights() {
+	if s.now < s.rebalanceAt && len(s.leaving) == 0 {
+		return
+	}
+	equipped := max(1, len(s.where((*surveyed).equipped)))
+	evenShare := (s.prepare + equipped - 1) / equipped
+	if slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.target > n.Rights }) {
+		evenShare = 0 // an instance that is asked for comes before one that may be
+	}
+	fast := len(s.where((*surveyed).fast)) // they carry the load until the others' images are whole
+	rights := s.total(func(n *surveyed) int { return n.Rights })
+	mayRecall := s.policy.Automatic && s.pins == nil && rights > s.plan.Outlook.Floor
+	short := mayRecall && s.want > rights
+	accounts := make([]quota.Account, len(s.members))
+	byName := make(map[string]*surveyed, len(s.members))
+	for i, n := range s.members {
+		a := quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
+		if n.equipped() {
+			a.Useful = s.useful(n)
+			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
+		}
+		n.recall = mayRecall && s.recalled
+		if short && s.brisk(n) {
+			a.First = a.Needed
+		}
+		if short && s.slowerThanFleet(n, briskWithin) {
+			a.Needed, a.Useful = min(a.Needed, n.Rights), min(a.Useful, n.Rights)
+		}
+		if short && s.sluggish(n) {
+			a.Used, n.recall = n.Live-1, true
+		}
+		accounts[i], byName[n.name] = a, n
+	}
+	moves := quota.Rebalance(accounts, s.leaving)
+	for _, move := range moves {
+		n := byName[move.From]
+		if n.give == nil {
+			n.give = map[string]int{}
+		}
+		n.give[move.To] += move.Count
+	}
+	s.leaving, s.recalled, s.rebalanceAt = nil, false, s.now+4*sitePeriod
+	if len(moves) > 0 {
+		s.rebalanceAt = s.now + rebalanceEvery
+	}
+}
