@@ -61,10 +61,7 @@ func (c *census) account(s *counted) quota.Account {
 	a := quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Useful: s.Useful, Room: s.Room}
 	a.Needed = min(s.Room, max(s.plan.Outlook.Floor, s.staged))
 	if c.policy.Automatic && (s.Useful > 0 || c.imports[s.name] != nil) {
-		own := int(math.Ceil(c.policy.Staff(s.busy(c.policy.ImageLead, c.calmService))))
-		a.First = min(s.Room, max(a.Needed, own, min(s.Want, s.Quick)))
 		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/utilization))))
-		a.First = min(a.First, a.Needed)
 	}
 	return a
 }

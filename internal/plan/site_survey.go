@@ -208,7 +208,6 @@ func (s *survey) summary() SiteSummary {
 			sum.Useful += s.useful(n)
 		}
 		if s.brisk(n) {
-			sum.Quick += n.room
 			sum.Unspent += max(0, n.room-n.Rights)
 		}
 		sum.Sluggish += btoi(s.sluggish(n))
