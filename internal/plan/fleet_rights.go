@@ -88,7 +88,7 @@ func (c *census) recall(moves []quota.Move) []quota.Move {
 		for _, s := range c.counted {
 			has := held[s.name]
 			least := max(keep(s), s.plan.Outlook.Floor, s.staged, s.Rights-int(math.Ceil(recallShare*float64(s.Rights))))
-			if short := min(need(s), s.Rights+s.Unspent) - has; short > 0 {
+			if short := min(need(s), s.Spendable) - has; short > 0 && has >= s.Rights {
 				takers = append(takers, quota.Move{To: s.name, Count: short})
 			} else if has > least {
 				donors = append(donors, quota.Move{From: s.name, Count: has - least})

@@ -150,7 +150,7 @@ type SiteSummary struct {
 	Useful            int     // rights that nodes with the image, or getting it, could spend at once
 	Covered           float64 // what the planner counts on those nodes to run
 	Capacity          float64
-	Unspent           int // room that lacks rights, on nodes that run the function at full speed
+	Spendable         int // the rights that its serving nodes have, and the room left on the brisk ones
 	Sluggish          int // nodes that would do as much with an instance fewer
 
 	// Nodes. All but Serving are the best few.

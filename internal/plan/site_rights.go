@@ -44,14 +44,12 @@ func (s *survey) moveRights() {
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
 		n.recall = mayRecall && s.recalled
-		if short && s.brisk(n) {
+		switch {
+		case short && s.brisk(n):
 			a.First = a.Needed
-		}
-		if short && s.slowerThanFleet(n, briskWithin) {
-			a.Needed, a.Useful = min(a.Needed, n.Rights), min(a.Useful, n.Rights)
-		}
-		if short && s.sluggish(n) {
-			a.Used, n.recall = n.Live-1, true
+		case short && s.sluggish(n):
+			// Its last right stays, unless a brisk node or another site wants it.
+			a.Used, a.First, n.recall = n.Live-1, min(n.Live, n.Rights), true
 		}
 		accounts[i], byName[n.name] = a, n
 	}

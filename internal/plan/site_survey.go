@@ -208,7 +208,9 @@ func (s *survey) summary() SiteSummary {
 			sum.Useful += s.useful(n)
 		}
 		if s.brisk(n) {
-			sum.Unspent += max(0, n.room-n.Rights)
+			sum.Spendable += n.room
+		} else if n.Serving {
+			sum.Spendable += min(n.Rights, n.room)
 		}
 		sum.Sluggish += btoi(s.sluggish(n))
 		if n.Capacity > 0 {
