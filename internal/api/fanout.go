@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	fanOutWidth = 128
+	// With every node slow to answer, fanOutPatience still covers 2,500 of them.
+	fanOutWidth = 512
 	// nodePatience covers a TLS handshake across the world with a busy node.
 	nodePatience   = 2 * time.Second
 	fanOutPatience = 10 * time.Second

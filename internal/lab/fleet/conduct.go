@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -114,46 +113,6 @@ func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*a
 		s.Published = append(s.Published, Published{f.Name, published.Snapshot, published.WireBytes})
 	})
 	return published, nil
-}
-
-// awaitRest lets the fleet come to rest, as one that has run for long would be.
-func (m *machine) awaitRest(ctx context.Context, patience time.Duration) {
-	var last map[[2]string]int32
-	for began := time.Now(); sleep(ctx, time.Second); {
-		status, err := m.near.Status(ctx, &apiv1.StatusRequest{})
-		unrest, rights := m.unrest(status)
-		switch {
-		case err != nil:
-			unrest = err.Error()
-		case unrest == "" && maps.Equal(rights, last):
-			m.Log.Info("at rest", "took", time.Since(began).Round(time.Millisecond), "silent", len(status.Unreachable))
-			return
-		case unrest == "":
-			unrest = "rights were moving"
-		}
-		if last = rights; time.Since(began) > patience {
-			m.note("the fleet had not come to rest after %v: %s", patience, unrest)
-			return
-		}
-	}
-}
-
-// unrest names one thing that is still going on, and returns who holds what rights.
-func (m *machine) unrest(status *apiv1.StatusResponse) (what string, rights map[[2]string]int32) {
-	rights = map[[2]string]int32{}
-	for _, n := range status.GetNodes() {
-		for function, state := range n.Functions {
-			rights[[2]string{n.Name, function}] = state.Rights
-		}
-		switch {
-		case slices.ContainsFunc(n.Images, func(image *apiv1.Image) bool { return !image.Whole }),
-			m.Policy.Staged && len(n.Images) < len(m.Scenario.Functions):
-			what = n.Name + " was waiting for an image"
-		case n.ReserveMissingBytes > 0:
-			what = n.Name + " was touching its reserve of memory"
-		}
-	}
-	return what, rights
 }
 
 // conduct carries out the events that are an operator's actions.

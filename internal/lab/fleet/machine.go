@@ -104,6 +104,7 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 			return nil, err
 		}
 		defer m.process.kill()
+		go m.greetNeighbours(ctx)
 	}
 	if err := m.prepare(ctx); err != nil {
 		return nil, err
