@@ -19,6 +19,7 @@ const standby = 3
 type fleetFunction struct {
 	snapshot    string
 	imports     map[string]*importing // by site
+	lastCopies  map[string]lastCopy   // by site
 	rebalanceAt time.Duration
 	stranded    int // rights that no site reported at the last rebalancing
 	floorTotal  int
@@ -49,7 +50,7 @@ type counted struct {
 func (l *lead) census(now time.Duration, fn *Function) *census {
 	f := l.states[fn.Name]
 	if f == nil || f.snapshot != fn.Snapshot {
-		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}}
+		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}}
 		l.states[fn.Name] = f
 	}
 	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}

@@ -18,12 +18,41 @@ type importing struct {
 	sources [][]string // nodes, for each stripe
 }
 
+// A lastCopy is a node that had a site's image, or was getting it. When a site
+// seems to lose its copy, that node may only be stalled, or the report may be from
+// a stand-in planner that has not heard of it. So for lastCopyFor it is the
+// first source of any new import. If it is dead, that costs one failed dial.
+type lastCopy struct {
+	node string
+	at   time.Duration
+}
+
+const lastCopyFor = 2 * time.Second
+
+// importFor returns each stripe's sources, as a site's planner is told them.
+func (c *census) importFor(site string, in *importing) [][]string {
+	last, known := c.lastCopies[site]
+	if !known || c.now > last.at+lastCopyFor {
+		return in.sources
+	}
+	sources := make([][]string, len(in.sources))
+	for stripe := range sources {
+		sources[stripe] = append([]string{last.node}, in.sources[stripe]...)
+	}
+	return sources
+}
+
 // planImports brings the image once into each site that needs it.
 func (c *census) planImports(hold Hold) {
 	byName := make(map[string]*counted, len(c.counted))
 	for _, s := range c.counted {
 		if s.Snapshot == c.fn.Snapshot {
 			byName[s.name] = s
+			if len(s.Holders) > 0 {
+				c.lastCopies[s.name] = lastCopy{s.Holders[0], c.now}
+			} else if len(s.Arriving) > 0 {
+				c.lastCopies[s.name] = lastCopy{s.Arriving[0], c.now}
+			}
 		}
 	}
 	streams := map[string]int{}
@@ -56,7 +85,7 @@ func (c *census) planImports(hold Hold) {
 		if in == nil {
 			continue
 		}
-		s.plan.Import = in.sources
+		s.plan.Import = c.importFor(s.name, in)
 		for stripe, parent := range in.parents {
 			if door, from := in.sources[stripe][0], byName[parent]; from != nil && c.now < in.at+orderLasts && !slices.Contains(from.plan.Doors, door) {
 				from.plan.Doors = append(from.plan.Doors, door)

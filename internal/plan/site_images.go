@@ -249,7 +249,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		for stripe := range grown {
 			lineage := grown.Lineage(stripe, j.name)
 			if at := slices.Index(lineage, tree.Outside); at >= 0 {
-				lineage = slices.Replace(lineage, at, at+1, s.plan.Import[stripe]...)
+				lineage = slices.Replace(lineage, at, at+1, s.importSources(stripe)...)
 			}
 			feed.Stripes = append(feed.Stripes, distinct(append(lineage, lastResort...), j.name))
 		}
@@ -267,6 +267,14 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		s.ordered[j.name] = &ordered{j.pending, s.now}
 		s.logPlacement(j.name, feed, why)
 	}
+}
+
+// importSources leaves out any of the site's own nodes that have since said
+// that they have no copy.
+func (s *survey) importSources(stripe int) []string {
+	return slices.DeleteFunc(slices.Clone(s.plan.Import[stripe]), func(node string) bool {
+		return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.name == node })
+	})
 }
 
 // lazyParents returns whom the node should ask for a lazy link, if anyone.
