@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"runtime"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -146,6 +147,28 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 			t.Errorf("%.80q got %v", r.raw, response.Header)
 		}
 		c.expectEnd(t)
+	}
+}
+
+// After a stall, all the requests that have piled up arrive at once. Each copy of
+// their bodies is then in memory together, whether they are served or refused.
+func TestALargeBodyIsNotCopied(t *testing.T) {
+	const size, requests = 500_000, 40
+	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
+	s := serve(t, func(x *Exchange) {
+		x.encode("/", "shop", testID, size)
+		overloaded.write(x, testID)
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for range requests {
+		c := call(t, s, "")
+		c.Write(request)
+		c.expect(t, "POST", http.StatusTooManyRequests, "")
+	}
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / requests; each > size*3/2 {
+		t.Errorf("a body of %d bytes took %d", size, each)
 	}
 }
 
