@@ -6,6 +6,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -51,6 +53,7 @@ var ledgerModel = porcupine.Model{
 		}
 		return ok && sum == s.minted, s
 	},
+	DescribeOperation: func(_, output any) string { return output.(step).text },
 }
 
 type history struct {
@@ -210,6 +213,10 @@ func (h *history) logWhereItBreaks(info porcupine.LinearizationInfo) {
 	for _, op := range h.operations[max(0, explained-20):min(len(h.operations), explained+10)] {
 		h.t.Log(time.Duration(op.Call), "to", time.Duration(op.Return), op.Output.(step).text)
 	}
+	// A failure may never come again, so all of it outlives the test.
+	page := filepath.Join(os.TempDir(), fmt.Sprintf("forktree-history-%d-%d.html", *historySeed, os.Getpid()))
+	h.check(porcupine.VisualizePath(ledgerModel, info, page))
+	h.t.Log("the whole history is in", page)
 }
 
 // faults spoil one disk at most, and end with all voters serving.

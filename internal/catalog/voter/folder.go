@@ -110,7 +110,11 @@ func (f *folder) read() *state {
 	if n == 0 {
 		return &state{}
 	}
-	sealed, err := os.ReadFile(filepath.Join(f.data(n), checkpointFile))
+	return readData(f.data(n))
+}
+
+func readData(data string) *state {
+	sealed, err := os.ReadFile(filepath.Join(data, checkpointFile))
 	if err != nil {
 		return &state{Damage: err.Error()}
 	}
@@ -118,7 +122,7 @@ func (f *folder) read() *state {
 	if err != nil {
 		return &state{Damage: "checkpoint: " + err.Error()}
 	}
-	if err := readLog(f.data(n), s); err != nil {
+	if err := readLog(data, s); err != nil {
 		s.Damage = "log: " + err.Error()
 	}
 	return s

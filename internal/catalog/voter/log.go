@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 )
 
 var errLogGap = errors.New("entries are missing")
@@ -21,7 +22,7 @@ var errLogGap = errors.New("entries are missing")
 // an error, the checkpoint has those that came before the damage.
 //
 // etcd's own reader will not do. It misses that an entry before its starting
-// point has replaced the entries after it.
+// point has replaced the entries after it, and that a leader's database has.
 func readLog(data string, s *state) (err error) {
 	defer catch(&err)
 	dir := datadir.ToWALDir(data)
@@ -46,6 +47,7 @@ func readLog(data string, s *state) (err error) {
 
 func replay(decoder wal.Decoder, s *state) error {
 	var hard *raftpb.HardState
+	var written span
 	for {
 		var record walpb.Record
 		// A record cut short by a power loss was never acknowledged.
@@ -63,8 +65,23 @@ func replay(decoder wal.Decoder, s *state) error {
 		case wal.StateType:
 			hard = wal.MustUnmarshalState(record.Data)
 			s.Term = max(s.Term, hard.GetTerm())
+		case wal.SnapshotType:
+			var mark walpb.Snapshot
+			if err := proto.Unmarshal(record.Data, &mark); err != nil {
+				return err
+			}
+			if written.leadsTo(mark.GetIndex(), mark.GetTerm()) {
+				break // etcd only notes how far its own database has got
+			}
+			// A leader's database has replaced the whole log, which may reach
+			// as far and yet hold other entries. What follows does not continue it.
+			if mark.GetIndex() > s.DBIndex {
+				return errLogGap
+			}
+			s.Entries, written = nil, span{first: mark.GetIndex(), terms: []uint64{mark.GetTerm()}}
 		case wal.EntryType: // an entry replaces any from its index on
-			switch e := wal.MustUnmarshalEntry(record.Data); {
+			e := wal.MustUnmarshalEntry(record.Data)
+			switch written.put(e.GetIndex(), e.GetTerm()); {
 			case e.GetIndex() <= s.DBIndex:
 				s.Entries = nil
 			case e.GetIndex() > s.lastIndex()+1:
@@ -79,4 +96,23 @@ func replay(decoder wal.Decoder, s *state) error {
 		return errLogGap
 	}
 	return nil
+}
+
+// A span is the terms of consecutive entries, those before the checkpoint too.
+type span struct {
+	first uint64
+	terms []uint64
+}
+
+// put replaces the entries from index on.
+func (s *span) put(index, term uint64) {
+	if index < s.first || index > s.first+uint64(len(s.terms)) {
+		*s = span{first: index}
+	}
+	s.terms = append(s.terms[:index-s.first], term)
+}
+
+// leadsTo reports whether the log holds that entry, or began after it.
+func (s *span) leadsTo(index, term uint64) bool {
+	return index < s.first || index-s.first < uint64(len(s.terms)) && s.terms[index-s.first] == term
 }

@@ -165,10 +165,15 @@ func (m *member) capture() (*state, error) {
 
 func (m *member) keepCheckpoint() error {
 	var last uint64
+	lastDB := m.server.Backend()
+	if readData(m.Data).Damage != "" { // the run before ended with a checkpoint due
+		lastDB = nil
+	}
 	for range time.Tick(500 * time.Millisecond) {
-		// Unlike the applied index, this one also moves when the leader sends a
-		// whole database, which leaves a gap in the log.
-		if m.server.CommittedIndex() < last+checkpointEntries {
+		// When the leader sends a whole database, the log no longer leads to it,
+		// and the disk counts as damaged until there is a new checkpoint.
+		db := m.server.Backend()
+		if db == lastDB && m.server.CommittedIndex() < last+checkpointEntries {
 			continue
 		}
 		s, err := m.capture()
@@ -178,7 +183,7 @@ func (m *member) keepCheckpoint() error {
 		if err != nil {
 			return fmt.Errorf("write a checkpoint: %w", err)
 		}
-		last = s.DBIndex
+		last, lastDB = s.DBIndex, db
 	}
 	return nil
 }

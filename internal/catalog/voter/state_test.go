@@ -106,6 +106,43 @@ func TestOverwrittenEntriesStayDead(t *testing.T) {
 	}
 }
 
+// The log holds entries 2 to 5 of term 2 when etcd notes a database at entry 3.
+func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
+	for name, test := range map[string]struct {
+		term         uint64 // of the database's last entry
+		appended     bool   // an entry 4 follows
+		checkpointed bool   // at entry 3
+		wantLast     uint64
+		wantDamage   bool
+	}{
+		"its own database":           {term: 2, wantLast: 5},
+		"its own, with a checkpoint": {term: 2, checkpointed: true, wantLast: 5},
+		"a leader's":                 {term: 3, appended: true, wantLast: 5, wantDamage: true},
+		"a leader's, checkpointed":   {term: 3, checkpointed: true, wantLast: 3},
+		"and continued":              {term: 3, checkpointed: true, appended: true, wantLast: 4},
+	} {
+		f := installed(t, logOf(2, 2, 2, 2))
+		log, err := wal.Open(panickingLogger(), datadir.ToWALDir(f.current()), &walpb.Snapshot{Index: new(uint64(1)), Term: new(uint64(1))})
+		must(t, err)
+		_, _, _, err = log.ReadAll()
+		must(t, err)
+		three := new(uint64(3))
+		must(t, log.SaveSnapshot(&walpb.Snapshot{Index: three, Term: &test.term, ConfState: confState(3)}))
+		var entries []*raftpb.Entry
+		if test.appended {
+			entries = append(entries, &raftpb.Entry{Index: new(uint64(4)), Term: &test.term})
+		}
+		must(t, log.Save(&raftpb.HardState{Term: three, Commit: three}, entries))
+		must(t, log.Close())
+		if test.checkpointed {
+			must(t, writeCheckpoint(f.current(), with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 3, test.term })))
+		}
+		if got := f.read(); got.lastIndex() != test.wantLast || (got.Damage != "") != test.wantDamage {
+			t.Errorf("%s: read %+v", name, got)
+		}
+	}
+}
+
 func FuzzUnseal(f *testing.F) {
 	sealed := logOf(2, 3).seal()
 	f.Add(sealed[:len(sealed)-32])
