@@ -145,3 +145,28 @@ func processTime(t testing.TB, pid int) (total time.Duration) {
 	}
 	return total
 }
+
+// BenchmarkFirstRequests shows the worker's processor time for a request as a
+// new clone maps the image's pages and copies those that it writes.
+func BenchmarkFirstRequests(b *testing.B) {
+	fn, module := wasmtest.Checkout(b, 600)
+	fn.Env["SERVICE_MS"] = "0"
+	s, marks := newSubject(b, fn, module), []int{1, 10, 30, 100, 300, 1000, 3000, 6000}
+	header, spent := http.Header{"Content-Type": {"application/json"}}, make([]time.Duration, len(marks))
+	for b.Loop() {
+		instance, served := s.clone(b), 0
+		for i, mark := range marks {
+			before, count := processTime(b, instance.PID()), mark-served
+			for ; served < mark; served++ {
+				body := fmt.Appendf(nil, `{"key":%d,"quantity":2}`, rand.Uint32())
+				if _, err := instance.Invoke(nil, abi.AppendRequest(nil, "POST", "/", "test", header, body)); err != nil {
+					b.Fatal(err)
+				}
+			}
+			spent[i] += (processTime(b, instance.PID()) - before) / time.Duration(count)
+		}
+	}
+	for i, mark := range marks {
+		b.ReportMetric(1000*millis(spent[i])/float64(b.N), fmt.Sprintf("µs-to-%04d", mark))
+	}
+}
