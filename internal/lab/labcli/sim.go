@@ -70,7 +70,7 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	if flags.out == "" {
 		flags.out = filepath.Join("out", fmt.Sprintf("%s-%s-%d-sim", filepath.Base(o.Scenario.Name), o.Policy.Name, o.Scenario.Seed))
 	}
-	if err := writeCosts(o.Costs, flags.out); err != nil {
+	if err := o.Costs.Write(filepath.Join(flags.out, "costs.yaml")); err != nil {
 		return err
 	}
 	if o.Policy.Knative {
@@ -135,15 +135,4 @@ func costsCommand() *cobra.Command {
 			return yaml.NewEncoder(cmd.OutOrStdout()).Encode(costs)
 		},
 	}
-}
-
-func writeCosts(costs sim.Costs, dir string) error {
-	text, err := yaml.Marshal(costs)
-	if err == nil {
-		err = os.MkdirAll(dir, 0o755)
-	}
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(filepath.Join(dir, "costs.yaml"), text, 0o644)
 }

@@ -2,8 +2,11 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
 	"time"
 
@@ -14,18 +17,27 @@ import (
 // does not run. journal/simulator.md says where each figure was measured. In a
 // file, durations are written as in "150us".
 type Costs struct {
-	// Cores is each node's own, or with SharedCores the whole fleet's, as in a
-	// bench run. The load generator then runs on them too.
-	Cores       float64 `yaml:"cores"`
-	SharedCores bool    `yaml:"shared_cores"`
-	// CrowdedWake is how long a thread waits for a core when none is idle.
+	// Hardware is every machine's, but for what Machines has under its node's name.
+	Hardware `yaml:",inline"`
+	// With SharedCores the cores are the whole fleet's, as in a bench run. The
+	// load generator then runs on them too.
+	SharedCores bool `yaml:"shared_cores"`
+	// CrowdedWake is how long a thread waits for a core that four others want.
 	CrowdedWake time.Duration `yaml:"crowded_wake"`
+	// WakeShare is the part of a small job's CPU time that goes on rousing an
+	// idle core, which is dear in a virtual machine. Busy cores are spared it.
+	WakeShare float64 `yaml:"wake_share"`
+	// BackgroundCores go on work that does not grow with the load.
+	BackgroundCores float64 `yaml:"background_cores"`
 
 	// CPU time for one request.
 	GatewayCPU   time.Duration `yaml:"gateway_cpu"`   // HTTP, at the node where it enters
 	ForwardCPU   time.Duration `yaml:"forward_cpu"`   // at each end of a hop between nodes
 	InstanceCPU  time.Duration `yaml:"instance_cpu"`  // the hand-over and the function's own work
 	GeneratorCPU time.Duration `yaml:"generator_cpu"` // counts only with SharedCores
+	// A new clone maps and copies pages. Its first run takes FirstRunCPU more,
+	// and its nth that divided by the root of n.
+	FirstRunCPU time.Duration `yaml:"first_run_cpu"`
 	// HandOver is how much longer than its service time a request holds an instance.
 	HandOver     time.Duration `yaml:"hand_over"`
 	RequestBytes float64       `yaml:"request_bytes"` // between nodes, without padding
@@ -65,16 +77,13 @@ type Costs struct {
 	HandshakeCPU time.Duration `yaml:"handshake_cpu"` // TLS, at each end
 	// A connection's window starts at InitialWindow bytes, and doubles with each
 	// round trip up to MaxWindow.
-	InitialWindow float64 `yaml:"initial_window"`
-	MaxWindow     float64 `yaml:"max_window"`
-	// StandingQueue is the wait at a link that bulk streams keep full.
-	StandingQueue time.Duration `yaml:"standing_queue"`
+	InitialWindow float64       `yaml:"initial_window"`
+	MaxWindow     float64       `yaml:"max_window"`
 	NoteBytes     float64       `yaml:"note_bytes"` // one planning message
 	NoteCPU       time.Duration `yaml:"note_cpu"`   // at each end
 
 	// Links that were measured on a real fleet replace the scenario's. Zero and
 	// empty keep those. SiteRTTs has a row and a column for each site.
-	NodeMbit float64           `yaml:"node_mbit"`
 	SiteMbit float64           `yaml:"site_mbit"`
 	NodeRTT  time.Duration     `yaml:"node_rtt"`
 	SiteRTTs [][]time.Duration `yaml:"site_rtts,omitempty"`
@@ -87,20 +96,62 @@ type Costs struct {
 
 	Restart   time.Duration `yaml:"restart"`    // until a node asks the catalog for its state
 	PublishMB time.Duration `yaml:"publish_mb"` // to warm, seal and store a megabyte of heap
+
+	Machines Machines `yaml:"machines,omitempty"`
+}
+
+// Hardware is what may differ from one machine to the next.
+type Hardware struct {
+	Cores float64 `yaml:"cores,omitempty"`
+	// Speed divides every CPU time of Costs, and the hand-over.
+	Speed float64 `yaml:"speed,omitempty"`
+	// IdleWake is how long an idle core takes to be roused, on average. It comes
+	// in rare stalls, while a virtual machine's host runs somebody else.
+	IdleWake time.Duration `yaml:"idle_wake,omitempty"`
+	// NodeMbit, unless it is zero, replaces the scenario's.
+	NodeMbit float64 `yaml:"node_mbit,omitempty"`
+	// StandingQueue is the wait at a link that bulk streams keep full.
+	StandingQueue time.Duration `yaml:"standing_queue,omitempty"`
+	// A network that runs on the machine's own cores, as a tunnel does, takes
+	// this much of them for each message and each megabyte, sent or received.
+	TunnelMessage time.Duration `yaml:"tunnel_message,omitempty"`
+	TunnelMB      time.Duration `yaml:"tunnel_mb,omitempty"`
+}
+
+// Machines is hardware by the name of its node.
+type Machines map[string]Hardware
+
+// MarshalYAML gives each machine one line, since a fleet has hundreds.
+func (m Machines) MarshalYAML() (any, error) {
+	var all yaml.Node
+	err := all.Encode(map[string]Hardware(m))
+	for _, entry := range all.Content {
+		entry.Style |= yaml.FlowStyle
+	}
+	return &all, err
+}
+
+func (c *Costs) hardwareOf(node string) Hardware {
+	own := c.Machines[node]
+	return Hardware{
+		Cores: cmp.Or(own.Cores, c.Cores), Speed: cmp.Or(own.Speed, c.Speed), NodeMbit: cmp.Or(own.NodeMbit, c.NodeMbit),
+		StandingQueue: cmp.Or(own.StandingQueue, c.StandingQueue),
+		IdleWake:      cmp.Or(own.IdleWake, c.IdleWake), TunnelMessage: cmp.Or(own.TunnelMessage, c.TunnelMessage), TunnelMB: cmp.Or(own.TunnelMB, c.TunnelMB),
+	}
 }
 
 // FleetCosts describe a fleet in which each node is a machine of its own.
 func FleetCosts() Costs {
 	const us, ms = time.Microsecond, time.Millisecond
 	return Costs{
-		Cores: 8, CrowdedWake: 1200 * us,
+		Hardware: Hardware{Cores: 8, Speed: 1, StandingQueue: 1300 * us}, CrowdedWake: 1200 * us,
 		GatewayCPU: 161 * us, ForwardCPU: 100 * us, InstanceCPU: 422 * us, GeneratorCPU: 62 * us,
-		HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
+		FirstRunCPU: 1100 * us, HandOver: 226 * us, RequestBytes: 300, ReplyBytes: 900,
 		Fork: 4 * ms, Waiting: 2, Spawn: 7 * ms, ForkCPU: 8 * ms, Exit: 3 * ms, PrivateMB: 42,
 		OverheadMB: 42, CodeMB: 22, HeapPacked: 0.58, RestPacked: 0.36,
 		SendMB: 763 * us, ReceiveMB: 1287 * us, UnpackMB: 315 * us, FillMB: 1145 * us, FetchThreads: 8,
 		HotChunks: 60, Fault: 260 * us,
-		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6, StandingQueue: 1300 * us,
+		HandshakeCPU: 500 * us, InitialWindow: 14480, MaxWindow: 128e6,
 		NoteBytes: 600, NoteCPU: 30 * us,
 		LedgerSync: 2 * ms, LedgerTurn: 200 * us, Election: 1500 * ms,
 		Restart: 500 * ms, PublishMB: 7 * ms,
@@ -139,14 +190,38 @@ func LoadCosts(name string) (Costs, error) {
 	return costs, nil
 }
 
-func (c Costs) validate() error {
-	for field, value := range reflect.ValueOf(c).Fields() {
+// Write saves the costs for LoadCosts, making the folder if need be.
+func (c Costs) Write(path string) error {
+	text, err := yaml.Marshal(c)
+	if err == nil {
+		err = os.MkdirAll(filepath.Dir(path), 0o755)
+	}
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func refuseNegative(figures any) error {
+	for field, value := range reflect.ValueOf(figures).Fields() {
 		if value.CanInt() && value.Int() < 0 || value.CanFloat() && !(value.Float() >= 0) {
 			return fmt.Errorf("%s must not be negative", field.Tag.Get("yaml"))
 		}
 	}
-	if c.Cores == 0 || c.FetchThreads == 0 || c.InitialWindow == 0 || c.MaxWindow < c.InitialWindow || c.HeapPacked == 0 {
-		return fmt.Errorf("cores, fetch_threads, heap_packed and initial_window must be above 0, and max_window at least initial_window")
+	return nil
+}
+
+func (c Costs) validate() error {
+	if err := errors.Join(refuseNegative(c), refuseNegative(c.Hardware)); err != nil {
+		return err
+	}
+	for node, hardware := range c.Machines {
+		if err := refuseNegative(hardware); err != nil {
+			return fmt.Errorf("%s: %w", node, err)
+		}
+	}
+	if c.Cores == 0 || c.Speed == 0 || c.FetchThreads == 0 || c.InitialWindow == 0 || c.MaxWindow < c.InitialWindow || c.HeapPacked == 0 {
+		return fmt.Errorf("cores, speed, fetch_threads, heap_packed and initial_window must be above 0, and max_window at least initial_window")
 	}
 	for _, row := range c.SiteRTTs {
 		if len(row) != len(c.SiteRTTs) {

@@ -35,6 +35,8 @@ type image struct {
 	fromDisk, staged bool
 	lazy             bool // faults have, or had, a fast way to be resolved
 	announced        bool // as startable
+	worthStarting    bool // once true, it stays so
+	faultTime        time.Duration
 	hotFetched       int
 	threads          resource
 	steering         *source.Machine // while it fills from other nodes
@@ -79,7 +81,10 @@ func (img *image) missing() float64 {
 }
 
 func (img *image) startable() bool {
-	return img.whole || img.lazy && slices.Min(img.have) >= img.snapshot.codeShare
+	if img.lazy && !img.worthStarting && slices.Min(img.have) >= img.snapshot.codeShare {
+		img.worthStarting = img.feed.WorthStarting(img.faultTime, img.missing())
+	}
+	return img.whole || img.worthStarting
 }
 
 func (img *image) mode() string {
@@ -245,7 +250,7 @@ const maxFaultHops = 16
 // fault returns how long a touch of the chunk takes, unless only a bulk stream
 // can bring it. A fetched chunk is one that the bulk streams need not carry, so
 // it is charged to neither the links nor the image's progress.
-func (img *image) fault(at spot, now time.Duration) (wait time.Duration, resolved bool) {
+func (img *image) fault(at spot) (wait time.Duration, resolved bool) {
 	if at.hot > 0 && at.hot <= img.hotFetched {
 		return 0, true
 	}
@@ -262,17 +267,31 @@ func (img *image) fault(at spot, now time.Duration) (wait time.Duration, resolve
 		if !link.flowing() || !child.passes(child.machine, link.from) {
 			return 0, false
 		}
-		var slowest time.Duration
-		for _, r := range path(nil, link.from, child.machine) {
-			crossing := seconds(img.snapshot.wireBytes / float64(img.snapshot.chunks) / r.perSecond)
-			if now < r.fullUntil {
-				crossing += costs.StandingQueue
-			}
-			slowest = max(slowest, crossing)
-		}
-		wait += child.roundTrip(link.from) + slowest + child.compute(child.machine, 0, faultWakes-1) + child.compute(link.from, 0, 1)
+		wait += link.crossing()
 		holder = link.stock
 	}
 	img.hotFetched = max(img.hotFetched, at.hot)
 	return wait, true
+}
+
+// crossing is how long a lazy link takes to bring a chunk that the parent has.
+func (s *stream) crossing() time.Duration {
+	child, snap := s.image.node, s.image.snapshot
+	var onWire time.Duration
+	for _, r := range path(nil, s.from, child.machine) {
+		onWire = max(onWire, seconds(snap.wireBytes/float64(snap.chunks)/r.perSecond))
+	}
+	return child.roundTrip(s.from) + onWire + child.behindStreams(s.from, child.machine) +
+		child.compute(child.machine, 0, faultWakes-1) + child.compute(s.from, 0, 1) + 2*(child.tunnel(child.machine, 0)+child.tunnel(s.from, 0))
+}
+
+// timeFaults mirrors link's faultTimer, which begins with the code's chunks.
+func (img *image) timeFaults() {
+	for _, s := range img.streams {
+		if s.role == source.Lazy && s.accepted {
+			took := img.node.Costs.Fault + s.crossing()
+			img.faultTime = cmp.Or(img.faultTime, took)
+			img.faultTime += (took - img.faultTime) / 8
+		}
+	}
 }

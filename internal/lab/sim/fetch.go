@@ -88,6 +88,9 @@ func (img *image) tick() {
 		chunks := (img.snapshot.chunks + len(img.have) - 1 - stripe) / len(img.have)
 		img.steering.Missing(now, stripe, int(math.Ceil((1-have)*float64(chunks))))
 	}
+	if slices.Min(img.have) < img.snapshot.codeShare {
+		img.timeFaults()
+	}
 	img.steering.Tick(now)
 	img.act()
 }
@@ -241,6 +244,7 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 		s.tellChild(func() {
 			img := s.image
 			s.accepted, img.lazy = true, img.lazy || s.role == source.Lazy
+			img.timeFaults()
 			img.dialSpare(s)
 			img.steering.Accepted(n.now, s.id)
 			img.act()

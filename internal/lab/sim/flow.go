@@ -29,10 +29,12 @@ func (img *image) load() {
 // beginFlow adds a stream to those that share the links and the cores.
 func (w *world) beginFlow(s *stream) {
 	child, snap, costs := s.image.node, s.image.snapshot, &w.Costs
-	intake := costs.intake(snap.imageSize) / snap.wireBytes
-	s.uses = []use{{child.machine.cores, intake}, {&s.image.threads, intake}}
+	intake := costs.intake(snap.imageSize) / snap.wireBytes / child.hardware.Speed
+	s.uses = []use{{&child.machine.cores.resource, intake}, {&s.image.threads, intake}}
 	if s.from != nil {
-		s.uses = append(s.uses, use{s.from.cores, costs.sending(snap.imageSize) / snap.wireBytes})
+		sending := costs.sending(snap.imageSize) / snap.wireBytes / s.from.hardware.Speed
+		s.uses[0].perByte += child.hardware.tunnelByte()
+		s.uses = append(s.uses, use{&s.from.cores.resource, sending + s.from.hardware.tunnelByte()})
 		for _, r := range path(nil, s.from, child.machine) {
 			s.uses = append(s.uses, use{r, 1})
 		}

@@ -26,7 +26,8 @@ type instance struct {
 	retiredFor    string
 	frozen        bool
 	overdue       bool // its next step came while it was frozen
-	samples       int  // run on a whole image
+	runs          int
+	samples       int // run on a whole image
 
 	// The run in progress. Its job is nil if it is the sample.
 	job          *visit
@@ -109,19 +110,21 @@ func (in *instance) run() {
 	took := in.nextFault()
 	if took == 0 {
 		in.finishing = true
-		took = d.serviceTime() + d.Costs.HandOver + d.compute(d.machine, d.Costs.InstanceCPU, instanceWakes)
+		in.runs++
+		mapping := time.Duration(float64(d.Costs.FirstRunCPU) / math.Sqrt(float64(in.runs)))
+		took = d.serviceTime() + d.hardware.slowed(d.Costs.HandOver+mapping) + d.compute(d.machine, d.Costs.InstanceCPU+mapping, instanceWakes)
 	}
 	d.schedule(d.now+took, d.node, in)
 }
 
 // nextFault touches chunks until one is missing, and returns the wait for it.
 func (in *instance) nextFault() time.Duration {
-	d, img := in.pool, in.image
+	img := in.image
 	for !img.whole && in.hot+in.lookups > 0 {
 		if in.touching == nil {
 			in.touching = img.drawSpot(in.hot)
 		}
-		wait, resolved := img.fault(*in.touching, d.now)
+		wait, resolved := img.fault(*in.touching)
 		if !resolved {
 			return flowStep
 		}

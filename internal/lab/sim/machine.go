@@ -38,13 +38,14 @@ type site struct {
 // the faults that are being done to it.
 type machine struct {
 	link
-	name   string
-	index  int
-	site   *site
-	cores  *resource
-	stored []*snapshot
-	node   *node // nil while no process serves
-	lives  int
+	name     string
+	index    int
+	site     *site
+	hardware Hardware
+	cores    *processor
+	stored   []*snapshot
+	node     *node // nil while no process serves
+	lives    int
 
 	staleHeat, slotsFilled int // faults in force
 	sentBytes              float64
@@ -73,15 +74,20 @@ func (w *world) layOut() error {
 	}
 	siteOf := map[string]string{}
 	for i, n := range fleet.Nodes() {
-		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex]}
-		m.mbit = cmp.Or(costs.NodeMbit, fleet.NodeLinkMbit)
+		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex], hardware: costs.hardwareOf(n.Name)}
+		m.mbit = cmp.Or(m.hardware.NodeMbit, fleet.NodeLinkMbit)
 		m.setRate()
 		if i == 0 || !costs.SharedCores {
-			w.cores = append(w.cores, &resource{perSecond: costs.Cores})
+			w.cores = append(w.cores, newProcessor(m.hardware, costs))
 		}
 		m.cores = w.cores[len(w.cores)-1]
 		m.site.machines, w.machines = append(m.site.machines, m), append(w.machines, m)
 		w.named[m.name], siteOf[m.name] = m, n.Site
+	}
+	for name := range costs.Machines {
+		if w.named[name] == nil {
+			return fmt.Errorf("the costs describe a node %s, which the scenario does not have", name)
+		}
 	}
 	w.fleet = plan.NewFleet(siteOf)
 	return nil
@@ -121,29 +127,23 @@ func path(links []*resource, from, to *machine) []*resource {
 func (w *world) carry(from, to *machine, bytes float64) time.Duration {
 	var longest time.Duration
 	for _, r := range path(make([]*resource, 0, 4), from, to) {
-		wait, full := r.queue(w.now, bytes)
-		if wait += seconds(bytes / r.perSecond); full {
-			wait += w.Costs.StandingQueue
-		}
-		longest = max(longest, wait)
+		longest = max(longest, r.queue(w.now, bytes)+seconds(bytes/r.perSecond))
 	}
-	return longest + from.roundTrip(to)/2
+	return longest + w.behindStreams(from, to) + w.tunnel(from, bytes) + w.tunnel(to, bytes) + from.roundTrip(to)/2
 }
 
-// How often a thread is woken in the course of each kind of job.
-const (
-	gatewayWakes  = 2 // the gateway, then the client
-	instanceWakes = 3 // the worker twice, as it sleeps out its service time, then the node
-	faultWakes    = 4 // the fault's handler, the parent, the receiver and the worker
-	forkWakes     = 4 // two exchanges with the worker before the sample
-	messageWakes  = 1
-)
-
-// compute charges a job to the machine's cores, and returns how long it waits for them.
-func (w *world) compute(m *machine, work time.Duration, wakes int) time.Duration {
-	wait, full := m.cores.queue(w.now, work.Seconds())
-	if full {
-		wait += time.Duration(wakes) * w.Costs.CrowdedWake
+// behindStreams is the wait in the queue that streams keep at their narrowest
+// place, if that is on the way. A tunnel that is short of CPU is such a place.
+func (w *world) behindStreams(from, to *machine) (wait time.Duration) {
+	for _, r := range path(make([]*resource, 0, 4), from, to) {
+		if w.now < r.fullUntil {
+			wait = to.hardware.StandingQueue
+		}
+	}
+	for _, m := range [...]*machine{from, to} {
+		if m.hardware.TunnelMB > 0 && w.now < m.cores.fullUntil {
+			wait = max(wait, m.hardware.StandingQueue)
+		}
 	}
 	return wait
 }

@@ -63,7 +63,7 @@ func (w *world) start(m *machine) *node {
 	n := &node{
 		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
 		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blankAt: make([]time.Duration, w.Costs.Waiting),
-		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.small + m.cores.bulk,
+		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
 	m.node = n
 	n.agent = plan.NewAgent(m.name, w.fleet, w.Policy.Plan, n.random)
@@ -227,8 +227,8 @@ func (n *node) observe() plan.Observation {
 
 func (n *node) idleShare() float64 {
 	if cores, elapsed := n.machine.cores, n.now-n.cpuAt; elapsed >= cpuWindow {
-		used := cores.small + cores.bulk
-		n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.perSecond/elapsed.Seconds())
+		used := cores.used(n.now)
+		n.idleCPU = max(0, 1-(used-n.cpuUsed)/cores.count/elapsed.Seconds())
 		n.cpuAt, n.cpuUsed = n.now, used
 	}
 	return n.idleCPU

@@ -65,7 +65,7 @@ func (w *world) beginObserving() {
 		}
 	})
 	w.after(w.Scenario.Score.To, func() {
-		available := float64(len(w.cores)) * w.Costs.Cores * (w.Scenario.Score.To - w.Scenario.Score.From).Seconds()
+		available := w.coreCount() * (w.Scenario.Score.To - w.Scenario.Score.From).Seconds()
 		w.seen.CPUPct = 100 * min(1, (w.cpuSeconds()-cpuBefore)/available)
 	})
 	w.sampleLinks()
@@ -84,9 +84,16 @@ func (n *node) holdsWhole(f *function) bool {
 	return slices.ContainsFunc(n.images, func(img *image) bool { return img.whole && img.snapshot.fn == f })
 }
 
+func (w *world) coreCount() (total float64) {
+	for _, cores := range w.cores {
+		total += cores.count
+	}
+	return total
+}
+
 func (w *world) cpuSeconds() (total float64) {
 	for _, cores := range w.cores {
-		total += cores.small + cores.bulk
+		total += cores.used(w.now)
 	}
 	return total
 }
@@ -111,6 +118,9 @@ func (w *world) report() *report.Report {
 	o := w.seen
 	o.Policy, o.Testbed = w.Policy.Name, report.Simulated
 	o.Hardware = fmt.Sprintf("simulated nodes with %g cores each", w.Costs.Cores)
+	if len(w.Costs.Machines) > 0 {
+		o.Hardware = fmt.Sprintf("simulated nodes of several kinds, with %g cores in all", w.coreCount())
+	}
 	if w.Costs.SharedCores {
 		o.Hardware = fmt.Sprintf("simulated nodes that share %g cores", w.Costs.Cores)
 	}

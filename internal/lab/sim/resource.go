@@ -4,9 +4,10 @@ import "time"
 
 // A resource is one direction of a link, in bytes, or a set of cores, in
 // seconds. Small jobs queue for it one by one, and bulk flows share what those
-// leave over.
+// leave over, or their own part if that is more.
 type resource struct {
 	perSecond float64
+	flowsPart float64       // the share that flows can hold against small jobs
 	busyUntil time.Duration // with small jobs
 	small     float64       // used by those so far
 	bulk      float64       // used by flows so far
@@ -16,17 +17,22 @@ type resource struct {
 	// For one step of sharing.
 	step        int
 	smallBefore float64
+	bulkBefore  float64
+	stepAt      time.Duration
 	left        float64
 	weight      float64
 }
 
-// queue adds a small job. It returns the job's wait for the other small ones,
-// and whether flows are keeping the resource full.
-func (r *resource) queue(now time.Duration, amount float64) (wait time.Duration, full bool) {
+// queue adds a small job, and returns its wait for the other small ones.
+func (r *resource) queue(now time.Duration, amount float64) time.Duration {
 	start := max(now, r.busyUntil)
-	r.busyUntil = start + seconds(amount/r.perSecond)
+	rate := r.perSecond
+	if now < r.stepAt+2*flowStep {
+		rate -= min(r.perSecond*r.flowsPart, (r.bulk-r.bulkBefore)/flowStep.Seconds())
+	}
+	r.busyUntil = start + seconds(amount/rate)
 	r.small += amount
-	return start - now, now < r.fullUntil
+	return start - now
 }
 
 // A use is how much of a resource each byte of a flow takes.
@@ -52,7 +58,7 @@ func share(now time.Duration, step int, claims []*claim) {
 	for _, c := range claims {
 		for _, u := range c.uses {
 			if u.step != step {
-				u.beginStep(step)
+				u.beginStep(now, step)
 			}
 		}
 	}
@@ -86,14 +92,14 @@ func share(now time.Duration, step int, claims []*claim) {
 	}
 }
 
-func (r *resource) beginStep(step int) {
+func (r *resource) beginStep(now time.Duration, step int) {
 	capacity := r.perSecond * flowStep.Seconds()
 	r.left = capacity
 	if r.step == step-1 {
 		// Flows are never starved: small jobs are not that much better at queueing.
-		r.left = max(capacity-(r.small-r.smallBefore), capacity/10)
+		r.left = max(capacity-(r.small-r.smallBefore), capacity/10, capacity*r.flowsPart)
 	}
-	r.step, r.smallBefore = step, r.small
+	r.step, r.stepAt, r.smallBefore, r.bulkBefore = step, now, r.small, r.bulk
 }
 
 // blocked marks the claim's resources that are used up, and reports whether any is.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -45,7 +46,7 @@ type world struct {
 	sites     []*site
 	machines  []*machine
 	named     map[string]*machine
-	cores     []*resource
+	cores     []*processor
 	functions []*function
 	snapshots []*snapshot
 	ledger    ledger
@@ -56,6 +57,7 @@ type world struct {
 	flows        []*stream
 	flowing      bool
 	claims       []*claim
+	luck         *rand.Rand // for the hardware
 	forks        int
 	spareBuyers  spares[buyer]
 	spareVisits  spares[visit]
@@ -91,7 +93,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 }
 
 func newWorld(o Options) *world {
-	return &world{Options: o, zero: forGood, named: map[string]*machine{}, tally: report.NewTally(o.Scenario)}
+	return &world{Options: o, zero: forGood, luck: o.Scenario.Rand("hardware"), named: map[string]*machine{}, tally: report.NewTally(o.Scenario)}
 }
 
 // nodes yields the processes that exist, paused ones too.
