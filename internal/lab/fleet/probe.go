@@ -6,6 +6,7 @@ import (
 	"net"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,12 @@ type Probe struct {
 	// Megabytes a second into memory that was never used, and into it again.
 	FreshFillMB   float64 `json:"fresh_fill_mb_s"`
 	TouchedFillMB float64 `json:"touched_fill_mb_s"`
+}
+
+// Site is the name of the machine's site.
+func (p Probe) Site() string {
+	site, _, _ := strings.Cut(p.Node, "-")
+	return site
 }
 
 // A Path is what one plain TCP connection got.

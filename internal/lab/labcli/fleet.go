@@ -86,21 +86,30 @@ func probeCommand() *cobra.Command {
 
 func floorCommand() *cobra.Command {
 	var wireMB, memoryMB float64
+	var costsPath string
 	cmd := &cobra.Command{
 		Use:     "floor PROBE...",
 		Short:   "Sum up a fleet's probes, and work out the least time that a fork can take",
-		Example: "  forktree fleet floor probes/*.json.gz",
+		Example: "  forktree fleet floor probes/*.json.gz --costs costs.yaml",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			probes, err := fleet.ReadFiles[fleet.Probe](paths)
 			if err != nil {
 				return err
 			}
-			return fleet.WriteFloor(cmd.OutOrStdout(), probes, wireMB, memoryMB)
+			if err := fleet.WriteFloor(cmd.OutOrStdout(), probes, wireMB, memoryMB); err != nil || costsPath == "" {
+				return err
+			}
+			costs, err := fleet.Costs(probes)
+			if err != nil {
+				return err
+			}
+			return costs.Write(costsPath)
 		},
 	}
 	cmd.Flags().Float64Var(&wireMB, "wire-mb", 623, "the image's size on the wire; the default is the burst's")
 	cmd.Flags().Float64Var(&memoryMB, "memory-mb", 665, "its size in memory")
+	cmd.Flags().StringVar(&costsPath, "costs", "", "also describe the fleet in this `file`, for sim --costs")
 	return cmd
 }
 
