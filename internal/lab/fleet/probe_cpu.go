@@ -24,6 +24,7 @@ const (
 	connections = 8                    // as an image has stripes
 	callEvery   = 4 * time.Millisecond // on each; 2,000 a second in all, as at a busy node
 	callBytes   = 600
+	resendAfter = 200 * time.Millisecond // Linux's least
 	streamsRamp = 400 * time.Millisecond // not counted, as windows and buffers fill
 )
 
@@ -40,6 +41,8 @@ type Calls struct {
 	Usage
 	Count  int     `json:"count"`
 	MeanMS float64 `json:"mean_ms"`
+	// Stalled calls took resendAfter or more, as when a packet is lost.
+	Stalled int `json:"stalled"`
 	// LateMS is how long after its time a caller woke, on average.
 	LateMS float64 `json:"late_ms"`
 }
@@ -110,7 +113,7 @@ func dialSeveral(ctx context.Context, count int, addr func(i int) string, by tim
 }
 
 func measureCalls(conns []net.Conn) (c Calls) {
-	var count, waited, late atomic.Int64
+	var count, stalled, waited, late atomic.Int64
 	var callers sync.WaitGroup
 	began, usage := time.Now(), meterUsage()
 	for i, conn := range conns {
@@ -124,14 +127,16 @@ func measureCalls(conns []net.Conn) (c Calls) {
 				if _, err := io.ReadFull(conn, message); err != nil {
 					return
 				}
-				count.Add(1)
+				if count.Add(1); time.Since(began)-sent >= resendAfter {
+					stalled.Add(1)
+				}
 				late.Add(int64(sent - due))
 				waited.Add(int64(time.Since(began) - sent))
 			}
 		})
 	}
 	callers.Wait()
-	c.Usage, c.Count = usage(), int(count.Load())
+	c.Usage, c.Count, c.Stalled = usage(), int(count.Load()), int(stalled.Load())
 	meanMS := func(sum *atomic.Int64) float64 { return float64(sum.Load()) / 1e6 / float64(max(1, c.Count)) }
 	c.MeanMS, c.LateMS = meanMS(&waited), meanMS(&late)
 	return c
