@@ -28,10 +28,15 @@ sweep to porcupine's verdict on random histories.
 
 A scan of 100 instances and 100 blank processes takes 0.48 ms, about 3% of a core.
 
+On 100 machines the harness took 7% of a core on each, and a profile put half of that in listing `/proc`. It is now listed
+twice a second. The scans between, still every 15 ms, ask only after the ids that the kernel has lately given out. In a
+rehearsal of two nodes at 2,250 requests/s, three runs each in turn, the harness went from 7-11% of a core a node to 3-4%.
+
 ## Verifying copies without disturbing the run
 
 Each stored file is opened when it appears and verified at the end, even if it was deleted meanwhile. The inode's change
-time dates it, so it does not matter when the scan or the client's record came by. A file that was written to after it
+time dates it, so it does not matter when the scan or the client's record came by. That stamp is by the wall
+clock, so it is read by the clock's setting at either scan, and must fall between the two (`filetime.go`). A file that was written to after it
 got its name does not count.
 
 ## Millions of requests
@@ -64,5 +69,7 @@ run. It now excuses only later reads. Neither check covered loss of power, clock
 - Chunks are verified with the `snapshot` package's own code. The oracle is what would catch a fault shared by both.
 - Executions and automatic scale-outs are the nodes' own claims. So are link peaks where there is no link model, and the
   model counts only connections that the dialer marks as lazy.
-- Between machines, repeated ids are sought in a one-in-256 sample, and clocks must agree.
+- Between machines, repeated ids are sought in a one-in-256 sample, and clocks agree only as well as they were measured.
+  A run in which a machine could not measure its own is invalid. Setting a clock can still misdate a quarter second of
+  a node's events.
 - The quota is taken to be constant for the whole run.

@@ -40,11 +40,9 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
   request, which hid the planner's bug above.
 - At rest, rights gather on the nodes that hold the image. A site can be left with none, and then runs nothing while
   etcd is down.
-- `TestImageEntersASiteOnce`, which allows 1.25 images, still fails at times on starved cores. With twelve nodes and four
-  busy loops on two cores, three runs before the fix gave 1.5, 2.7 and 2.9. After it six of nine gave 1.01 or less, and
-  the others 1.4, 1.6 and 2.0. In the first two, children left the importing node as frozen; a stall over 300 ms cannot
-  be told from a freeze in time. In the third, two nodes were told to import a second apart, probably by a planner that
-  had given the first up for dead. Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
+- `TestImageEntersASiteOnce`, which allows 1.25 images, has little margin on starved cores: a first stall of over 200 ms
+  cannot be told from a freeze in time. It gave up to 2.9 at first, and up to 1.24 in its last ten runs
+  ([stalls.md](stalls.md)). Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
 - The overload test failed once on a very busy machine, with 88% of capacity and 150 MB more memory. Its log shows
   planners falling silent then, and stopping the nodes for 1.2 s gives 84% to 86%. **The memory is not explained:** stops,
   stutters and starvation added 31 MB at most. The search did find each large body allocated twice, even when refused.

@@ -25,6 +25,11 @@ of our own. Fuzzing it against `net/http` found one disagreement, over bare line
 The oracle takes 1.4 µs an answer, so it runs in the loop. A record is 68 bytes with the benchmark's short request ids,
 and is written by another goroutine, because the disk is shared with snapshots being synced.
 
+**A third of its CPU went to Go's monitor thread,** which every ordinary system call wakes. On 100 machines a request cost
+163 µs. The loop now makes raw calls, and keeps its processor while it sleeps. In a rehearsal at 1,125 requests/s a
+generator, three runs each in turn, a request went from 97-119 µs to 59-79 µs. Most of the rest is the kernel's: sleeping,
+waking and TCP.
+
 **Where the rules needed a reading**
 
 - Only 429 is a refusal, and only a refusal is retried. A broken connection is `failed`.

@@ -9,17 +9,18 @@ are in `internal/plan/source`, whose `testdata` shows each of them as a timeline
 | It sees | It does |
 |---|---|
 | a broken connection, a refusal or a bad chunk | dials the stripe's next source at once. Three bad chunks strike a node off |
-| 200 ms of silence (parents beat every 40 ms) | the same, and its other stripes pass that node over. Repeated freezes double the limit |
+| 200 ms of silence (parents beat every 40 ms) | the same, and its other stripes pass that node over. Repeated freezes double the limit, and stalls that ended add up to 750 ms |
 | a dial with no answer in 250 ms | dials the next source as well, and takes whichever accepts first |
-| a sixth of the best rate so far, or under about 260 Mbit/s | tries the next source, and goes back unless it is twice as fast. Each failed trial quadruples the wait |
-| beats but no chunks | waits 1 s, since an ancestor is probably moving, and then searches |
+| a sixth of the best rate so far, or under about 260 Mbit/s, and a third of what its other parents give | tries the next source, and goes back unless it is twice as fast. Each failed trial quadruples the wait |
+| beats but no chunks | waits 1 s (2.5 s for a parent in its own site), since an ancestor is probably moving, and then searches |
 | no source left | searches: asks the holders what they have, 4 at a time and widening to 256 |
 | nothing gained for 3 s, and a whole search found nothing | loses the image, which kills its clones |
 
-A parent in the child's own site is worth more, since any other brings the stripe over the site's link again (scenario
-`home`). A child that leaves one dials it again at once, and goes back if it answers within 2 s. A child whose own ticks
-run late allows it 16 times that delay, up to 2 s, and so misses the freeze target while it is starved itself. And if
-the parent is slow only because it is waiting too, it gets 3.2 s. The effect is in [faults.md](faults.md).
+A child that leaves a silent parent for a worse one dials it again at once, and goes back if it answers within 2 s. A parent
+in the child's own site is worth more still, since any other brings the stripe over the site's link again (scenario `home`).
+A child whose own ticks run late allows it 16 times that delay, up to 2 s, and so misses the freeze target while it is
+starved itself. And if the parent is slow only because it is waiting too, it gets 3.2 s. [stalls.md](stalls.md) has the
+rest of what tells a busy parent from a dead one.
 
 A search attaches only to a node that has a chunk the child lacks, and prefers one that has them all. So a child cannot
 wait on its own descendant for good, even when a planner's feeds form a cycle (`TestCycleIsBroken`).
