@@ -129,6 +129,9 @@ func (n *node) turn() {
 	}
 	actions := n.agent.Take()
 	for _, envelope := range actions.Send {
+		if n.overhear != nil {
+			n.overhear(n, envelope)
+		}
 		n.sendNote(envelope.To, envelope.Message)
 	}
 	for _, order := range actions.Orders {

@@ -69,6 +69,8 @@ type world struct {
 	automatics []*automatic
 	unscored   int // buyers
 	unfinished int // events
+
+	overhear func(from *node, sent plan.Envelope) // if set, sees every planning message
 }
 
 // Run plays the scenario. An error means that there is no report; the report's
