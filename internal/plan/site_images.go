@@ -20,6 +20,9 @@ const (
 	slowedBy = 1.1
 	// doorsLast keeps the choice of doors steady, since the lead builds on it.
 	doorsLast = time.Second
+	// copyPaysAfter is roughly when forwarding one instance's worth of requests
+	// has taken as much CPU as a copy of the image would.
+	copyPaysAfter = 10 * time.Second
 	// rightsPatience is how long a planner counts on rights that have not come.
 	rightsPatience = 600 * time.Millisecond
 )
@@ -52,6 +55,11 @@ func (s *survey) covered() float64 {
 
 func (n *surveyed) eligible() bool {
 	return n.current && n.Copy != Whole && !n.receiving() && n.Refusal == "" && n.room > 0
+}
+
+// forwardsAll says that the node passes on a load that it could run itself.
+func (s *survey) forwardsAll(n *surveyed) bool {
+	return s.policy.Automatic && !n.equipped() && n.eligible() && n.Entry.Once*s.service.Seconds() >= 1
 }
 
 // rank orders the nodes that could be given the image, the promised doors first.
@@ -121,6 +129,9 @@ func (s *survey) spreadImage() {
 	} else if s.starvedSince == 0 {
 		s.starvedSince = s.now
 	}
+	if s.since == s.now || s.forwardsSince == 0 || !slices.ContainsFunc(s.members, s.forwardsAll) {
+		s.forwardsSince = s.now
+	}
 	sources := s.where(func(n *surveyed) bool { return n.complete() || n.receiving() })
 	importing := len(sources) == 0
 	if importing && (s.plan.Snapshot != s.fn.Snapshot || len(s.plan.Import) == 0) {
@@ -160,6 +171,8 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
 		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
 			return "the site's holders would have little room left for local forks"
+		case s.now > s.forwardsSince+copyPaysAfter && s.forwardsAll(n) && unhurried():
+			return "the node has long been forwarding enough requests to keep an instance busy"
 		case importing && holders == 0 && s.fn.EverySite:
 			return "the manifest asks for a copy in every site"
 		case importing && holders == 0 && s.pins == nil:

@@ -33,13 +33,14 @@ type siteFunction struct {
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than sustainedRate
 
-	ordered      map[string]*ordered // fetches that their nodes have not confirmed
-	doors        []string
-	doorsUntil   time.Duration
-	starvedSince time.Duration
-	floorMetAt   time.Duration
-	rightsCameAt time.Duration // to any node of the site
-	rebalanceAt  time.Duration
+	ordered       map[string]*ordered // fetches that their nodes have not confirmed
+	doors         []string
+	doorsUntil    time.Duration
+	starvedSince  time.Duration
+	forwardsSince time.Duration // see forwardsAll
+	floorMetAt    time.Duration
+	rightsCameAt  time.Duration // to any node of the site
+	rebalanceAt   time.Duration
 
 	scaleOut   *ScaleOut
 	openedAt   time.Duration
