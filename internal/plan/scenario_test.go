@@ -20,9 +20,10 @@ import (
 //
 //	fleet sites=(4,4) quota=N holders=(a0,b0)   nodes are a0, a1... b0...
 //	load SITE rps=N [over=1s]                    ramp to that rate
+//	spill SITE rps=N                             what it gets from other sites
 //	hold N [mode=lazy] [via=NODE]
 //	run DURATION                                 prints what was placed and ended
-//	kill|revive|stale-heat|fill-slots|fill-room NODE...
+//	kill|revive|stale-heat|fill-slots|fill-room|slow-down NODE...
 //	show
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -48,6 +49,7 @@ type toyFleet struct {
 	nodes   []*toyNode
 	mail    []toyLetter
 	ramps   map[string]toyRamp
+	spills  map[string]float64
 	history strings.Builder
 }
 
@@ -68,7 +70,8 @@ func (r toyRamp) at(now time.Duration) float64 {
 type toyNode struct {
 	*Agent
 	local               Local
-	entered             float64
+	entered, spilled    float64
+	service             time.Duration
 	wholeAt             time.Duration
 	target, room, slots int
 	dead, staleHeat     bool
@@ -90,9 +93,9 @@ func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 			siteOf[names[len(names)-1]] = string(rune('a' + i))
 		}
 	}
-	w, fleet := &toyFleet{ramps: map[string]toyRamp{}}, NewFleet(siteOf)
+	w, fleet := &toyFleet{ramps: map[string]toyRamp{}, spills: map[string]float64{}}, NewFleet(siteOf)
 	for i, name := range names {
-		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16}
+		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond}
 		n.SetFunctions([]*Function{fn})
 		n.local = Local{Function: fn.Name, Snapshot: fn.Snapshot}
 		if slices.Contains(holders, name) {
@@ -119,6 +122,10 @@ func (w *toyFleet) command(t *testing.T, d *datadriven.TestData) string {
 		d.ScanArgs(t, "rps", &ramp.to)
 		d.MaybeScanArgs(t, "over", &ramp.lasts)
 		w.ramps[first] = ramp
+	case "spill":
+		var rate float64
+		d.ScanArgs(t, "rps", &rate)
+		w.spills[first] = rate
 	case "hold":
 		hold, via := Hold{Function: "f", Order: int64(w.now), Remaining: 10 * time.Second}, w.nodes[0].self
 		fmt.Sscan(first, &hold.Instances)
@@ -149,6 +156,8 @@ func (n *toyNode) suffer(t *testing.T, fault string) {
 		n.staleHeat = true
 	case "fill-slots":
 		n.slots = 0
+	case "slow-down":
+		n.service *= 4
 	case "fill-room":
 		n.room = 0
 	default:
@@ -183,13 +192,15 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 		n.Wake(w.now)
 	}
 	n.entered += rate / 1000
+	n.spilled += w.spills[n.site] / float64(len(n.fleet.nodes[n.site])) / 1000
+	l.FromOtherSites = uint64(n.spilled)
 	if l.Copy == Arriving && w.now >= n.wholeAt {
 		l.Copy, l.Parents = Whole, nil
 	}
 	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights, n.room)
 	l.Capacity = l.Limit * btoi(l.Serving)
 	l.Ready = min(n.target, l.Capacity)
-	l.Live, l.Service = l.Ready, 3*time.Millisecond*time.Duration(btoi(l.Ready > 0))
+	l.Live, l.Service = l.Ready, n.service*time.Duration(btoi(l.Ready > 0))
 	if w.now >= n.Due() {
 		n.Tick(w.now, func() Observation {
 			seen := Observation{Functions: []Local{*l}}

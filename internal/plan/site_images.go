@@ -129,7 +129,8 @@ func (s *survey) spreadImage() {
 	} else if s.starvedSince == 0 {
 		s.starvedSince = s.now
 	}
-	if s.since == s.now || s.forwardsSince == 0 || !slices.ContainsFunc(s.members, s.forwardsAll) {
+	short := s.want > s.total(func(n *surveyed) int { return n.Rights }) // a new holder would get none
+	if short || s.since == s.now || s.forwardsSince == 0 || !slices.ContainsFunc(s.members, s.forwardsAll) {
 		s.forwardsSince = s.now
 	}
 	sources := s.where(func(n *surveyed) bool { return n.complete() || n.receiving() })

@@ -46,7 +46,7 @@ func (s *survey) moveRights() {
 		n.recall = mayRecall && s.recalled
 		switch {
 		case short && s.brisk(n):
-			a.First = a.Needed
+			a.First = max(a.Needed, a.Useful)
 		case short && s.sluggish(n):
 			// Its last right stays, unless a brisk node or another site wants it.
 			a.Used, a.First, n.recall = n.Live-1, min(n.Live, n.Rights), true

@@ -12,7 +12,7 @@ type Account struct {
 	Name   string
 	Held   int
 	Used   int // by instances
-	First  int // the part of Needed that comes before any other account's rest
+	First  int // to be met before any account's Needed
 	Needed int // for the demand that is forecast
 	Useful int // room on nodes that have the image, or soon will
 	Room   int
@@ -90,7 +90,7 @@ func goalsFor(total int, accounts []Account) []int {
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(accounts[b].Held, accounts[a].Held) })
 
 	tiers := []func(Account) (limit int, weight float64){
-		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Used) },
+		func(a Account) (int, float64) { return min(a.Used, a.Held), float64(a.Room) },
 		func(a Account) (int, float64) { return a.First, float64(a.First) },
 		func(a Account) (int, float64) { return a.Needed, float64(a.Needed) },
 		func(a Account) (int, float64) { return a.Useful, float64(a.Useful) },
