@@ -107,6 +107,10 @@ func (in *instance) run() {
 		in.finish()
 		return
 	}
+	if in.job != nil && d.now >= in.began+functionTimeout { // its pages do not come
+		in.die("it timed out", timedOut)
+		return
+	}
 	took := in.nextFault()
 	if took == 0 {
 		in.finishing = true
