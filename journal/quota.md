@@ -20,7 +20,8 @@ exists until it has been reaped. `TestPursesNeverExceedTheQuota` runs this again
 
 **Where rights go.** To running instances, then to the forecast, then to fill the room of nodes that hold the image, and
 the rest evenly. All rights are handed out ahead, so with etcd down all but those in mid-gift are still usable: requests
-spill to wherever the rights are. The lead plans images for both cases, rights moving and rights stuck.
+spill to wherever the rights are. The lead plans images for both cases, rights moving and rights stuck. At a full quota some are
+recalled from running instances ([uneven-nodes.md](uneven-nodes.md)).
 
 ## What we found
 

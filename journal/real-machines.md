@@ -65,8 +65,8 @@ The window did not shorten the burst, which the links bound. In the simulator at
 ## Still open
 
 - **Slow links defeat forking on demand.** With a floor of 5.1 s, images must be placed ahead: `staged` lost 2.9%.
-- **Rights do not follow a site's own demand when the quota is spent.** The busiest site had room for 160 instances, kept about 106
-  rights, and exported half its load to the end. The sites that took that load count it as their demand, which we think is why.
+- **The busiest site was short of CPU, and the planners took all nodes to be equally fast.** That is mended in the simulator
+  ([uneven-nodes.md](uneven-nodes.md)); the runs above came before.
 - **Busy parents looked dead.** The on-sale had 47 changes of parent for "frozen" and 113 for "crawling", with no fault, and in the
   burst up to 2.1 images entered one site. [stalls.md](stalls.md) has the changes made since.
 - **800 machines** could not be had. Joining, etcd and the lead planner are untested on real machines beyond 100.

@@ -17,6 +17,18 @@ That run lost 10.5%, against the 39% of a fluid model. It already had 44 instanc
 the steady load queued, and the queue kept asking for instances while earlier ones were still starting. `cold` follows
 our decisions, so it is flattered whenever they overshoot.
 
+Later it lost 18%, and we guessed that routing wasted its warm instances and that 12% would be fair. The trace showed them
+fully used on the ramp. The waste came before it: a node that had never timed a fork offered its room as capacity, and
+requests timed out there under a steady load. Now a fork that is overdue counts as a slow one at once. Simulated, median (worst):
+
+| `cold` lost | Before | After |
+|---|---|---|
+| `onsale-16`, five seeds | 18.2% (20.2) | 21.5% (22.5) |
+| `onsale-100`, five seeds | 19.8% (20.7) | 18.6% (20.2) |
+| `onsale-800`, three seeds | 19.6% (21.0) | 16.4% (17.2) |
+
+At 16 nodes it got worse, because those queues had also started instances ahead of the spike: 32 against 23 on seed 1.
+
 ## Knative
 
 The decider and its windows are Knative Serving v0.48.2's own code at its defaults, with one request for each instance

@@ -32,5 +32,4 @@ room for are now exempt.
 site's planner died in a row; for 1.3 s that site sent its excess to places that had filled up, and 0.85% was lost. A
 request whose weighted draws find only long waits now tries the listed sites evenly, which brought that seed to 0.11%.
 
-**Left alone:** at a full quota, rights stay with the sites that took the spill, so the busiest site goes on exporting
-load that it has room for.
+How the weights allow for slow nodes, and how a busy site gets its rights back, is in [uneven-nodes.md](uneven-nodes.md).
