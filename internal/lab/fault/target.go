@@ -71,6 +71,9 @@ func Choose(f Fleet, target scenario.Target, count int, random *rand.Rand) (vict
 	return victims[:min(count, len(victims))], note
 }
 
+// DealtTo is a site's share of so many victims, dealt out from the first site on.
+func DealtTo(site, sites, count int) int { return (count - site + sites - 1) / sites }
+
 // busiestParents takes the nodes feeding the most children, and after them the
 // holders that have sent the most. It spares the last holder of any chunk.
 func (f Fleet) busiestParents(count int) (victims []Victim, note string) {

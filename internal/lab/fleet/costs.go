@@ -20,7 +20,7 @@ const unitHashMB, unitFillMB = 5000, 2400
 func runCosts() sim.Costs {
 	const us = time.Microsecond
 	c := sim.FleetCosts()
-	c.WakeShare = 0.5
+	c.FleetRun, c.WakeShare = true, 0.5
 	c.BackgroundCores = 0.11 // the checker's watch, and the generator's clock
 	c.GatewayCPU = 140 * us  // the generator included
 	c.InstanceCPU, c.ForwardCPU = 360*us, 150*us

@@ -88,19 +88,4 @@ func (l Layout) site(node int) (nodes []int) {
 	return nodes
 }
 
-// voters are the nodes that embed etcd: the last of each of the three quietest
-// sites, so that none is its site's first choice of planner.
-func (l Layout) voters() (nodes []int) {
-	const quorumSize = 3
-	last := len(l.Nodes) - 1
-	for i := last; i >= 0 && len(nodes) < quorumSize; i = l.site(i)[0] - 1 {
-		nodes = append(nodes, i)
-	}
-	switch {
-	case len(nodes) == quorumSize:
-		return nodes
-	case len(l.Nodes) >= quorumSize:
-		return []int{last, last - 1, 0}
-	}
-	return []int{last}
-}
+func (l Layout) voters() []int { return scenario.FleetVoters(l.Nodes) }

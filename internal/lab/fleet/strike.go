@@ -124,7 +124,7 @@ func (m *machine) drawVictims(index int, e scenario.Event) []fault.Victim {
 // report says whom the event really hit.
 func (m *machine) isBusiestParent(ctx context.Context, e scenario.Event) bool {
 	self, sites := m.Layout.Nodes[m.Node], len(m.Scenario.Fleet.Sites)
-	count := (e.Count - self.SiteIndex + sites - 1) / sites
+	count := fault.DealtTo(self.SiteIndex, sites, e.Count)
 	if count <= 0 {
 		return false
 	}

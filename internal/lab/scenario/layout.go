@@ -64,6 +64,26 @@ func (f Fleet) SpreadNodes(n int) []int {
 	return nodes
 }
 
+// FleetVoters are the nodes that embed etcd in a run on many machines: the last
+// of each of the three quietest sites, so that none is its site's first choice
+// of planner.
+func FleetVoters(nodes []Node) (voters []int) {
+	const quorumSize = 3
+	last := len(nodes) - 1
+	for i := last; i >= 0 && len(voters) < quorumSize; i-- {
+		if i == last || nodes[i].Site != nodes[i+1].Site {
+			voters = append(voters, i)
+		}
+	}
+	switch {
+	case len(voters) == quorumSize:
+		return voters
+	case len(nodes) >= quorumSize:
+		return []int{last, last - 1, 0}
+	}
+	return []int{last}
+}
+
 // Rand returns the random source for one purpose, such as the targets of one
 // event. Sources for different purposes are independent, so adding a draw in
 // one place never shifts the draws of another.

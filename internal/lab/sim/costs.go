@@ -22,6 +22,9 @@ type Costs struct {
 	// With SharedCores the cores are the whole fleet's, as in a bench run. The
 	// load generator then runs on them too.
 	SharedCores bool `yaml:"shared_cores"`
+	// FleetRun places etcd's voters and picks the busiest parents as package
+	// fleet does, where otherwise it is as in a bench run.
+	FleetRun bool `yaml:"fleet_run"`
 	// CrowdedWake is how long a thread waits for a core that four others want.
 	CrowdedWake time.Duration `yaml:"crowded_wake"`
 	// WakeShare is the part of a small job's CPU time that goes on rousing an

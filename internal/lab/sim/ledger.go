@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 
@@ -37,7 +38,11 @@ func (w *world) openLedger() {
 	if len(w.machines) < count {
 		count = 1
 	}
-	for _, i := range w.Scenario.Fleet.SpreadNodes(count) {
+	voters := w.Scenario.Fleet.SpreadNodes(count)
+	if w.Costs.FleetRun {
+		voters = scenario.FleetVoters(w.Scenario.Fleet.Nodes())
+	}
+	for _, i := range voters {
 		l.voters = append(l.voters, w.machines[i])
 	}
 	l.leader, l.leaderLife = l.voters[w.Scenario.Rand("ledger").IntN(count)], 1

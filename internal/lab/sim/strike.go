@@ -21,7 +21,7 @@ func (w *world) fire(index int) {
 		w.publish(w.functions[w.Scenario.FunctionIndex(e.Function)])
 	default:
 		var victims []fault.Victim
-		victims, done.Note = fault.Choose(w.describe(), e.Target, e.Count, w.Scenario.Rand(fmt.Sprint("event ", index)))
+		victims, done.Note = w.chooseVictims(index, e)
 		if done.Target = string(e.Target); done.Note != "" {
 			w.note("%s of %s at %v: %s", e.Do, e.Target, e.At, done.Note)
 		}
@@ -34,6 +34,22 @@ func (w *world) fire(index int) {
 		}
 	}
 	w.seen.Events = append(w.seen.Events, done)
+}
+
+func (w *world) chooseVictims(index int, e scenario.Event) (victims []fault.Victim, note string) {
+	fleet := w.describe()
+	if !w.Costs.FleetRun || e.Target != scenario.BusiestParent {
+		return fault.Choose(fleet, e.Target, e.Count, w.Scenario.Rand(fmt.Sprint("event ", index)))
+	}
+	for _, s := range w.sites {
+		parents := slices.DeleteFunc(slices.Clone(fleet.Nodes), func(n fault.Node) bool { return n.Site != s.name || n.Children == 0 })
+		for i := range parents {
+			parents[i].Copies = nil // a machine knows nothing of other sites' copies, so none is spared
+		}
+		busiest, _ := fault.Choose(fault.Fleet{Nodes: parents}, e.Target, fault.DealtTo(s.index, len(w.sites), e.Count), nil)
+		victims = append(victims, busiest...)
+	}
+	return victims, ""
 }
 
 func (w *world) hit(e scenario.Event, v fault.Victim) (mend func()) {
