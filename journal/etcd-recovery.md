@@ -37,10 +37,13 @@ unix sockets, which are tunnelled through the peer port.
 - There are one or three voters, and one process for each name. Larger fleets can use an external etcd, for which
   none of this applies.
 - At most one disk is bad at a time, where a disk stays bad until its voter has recovered. Two that are empty or
-  corrupt are noticed, and the voters wait. An old disk together with another bad one may go unnoticed by the voters.
+  corrupt are noticed, and the voters wait. A disk also counts as bad from when its voter is sent a whole database
+  until its next checkpoint, about half a second. An old disk together with another bad one may go unnoticed by the voters.
   A running node that has seen more than the store now holds then stops.
 - **A restarting voter needs both others**, and without a quorum its node does not serve. With one voter dead, restarting a
   second stops etcd until the first is back. Plain etcd would carry on; we chose safety. Running nodes keep serving.
+  One other is not enough, not even the last leader: it cannot know what the two did while it was cut off.
+  `TestConfirmedWriteSurvivesOneBadDisk` builds that case.
 - A lone voter has nothing to compare with but its clients. It listens to them for 0.6 s before it serves, and stops if
   one has seen more than its disk holds. A node that objects later stops itself. If no node was running, nobody can tell.
 
@@ -93,6 +96,14 @@ intact, so it does not test a real loss of power.
   A removed node now leaves a tombstone.
 - A voter's node could join through the other two before its own disk was sound, so a rolling restart might have
   spoilt two at once. Joining now waits for the node's own voter, for up to 10 s.
+- **A confirmed write could be lost**, which reading the code found and the history test never did. Say a leader is cut
+  off with unconfirmed entries, and is later sent a whole database that ends among them. Its log file then has no gap,
+  and we replayed it as sound: the dead entries, and the new leader's after them. If all voters then restarted and this
+  log was chosen, it undid what had been confirmed. The replay now heeds etcd's note of each database, and a voter that
+  gets one takes a checkpoint at once. `TestDeposedLeadersEntriesDoNotComeBack` lost a publish in 10 of 10 runs before,
+  and in none of 10 after.
 - The history test itself was wrong: it let one node give to another that had not joined yet. It failed 2 of 10 long
-  runs. One is proven to be this; the other, with the same seed, ran before the test could say where it broke. Since
-  then, seven long runs have passed: 920 faults and 92,875 operations.
+  runs, both with seed 5, and only one could say where. With that start put back and no fault at all, seed 5 fails 10 of
+  10 times, and nine other seeds 3 of 90, each time on a gift to a node that is not yet a member. That accounts for both.
+- The mended test has passed 227 more seeds, 13 at a time on three cores: 4,540 faults and 188,867 operations. Those
+  ran before the fix above, which this test did not find: a run writes only about one checkpoint's worth.

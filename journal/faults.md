@@ -30,6 +30,10 @@ instead builds the program with an overlay on `time.Now`, at the price of compil
 | A cut-off site refused 23 requests at once, with 5 s to spare (two cores) | Probably the one node with instances had stalled, and the others had nowhere to send them | A node with no instance and no answering peer lets requests wait |
 | One execution more than there were requests (two cores) | The node counted one that never reached its killed instance | It counts only those that may have started |
 | Up to 2.9 images entered a site (two cores) | Children took a stalled parent for frozen, and stayed with another site | They allow it more while their own ticks are late, and go back when it answers ([orphans.md](orphans.md)) |
+| A call with a timeout of 1 s had not ended after 30 s (found by reading) | Its timer started after its write, and the watchdog lets a peer be that is still heard | The timeout covers the write, and hangs up if that has not ended |
+| A first request could wait for a rebirth beyond its timeout (by reading; no test) | The sample may use up a clone's first life | It is ready only after that rebirth |
+| A lowered quota stopped a function | Unreachable nodes held the whole of it | See [quota.md](quota.md#lowering-the-quota-while-nodes-are-away) |
+| The overload test once had 88% of capacity and 150 MB more memory | The machine stalled just before memory was read. What had piled up came at once, and each large body was allocated twice | It is read once, into a buffer that is used again. A stop of 1.7 s at that moment added 209 to 340 MB before, and nothing now (four runs each). Earlier tries had added 31 MB at most, probably by missing that moment |
 
 The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recovery.md).
 
@@ -43,18 +47,16 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 - `TestImageEntersASiteOnce`, which allows 1.25 images, has little margin on starved cores: a first stall of over 200 ms
   cannot be told from a freeze in time. It gave up to 2.9 at first, and up to 1.24 in its last ten runs
   ([stalls.md](stalls.md)). Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
-- The overload test failed once on a very busy machine, with 88% of capacity and 150 MB more memory. Its log shows
-  planners falling silent then, and stopping the nodes for 1.2 s gives 84% to 86%. **The memory is not explained:** stops,
-  stutters and starvation added 31 MB at most. The search did find each large body allocated twice, even when refused.
-  It is now read once, into a buffer that is used again. With four nodes and 24 busy loops on one core, two runs each
-  gave 90% and 92% before, and 95% and 96% after.
+- The overload test demands 90% of capacity for ten seconds, so a machine that stalls for over a second fails it.
 - With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
   deadline. The tests were put back, and the change taken out. Without `--mode`, no clone starts on so slow a link.
-- If a quota is lowered below what unreachable nodes hold, the reachable ones give up all their rights, and the function
-  is down until the others return or are removed.
-- One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. The
-  children kept changing parents, and often drew on the slow holder all at once.
+  The function's `timeout` bounds the wait: with one of 4 s and a deadline of 2 s, the longest on 2 Mbit/s took 5.7 s.
+- One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. That
+  step is bound by the link, and took 8 to 14 s in 16 runs, four of them on two cores beside eight busy loops. So it has
+  little to spare, and the failed run's logs show a stall as well. It has not come again. Children change parents
+  about 60 times in it, as every parent is slow. Demanding more of a new parent left that unchanged, and the median at
+  12.5 s against 13.1 s (twelve runs each), so it was not kept.
 
 **Tests that were wrong.** The full-disk test demanded 12 instances whatever was changing hands; it now demands every
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
@@ -66,8 +68,13 @@ new quota of 4, which nobody may take from it, and the deploy rightly said so. T
 ## Results
 
 The full soak, `forktree soak --seed 1 --for 30m` at commit 164a8f9 on a busy 32-core machine: 5,444,087 requests, 688
-faults and 120 scale requests, with no violation. 113 of its 120 rounds ended with 99% good answers; the other seven
-were not looked into.
+faults and 120 scale requests, with no violation. 113 of its 120 rounds ended with 99% good answers.
+
+The other seven point to other work on the machine, and not to a failure to recover. Three had been at 100% for seconds
+after their last fault, and fell only then. In six, a local fork, which needs nothing but a processor, took a median of
+19 to 137 ms towards the end, against 8 ms in the whole run. The seventh forked nothing, but its nodes kept losing touch
+within their sites with no fault in force. We replayed their faults and traffic three times, once
+held to three cores, and all 21 rounds ended at 99% or better.
 
 | Soak | Requests | Faults | Rounds that ended 99% good | Violations |
 |---|---|---|---|---|
@@ -75,7 +82,7 @@ were not looked into.
 | seed 2, 8 min | 1,476,829 | 177 | 32 of 32 | 0 |
 | seed 4, 8 min | 1,454,350 | 185 | 30 of 32 | 0 |
 
-The soak has found no bug so far. These runs came before the last three fixes.
+The soak has found no bug so far. These runs came before the later fixes.
 
 - 208 lazy clones with under a quarter of their chunks: with another holder none died, and all 239 requests were
   answered rightly. With none all were killed, and all 105 requests got `instance_failed`.

@@ -36,3 +36,18 @@ recalled from running instances ([uneven-nodes.md](uneven-nodes.md)).
 - **A hold chased the rights.** Just after a deploy all rights are on one node. `scale 12` put its instances there,
   and again where the rights went next, and 18 ran. Holds are now divided by room and stay where they run; they go to
   where the rights are only when those have failed to move for a second.
+
+## Lowering the quota while nodes are away
+
+A frozen node's rights cannot be taken. With 6 of 12 on one and the quota lowered to 4, the others destroyed all of
+theirs, the deploy failed after 30 s, and no request was answered in the next 90 s. With the quota at exactly 6 the
+deploy would have succeeded, with the same result.
+
+| Option | |
+|---|---|
+| Put the old quota back when the deploy fails | Not built. The function is down for those 30 s, or for good if the deploying node dies. |
+| **Ask the holders first, and refuse** | Nothing is published, so nothing changes. Costs one probe of each holder, only when a quota falls. It cannot cover a node that freezes a moment later. |
+| **Let the others stop at the new quota** | For that moment. Up to 4 + 6 instances exist, which is within the old quota; the deploy says that the new one does not hold yet. |
+
+Each of the last two has a test with a frozen node, which fails without it. If the absent nodes hold less than the new
+quota, the others still give up as much as it takes, and may be left with a single right.
