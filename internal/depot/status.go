@@ -47,8 +47,8 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
-		if e.lazy && !e.startable && closed(img.CodeReady()) {
-			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total))
+		if e.lazy && closed(img.CodeReady()) {
+			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total), e.startable)
 		}
 		s.Startable = s.Whole || e.startable
 		all = append(all, s)

@@ -81,8 +81,8 @@ func (img *image) missing() float64 {
 }
 
 func (img *image) startable() bool {
-	if img.lazy && !img.worthStarting && slices.Min(img.have) >= img.snapshot.codeShare {
-		img.worthStarting = img.feed.WorthStarting(img.faultTime, img.missing())
+	if img.lazy && slices.Min(img.have) >= img.snapshot.codeShare {
+		img.worthStarting = img.feed.WorthStarting(img.faultTime, img.missing(), img.worthStarting)
 	}
 	return img.whole || img.worthStarting
 }

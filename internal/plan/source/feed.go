@@ -33,6 +33,12 @@ const maxFaultCost = 8 * time.Millisecond
 // fault takes and the share of the image that is missing. Where faults queue
 // behind bulk data it would not, and would keep each request that it took from
 // an instance that could.
-func (f Feed) WorthStarting(fault time.Duration, missing float64) bool {
+//
+// It is asked again and again, since the queues build up only after the first
+// faults. Clones that have started are given twice the time before they are given up.
+func (f Feed) WorthStarting(fault time.Duration, missing float64, started bool) bool {
+	if started {
+		fault /= 2
+	}
 	return f.Eager || time.Duration(missing*float64(fault)) <= maxFaultCost
 }
