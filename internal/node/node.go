@@ -173,7 +173,11 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 		if !ok {
 			return nil, fmt.Errorf("%s is not a member of the cluster", name)
 		}
-		return n.transport.Dial(ctx, name, member.PeerAddr, protocol)
+		conn, err := n.transport.Dial(ctx, name, member.PeerAddr, protocol)
+		if near, ok := conn.(*transport.Conn); ok && protocol == transport.Pages && member.Site == n.Site {
+			near.KeepQueuesShort()
+		}
+		return conn, err
 	}
 }
 

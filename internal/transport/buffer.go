@@ -16,6 +16,8 @@ const (
 	// maxUnsent keeps a large buffer for bytes that are in flight, so that it
 	// takes memory only on a path that needs it.
 	maxUnsent = 1 << 20
+	// shortWindow lets eight stripes fill 10 Gbit/s over 3 ms.
+	shortWindow = 512 << 10
 )
 
 // widenSendBuffer lets a connection have more bytes in flight than the kernel
@@ -37,6 +39,23 @@ func widenSendBuffer(conn net.Conn) {
 			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, size/2)
 		}
 	})
+}
+
+// KeepQueuesShort limits the bytes that a nearby peer may have on their way to this
+// end. What a short path cannot hold only waits in its queues, and page faults and
+// forwarded requests wait behind it.
+func (c *Conn) KeepQueuesShort() {
+	tcp, ok := c.NetConn().(syscall.Conn)
+	if !ok {
+		return
+	}
+	if raw, err := tcp.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // on failure the queues are only longer
+			// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, shortWindow)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, shortWindow)
+		})
+	}
 }
 
 // lastSysctlField returns 0 if the setting cannot be read.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"syscall"
 	"testing"
 
@@ -17,5 +18,22 @@ func TestPagesGetTheLargerOfThePermittedAndTheTunedBuffer(t *testing.T) {
 	permitted := min(2*lastSysctlField("net/core/wmem_max"), maxSendBuffer)
 	if permitted > lastSysctlField("net/ipv4/tcp_wmem") && size != permitted {
 		t.Errorf("the send buffer is %d bytes; %d are permitted", size, permitted)
+	}
+}
+
+func TestAShortWindowOutlastsTheKernelsTuning(t *testing.T) {
+	dialed, accepted := connect(t, nil, Pages)
+	dialed.(*Conn).KeepQueuesShort()
+	const sent = 64 << 20
+	go accepted.Write(make([]byte, sent))
+	_, err := io.CopyN(io.Discard, dialed, sent)
+	must(t, err)
+	raw, err := accepted.(*Conn).NetConn().(syscall.Conn).SyscallConn()
+	must(t, err)
+	var info *unix.TCPInfo
+	must(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
+	must(t, err)
+	if info.Snd_wnd > 2*shortWindow { // the kernel doubles a buffer's size
+		t.Errorf("the sender may have %d bytes on their way", info.Snd_wnd)
 	}
 }
