@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/event"
@@ -236,7 +237,8 @@ func (l *loop) observe() plan.Observation {
 	l.understate(seen.Functions)
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
-			Room: l.Room, FreeRoom: l.shared.Room.Free(), IdleCPU: l.cpu.idleShare(), FreeMemory: stats.MemoryFree,
+			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
+			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
 			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
 		}
 		if stats.LazyUnsupported != nil {

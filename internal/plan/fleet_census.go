@@ -166,7 +166,7 @@ func (c *census) planCapacity() []spill.Flow {
 	if !c.policy.Automatic {
 		return nil
 	}
-	soon := func(s *counted) float64 { return s.busy(c.policy.ImageLead, c.calmService) }
+	soon := func(s *counted) float64 { return s.busy(c.policy.imageLead(s.MeanCores), c.calmService) }
 	forecast := 1e-9
 	for _, s := range c.counted {
 		forecast += soon(s)

@@ -143,6 +143,8 @@ type SiteSummary struct {
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
 
+	MeanCores float64 // of its nodes
+
 	// Instances.
 	Want, Ready, Live int
 	Rights, Room      int

@@ -21,7 +21,8 @@ type Policy struct {
 	// Fill is the share of its holders' room that a site would like to use.
 	// The rest is there for local forks, and is added when copying is cheap.
 	Fill float64
-	// ImageLead is how far ahead of demand images are started moving.
+	// ImageLead is how far ahead of demand images are started moving, on
+	// machines that keep up with their links.
 	ImageLead time.Duration
 
 	Destination, Parent heat.Rater
@@ -65,6 +66,14 @@ func DefaultPolicy() Policy {
 		Nodes:       tree.Striped,
 		Mode:        chooseMode,
 	}
+}
+
+// maxLeads bounds imageLead, as a forecast further out is mostly a guess.
+const maxLeads = 3
+
+// imageLead is longer for a site of small machines, where a copy takes longer.
+func (p Policy) imageLead(meanCores float64) time.Duration {
+	return time.Duration(float64(p.ImageLead) * min(tree.Slowdown(meanCores), maxLeads))
 }
 
 // staff adds a share for imbalance between nodes, and a square root for the

@@ -242,10 +242,12 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 	}
 	streams := s.streams()
 	for _, n := range sources {
-		request.Sources = append(request.Sources, tree.Member{Name: n.name, Streams: streams[n.name], Busy: n.fast() && n.Ready > 0})
+		request.Sources = append(request.Sources, tree.Member{
+			Name: n.name, Streams: streams[n.name], Busy: n.fast() && n.Ready > 0, Cores: n.heat.Cores, Whole: n.complete(),
+		})
 	}
 	for _, j := range joiners {
-		request.Joiners = append(request.Joiners, tree.Member{Name: j.name})
+		request.Joiners = append(request.Joiners, tree.Member{Name: j.name, Cores: j.heat.Cores})
 	}
 	// A tree leaves one image's worth of uplink over. Keep it on the first
 	// joiners, since the lead sends other sites to them.

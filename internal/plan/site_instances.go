@@ -38,7 +38,7 @@ func (s *survey) size() {
 	s.prepare = max(s.plan.Prepare, s.plan.Outlook.Floor)
 	if s.policy.Automatic {
 		rights := s.total(func(n *surveyed) int { return n.Rights })
-		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.policy.ImageLead, cmp.Or(s.calmService, s.service)))), rights))
+		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.policy.imageLead(s.meanCores), cmp.Or(s.calmService, s.service)))), rights))
 	}
 }
 

@@ -68,6 +68,7 @@ type survey struct {
 	service         time.Duration
 	timed           bool // service was measured in this site
 	startTime       time.Duration
+	meanCores       float64
 	want            int // instances that the demand calls for
 	prepare         int // instances to have images and rights for
 }
@@ -122,6 +123,7 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 		}
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		service.add(r.Ready, r.Service)
+		s.meanCores += (state.heat.Cores - s.meanCores) / float64(len(nodes))
 		if r.StartTime > 0 {
 			startTimes = append(startTimes, r.StartTime)
 		}
@@ -193,7 +195,7 @@ func (s *survey) decide(orders []Orders) {
 
 func (s *survey) summary() SiteSummary {
 	sum := SiteSummary{
-		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want,
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, MeanCores: s.meanCores,
 		Sustained: s.now-max(s.quietAt, s.since) > sustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(),
 	}

@@ -221,7 +221,8 @@ func (n *node) observe() plan.Observation {
 	if n.staleHeat == 0 {
 		free, idle := n.memory()
 		seen.Heat = &heat.Report{
-			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, IdleCPU: n.idleShare(), FreeMemory: int64(free + idle),
+			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, FreeMemory: int64(free + idle),
+			Cores: n.machine.cores.count, IdleCPU: n.idleShare(),
 			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(),
 		}
 	}

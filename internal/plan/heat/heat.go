@@ -16,6 +16,7 @@ import (
 type Report struct {
 	Room, FreeRoom   int     // instances, of all functions
 	Slots, FreeSlots int     // lazy links
+	Cores            float64 // that the node may use; 0 if unknown
 	IdleCPU          float64 // 0 to 1
 	FreeMemory       int64   // bytes, counting images that could be evicted
 	Streams          int     // bulk streams that it is sending
@@ -44,6 +45,9 @@ type Rater func(Candidate) event.Rating
 // The rest of its weight goes to an average guess.
 const halfLife = time.Second
 
+// enoughCores is the idle cores at which the link, and not the machine, sets a copy's pace.
+const enoughCores = 4
+
 // Destination rates a node as the next holder of an image. Below zero, the node
 // is not worth asking.
 func Destination(c Candidate) event.Rating {
@@ -55,6 +59,7 @@ func Destination(c Candidate) event.Rating {
 		{Name: "quota rights", Value: 0.15 * ratio(c.Rights, room)},
 		{Name: "free room", Value: 0.35 * c.trust(ratio(c.Report.FreeRoom, room))},
 		{Name: "idle CPU", Value: 0.15 * c.trust(c.Report.IdleCPU)},
+		{Name: "cores for the copy", Value: 0.35 * c.trust(ratio(c.Report.Cores*c.Report.IdleCPU, enoughCores))},
 		{Name: "free memory", Value: 0.10 * c.trust(ratio(c.Report.FreeMemory, 2*c.ImageBytes))},
 		{Name: "free slots", Value: 0.05 * c.trust(c.freeSlots())},
 		{Name: "idle link", Value: 0.10 * c.trust(c.idleLink())},
@@ -82,7 +87,7 @@ func (c Candidate) freeSlots() float64 {
 
 func (c Candidate) idleLink() float64 { return 1 / (1 + float64(c.Report.Streams)/4) }
 
-func ratio[N int | int64](part, whole N) float64 {
+func ratio[N int | int64 | float64](part, whole N) float64 {
 	return min(1, max(0, float64(part)/float64(max(whole, 1))))
 }
 

@@ -4,7 +4,9 @@
 // An image is dealt into stripes, and each stripe flows down a tree of its
 // own, chunk by chunk. A member's uplink carries one image at full speed, which
 // is as many streams as there are stripes. Spending all of them on one stripe
-// makes every tree shallow while no link carries more than one image.
+// makes every tree shallow while no link carries more than one image. A small
+// machine runs out of cores before that, above all while it is itself receiving,
+// and is given fewer streams.
 package tree
 
 import (
@@ -16,8 +18,34 @@ import (
 // A Member is a site or a node.
 type Member struct {
 	Name    string
-	Streams int  // that it already sends
-	Busy    bool // with requests, which sending would slow
+	Streams int     // that it already sends
+	Busy    bool    // with requests, which sending would slow
+	Cores   float64 // 0 if they are no limit
+	Whole   bool    // it has nothing left to receive
+}
+
+// The cores that one image keeps busy at a link's full speed.
+const receiveCores, sendCores = 3, 1.5
+
+// Slowdown is how many times longer than on the link alone an image takes to pass
+// through a machine with so many cores. It is 1 if they are unknown.
+func Slowdown(cores float64) float64 { return Member{Cores: cores}.slowdown(1) }
+
+// slowdown is how many times longer than one image on a free link the member's
+// transfers take, if it sends so many images at once.
+func (m Member) slowdown(images float64) float64 {
+	onLink := max(1, images)
+	if m.Cores == 0 {
+		return onLink
+	}
+	needs, has := sendCores*images, m.Cores
+	if !m.Whole {
+		needs += receiveCores
+	}
+	if m.Busy {
+		has /= 2
+	}
+	return max(onLink, needs/has)
 }
 
 // A Request asks for joiners to be attached to sources.
@@ -69,7 +97,7 @@ func Striped(r Request) Tree {
 			j.turn = (i + len(order) - stripe%len(order)) % len(order)
 		}
 		slices.SortFunc(order, func(a, b *growing) int {
-			return cmp.Or(cmp.Compare(a.Streams, b.Streams), cmp.Compare(a.turn, b.turn))
+			return cmp.Or(cmp.Compare(r.overload(a, a.Streams+r.Stripes), r.overload(b, b.Streams+r.Stripes)), cmp.Compare(a.turn, b.turn))
 		})
 		attached := slices.Clone(sources)
 		for _, j := range order {
@@ -96,6 +124,11 @@ func (r Request) delay(parent, child *growing) time.Duration {
 	return max(parent.delay, rampUp*roundTrip) + roundTrip/2
 }
 
+// overload is how much longer than Transfer the member would take to send so many streams.
+func (r Request) overload(m *growing, streams int) time.Duration {
+	return time.Duration((m.slowdown(float64(streams)/float64(r.Stripes)) - 1) * float64(r.Transfer))
+}
+
 func (r Request) bestParent(attached []*growing, child *growing, stripe int) *growing {
 	var best *growing
 	var bestCost time.Duration
@@ -106,8 +139,7 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		}
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
-		overload := time.Duration(2*max(0, streams-r.Stripes)) * r.Transfer / time.Duration(r.Stripes)
-		cost := r.delay(p, child) + overload
+		cost := r.delay(p, child) + 2*r.overload(p, streams)
 		if p.Busy {
 			cost += r.Transfer / time.Duration(r.Stripes) // less than an overload
 		}
