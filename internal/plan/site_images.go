@@ -168,8 +168,6 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return ""
 		case s.hold.Mode != "" && holders < s.plan.Outlook.Floor:
 			return "a scale request with a mode is spread as widely as it can be"
-		case !importing && s.plan.Outlook.Floor == 0 && receiving >= len(s.where((*surveyed).complete)):
-			return "" // one copy for each holder at a time, so that the first are whole sooner
 		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
 			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
 		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
