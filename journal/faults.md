@@ -32,6 +32,7 @@ instead builds the program with an overlay on `time.Now`, at the price of compil
 | Up to 2.9 images entered a site (two cores) | Children took a stalled parent for frozen, and stayed with another site | They allow it more while their own ticks are late, and go back when it answers ([orphans.md](orphans.md)) |
 | A call with a timeout of 1 s had not ended after 30 s (found by reading) | Its timer started after its write, and the watchdog lets a peer be that is still heard | The timeout covers the write, and hangs up if that has not ended |
 | A first request could wait for a rebirth beyond its timeout (by reading; no test) | The sample may use up a clone's first life | It is ready only after that rebirth |
+| A request for 10 was told ready in 4 ms, with some of them on a node frozen just before (`TestFrozenNodeWakesWithOldRightsAtAFullQuota`, once) | That node's last report was still believed | Only instances that a node reports after hearing of the request count |
 | A lowered quota stopped a function | Unreachable nodes held the whole of it | See [quota.md](quota.md#lowering-the-quota-while-nodes-are-away) |
 | The overload test once had 88% of capacity and 150 MB more memory | The machine stalled just before memory was read. What had piled up came at once, and each large body was allocated twice | It is read once, into a buffer that is used again. A stop of 1.7 s at that moment added 209 to 340 MB before, and nothing now (four runs each). Earlier tries had added 31 MB at most, probably by missing that moment |
 

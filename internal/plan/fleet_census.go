@@ -79,6 +79,9 @@ func (c *census) decide(plans [][]SitePlan) {
 		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
 	}
 	for _, s := range c.counted {
+		c.outlook.Unconfirmed += max(s.Unconfirmed, s.Ready*btoi(s.HoldOrder < hold.Order))
+	}
+	for _, s := range c.counted {
 		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}
 	c.divideFloor(hold)

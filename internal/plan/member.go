@@ -69,9 +69,10 @@ func (m *member) report(now time.Duration, seen Observation) {
 	for i, local := range seen.Functions {
 		f := m.function(local.Function)
 		r := NodeReport{
-			Local:    local,
-			Entry:    f.entry.Observe(now, local.Entered),
-			Imported: f.imported.Observe(now, local.FromOtherSites),
+			Local:     local,
+			Entry:     f.entry.Observe(now, local.Entered),
+			Imported:  f.imported.Observe(now, local.FromOtherSites),
+			HoldOrder: m.HoldOrder(local.Function),
 		}
 		if now < f.refusedUntil {
 			r.Refusal = f.refusal

@@ -53,6 +53,7 @@ type NodeReport struct {
 	Entry, Imported demand.Trend
 	Refusal         string    // why it turned down the last fetch, if that was recent
 	ScaleOut        *ScaleOut // echoed, so that it outlives the planner
+	HoldOrder       int64     `cbor:",omitempty"` // of the newest hold that it has heard of
 }
 
 // Local is what a node can see of a function by itself.
@@ -111,9 +112,12 @@ type Outlook struct {
 	Floor      int   // this site's part of the hold or the minimum
 	HoldOrder  int64 // of the hold that the lead was working to
 	FleetReady int
-	FleetRoom  int // of the nodes that the lead can reach
-	FleetHeld  int // their rights
-	Service    time.Duration
+	// Unconfirmed are those of FleetReady whose nodes have not reported since
+	// they heard of that hold. They may have died before it was asked for.
+	Unconfirmed int `cbor:",omitempty"`
+	FleetRoom   int // of the nodes that the lead can reach
+	FleetHeld   int // their rights
+	Service     time.Duration
 }
 
 // A ScaleOut is a site's automatic request for more instances, still open.
@@ -154,6 +158,10 @@ type SiteSummary struct {
 	Capacity          float64
 	Spendable         int // the rights that its serving nodes have, and the room left on the brisk ones
 	Sluggish          int // nodes that would do as much with an instance fewer
+
+	// As in Outlook, for the hold that the planner knows.
+	HoldOrder   int64 `cbor:",omitempty"`
+	Unconfirmed int   `cbor:",omitempty"`
 
 	// Nodes. All but Serving are the best few.
 	Serving  []string

@@ -197,7 +197,7 @@ func (s *survey) summary() SiteSummary {
 	sum := SiteSummary{
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, MeanCores: s.meanCores,
 		Sustained: s.now-max(s.quietAt, s.since) > sustainedFor,
-		Covered:   s.covered(), Doors: s.nextDoors(),
+		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order,
 	}
 	if s.timed {
 		sum.Service, sum.CalmService = s.service, s.calmService
@@ -205,6 +205,7 @@ func (s *survey) summary() SiteSummary {
 	for _, n := range s.members {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit += n.Limit
+		sum.Unconfirmed += n.Ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.Serving && !n.complete()
 		if n.equipped() {
@@ -221,7 +222,7 @@ func (s *survey) summary() SiteSummary {
 		}
 	}
 	if s.now < s.doubtUntil {
-		sum.Ready = 0 // nobody may be told of instances that have died since
+		sum.Ready, sum.Unconfirmed = 0, 0 // nobody may be told of instances that have died since
 	}
 	streams := s.streams()
 	idlest := func(n *surveyed) int { return streams[n.name] }

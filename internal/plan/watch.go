@@ -37,10 +37,14 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	o = w.outlook
 	end.Ready = o.FleetReady
 	seen, full := o.HoldOrder != 0, now >= w.fullSince+settleTime
+	confirmed := o.FleetReady - o.Unconfirmed
 	switch {
-	case seen && o.FleetReady >= wanted:
-	case seen && o.FleetReady >= w.Quota:
+	case seen && confirmed >= wanted:
+		end.Ready = confirmed
+	case seen && confirmed >= w.Quota:
 		end.Failure = fmt.Sprintf("the function's quota is %d; raise it in the manifest and deploy again", w.Quota)
+	case o.FleetReady >= min(wanted, w.Quota) && now < w.Deadline:
+		return end, false // their nodes will soon confirm them, or be missed
 	case o.HoldOrder > w.Hold.Order:
 		end.Failure = "a newer scale request replaced this one"
 	case seen && full && o.FleetRoom <= o.FleetHeld:
