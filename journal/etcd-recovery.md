@@ -107,3 +107,4 @@ intact, so it does not test a real loss of power.
   10 times, and nine other seeds 3 of 90, each time on a gift to a node that is not yet a member. That accounts for both.
 - The mended test has passed 227 more seeds, 13 at a time on three cores: 4,540 faults and 188,867 operations. Those
   ran before the fix above, which this test did not find: a run writes only about one checkpoint's worth.
+  After the fix, 78 seeds passed on starved cores, and 73 more with a checkpoint every 10 entries and etcd keeping only 3.
