@@ -16,7 +16,7 @@ each part, in a file that names the package it mirrors. **A change to the logic 
 - **A page fault** picks a place in the image. If that has not arrived it costs a trip up the chain of lazy links.
 - **The ledger** commits while its leader has a quorum, and takes 1.5 s to replace a leader.
 
-Left out: packet loss, disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
+Left out: packet loss (but for small messages in a standing queue), disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
 keys, splits of traffic, and the bytes of a publish, which is only a delay. So "published twice" is not checked here.
 
 `onsale-800` (7.7 million requests) takes 22 s, and `onsale-4000` (38.5 million) took 3 min 53 s, on one core. The
@@ -37,6 +37,7 @@ the links included.
 | Fault | 0.26 ms, and 1.3 more at a full link | `BenchmarkFaultDuringBulk`, link-model.md |
 | Handshake | 0.5 ms at each end | `BenchmarkHandshake` |
 | Wait for a busy core | 1.2 ms | `BenchmarkCrowdedWake`, four busy threads a core |
+| A new clone's nth request | 1.1 ms / √n more | `BenchmarkFirstRequests`: 1,124 µs for the first, 292 to the 30th, 77 to the 300th |
 | Forwarding, notes, message sizes, hot chunks, exit, ledger, restart, publish, 8 cores a node | | estimates |
 
 To calibrate again and compare with a real run (about two minutes, on a quiet machine):
@@ -76,6 +77,36 @@ A wrong guess: at first a busy core cost a job one wait of 0.5 ms, and `burst-16
 instances slow down as well, because a request wakes five threads and a fault four. Charging the measured wait for each
 wake-up gave 1.7 s. The rest was the copy, which costs over 2 CPU seconds between processes, not the 1.5 of the
 benchmark that has all nodes in one.
+
+## Rented machines
+
+With one kind of machine, and costs written by hand, the simulator was 33 to 43% off on three of seven runs on 100 rented
+machines. We compared each node's samples, not the losses, and found these faults in the model. The predictions are in
+[performance-fleet.md](../docs/performance-fleet.md#the-simulator).
+
+| What the nodes showed | The model now |
+|---|---|
+| In one site, at one load, nodes were 42 to 93% busy | cores, speed, link and tunnel for each machine, from its probe |
+| One connection got 500 or 1,500 Mbit/s, seemingly at random, and we had taken the median of 695 for the link. A node fetched an image at 1,800; on 40 machines eight connections carried 2,545 where one carried 1,398 | the link is what eight carry, and the tunnel takes CPU for each message and megabyte |
+| On two cores that were 55, 65, 75, 85 and 95% busy, a request held its instance 0.3, 0.7, 2.0, 4.1 and 9.7 ms longer | every wake-up waits, by a formula for queues with several servers and the 1.2 ms measured before. It gives 0.5, 0.9, 1.8, 4.0 and 7.0 ms |
+| Twice the work did not take twice the CPU | half of a small job's CPU goes on rousing an idle core (`wake_share`) |
+| The busiest site got its images nearly as fast as the others | streams keep a quarter of the cores, where they had a tenth |
+| Parents that seemed frozen were replaced after 206 to 212 ms, TCP's least wait to send again | a standing queue drops messages, as often as in the probe |
+| No lazy clone starts while faults are slow | the same rule, which had never been mirrored |
+| The outage killed one of the busiest site's holders as a parent, and one voter. The simulator killed three, and often two voters | `fleet_run` places voters and picks victims as `forktree fleet` does; this alone took the outage from 43% to 33%, against 30.5% |
+
+`forktree fleet floor --costs` writes all this from the probes. Three constants were chosen with runs in view: `wake_share`
+from the curve of CPU against work, the streams' quarter from the count of late answers (a tenth gave 15,000 to 21,000, a half
+83,000 to 105,000, and the run had 41,000), and 3 ms for a host's stall, which is a guess; 10 ms gave much the same.
+
+The CPU for a request and for a megabyte (`fleet/costs.go`) was regressed from three runs on 40 machines. A machine's speed is the
+geometric mean of its hashing and its filling of memory. That predicted a node's CPU within -25 to +35% for nine nodes in ten,
+against -30 to +55% with no speed. We expected the cost of a call over loopback to do best, as a request is mostly wake-ups; it
+gave -35 to +64%.
+
+At the default costs the on-sales still lose nothing. The bursts lose a little more, as new clones are slow at first: medians of
+three seeds went from 2.06 to 2.21% for `burst-16`, 2.93 to 3.13% for `orphans-16` and 7.23 to 7.44% for `burst-800`. The table of
+runs on one machine, above, is from before these changes.
 
 ## Random fault schedules
 
