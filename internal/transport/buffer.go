@@ -44,8 +44,11 @@ func widenSendBuffer(conn net.Conn) {
 // KeepQueuesShort limits the bytes that a nearby peer may have on their way to this
 // end. What a short path cannot hold only waits in its queues, and page faults and
 // forwarded requests wait behind it.
-func (c *Conn) KeepQueuesShort() {
-	tcp, ok := c.NetConn().(syscall.Conn)
+func (c *Conn) KeepQueuesShort() { KeepQueuesShort(c.NetConn()) }
+
+// KeepQueuesShort does the same for a plain connection.
+func KeepQueuesShort(conn net.Conn) {
+	tcp, ok := conn.(syscall.Conn)
 	if !ok {
 		return
 	}

@@ -34,7 +34,8 @@ const (
 	probeFillBytes = 600 << 20
 
 	// A message's first byte says what to do with it.
-	echo, discard = 'e', 'd'
+	// A stream is discarded too, but within the window of a node's own streams.
+	echo, discard, stream = 'e', 'd', 's'
 )
 
 // A Probe is one machine's measure of its links, its processor and its memory.
@@ -155,6 +156,9 @@ func serveProbe(conn net.Conn, received *atomic.Int64) {
 	n, err := conn.Read(buffer)
 	for ; err == nil && buffer[0] == echo; n, err = conn.Read(buffer) {
 		conn.Write(buffer[:n])
+	}
+	if buffer[0] == stream {
+		transport.KeepQueuesShort(conn)
 	}
 	for ; err == nil; n, err = conn.Read(buffer) {
 		received.Add(int64(n))

@@ -146,7 +146,7 @@ func measureCalls(conns []net.Conn) (c Calls) {
 func measureStreams(ctx context.Context, conns []net.Conn, received *atomic.Int64) Streams {
 	var sent atomic.Int64
 	var senders sync.WaitGroup
-	block := bytes.Repeat([]byte{discard}, snapshot.ChunkSize)
+	block := bytes.Repeat([]byte{stream}, snapshot.ChunkSize)
 	for _, conn := range conns {
 		senders.Go(func() {
 			for n, err := 0, error(nil); err == nil; sent.Add(int64(n)) {

@@ -35,7 +35,7 @@ type image struct {
 	fromDisk, staged bool
 	lazy             bool // faults have, or had, a fast way to be resolved
 	announced        bool // as startable
-	worthStarting    bool // once true, it stays so
+	worthStarting    bool
 	faultTime        time.Duration
 	hotFetched       int
 	threads          resource
@@ -270,6 +270,9 @@ func (img *image) fault(at spot) (wait time.Duration, resolved bool) {
 		wait += link.crossing()
 		holder = link.stock
 	}
+	if wait > 0 {
+		img.timeFault(wait)
+	}
 	img.hotFetched = max(img.hotFetched, at.hot)
 	return wait, true
 }
@@ -285,13 +288,17 @@ func (s *stream) crossing() time.Duration {
 		child.compute(child.machine, 0, faultWakes-1) + child.compute(s.from, 0, 1) + 2*(child.tunnel(child.machine, 0)+child.tunnel(s.from, 0))
 }
 
-// timeFaults mirrors link's faultTimer, which begins with the code's chunks.
-func (img *image) timeFaults() {
+// timeFault mirrors link's faultTimer.
+func (img *image) timeFault(took time.Duration) {
+	img.faultTime = cmp.Or(img.faultTime, took)
+	img.faultTime += (took - img.faultTime) / 8
+}
+
+// timeCode times one of the code's chunks, which a lazy link asks for first.
+func (img *image) timeCode() {
 	for _, s := range img.streams {
 		if s.role == source.Lazy && s.accepted {
-			took := img.node.Costs.Fault + s.crossing()
-			img.faultTime = cmp.Or(img.faultTime, took)
-			img.faultTime += (took - img.faultTime) / 8
+			img.timeFault(img.node.Costs.Fault + s.crossing())
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (img *image) tick() {
 		img.steering.Missing(now, stripe, int(math.Ceil((1-have)*float64(chunks))))
 	}
 	if slices.Min(img.have) < img.snapshot.codeShare {
-		img.timeFaults()
+		img.timeCode()
 	}
 	img.steering.Tick(now)
 	img.act()
@@ -244,7 +244,7 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 		s.tellChild(func() {
 			img := s.image
 			s.accepted, img.lazy = true, img.lazy || s.role == source.Lazy
-			img.timeFaults()
+			img.timeCode()
 			img.dialSpare(s)
 			img.steering.Accepted(n.now, s.id)
 			img.act()

@@ -12,6 +12,9 @@ import (
 // what it got in the step before, so this is also the delay of a hop.
 const flowStep = 2 * time.Millisecond
 
+// shortWindow mirrors package transport: the bytes in flight on a stream within a site.
+const shortWindow = 512 << 10
+
 // A landing says when a share of a stripe will have arrived.
 type landing struct {
 	at    time.Duration
@@ -105,7 +108,11 @@ func (s *stream) demand() float64 {
 		s.caughtUp = true
 		return 0
 	}
-	if roundTrip := n.roundTrip(s.from); roundTrip > flowStep {
+	roundTrip := n.roundTrip(s.from)
+	if n.site == s.from.site && roundTrip > 0 {
+		ready = min(ready, shortWindow*float64(flowStep)/float64(roundTrip))
+	}
+	if roundTrip > flowStep {
 		return min(ready, s.window.room(n.now, roundTrip, &n.Costs))
 	}
 	return ready
