@@ -77,6 +77,11 @@ func (w *world) layOut() error {
 		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex], hardware: costs.hardwareOf(n.Name)}
 		m.mbit = cmp.Or(m.hardware.NodeMbit, fleet.NodeLinkMbit)
 		m.setRate()
+		if h := &m.hardware; h.TunnelMB > 0 {
+			// A tunnel's rate is what its threads can do, so messages use it up as they do CPU.
+			m.in.perMessage = h.TunnelMessage.Seconds() / h.tunnelByte()
+			m.out.perMessage = m.in.perMessage
+		}
 		if i == 0 || !costs.SharedCores {
 			w.cores = append(w.cores, newProcessor(m.hardware, costs))
 		}
@@ -127,7 +132,7 @@ func path(links []*resource, from, to *machine) []*resource {
 func (w *world) carry(from, to *machine, bytes float64) time.Duration {
 	var longest time.Duration
 	for _, r := range path(make([]*resource, 0, 4), from, to) {
-		longest = max(longest, r.queue(w.now, bytes)+seconds(bytes/r.perSecond))
+		longest = max(longest, r.queue(w.now, bytes+r.perMessage)+seconds(bytes/r.perSecond))
 	}
 	return longest + w.behindStreams(from, to) + w.tunnel(from, bytes) + w.tunnel(to, bytes) + from.roundTrip(to)/2
 }

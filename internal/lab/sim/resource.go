@@ -6,13 +6,14 @@ import "time"
 // seconds. Small jobs queue for it one by one, and bulk flows share what those
 // leave over, or their own part if that is more.
 type resource struct {
-	perSecond float64
-	flowsPart float64       // the share that flows can hold against small jobs
-	busyUntil time.Duration // with small jobs
-	small     float64       // used by those so far
-	bulk      float64       // used by flows so far
-	fullUntil time.Duration // flows keep it full
-	sampled   float64       // small and bulk at the last sample
+	perSecond  float64
+	perMessage float64       // the bytes that a link could carry in the time that it spends on a message
+	flowsPart  float64       // the share that flows can hold against small jobs
+	busyUntil  time.Duration // with small jobs
+	small      float64       // used by those so far
+	bulk       float64       // used by flows so far
+	fullUntil  time.Duration // flows keep it full
+	sampled    float64       // small and bulk at the last sample
 
 	// For one step of sharing.
 	step        int
