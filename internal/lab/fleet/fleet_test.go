@@ -105,6 +105,7 @@ func TestMergeRefusesAnotherRun(t *testing.T) {
 func TestFloorIsTheSlowerOfLinkAndMemory(t *testing.T) {
 	for want, probe := range map[string]Probe{
 		"floor_s=4.00": {Near: Path{Mbit: 1000}, TouchedFillMB: 600},
+		"floor_s=1.00": {Near: Path{Mbit: 1000}, Streams: Streams{Usage{Elapsed: 1}, 500, 500}, TouchedFillMB: 1200},
 		"floor_s=2.00": {Near: Path{Mbit: 8000}, TouchedFillMB: 300},
 	} {
 		var out bytes.Buffer

@@ -9,6 +9,7 @@ import (
 
 // WriteFloor tabulates a fleet's probes, and works out its floor for an image:
 // the slower of moving it and of filling memory with it, on the median machine.
+// An image has eight stripes, so it moves as fast as eight connections do.
 func WriteFloor(out io.Writer, probes []Probe, wireMB, memoryMB float64) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(w, "%d machines\tleast\t10%%\tmedian\t90%%\tmost\tfailed\n", len(probes))
@@ -31,7 +32,7 @@ func WriteFloor(out io.Writer, probes []Probe, wireMB, memoryMB float64) error {
 	mbit := row("one connection in a site, Mbit/s", func(p Probe) float64 { return p.Near.Mbit })
 	row("one connection to the next site, Mbit/s", func(p Probe) float64 { return p.Far.Mbit })
 	row("CPU to relay a megabyte, ms", func(p Probe) float64 { return p.Near.CPUMS })
-	row("eight connections in a site, Mbit/s", func(p Probe) float64 { return p.Streams.Mbit() })
+	mbit = max(mbit, row("eight connections in a site, Mbit/s", func(p Probe) float64 { return p.Streams.Mbit() }))
 	row("CPU to relay a megabyte over those, ms", func(p Probe) float64 { return p.Streams.CPUMSPerMB() })
 	row("round trip among those, ms", func(p Probe) float64 { return p.CrowdedCalls.MeanMS })
 	row("CPU for a call within the machine, µs", func(p Probe) float64 { return p.LocalCalls.CPUMicros() })
