@@ -72,6 +72,7 @@ func describer(fleet []Probe, wakeShare float64) func([]Probe, func([]float64) f
 			Cores:    of(func(p Probe) float64 { return float64(p.Cores) }),
 			Speed:    math.Round(100*of(func(p Probe) float64 { return math.Sqrt(p.HashMB / unitHashMB * p.TouchedFillMB / unitFillMB) })) / 100,
 			NodeMbit: math.Round(of(func(p Probe) float64 { return 8 * max(p.Streams.SentMB, p.Streams.ReceivedMB) / p.Streams.Elapsed })),
+			PeerMbit: math.Round(of(func(p Probe) float64 { return p.Chain.SentMbit() })),
 			IdleWake: fromSeconds(of(func(p Probe) float64 { return (p.LocalCalls.LateMS - timerMS) / 1000 })),
 			StandingQueue: fromSeconds(of(func(p Probe) float64 {
 				c := p.CrowdedCalls

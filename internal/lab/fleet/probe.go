@@ -25,9 +25,10 @@ const (
 	localCallsAt, siteCallsAt = 1000 * time.Millisecond, 2700 * time.Millisecond
 	callFor                   = 1500 * time.Millisecond
 	streamsAt, streamFor      = 4400 * time.Millisecond, 2000 * time.Millisecond
-	nearAt, nearFor           = 6600 * time.Millisecond, 3000 * time.Millisecond
-	farAt, farFor             = 9900 * time.Millisecond, 1500 * time.Millisecond
-	fillAt                    = 12200 * time.Millisecond
+	chainAt                   = 6600 * time.Millisecond // for streamFor
+	nearAt, nearFor           = 8800 * time.Millisecond, 1200 * time.Millisecond
+	farAt, farFor             = 10200 * time.Millisecond, 1500 * time.Millisecond
+	fillAt                    = 12500 * time.Millisecond
 
 	pings          = 9
 	pathPatience   = 8 * time.Second
@@ -55,6 +56,8 @@ type Probe struct {
 	LocalCalls Calls   `json:"local_calls"`
 	SiteCalls  Calls   `json:"site_calls"`
 	Streams    Streams `json:"streams"`
+	// Chain is streams that all go to the next node, as most do in a site's tree.
+	Chain Streams `json:"chain"`
 	// CrowdedCalls go to a neighbour, one at a time, among the streams.
 	CrowdedCalls Calls `json:"crowded_calls"`
 
@@ -120,6 +123,12 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	})
 	p.Streams = measureStreams(ahead, neighbours, &received)
 	pinging.Wait()
+
+	inChain, endChain := context.WithDeadline(ctx, start.Add(chainAt+streamFor))
+	defer endChain()
+	await(chainAt)
+	next := dialSeveral(inChain, connections, func(int) string { return neighbour(0) }, start.Add(chainAt+streamFor/2))
+	p.Chain = measureStreams(inChain, next, &received)
 
 	await(nearAt)
 	p.Near = measurePath(ctx, neighbour(0), nearFor)

@@ -60,6 +60,9 @@ type Streams struct {
 // Mbit is the mean of the two directions' rates.
 func (s Streams) Mbit() float64 { return 4 * (s.SentMB + s.ReceivedMB) / max(s.Elapsed, 1e-3) }
 
+// SentMbit is the rate outwards alone.
+func (s Streams) SentMbit() float64 { return 8 * s.SentMB / max(s.Elapsed, 1e-3) }
+
 // CPUMSPerMB is the machine's CPU time for a megabyte sent and one received.
 func (s Streams) CPUMSPerMB() float64 { return 2000 * s.All / max(1, s.SentMB+s.ReceivedMB) }
 

@@ -115,6 +115,8 @@ type Hardware struct {
 	IdleWake time.Duration `yaml:"idle_wake,omitempty"`
 	// NodeMbit, unless it is zero, replaces the scenario's.
 	NodeMbit float64 `yaml:"node_mbit,omitempty"`
+	// PeerMbit, unless it is zero, bounds all streams to any one other machine.
+	PeerMbit float64 `yaml:"peer_mbit,omitempty"`
 	// StandingQueue is the wait at a link that bulk streams keep full.
 	StandingQueue time.Duration `yaml:"standing_queue,omitempty"`
 	// A network that runs on the machine's own cores, as a tunnel does, takes
@@ -140,8 +142,8 @@ func (c *Costs) hardwareOf(node string) Hardware {
 	own := c.Machines[node]
 	return Hardware{
 		Cores: cmp.Or(own.Cores, c.Cores), Speed: cmp.Or(own.Speed, c.Speed), NodeMbit: cmp.Or(own.NodeMbit, c.NodeMbit),
-		StandingQueue: cmp.Or(own.StandingQueue, c.StandingQueue),
-		IdleWake:      cmp.Or(own.IdleWake, c.IdleWake), TunnelMessage: cmp.Or(own.TunnelMessage, c.TunnelMessage), TunnelMB: cmp.Or(own.TunnelMB, c.TunnelMB),
+		PeerMbit: cmp.Or(own.PeerMbit, c.PeerMbit), StandingQueue: cmp.Or(own.StandingQueue, c.StandingQueue),
+		IdleWake: cmp.Or(own.IdleWake, c.IdleWake), TunnelMessage: cmp.Or(own.TunnelMessage, c.TunnelMessage), TunnelMB: cmp.Or(own.TunnelMB, c.TunnelMB),
 	}
 }
 

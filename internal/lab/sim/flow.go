@@ -41,6 +41,9 @@ func (w *world) beginFlow(s *stream) {
 		for _, r := range path(nil, s.from, child.machine) {
 			s.uses = append(s.uses, use{r, 1})
 		}
+		if s.from.hardware.PeerMbit > 0 {
+			s.uses = append(s.uses, use{s.from.wayTo(child.machine), 1})
+		}
 	}
 	s.uses = slices.DeleteFunc(s.uses, func(u use) bool { return u.perByte == 0 })
 	if s.role == source.Lazy {

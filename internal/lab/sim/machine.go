@@ -43,6 +43,7 @@ type machine struct {
 	site     *site
 	hardware Hardware
 	cores    *processor
+	ways     map[*machine]*resource // to each peer, if Hardware.PeerMbit bounds them
 	stored   []*snapshot
 	node     *node // nil while no process serves
 	lives    int
@@ -74,7 +75,7 @@ func (w *world) layOut() error {
 	}
 	siteOf := map[string]string{}
 	for i, n := range fleet.Nodes() {
-		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex], hardware: costs.hardwareOf(n.Name)}
+		m := &machine{name: n.Name, index: i, site: w.sites[n.SiteIndex], hardware: costs.hardwareOf(n.Name), ways: map[*machine]*resource{}}
 		m.mbit = cmp.Or(m.hardware.NodeMbit, fleet.NodeLinkMbit)
 		m.setRate()
 		if h := &m.hardware; h.TunnelMB > 0 {
@@ -106,6 +107,13 @@ func (m *machine) roundTrip(to *machine) time.Duration {
 		return 0
 	}
 	return m.site.roundTrips[to.site.index]
+}
+
+func (m *machine) wayTo(peer *machine) *resource {
+	if m.ways[peer] == nil {
+		m.ways[peer] = &resource{perSecond: m.hardware.PeerMbit * 1e6 / 8}
+	}
+	return m.ways[peer]
 }
 
 // passes reports whether what one machine sends reaches the other.
@@ -145,6 +153,9 @@ func (w *world) behindStreams(from, to *machine) (wait time.Duration) {
 		if w.now < r.fullUntil {
 			wait = to.hardware.StandingQueue
 		}
+	}
+	if way := from.ways[to]; way != nil && w.now < way.fullUntil {
+		wait = to.hardware.StandingQueue
 	}
 	for _, m := range [...]*machine{from, to} {
 		if m.hardware.TunnelMB > 0 && w.now < m.cores.fullUntil {

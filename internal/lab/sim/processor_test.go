@@ -31,6 +31,16 @@ func TestOneMachineCanDiffer(t *testing.T) {
 	}
 }
 
+func TestAPeerGetsNoMoreThanItsWay(t *testing.T) {
+	o := options(t, "burst-16", "star") // each image comes from the two publishers
+	o.Costs.PeerMbit = 1000
+	for _, h := range run(t, o).Functions["checkout"].Tree {
+		if took := h.WholeS - h.StartS; took > 0 && took < 2 {
+			t.Errorf("%s got its image in %.2f s", h.Node, took)
+		}
+	}
+}
+
 func TestCostsOfAnotherFleetAreRefused(t *testing.T) {
 	o := options(t, "burst-16", policy.Default)
 	o.Costs.Machines = Machines{"s9-n0": {Cores: 1}}
