@@ -91,7 +91,8 @@ machines. We compared each node's samples, not the losses, and found these fault
 | On two cores that were 55, 65, 75, 85 and 95% busy, a request held its instance 0.3, 0.7, 2.0, 4.1 and 9.7 ms longer | every wake-up waits, by a formula for queues with several servers and the 1.2 ms measured before. It gives 0.5, 0.9, 1.8, 4.0 and 7.0 ms |
 | Twice the work did not take twice the CPU | half of a small job's CPU goes on rousing an idle core (`wake_share`) |
 | The busiest site got its images nearly as fast as the others | streams keep a quarter of the cores, where they had a tenth |
-| Parents that seemed frozen were replaced after 206 to 212 ms, TCP's least wait to send again | a standing queue drops messages, as often as in the probe |
+| Copies were a fifth to two fifths slower than simulated while requests were being forwarded | messages use up a tunnel's rate, as they do its CPU |
+| A copy took 1.3 s if at most two stripes came from any one parent, 1.8 s with five and 2.3 s with seven | a bound on what one machine sends to one other, and a step in the probe for it |
 | No lazy clone starts while faults are slow | the same rule, which had never been mirrored |
 | The outage killed one of the busiest site's holders as a parent, and one voter. The simulator killed three, and often two voters | `fleet_run` places voters and picks victims as `forktree fleet` does; this alone took the outage from 43% to 33%, against 30.5% |
 
@@ -103,6 +104,20 @@ The CPU for a request and for a megabyte (`fleet/costs.go`) was regressed from t
 geometric mean of its hashing and its filling of memory. That predicted a node's CPU within -25 to +35% for nine nodes in ten,
 against -30 to +55% with no speed. We expected the cost of a call over loopback to do best, as a request is mostly wake-ups; it
 gave -35 to +64%.
+
+What missed:
+
+- **Late answers.** The model has a fifth to a half of the real number. Parents that seemed frozen were replaced after 206 to
+  212 ms, which is TCP's least wait to send again, so we let standing queues drop messages. Dropping 0.5 to 2% gave just the real
+  counts. Then the probe found no such wait in 9,652 calls, and a shorter wait in the kernel gained nothing. It was a good fit and
+  a wrong guess. Real queues vary from moment to moment, and the model's do not.
+- **`cold` on the older planner.** A site whose instances were nearly full at the start tipped into starting all its rights early,
+  by accident. More sites tipped in real runs than in simulated ones. Slow first requests and hosts' stalls did not close the
+  gap. The planner no longer does this, and `cold` is now predicted within 5%.
+- **The first 100 machines** have only the old probe. With each machine's speed taken from its CPU in one run, the model gives the
+  fleet's CPU within 6 points in all eight runs, but it is still too gloomy where cores are full: 27% lost against 19.7% for the
+  on-sale, 83 against 70 for the burst, 35 against 30.5 for the outage and 25 against 19.8 for `cold`. At half the load it gives
+  2.8% against 7.2 and 9.7%, for want of late answers.
 
 At the default costs the on-sales still lose nothing. The bursts lose a little more, as new clones are slow at first: medians of
 three seeds went from 2.06 to 2.21% for `burst-16`, 2.93 to 3.13% for `orphans-16` and 7.23 to 7.44% for `burst-800`. The table of
