@@ -46,7 +46,13 @@ func (m *Machine) leeway(c *conn) time.Duration {
 	if c.role != Bulk {
 		return 0
 	}
-	return max(m.ownLeeway(c), m.stuttering(""))
+	// A stripe that has gone back has had its limit doubled for that stall, so
+	// the same stall must not lengthen it again.
+	var counted string
+	if c.stripe.returns > 0 {
+		counted = c.node
+	}
+	return max(m.ownLeeway(c), m.stuttering(counted))
 }
 
 func (m *Machine) ownLeeway(c *conn) time.Duration {

@@ -105,7 +105,7 @@ func (m *Machine) judgePace(s *stripe) {
 	case ownFault || !m.isSlow(s, rate) || ramping:
 		p.slow = 0
 	case waiting && rate == 0: // not a matter of pace; the search sees to it
-	case m.awake-s.stream.heard >= paceWindow: // nor is silence, which has its own limit
+	case m.awake-s.stream.heard >= paceWindow && s.returns == 0: // nor is a first stall, which has its own limit
 	default:
 		if p.slow++; p.slow >= m.slowLimit(s, waiting)<<(2*p.backoff) {
 			m.beginTrial(s, rate)
