@@ -160,3 +160,12 @@ func TestScalesInToMinAndToZeroAndBackUnderCurlAndWrk(t *testing.T) {
 		}
 	}
 }
+
+// The sample makes every fork slow here, as a starved machine would.
+func TestBuyersWaitForASlowFirstInstance(t *testing.T) {
+	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: 32, Service: 400 * time.Millisecond})
+	tr.Deploy(checkout)
+	buyers := tr.Offer(checkout, 30)
+	buyers.AwaitGood(60)
+	buyers.StopLossless()
+}

@@ -156,7 +156,12 @@ func (s *Sizer) Wait(state State) time.Duration {
 	if state.Ready > 0 {
 		wait = work / time.Duration(state.Ready)
 	}
-	if capacity := s.Capacity(state); capacity > state.Ready {
+	// However slow forks are, one that has begun is worth the wait if there is no other instance.
+	capacity := s.Capacity(state)
+	if capacity == 0 && s.Missing == 0 {
+		capacity = min(state.Starting, state.Limit)
+	}
+	if capacity > state.Ready {
 		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity)-s.Pace()))
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
