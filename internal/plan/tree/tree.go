@@ -174,5 +174,11 @@ func (t Tree) Lineage(stripe int, child string) []string {
 		}
 		next = parent
 	}
+	// The first child of a source has neither sibling nor ancestor. A joiner that
+	// another source feeds spares that source a second copy of the stripe.
+	if len(lineage) == 1 && edges[0].Child != child {
+		at := slices.IndexFunc(edges, func(e Edge) bool { return e.Child == child })
+		lineage = append(lineage, edges[at-1].Child)
+	}
 	return lineage
 }

@@ -54,6 +54,15 @@ func TestOrphansFormAChain(t *testing.T) {
 	}
 }
 
+func TestAnOrphanOfOneSourceSparesTheOther(t *testing.T) {
+	grown := Tree{{{"one", "a"}, {"other", "b"}, {"other", "c"}}}
+	for child, want := range map[string][]string{"a": {"one"}, "b": {"other", "a"}, "c": {"other", "b"}} {
+		if got := grown.Lineage(0, child); !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", child, got, want)
+		}
+	}
+}
+
 func TestSmallMachinesRelayLast(t *testing.T) {
 	sent := func(holderCores, joinerCores float64, joiners int) (byHolders, byJoiners int) {
 		r := Request{Stripes: 8, Transfer: time.Second, RoundTrip: func(string, string) time.Duration { return time.Millisecond }}
