@@ -19,7 +19,7 @@ type ImageStatus struct {
 	Held        snapshot.Bitmap // which ones
 	Faults      int             // chunks that a clone or a lazy child had to wait for
 
-	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough; it stays set
+	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough for now
 	Whole       bool
 	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
 	LazyPending bool // the answer to a first request for a lazy link is still out
