@@ -73,6 +73,9 @@ func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
 		rank := rankSome
 		if s := m.stripes[i]; s.stream != nil && s.parent == c.node {
 			continue
+		} else if m.starvedBy(s, c.node) {
+			s.fed = m.awake
+			continue
 		} else if m.suspect(c.node) {
 			rank = rankSuspect
 		} else if offer == All {
@@ -83,6 +86,15 @@ func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
 		}
 	}
 	m.advance()
+}
+
+// starvedBy reports whether a stripe's live parent has brought nothing since
+// before one of its fallbacks fell silent. That node probably fed the parent.
+// When it is back, the parent gets time to return to it: otherwise the whole
+// subtree would find it first, and each member take a copy of its own.
+func (m *Machine) starvedBy(s *stripe, node string) bool {
+	rank := slices.Index(s.sources, s.parent)
+	return s.stream != nil && m.needy(s) && m.fellSilent[node] > s.fed && rank >= 0 && slices.Contains(s.sources[rank:], node)
 }
 
 // needy reports whether a stripe has nowhere to turn but the search.
