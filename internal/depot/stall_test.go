@@ -56,3 +56,18 @@ func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
 		t.Errorf("want a lazy start, got %+v", s)
 	}
 }
+
+// Orphans may turn to each other while their parent is stalled.
+func TestLazyLinksInARingAreGivenUp(t *testing.T) {
+	t.Parallel()
+	needLazy(t)
+	f := newFleet(t, "a1", "a2", "a3")
+	hold, _ := holdBulk()
+	f.publisher("a1", hold)
+	one, other := f.start("a2", patient), f.start("a3", patient)
+	one.fetch(from("a1"))
+	other.fetch(from("a1"))
+	one.fetch(lazily(from("a1"), "a3", "a1"))
+	other.fetch(lazily(from("a1"), "a2", "a1"))
+	eventually(t, "the code", func() bool { return one.status().Startable && other.status().Startable })
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,11 @@ import (
 const batchChunks = 3
 
 const batchSize = batchChunks*(frameHeadSize+snapshot.MaxSealedSize) + 2*frameHeadSize
+
+// faultPatience is how long a parent may itself wait for a chunk that a lazy child
+// has asked for. It then hangs up, and the child asks its first choices again.
+// Orphans that have turned to each other would otherwise pass their faults round for good.
+const faultPatience = time.Second
 
 var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
 
@@ -36,6 +42,8 @@ type session struct {
 	out   []byte // frames not yet written
 	beat  *time.Timer
 	asked chan struct{} // receives a value when wanted grows
+	// overdue fires when the oldest fault has used up faultPatience; nil if there is none.
+	overdue <-chan time.Time
 
 	mu     sync.Mutex      // guards the fields below
 	skip   snapshot.Bitmap // the child has these, or has already asked for them
@@ -132,23 +140,30 @@ func (c *session) push() error {
 func (c *session) answer() error {
 	arrivals := c.stock.follow(0, 1)
 	defer arrivals.Close()
-	var pending []int
+	type fault struct {
+		chunk int
+		since time.Time
+	}
+	var pending []fault // oldest first
 	for {
 		c.mu.Lock()
-		pending, c.wanted = append(pending, c.wanted...), c.wanted[:0]
+		for _, i := range c.wanted {
+			pending = append(pending, fault{i, time.Now()})
+		}
+		c.wanted = c.wanted[:0]
 		c.mu.Unlock()
 
 		var err error
-		pending = slices.DeleteFunc(pending, func(i int) bool {
-			if err != nil || !c.stock.Has(i) {
+		pending = slices.DeleteFunc(pending, func(f fault) bool {
+			if err != nil || !c.stock.Has(f.chunk) {
 				return false
 			}
-			err = c.send(i)
+			err = c.send(f.chunk)
 			return true
 		})
 		var arrived <-chan struct{}
-		if len(pending) > 0 {
-			arrived = arrivals.More()
+		if c.overdue = nil; len(pending) > 0 {
+			arrived, c.overdue = arrivals.More(), time.After(faultPatience-time.Since(pending[0].since))
 		}
 		if err == nil {
 			err = c.rest(arrived)
@@ -211,6 +226,9 @@ func (c *session) rest(more <-chan struct{}) error {
 			return nil
 		case <-c.gone:
 			return net.ErrClosed
+		case <-c.overdue:
+			c.conn.Write(refusalFrame(source.NoSnapshot))
+			return os.ErrDeadlineExceeded
 		case <-c.stock.Lost():
 			c.conn.Write(refusalFrame(source.NoSnapshot))
 			return image.ErrClosed
