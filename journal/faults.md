@@ -35,6 +35,8 @@ instead builds the program with an overlay on `time.Now`, at the price of compil
 | A request for 10 was told ready in 4 ms, with some of them on a node frozen just before (`TestFrozenNodeWakesWithOldRightsAtAFullQuota`, once) | That node's last report was still believed | Only instances that a node reports after hearing of the request count |
 | A lowered quota stopped a function | Unreachable nodes held the whole of it | See [quota.md](quota.md#lowering-the-quota-while-nodes-are-away) |
 | The overload test once had 88% of capacity and 150 MB more memory | The machine stalled just before memory was read. What had piled up came at once, and each large body was allocated twice | It is read once, into a buffer that is used again. A stop of 1.7 s at that moment added 209 to 340 MB before, and nothing now (four runs each). Earlier tries had added 31 MB at most, probably by missing that moment |
+| One request of 181 was refused with 5 s to spare (`TestScaleUsesRightsWhereTheyLieWhileEtcdIsDown`, two cores, once) | Probably this: a node whose first fork was 100 ms overdue claimed that it would never serve | It quotes the time that the fork has taken. `TestBuyersWaitForASlowFirstInstance` failed in two runs of four without that |
+| Lazy clones never started after their holder had stalled | Orphans' lazy links formed a ring, which passed faults round for good | A parent hangs up on a fault that it has held for 1 s |
 
 The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recovery.md).
 
@@ -53,11 +55,8 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
   deadline. The tests were put back, and the change taken out. Without `--mode`, no clone starts on so slow a link.
   The function's `timeout` bounds the wait: with one of 4 s and a deadline of 2 s, the longest on 2 Mbit/s took 5.7 s.
-- One run of the 208 clones failed in its setup: at 30 Mbit/s, only one of four first clones was ready in time. That
-  step is bound by the link, and took 8 to 14 s in 16 runs, four of them on two cores beside eight busy loops. So it has
-  little to spare, and the failed run's logs show a stall as well. It has not come again. Children change parents
-  about 60 times in it, as every parent is slow. Demanding more of a new parent left that unchanged, and the median at
-  12.5 s against 13.1 s (twelve runs each), so it was not kept.
+- The setup of the 208 clones is bound by its 30 Mbit/s link, and takes 8 to 15 of its 25 s ([below](#the-setup-that-timed-out)).
+  Demanding more of a new parent left its median at 12.5 s against 13.1 s (twelve runs each), so that was not kept.
 
 **Tests that were wrong.** The full-disk test demanded 12 instances whatever was changing hands; it now demands every
 usable right. The etcd test demanded instances in a site with no rights. The rescue test forbade losing requests that
@@ -65,6 +64,49 @@ the killed parent was running itself. A review found the last two weaker after t
 demands its six instances of the fleet as a whole, and the rescue test an answer for every request that a child ran.
 The lowered-quota test froze a node and demanded that the deploy finish meanwhile. Once that node held 5 rights against a
 new quota of 4, which nobody may take from it, and the deploy rightly said so. The test now gives it two beforehand.
+
+## The setup that timed out
+
+The 208-clone test once had too few first clones in time, and its logs showed a stall. Two cores and busy loops did not
+bring that back, but pausing nodes did. The table gives seconds until four clones were ready; the limit is 25.
+
+| | No pause | Each child for 0.5 s | The holder for 1.5 s | The holder for 3 s |
+|---|---|---|---|---|
+| a4894af | | 19.2, 19.3 | | both failed |
+| With [stalls.md](stalls.md) | median 11.3 of six | | | |
+| A source's first child falls back on a joiner | median 9.5 of six | 8.6, 9.1 | | 24.8, and one failed |
+| A holder that is back is left to its relay | | | one of three failed | five of eleven failed |
+| Rings of lazy links are broken | | | 11.6 to 12.3 (four) | 11.3 to 15.2 (four) |
+
+We first blamed the children's all turning to the holder, which was half of it. With that mended, a failing run had three
+times the chunks it needed, and lacked one of the code. The simulator has no such rings, and does not mirror the hang-up.
+
+One run of the quota and rights tests failed at a load average of 120, and its message was lost. The overload test was
+suspected, but passed 13 runs of 13, at 98% of capacity or more, most of them beside busy loops. The one failure in four
+further rounds of those tests was the refused request above, on a fleet of the same shape. That it was the same is a guess.
+
+## A review of changed tests
+
+Every change to an existing test or checker from a4894af to 76e57cd, judged by someone who had made none of them.
+
+| Change | As strict? |
+|---|---|
+| `source/testdata/home`: a freeze after a false alarm was left at 1,161 ms, not 401 | **No.** One stall lengthened the limit twice. The system is fixed and the old file is back. `stalls-100` is as before: 63 changes of parent, 1.01 images into a site, 34.1% lost (six seeds) |
+| `source/testdata/crash`, `freeze` | Yes. They gain a call back to the old parent, and no time has moved |
+| `plan/testdata/quota-short`: 8 and 2 instances, not 6 and 4 | Yes: as exact, with the same total and failure. Rights now go first to the node that can serve, so 8 run during the copy and not 6. Its death would strand more |
+| The checker lists `/proc` twice a second | Yes. Each 15 ms scan asks after every id given out in the last half second or more, and lists all if in doubt; a new test holds it to that. It trusts `/proc/loadavg`: where that is faked with a stale id, or a fork hangs for half a second, a process is seen up to 0.5 s late |
+| The checker's dates of copies | Yes. Disks are scanned more often, and with a steady clock no date is earlier than before |
+| The simulator times out a request in a starved lazy clone | Yes. The model changed and not the check, and `TestRequestsInStarvedLazyClonesEndWithinTheBound` shows it of real nodes |
+| The simulator's voters and victims | Yes. They differ only with `fleet_run` |
+| `history_test.go`, `chaos_test.go` | Yes. They only keep more of a failure |
+| `feed_test.go`, `scenario_test.go`, `fleet_test.go` and the other Go tests | Yes. Every old case stands, beside new ones |
+
+The fix for slow first forks changed one assertion itself. `TestRoomIsNoCapacityWhileAForkIsOverdue` demanded an endless
+wait, which was the bug. It now demands the exact wait, and an endless one if no fork has begun.
+
+Reading the changes to the voter's log, lowered quotas, recalled rights, the mesh's timeout and lazy clones that are given
+up found no broken promise. Giving up only stops forks and retires idle clones; pages are verified and awaited as before,
+and the fetch goes on. But a hold can dip below its total until that image is whole.
 
 ## Results
 

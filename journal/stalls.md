@@ -52,7 +52,8 @@ into a site to 0.94 (32 seeds; some copies were unfinished at the end).
 
 ## Limits
 
-- For 4 s after a stall, a real freeze takes up to 950 ms to notice, and more on a stripe that has had a false alarm itself.
+- For 4 s after a stall, a real freeze takes up to 950 ms to notice. A parent that a stripe has gone back to gets 400 ms, and the
+  further 750 ms only if another parent has stalled too.
 - A network that is below 260 Mbit/s everywhere still makes trials. At 400 Mbit/s there were none.
 - Planners are still chosen by name. On 100 machines the lead's node took 3.8 CPU seconds in the window, where the mean was 3.6, so
   moving it was not tried.
