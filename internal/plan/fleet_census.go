@@ -22,6 +22,7 @@ type fleetFunction struct {
 	lastCopies  map[string]lastCopy   // by site
 	rebalanceAt time.Duration
 	stranded    int // rights that no site reported at the last rebalancing
+	reach       rightsInReach
 	floorTotal  int
 	floorMetAt  time.Duration // or when floorTotal was set
 }
@@ -50,7 +51,11 @@ type counted struct {
 func (l *lead) census(now time.Duration, fn *Function) *census {
 	f := l.states[fn.Name]
 	if f == nil || f.snapshot != fn.Snapshot {
-		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}}
+		reach := rightsInReach{fn.Minted, now} // a new lead cannot tell since when any are missing
+		if f != nil {
+			reach = f.reach
+		}
+		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}, reach: reach}
 		l.states[fn.Name] = f
 	}
 	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}
@@ -69,6 +74,7 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		calmService.add(s.Ready, s.CalmService)
 	}
 	c.outlook.Service, c.calmService = service.mean(), calmService.mean()
+	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted)
 	return c
 }
 

@@ -3,6 +3,7 @@ package plan
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan/quota"
 )
@@ -13,7 +14,24 @@ const (
 	recallShare = 0.125
 	// ownMargin keeps noise in two sites' demand from passing rights to and fro.
 	ownMargin = 0.05
+	// briefOutage is how long rights that went out of reach are expected back. It
+	// covers a restart or a blip of a link, and leaves a scale request time to use them.
+	briefOutage = 10 * time.Second
 )
+
+// rightsInReach is the most rights that the lead has lately seen, and when.
+type rightsInReach struct {
+	most int
+	at   time.Duration
+}
+
+func (r *rightsInReach) fellLately(now time.Duration, held, minted int) bool {
+	held = min(held, minted) // those on the move can be counted twice
+	if held >= min(r.most, minted) || now > r.at+briefOutage {
+		r.most, r.at = held, now
+	}
+	return held < r.most
+}
 
 func (c *census) moveRights() {
 	if c.now < c.rebalanceAt {

@@ -117,7 +117,10 @@ type Outlook struct {
 	Unconfirmed int `cbor:",omitempty"`
 	FleetRoom   int // of the nodes that the lead can reach
 	FleetHeld   int // their rights
-	Service     time.Duration
+	// Awaiting says that other rights went out of reach so lately that they may
+	// well come back.
+	Awaiting bool `cbor:",omitempty"`
+	Service  time.Duration
 }
 
 // A ScaleOut is a site's automatic request for more instances, still open.

@@ -36,7 +36,8 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	}
 	o = w.outlook
 	end.Ready = o.FleetReady
-	seen, full := o.HoldOrder != 0, now >= w.fullSince+settleTime
+	seen := o.HoldOrder != 0
+	full := now >= w.fullSince+settleTime && (!o.Awaiting || now >= w.Deadline)
 	confirmed := o.FleetReady - o.Unconfirmed
 	switch {
 	case seen && confirmed >= wanted:

@@ -35,3 +35,43 @@ func TestScaleRequestDoesNotEndOnReportsOlderThanItself(t *testing.T) {
 		}
 	}
 }
+
+func TestScaleRequestWaitsOnlyForRightsThatLatelyWentOutOfReach(t *testing.T) {
+	const quota, never = 16, time.Hour
+	for _, c := range []struct {
+		name            string
+		wanted          int
+		goneFor, backIn time.Duration // site b, before and after the request
+		ready           int
+		within          time.Duration
+	}{
+		{"a brief outage", quota, time.Second, 5 * time.Second, quota, 8 * time.Second},
+		{"a brief outage, above the quota", 100, time.Second, 5 * time.Second, quota, 8 * time.Second},
+		{"an outage that lasts", quota, time.Second, never, quota / 2, briefOutage + time.Second},
+		{"an old outage, above the quota", 100, time.Minute, never, quota / 2, settleTime + time.Second},
+		{"no outage, above the quota", 100, 0, 0, quota, time.Second},
+	} {
+		w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+			{Key: "sites", Vals: []string{"2", "2"}}, {Key: "holders", Vals: []string{"a0", "b0"}}, {Key: "quota", Vals: []string{"16"}},
+		}})
+		asked := w.node("a0")
+		asked.Hold(w.now, Hold{Function: "f", Order: 1, Instances: quota, Nodes: []string{"a0", "a1", "b0", "b1"}, Remaining: time.Hour})
+		w.run(5 * time.Second)
+		w.node("b0").dead, w.node("b1").dead = true, true
+		w.run(c.goneFor)
+
+		hold, began := Hold{Function: "f", Order: 2, Instances: c.wanted, Remaining: time.Minute}, w.now
+		asked.Hold(w.now, hold)
+		watch := Watch{Hold: hold, Quota: quota, Deadline: w.now + 28*time.Second}
+		var end Ending
+		for ended := false; !ended; w.run(time.Millisecond) {
+			if w.now >= began+c.backIn {
+				w.node("b0").dead, w.node("b1").dead = false, false
+			}
+			end, ended = watch.Check(w.now, asked.member.function("f").order.Outlook)
+		}
+		if took := w.now - began; end.Ready != c.ready || (end.Failure == "") != (c.ready >= c.wanted) || took > c.within {
+			t.Errorf("%s: the request ended after %v as %+v", c.name, took, end)
+		}
+	}
+}
