@@ -65,6 +65,15 @@ func (d *Depot) Drop(id snapshot.ID) {
 	d.tidyAndUnlock()
 }
 
+// SetUnhurried says whether an image that is on its way can take its time.
+func (d *Depot) SetUnhurried(id snapshot.ID, unhurried bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.images[id]; e != nil {
+		e.image.SetUnhurried(unhurried)
+	}
+}
+
 // Reserve sets the total of other memory, the instances' private pages, that
 // counts against the limit. It evicts idle images to make up for it.
 func (d *Depot) Reserve(bytes int64) {

@@ -37,6 +37,7 @@ type Image struct {
 	code, memory *region
 	seals        []byte // every chunk's, by index
 	payloads     payloads
+	throttle     throttle
 
 	codeReady, whole, lost chan struct{}
 
@@ -193,6 +194,7 @@ func (img *Image) Add(c snapshot.Chunk) error {
 	if !img.claim(c.Index) {
 		return nil
 	}
+	defer img.throttle.enter()()
 	copy(img.seal(c.Index), c.Seal)
 	if !c.Raw() {
 		img.payloads.keep(c.Index, c.Payload)

@@ -166,6 +166,7 @@ func (l *loop) syncImages() {
 			f.preloaded = true // a first request should not wait for the disk
 			l.depot.Fetch(f.record.Snapshot, source.Feed{})
 		}
+		l.paceImages(f)
 		l.dropRetired(f)
 	}
 }

@@ -58,6 +58,17 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 	l.agent.Wake(l.now())
 }
 
+// paceImages holds back the images that arrive beside one that serves.
+func (l *loop) paceImages(f *function) {
+	if f.copy != plan.Whole {
+		status := f.pool.Status()
+		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow)
+	}
+	if f.canary != nil {
+		l.depot.SetUnhurried(f.canary.snapshot, true)
+	}
+}
+
 // patchTo finds the patch to a refreshed snapshot.
 func (n *node) patchTo(id snapshot.ID) (patch snapshot.Manifest, holders []string) {
 	for _, fn := range n.catalog.View().Functions {
