@@ -194,7 +194,18 @@ func (n *node) syncImages() {
 			d.preloaded = true
 			_ = n.fetch(d.newest, source.Feed{}) // as on a real node, a first request would try again
 		}
+		d.paceImage()
 		d.dropRetired()
+	}
+}
+
+// paceImage holds back an image that arrives beside one that serves. A real node
+// fills it on half a core, and receiving it takes about as much again.
+func (d *deployment) paceImage() {
+	if img := d.image(d.newest); img != nil {
+		if img.threads.perSecond = d.Costs.FetchThreads; d.source.snapshot != nil && d.source.whole {
+			img.threads.perSecond = min(1, d.Costs.FetchThreads)
+		}
 	}
 }
 
