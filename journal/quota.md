@@ -51,3 +51,8 @@ deploy would have succeeded, with the same result.
 
 Each of the last two has a test with a frozen node, which fails without it. If the absent nodes hold less than the new
 quota, the others still give up as much as it takes, and may be left with a single right.
+
+That test later failed once: the others were left 3 rights instead of 4. The lead still believed the frozen node's last
+report, and counted on it to keep one. A surplus now stands for 1.45 s, by when a silent node has been missed, before any
+right is destroyed. `TestLoweredQuotaIsLeftToTheNodesThatAnswer` fails without that. A node that freezes in the last moment of
+the wait can still leave the others short, until it is back.

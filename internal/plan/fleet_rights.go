@@ -17,6 +17,9 @@ const (
 	// briefOutage is how long rights that went out of reach are expected back. It
 	// covers a restart or a blip of a link, and leaves a scale request time to use them.
 	briefOutage = 10 * time.Second
+	// missedWithin is how long the lead may go on counting a node that has fallen
+	// silent. A surplus waits so long, since a destroyed right is gone for good.
+	missedWithin = 2*idlePeriod + siteSlack + fleetSlack
 )
 
 // rightsInReach is the most rights that the lead has lately seen, and when.
@@ -45,7 +48,12 @@ func (c *census) moveRights() {
 	var leaving []quota.Move
 	// Reports lag behind the ledger, so just after a burn too few seem stranded.
 	stranded := max(0, c.fn.Minted-c.outlook.FleetHeld)
-	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 {
+	if c.fn.Minted <= c.fn.Quota {
+		c.surplusSince = 0
+	} else if c.surplusSince == 0 {
+		c.surplusSince = c.now
+	}
+	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 && c.now >= c.surplusSince+missedWithin {
 		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
 	}
 	c.stranded = stranded

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
 )
 
 // The scenarios in testdata run real agents on toy nodes: messages and local
@@ -245,6 +246,10 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 		if count := min(order.Give[to.self], l.Rights-l.Live*btoi(!order.Recall)); count > 0 {
 			l.Rights, to.local.Rights = l.Rights-count, to.local.Rights+count
 		}
+	}
+	if count := min(order.Give[quota.Nobody], l.Rights); count > 0 {
+		l.Rights -= count
+		n.functions[0].Minted -= count
 	}
 }
 
