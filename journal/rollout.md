@@ -54,7 +54,8 @@ With nothing missing, a request above the quota ends as soon as the quota is ful
 
 ## The other scenarios
 
-Lost on the quiet machine, seeds 1 to 3, at a4894af and with everything since, up to this throttle. None became worse.
+Lost on the quiet machine, seeds 1 to 3, at a4894af and with everything since, up to this throttle. None became worse beyond
+the seeds' spread. Here too the old code had the first, coldest run.
 
 | | Before | After |
 |---|---|---|
