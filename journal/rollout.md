@@ -38,7 +38,8 @@ real comparison. Its 0.62% came at 9 to 11 s, before the release, and at 22 s, j
 
 **What it costs.** On the shared machine the first 16 copies were done 4 to 12 s after the publish, and now 14 to 20 s after.
 A node with no image, which takes the new one from a throttled node, waits as long as that one does. So a spike that comes
-during a release is met more slowly; we have not measured by how much. The warm-up and the stored copies are not throttled.
+during a release is met more slowly. The simulator lost nothing either way on `onsale-16` with a release ending from 2.4 s before the
+ramp to 1.6 s into it; real processes were not tried. The warm-up and the stored copies are not throttled.
 
 ## Scaling out while a site is cut off
 
@@ -51,6 +52,10 @@ With nothing missing, a request above the quota ends as soon as the quota is ful
 |---|---|---|
 | simulated, five seeds | 51 to 55, after 2.5 to 2.9 s | 72, after 3.3 to 3.5 s |
 | real, the eight runs above | 49, 55, 56, 65, and four times 72 | 72 in all, after 3.1 to 9.7 s |
+
+**A ninth run ended short.** Seed 5 on the shared machine lost 0.089% (6.4% before), but its request failed after 25 s with 49. It stood
+at 68 instances while two nodes with no image waited 9.6 s for one behind a throttled node. The scenario's 10 s hold ran out first, and
+the request stayed open to its deadline all the same. Not mended: hurrying those parents would probably bring the loss back.
 
 ## The other scenarios
 
