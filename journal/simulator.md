@@ -16,7 +16,7 @@ each part, in a file that names the package it mirrors. **A change to the logic 
 - **A page fault** picks a place in the image. If that has not arrived it costs a trip up the chain of lazy links.
 - **The ledger** commits while its leader has a quorum, and takes 1.5 s to replace a leader.
 
-Left out: packet loss (but for small messages in a standing queue), disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
+Left out: packet loss, disks' speed and damage short of losing a copy, etcd's own recovery, rebirth, the popularity of
 keys, splits of traffic, and the bytes of a publish, which is only a delay. So "published twice" is not checked here.
 
 `onsale-800` (7.7 million requests) takes 22 s, and `onsale-4000` (38.5 million) took 3 min 53 s, on one core. The
@@ -109,8 +109,8 @@ What missed:
 
 - **Late answers.** The model has a fifth to a half of the real number. Parents that seemed frozen were replaced after 206 to
   212 ms, which is TCP's least wait to send again, so we let standing queues drop messages. Dropping 0.5 to 2% gave just the real
-  counts. Then the probe found no such wait in 9,652 calls, and a shorter wait in the kernel gained nothing. It was a good fit and
-  a wrong guess. Real queues vary from moment to moment, and the model's do not.
+  counts. Then the probe found no such wait in 40,990 calls, and a shorter wait in the kernel gained nothing. It was a good fit and
+  a wrong guess (6dc0d22, since removed). Real queues vary from moment to moment, and the model's do not.
 - **`cold` on the older planner.** A site whose instances were nearly full at the start tipped into starting all its rights early,
   by accident. More sites tipped in real runs than in simulated ones. Slow first requests and hosts' stalls did not close the
   gap. The planner no longer does this, and `cold` is now predicted within 5%.

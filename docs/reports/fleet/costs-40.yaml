@@ -38,7 +38,6 @@ fault: 260µs
 handshake_cpu: 500µs
 initial_window: 14480
 max_window: 1.28e+08
-queue_loss: 0
 note_bytes: 600
 note_cpu: 30µs
 site_mbit: 0

@@ -39,9 +39,6 @@ func Costs(probes []Probe) (sim.Costs, error) {
 		return costs, errors.New("no probe has all its steps; probe the fleet again with this version")
 	}
 	costs.NodeRTT = fromSeconds(median(column(probes, func(p Probe) float64 { return p.Near.RTTMS / 1000 })))
-	// One machine makes too few calls to tell. A call is two messages.
-	costs.QueueLoss = math.Round(1e4*mean(column(probes, func(p Probe) float64 { return float64(p.CrowdedCalls.Stalled) }))/
-		mean(column(probes, func(p Probe) float64 { return float64(2 * p.CrowdedCalls.Count) }))) / 1e4
 	byNode := map[string][]Probe{}
 	for _, p := range probes {
 		byNode[p.Node] = append(byNode[p.Node], p)
@@ -74,11 +71,8 @@ func describer(fleet []Probe, wakeShare float64) func([]Probe, func([]float64) f
 			NodeMbit: math.Round(of(func(p Probe) float64 { return 8 * max(p.Streams.SentMB, p.Streams.ReceivedMB) / p.Streams.Elapsed })),
 			PeerMbit: math.Round(of(func(p Probe) float64 { return p.Chain.SentMbit() })),
 			IdleWake: fromSeconds(of(func(p Probe) float64 { return (p.LocalCalls.LateMS - timerMS) / 1000 })),
-			StandingQueue: fromSeconds(of(func(p Probe) float64 {
-				c := p.CrowdedCalls
-				resending := resendAfter.Seconds() * float64(c.Stalled) / float64(c.Count)
-				return ((c.MeanMS-p.Near.RTTMS)/1000 - resending) / 2 // there and back
-			})),
+			// The queue was passed there and back.
+			StandingQueue: fromSeconds(of(func(p Probe) float64 { return (p.CrowdedCalls.MeanMS - p.Near.RTTMS) / 2000 })),
 			TunnelMessage: fromSeconds(of(func(p Probe) float64 {
 				const messages = 4 // a call and its answer, out and in
 				whenIdle := func(c Calls) float64 {

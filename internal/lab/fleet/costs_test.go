@@ -18,7 +18,7 @@ func probed(node string, cores int, speed float64, trips map[string]float64) Pro
 		HashMB: speed * unitHashMB, TouchedFillMB: speed * unitFillMB,
 		LocalCalls:   Calls{Usage: Usage{Elapsed: 1, All: 0.1}, Count: 2000},
 		SiteCalls:    Calls{Usage: Usage{Elapsed: 1, All: 0.9}, Count: 2000},
-		CrowdedCalls: Calls{Count: 50, Stalled: 1, MeanMS: 25},
+		CrowdedCalls: Calls{Count: 50, MeanMS: 21},
 		Streams:      Streams{Usage: Usage{Elapsed: 1, Own: 0.25, All: 1.25}, SentMB: 300, ReceivedMB: 200},
 	}
 }
@@ -36,7 +36,7 @@ func TestCostsComeFromProbes(t *testing.T) {
 	}
 	const ms = time.Millisecond
 	if m := costs.Machines["s1-n0"]; len(costs.Machines) != 2 || m.Cores != 2 || m.Speed != 0.5 || m.NodeMbit != 2400 ||
-		m.TunnelMB != 2*ms || m.StandingQueue != 10*ms || m.TunnelMessage < ms/10 || costs.QueueLoss != 0.01 {
+		m.TunnelMB != 2*ms || m.StandingQueue != 10*ms || m.TunnelMessage < ms/10 {
 		t.Errorf("the costs are %+v", costs)
 	}
 	if want := [][]time.Duration{{ms, 20 * ms, 40 * ms}, {20 * ms, ms, 30 * ms}, {40 * ms, 30 * ms, ms}}; !reflect.DeepEqual(costs.SiteRTTs, want) {

@@ -80,12 +80,10 @@ type Costs struct {
 	HandshakeCPU time.Duration `yaml:"handshake_cpu"` // TLS, at each end
 	// A connection's window starts at InitialWindow bytes, and doubles with each
 	// round trip up to MaxWindow.
-	InitialWindow float64 `yaml:"initial_window"`
-	MaxWindow     float64 `yaml:"max_window"`
-	// QueueLoss is the share of messages that a standing queue drops.
-	QueueLoss float64       `yaml:"queue_loss"`
-	NoteBytes float64       `yaml:"note_bytes"` // one planning message
-	NoteCPU   time.Duration `yaml:"note_cpu"`   // at each end
+	InitialWindow float64       `yaml:"initial_window"`
+	MaxWindow     float64       `yaml:"max_window"`
+	NoteBytes     float64       `yaml:"note_bytes"` // one planning message
+	NoteCPU       time.Duration `yaml:"note_cpu"`   // at each end
 
 	// Links that were measured on a real fleet replace the scenario's. Zero and
 	// empty keep those. SiteRTTs has a row and a column for each site.

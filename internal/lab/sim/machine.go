@@ -147,7 +147,6 @@ func (w *world) carry(from, to *machine, bytes float64) time.Duration {
 
 // behindStreams is the wait in the queue that streams keep at their narrowest
 // place, if that is on the way. A tunnel that is short of CPU is such a place.
-// If the queue drops the message, the wait is for its second sending too.
 func (w *world) behindStreams(from, to *machine) (wait time.Duration) {
 	for _, r := range path(make([]*resource, 0, 4), from, to) {
 		if w.now < r.fullUntil {
@@ -161,9 +160,6 @@ func (w *world) behindStreams(from, to *machine) (wait time.Duration) {
 		if m.hardware.TunnelMB > 0 && w.now < m.cores.fullUntil {
 			wait = max(wait, m.hardware.StandingQueue)
 		}
-	}
-	if wait > 0 && w.luck.Float64() < w.Costs.QueueLoss {
-		wait += minRTO
 	}
 	return wait
 }
