@@ -75,8 +75,9 @@ type Grower func(Request) Tree
 type growing struct {
 	Member
 	source bool
-	turn   int           // breaks ties, differently on each stripe
-	delay  time.Duration // until the present stripe reaches it at full speed
+	takes  map[*growing]int // streams, by parent
+	turn   int              // breaks ties, differently on each stripe
+	delay  time.Duration    // until the present stripe reaches it at full speed
 }
 
 // Striped is the product's Grower. It attaches the joiners with the most idle
@@ -88,7 +89,7 @@ func Striped(r Request) Tree {
 		sources = append(sources, &growing{Member: m, source: true})
 	}
 	for _, m := range r.Joiners {
-		joiners = append(joiners, &growing{Member: m})
+		joiners = append(joiners, &growing{Member: m, takes: map[*growing]int{}})
 	}
 	t := make(Tree, r.Stripes)
 	for stripe := range t {
@@ -105,6 +106,7 @@ func Striped(r Request) Tree {
 			j.delay = 0
 			if parent := r.bestParent(attached, j, stripe); parent != nil {
 				parent.Streams++
+				j.takes[parent]++
 				j.delay = r.delay(parent, j)
 				edge.Parent = parent.Name
 			}
@@ -140,6 +142,10 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
 		cost := r.delay(p, child) + 2*r.overload(p, streams)
+		if child.Cores > 0 {
+			// One pair of machines may carry less than either's link does.
+			cost += time.Duration(child.takes[p]) * r.Transfer / time.Duration(3*r.Stripes)
+		}
 		if p.Busy {
 			cost += r.Transfer / time.Duration(r.Stripes) // less than an overload
 		}
