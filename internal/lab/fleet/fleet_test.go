@@ -72,6 +72,10 @@ func TestMergeJudgesTheWholeFleet(t *testing.T) {
 			all[2].ClockError = "connection refused"
 			return all
 		}},
+		{name: "a machine began late", want: "s1-n0 heard of the start 11.0 s late", change: func(all []Summary) []Summary {
+			all[2].LateS = 11
+			return all
+		}},
 		{name: "a broken connection", change: broken, want: "no kill or pause"},
 		{name: "the operator killed that node", change: broken, fault: "kill,s0-n1+s1-n0,0.5,2"},
 		{name: "the operator killed it later", change: broken, fault: "kill,s1-n0,1.5", want: "no kill or pause"},

@@ -130,7 +130,7 @@ func (m *merger) tally() (*report.Tally, error) {
 }
 
 // checkCoverage makes the run invalid unless every node was watched once, all
-// of the traffic was offered once, and all records go by one clock.
+// of the traffic was offered once and on time, and all records go by one clock.
 func (m *merger) checkCoverage() {
 	watched, offered := map[string]int{}, make([]float64, len(m.scenario.Fleet.Sites))
 	for _, one := range m.summaries {
@@ -145,6 +145,9 @@ func (m *merger) checkCoverage() {
 	for _, one := range m.summaries {
 		if one.ClockError != "" {
 			gaps = append(gaps, fmt.Sprintf("%s could not read the fleet's clock: %s", cmp.Or(one.Node, "a machine with no node"), one.ClockError))
+		}
+		if one.LateS > 0 { // its generator's lag is lost in the fleet's 99th percentile
+			gaps = append(gaps, fmt.Sprintf("%s heard of the start %.1f s late", cmp.Or(one.Node, "a machine with no node"), one.LateS))
 		}
 	}
 	for _, n := range m.scenario.Fleet.Nodes() {
