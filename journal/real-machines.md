@@ -62,11 +62,36 @@ A router now measures how much later than quoted its forwarded requests come bac
 The window did not shorten the burst, which the links bound. In the simulator at its default costs, the two changes moved
 `burst-100` from 3.7% to 3.9% lost.
 
+Three more faults showed here, and have their own files: planners took all nodes to be equally fast
+([uneven-nodes.md](uneven-nodes.md)), busy parents looked dead ([stalls.md](stalls.md)), and the tree knew links but not cores
+([small-machines.md](small-machines.md)). With those mended, and four cores in place of two, the on-sale lost 0.09 to 0.33%.
+We changed both at once; the 40 two-core machines of that last file show the code's share, from 13% to 4%.
+
+**The floor was too kind.** It came from one connection, and the burst beat it. It now comes from eight, as the product uses.
+
+## 320 machines
+
+Joining, certificates, etcd and the planners gave no trouble. Every node knew of all others within 3.6 s.
+
+**One pair of machines carries half of what one machine can:** 1,556 Mbit/s over eight connections to one peer, and 3,058 to eight
+peers. Joiners come one at a time, and each took most of its stripes from the one before, whose uplink was the only idle one. A
+stream now costs a little more for each that the child already takes from that parent. The simulator saw next to no gain, so we
+ran both in turn:
+
+| | Before | After |
+|---|---|---|
+| On-sale, lost | 0.90%, 0.94% | 0.78%, 0.37% |
+| Changes of parent, with no fault | 96, 100 | 42, 40 |
+| Burst, capacity (one run each) | 5.4 s | 3.6 s |
+
+The bursts also had their second copy in different sites, so that row may be luck.
+
+**A harness began 11 s late, and the run still counted as valid**, because one generator in 320 does not move a 99th percentile.
+A late start now makes a run invalid.
+
 ## Still open
 
-- **Slow links defeat forking on demand.** With a floor of 5.1 s, images must be placed ahead: `staged` lost 2.9%.
-- **The busiest site was short of CPU, and the planners took all nodes to be equally fast.** That is mended in the simulator
-  ([uneven-nodes.md](uneven-nodes.md)); the runs above came before.
-- **Busy parents looked dead.** The on-sale had 47 changes of parent for "frozen" and 113 for "crawling", with no fault, and in the
-  burst up to 2.1 images entered one site. [stalls.md](stalls.md) has the changes made since.
-- **800 machines** could not be had. Joining, etcd and the lead planner are untested on real machines beyond 100.
+- **Lazy links take the root's uplink in a burst.** The publisher sent 2.2 to 3.9 images, of which the tree accounts for one. The rest
+  went to its sixteen lazy children, while every other site waited for its stream.
+- **One node in 320 could not read the catalog for 17 s**, once in eight runs. It went on serving.
+- **800 machines** could not be had.
