@@ -193,7 +193,9 @@ func (m *machine) prepare(ctx context.Context) error {
 		if err == nil {
 			m.summary.Start = response.ScaleOut.Deadline.AsTime()
 			m.zero = time.Now().Add(m.summary.Start.Sub(m.steady(time.Now())))
-			m.summary.LateS = seconds(max(0, time.Since(m.zero)))
+			if m.Load != nil { // one that offers none may come back from a loss of power
+				m.summary.LateS = seconds(max(0, time.Since(m.zero)))
+			}
 			m.Log.Info("the run starts", "in", time.Until(m.zero).Round(time.Millisecond), "at", m.summary.Start)
 			return nil
 		}

@@ -39,7 +39,7 @@ type Summary struct {
 	ClockS float64 `json:"clock_s"`
 	// ClockError is why that could not be measured. The times here then cannot be compared with others.
 	ClockError string `json:"clock_error,omitempty"`
-	// LateS is how long after the start the machine heard of it, if it did so late.
+	// LateS is how long after the start a machine that offers load heard of it.
 	LateS float64 `json:"late_s,omitempty"`
 
 	Load      *load.Summary   `json:"load,omitempty"`
