@@ -92,6 +92,8 @@ A late start now makes a run invalid.
 ## Still open
 
 - **Lazy links take the root's uplink in a burst.** The publisher sent 2.2 to 3.9 images, of which the tree accounts for one. The rest
-  went to its sixteen lazy children, while every other site waited for its stream.
+  went to its sixteen lazy children, while every other site waited for its stream. Limiting a holder to 8, 4 or 2 lazy links did
+  not help in the simulator (`burst-100` on that fleet's costs: 20.8% lost without a limit, then 21.1, 21.1 and 21.7%; at 10 Gbit/s 4.0%,
+  then 4.4, 4.7 and 4.8%). We did not try it on real machines.
 - **One node in 320 could not read the catalog for 17 s**, once in eight runs. It went on serving.
 - **800 machines** could not be had.
