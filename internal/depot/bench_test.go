@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/linkmodel"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -181,7 +182,7 @@ func faultUntilWhole(b *testing.B, n *node) (took []time.Duration) {
 	defer stop()
 
 	eventually(b, "a lazy start", func() bool { return n.status().Startable })
-	for !closed(img.Whole()) {
+	for !poll.Closed(img.Whole()) {
 		if at := rand.IntN(benchBytes); !img.Has(m.CodeChunks() + at/snapshot.ChunkSize) {
 			began := time.Now()
 			touched += memory[at]

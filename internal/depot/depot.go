@@ -193,12 +193,3 @@ func (d *Depot) Close() error {
 	d.running.Wait()
 	return nil
 }
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}

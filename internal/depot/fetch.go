@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -122,7 +123,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed sou
 		err = d.load(ctx, img, stored)
 	}
 	if err != nil {
-		if d.patchImage(ctx, img); closed(img.Whole()) {
+		if d.patchImage(ctx, img); poll.Closed(img.Whole()) {
 			err = nil
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -48,7 +49,7 @@ func TestChildForwardsWhileItReceives(t *testing.T) {
 	last := grandchild.fetch(from("a2")) // the child's own order comes second
 	middle := child.fetch(from("a1"))
 	eventually(t, "chunks two hops down", func() bool { return last.Count() >= 5 })
-	if closed(middle.Whole()) || grandchild.status().Startable {
+	if poll.Closed(middle.Whole()) || grandchild.status().Startable {
 		t.Fatal("nothing should be whole or startable yet")
 	}
 	check(t, f.model.SetNodeRate("a1", 0))

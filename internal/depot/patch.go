@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -50,7 +51,7 @@ func (d *Depot) patchImage(ctx context.Context, img *image.Image) {
 		return
 	}
 	defer release()
-	if closed(base.Whole()) {
+	if poll.Closed(base.Whole()) {
 		d.applyPatch(ctx, patch, holders, base, img.Manifest(), img)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A modelled latency is a floor, so a busy machine cannot change the outcome.
@@ -23,7 +24,7 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	feed.Eager = false
 	img := choosy.fetch(feed)
 
-	eventually(t, "the code", func() bool { return closed(img.CodeReady()) && choosy.status().Lazy && forced.status().Startable })
+	eventually(t, "the code", func() bool { return poll.Closed(img.CodeReady()) && choosy.status().Lazy && forced.status().Startable })
 	if s := choosy.status(); s.Startable {
 		t.Errorf("a clone could start on a slow link: %+v", s)
 	}
@@ -47,7 +48,7 @@ func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
 	feed.Eager = false
 	img := child.fetch(feed)
 
-	eventually(t, "the code", func() bool { return closed(img.CodeReady()) && child.status().Lazy })
+	eventually(t, "the code", func() bool { return poll.Closed(img.CodeReady()) && child.status().Lazy })
 	whole := imagetest.New(t, f.contents)
 	for i := range f.manifest.Chunks() - 1 {
 		check(t, whole.WithChunk(i, func(seal, payload []byte) error { return img.Put(slices.Concat(seal, payload)) }))

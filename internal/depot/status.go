@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -47,7 +48,7 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
-		if e.lazy && closed(img.CodeReady()) {
+		if e.lazy && poll.Closed(img.CodeReady()) {
 			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total), e.startable)
 		}
 		s.Startable = s.Whole || e.startable

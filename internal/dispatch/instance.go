@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -82,7 +83,7 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 		return
 	}
 	defer unpin()
-	wholeAtBirth := isClosed(img.Whole())
+	wholeAtBirth := poll.Closed(img.Whole())
 
 	ctx, cancel := context.WithTimeout(p.ctx, startLimit)
 	defer cancel()
@@ -110,7 +111,7 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 // request should not be the one that waits for a new clone's first pages.
 func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}) (time.Duration, error) {
 	for tries := 0; ; {
-		if isClosed(whole) {
+		if poll.Closed(whole) {
 			tries++
 		}
 		began := time.Now()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
@@ -45,7 +46,7 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	whole, began := isClosed(in.whole), time.Now()
+	whole, began := poll.Closed(in.whole), time.Now()
 	response, err := in.process.Invoke(dst, request)
 	took := time.Since(began)
 	if !errors.Is(err, runtime.ErrNotStarted) {
@@ -170,13 +171,4 @@ func (p *Pool) offer(in *instance) {
 		in.process.Kill()
 	}
 	p.reconcile()
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
 }

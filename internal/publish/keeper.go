@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // standbyPeriodPerMember spaces out the probes of nodes that merely hold an
@@ -46,10 +47,10 @@ func (k *keeper) run(ctx context.Context) {
 		view := k.config.Catalog.View()
 		switch revision, kept := view.Functions[k.function].RevisionOf(k.snapshot); {
 		case !kept:
-			sleep(ctx, k.timing.tick) // until it is stopped, or the snapshot is published again
+			poll.Sleep(ctx, k.timing.tick) // until it is stopped, or the snapshot is published again
 		case slices.Contains(revision.Stored, k.config.Name):
 			k.report(ctx, k.keep(ctx, view, revision))
-			sleep(ctx, k.timing.tick)
+			poll.Sleep(ctx, k.timing.tick)
 		case k.sleepUnlessRelisted(ctx, k.standbyPause(view, revision), revision.Stored):
 			k.report(ctx, k.standBy(ctx, k.config.Catalog.View(), revision))
 		}
@@ -72,7 +73,7 @@ func (k *keeper) standbyPause(view *catalog.View, revision catalog.Revision) tim
 // sleepUnlessRelisted returns false early if the snapshot's listed nodes change.
 func (k *keeper) sleepUnlessRelisted(ctx context.Context, pause time.Duration, stored []string) bool {
 	for end := time.Now().Add(pause); time.Now().Before(end); {
-		if !sleep(ctx, min(k.timing.tick, time.Until(end))) {
+		if !poll.Sleep(ctx, min(k.timing.tick, time.Until(end))) {
 			return false
 		}
 		if !slices.Equal(stored, k.listed()) {
@@ -201,7 +202,7 @@ func (k *keeper) report(ctx context.Context, err error) {
 			"function", k.function, "snapshot", k.snapshot.Short(), "err", err)
 	}
 	k.failing = true
-	sleep(ctx, k.timing.tick)
+	poll.Sleep(ctx, k.timing.tick)
 }
 
 // jitter keeps a fleet from acting in step. Its mean is d.

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -97,14 +98,14 @@ func (p *Publisher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { p.repair(ctx) })
 	loops.Go(func() {
-		for sleep(ctx, p.timing.grace/10) {
+		for poll.Sleep(ctx, p.timing.grace/10) {
 			if err := p.collect(ctx); err != nil {
 				p.config.Log.Debug("unused stored copies stay for now", "err", err)
 			}
 		}
 	})
 	loops.Go(func() {
-		for sleep(ctx, p.timing.tick) {
+		for poll.Sleep(ctx, p.timing.tick) {
 			if err := p.purge(ctx); err != nil {
 				p.config.Log.Debug("a deleted function's stored copies stay for now", "err", err)
 			}
@@ -127,13 +128,3 @@ func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []st
 // HasCopy reports whether this node's stored copy has been verified, and looks
 // untouched since. It reads none of it.
 func (p *Publisher) HasCopy(id snapshot.ID) bool { return p.shelf.sound(id) }
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

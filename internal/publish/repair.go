@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -35,7 +36,7 @@ func (p *Publisher) repair(ctx context.Context) {
 				keepers.Go(func() { newKeeper(p, d).run(ctx) })
 			}
 		}
-		if !sleep(ctx, p.timing.tick) {
+		if !poll.Sleep(ctx, p.timing.tick) {
 			return
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -84,7 +85,7 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	go func() {
-		for heard := time.Now(); sleep(ctx, p.timing.tick); {
+		for heard := time.Now(); poll.Sleep(ctx, p.timing.tick); {
 			if _, err := p.probe(ctx, node, m.ID()); err == nil {
 				heard = time.Now()
 			} else if time.Since(heard) > p.timing.unreachable {

@@ -25,6 +25,7 @@ import (
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // Options describe one run.
@@ -195,7 +196,7 @@ func (r *run) awaited(task func()) {
 
 // until waits for a moment of the scenario, and reports whether it came.
 func (r *run) until(ctx context.Context, at time.Duration) bool {
-	return sleep(ctx, time.Until(r.zero.Add(at)))
+	return poll.Sleep(ctx, time.Until(r.zero.Add(at)))
 }
 
 func (r *run) now() time.Duration { return time.Since(r.zero) }

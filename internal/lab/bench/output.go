@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // What a run leaves in its output folder beside the report, even if it fails.
@@ -66,7 +67,7 @@ func (r *run) profile(ctx context.Context) {
 	signal(r.Profile.From, labnode.StartProfile)
 	signal(r.Profile.To, labnode.StopProfile)
 	const timeToWrite = time.Second
-	sleep(ctx, timeToWrite)
+	poll.Sleep(ctx, timeToWrite)
 }
 
 // seconds rounds to a tenth of a millisecond, for files that people read.

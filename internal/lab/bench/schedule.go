@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // schedule announces each function's on-sale as `forktree schedule add` does,
@@ -27,7 +28,7 @@ func (r *run) schedule(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("schedule %s: %w", f.Name, err)
 		}
-		for r.ready(f.Name) < total && sleep(ctx, watchPeriod) {
+		for r.ready(f.Name) < total && poll.Sleep(ctx, watchPeriod) {
 			if time.Since(began) > rightsPatience {
 				r.note("only %d of the %d scheduled instances of %s were ready after %v", r.ready(f.Name), total, f.Name, rightsPatience)
 				break

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // settle gives the fleet up to scenario.Settle to finish what it has begun.
@@ -21,7 +22,7 @@ func (r *run) settle(ctx context.Context) {
 		if unsettled == "" {
 			break
 		}
-		if !sleep(limited, watchPeriod) {
+		if !poll.Sleep(limited, watchPeriod) {
 			r.note("the fleet had not settled after %v: %s", scenario.Settle, unsettled)
 			break
 		}

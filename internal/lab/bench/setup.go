@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
@@ -186,7 +187,7 @@ func (r *run) awaitStaging(ctx context.Context) error {
 	}
 	r.console.step("copying the images to every node")
 	want := len(r.cluster.Nodes) * len(r.Scenario.Functions)
-	for began := time.Now(); sleep(ctx, watchPeriod); {
+	for began := time.Now(); poll.Sleep(ctx, watchPeriod); {
 		have := 0
 		for _, f := range r.Scenario.Functions {
 			have += len(wholeImages(r.watcher.alive(), f.Name))
@@ -233,7 +234,7 @@ func (r *run) awaitRights(ctx context.Context) error {
 	r.console.step("letting quota rights settle")
 	var last map[[2]string]int32
 	began, changed, patience := time.Now(), time.Now(), rightsPatience
-	for sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
+	for poll.Sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
 		rights := map[[2]string]int32{}
 		for node, status := range r.watcher.alive() {
 			for function, state := range status.Functions {

@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 const (
@@ -55,7 +56,7 @@ func (w *watcher) run(ctx context.Context) {
 		all.Go(func() {
 			// Staggered, so that the harness never takes many cores at once.
 			pause := watchPeriod * time.Duration(i) / time.Duration(len(w.nodes))
-			for turn := i; sleep(ctx, pause); turn, pause = turn+1, watchPeriod {
+			for turn := i; poll.Sleep(ctx, pause); turn, pause = turn+1, watchPeriod {
 				w.askStatus(ctx, n, false)
 				w.askEvents(ctx, n)
 				if turn%readEvery == 0 {
@@ -210,14 +211,4 @@ func (w *watcher) instances(function string) (all, ready int) {
 		}
 	}
 	return all, ready
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

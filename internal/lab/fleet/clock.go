@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -56,7 +57,7 @@ func (m *machine) readFleetClock(ctx context.Context) {
 	const attempts = 10
 	var err error
 	for attempt := 0; m.Node != m.timekeeper() && attempt < attempts; attempt++ {
-		if m.clock.offset, err = measureOffset(ctx, m.Layout.addr(m.timekeeper(), probePort), m.clock.born); err == nil || !sleep(ctx, time.Second) {
+		if m.clock.offset, err = measureOffset(ctx, m.Layout.addr(m.timekeeper(), probePort), m.clock.born); err == nil || !poll.Sleep(ctx, time.Second) {
 			break
 		}
 	}
@@ -88,7 +89,7 @@ func measureOffset(ctx context.Context, addr string, born time.Time) (offset tim
 		if trip := time.Since(sent); trip < quickest {
 			quickest, offset = trip, time.Unix(0, theirs).Sub(fleetClock{born: born}.at(sent.Add(trip/2)))
 		}
-		sleep(ctx, apart)
+		poll.Sleep(ctx, apart)
 	}
 	return offset, nil
 }

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 func (m *machine) readJournal() error {
@@ -25,7 +27,7 @@ func (m *machine) readJournal() error {
 
 // keepJournal never syncs, since that could save what the node had failed to.
 func (m *machine) keepJournal(ctx context.Context) {
-	for m.Journal != "" && sleep(ctx, watchPeriod) {
+	for m.Journal != "" && poll.Sleep(ctx, watchPeriod) {
 		h := m.checker.SoFar()
 		m.steadyHistory(&h)
 		err := WriteFile(m.Journal+".new", append(slices.Clip(m.summary.Earlier), h))

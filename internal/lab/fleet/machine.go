@@ -25,6 +25,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // NoNode is the Node of a machine that only conducts or offers load.
@@ -199,7 +200,7 @@ func (m *machine) prepare(ctx context.Context) error {
 			m.Log.Info("the run starts", "in", time.Until(m.zero).Round(time.Millisecond), "at", m.summary.Start)
 			return nil
 		}
-		if !sleep(ctx, time.Second) {
+		if !poll.Sleep(ctx, time.Second) {
 			return fmt.Errorf("no start time came; does one machine have --conduct? (%w)", err)
 		}
 	}
@@ -218,7 +219,7 @@ func (m *machine) awaitMembers(ctx context.Context) error {
 			m.note("only %d of %d nodes were members after %v", members, len(m.Layout.Nodes), patience)
 			return nil
 		}
-		if !sleep(ctx, period) {
+		if !poll.Sleep(ctx, period) {
 			return fmt.Errorf("%s never answered: %w", m.near.URL, ctx.Err())
 		}
 		asked, cancel := context.WithTimeout(ctx, askPatience)
@@ -333,7 +334,9 @@ func favour(pid int) {
 func (m *machine) now() time.Duration { return time.Since(m.zero) }
 
 // until waits for a moment of the scenario, and reports whether it came.
-func (m *machine) until(ctx context.Context, at time.Duration) bool { return sleep(ctx, at-m.now()) }
+func (m *machine) until(ctx context.Context, at time.Duration) bool {
+	return poll.Sleep(ctx, at-m.now())
+}
 
 func (m *machine) update(change func(*Summary)) {
 	m.mu.Lock()
@@ -345,16 +348,6 @@ func (m *machine) note(format string, args ...any) {
 	note := fmt.Sprintf(format, args...)
 	m.Log.Warn(note)
 	m.update(func(s *Summary) { s.Notes = append(s.Notes, cmp.Or(s.Node, "a machine with no node")+": "+note) })
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }
 
 func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }

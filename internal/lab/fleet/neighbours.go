@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 const greetEvery = 10 * time.Second
@@ -15,7 +17,7 @@ const greetEvery = 10 * time.Second
 // Paths between sites are left alone: there are too many.
 func (m *machine) greetNeighbours(ctx context.Context) {
 	site := m.Layout.site(m.Node)
-	for turn := rand.N(len(site)); sleep(ctx, greetEvery/time.Duration(len(site))); turn++ {
+	for turn := rand.N(len(site)); poll.Sleep(ctx, greetEvery/time.Duration(len(site))); turn++ {
 		if conn, err := net.Dial("udp", m.Layout.addr(site[turn%len(site)], probePort)); err == nil {
 			conn.Write([]byte{0}) // nobody listens
 			conn.Close()

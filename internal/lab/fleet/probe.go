@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -90,7 +91,7 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	defer listener.Close()
 	var received atomic.Int64
 	go serveEach(listener, func(conn net.Conn) { serveProbe(conn, &received) })
-	await := func(step time.Duration) bool { return sleep(ctx, time.Until(start.Add(step))) }
+	await := func(step time.Duration) bool { return poll.Sleep(ctx, time.Until(start.Add(step))) }
 
 	site := l.site(node)
 	neighbour := func(i int) string {

@@ -15,6 +15,7 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -157,7 +158,7 @@ func measureStreams(ctx context.Context, conns []net.Conn, received *atomic.Int6
 			}
 		})
 	}
-	sleep(ctx, streamsRamp)
+	poll.Sleep(ctx, streamsRamp)
 	sentBefore, receivedBefore, usage := sent.Load(), received.Load(), meterUsage()
 	<-ctx.Done()
 	s := Streams{usage(), float64(sent.Load()-sentBefore) / 1e6, float64(received.Load()-receivedBefore) / 1e6}

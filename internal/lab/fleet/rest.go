@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // awaitRest lets the fleet come to rest, as one that has run for long would be.
 func (m *machine) awaitRest(ctx context.Context, patience time.Duration) {
 	seen := lastSeen{}
-	for began := time.Now(); sleep(ctx, time.Second); {
+	for began := time.Now(); poll.Sleep(ctx, time.Second); {
 		status, err := m.near.Status(ctx, &apiv1.StatusRequest{})
 		unrest := m.unrest(seen, status)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -26,7 +27,7 @@ func keepStaged(c *catalog.Catalog, d *depot.Depot) {
 			// An empty feed has the depot look for a holder.
 			if err := d.Fetch(f.Snapshot, source.Feed{}); err != nil {
 				slog.Warn("cannot stage an image", "function", name, "err", err)
-			} else if img, release, ok := d.Acquire(id); ok && isClosed(img.Whole()) {
+			} else if img, release, ok := d.Acquire(id); ok && poll.Closed(img.Whole()) {
 				pinned[id] = release
 			} else if ok {
 				release()
@@ -43,14 +44,5 @@ func keepStaged(c *catalog.Catalog, d *depot.Depot) {
 		case <-c.Done():
 			return
 		}
-	}
-}
-
-func isClosed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
 	}
 }

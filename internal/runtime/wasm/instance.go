@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
@@ -118,16 +119,7 @@ func (in *instance) Resting() <-chan struct{} {
 	return nil
 }
 
-func (in *instance) imageLost() bool { return in.image != nil && closed(in.image.Lost()) }
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
-	}
-}
+func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.image.Lost()) }
 
 // exchange gives one order, and serves the worker until it is carried out. The
 // result is valid for as long as the caller holds the turn. Any error kills the
@@ -201,7 +193,7 @@ func (in *instance) fail(outcome, err error) error {
 }
 
 func (in *instance) causeOfDeath() error {
-	if cause := context.Cause(in.ctx); cause != context.Canceled || !closed(in.gone) {
+	if cause := context.Cause(in.ctx); cause != context.Canceled || !poll.Closed(in.gone) {
 		return cause
 	}
 	return errors.New(in.exit)
