@@ -79,9 +79,11 @@ func (w *world) layOut() error {
 		m.mbit = cmp.Or(m.hardware.NodeMbit, fleet.NodeLinkMbit)
 		m.setRate()
 		if h := &m.hardware; h.TunnelMB > 0 {
-			// A tunnel's rate is what its threads can do, so messages use it up as they do CPU.
-			m.in.perMessage = h.TunnelMessage.Seconds() / h.tunnelByte()
-			m.out.perMessage = m.in.perMessage
+			// A tunnel's rate is what its threads can do, so messages use it up as they
+			// do a busy core. They share one queue with streams, and cannot push those out.
+			for _, r := range []*resource{&m.in, &m.out} {
+				r.perMessage, r.flowsPart = h.TunnelMessage.Seconds()*(1-costs.WakeShare)/h.tunnelByte(), 0.5
+			}
 		}
 		if i == 0 || !costs.SharedCores {
 			w.cores = append(w.cores, newProcessor(m.hardware, costs))
