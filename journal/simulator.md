@@ -92,11 +92,12 @@ machines. We compared each node's samples, not the losses, and found these fault
 | Twice the work did not take twice the CPU | half of a small job's CPU goes on rousing an idle core (`wake_share`) |
 | The busiest site got its images nearly as fast as the others | streams keep a quarter of the cores, where they had a tenth |
 | Copies were a fifth to two fifths slower than simulated while requests were being forwarded | messages use up a tunnel's rate, as they do its CPU |
-| A copy took 1.3 s if at most two stripes came from any one parent, 1.8 s with five and 2.3 s with seven | a bound on what one machine sends to one other, and a step in the probe for it |
+| At 320 the burst lost 29%, and the model 54%: refused requests crowded the publishers' streams off their links | streams keep half of a tunnel, and a message costs it what it costs a busy core. The second alone gave 51%, both 37% |
+| A copy took 1.3 s if at most two stripes came from any one parent, 1.8 s with five and 2.3 s with seven | a bound on what one machine sends to one other, and a step in the probe for it. It then gave 1.81 s for a copy at 320, blind, against 1.80 |
 | No lazy clone starts while faults are slow | the same rule, which had never been mirrored |
 | The outage killed one of the busiest site's holders as a parent, and one voter. The simulator killed three, and often two voters | `fleet_run` places voters and picks victims as `forktree fleet` does; this alone took the outage from 43% to 33%, against 30.5% |
 
-`forktree fleet floor --costs` writes all this from the probes. Three constants were chosen with runs in view: `wake_share`
+`forktree fleet floor --costs` writes all this from the probes. Four constants were chosen with runs in view: the half of a tunnel, tried once, `wake_share`
 from the curve of CPU against work, the streams' quarter from the count of late answers (a tenth gave 15,000 to 21,000, a half
 83,000 to 105,000, and the run had 41,000), and 3 ms for a host's stall, which is a guess; 10 ms gave much the same.
 
@@ -111,13 +112,16 @@ What missed:
   212 ms, which is TCP's least wait to send again, so we let standing queues drop messages. Dropping 0.5 to 2% gave just the real
   counts. Then the probe found no such wait in 40,990 calls, and a shorter wait in the kernel gained nothing. It was a good fit and
   a wrong guess (6dc0d22, since removed). Real queues vary from moment to moment, and the model's do not.
+- **Small losses.** While images moved in the on-sales at 100 and 320, the receiving nodes took 22 to 26% more CPU than the model
+  gives, but 29% less in the burst at 100; at other times the model was within 16%. No one cost mends both. A tenth off every
+  speed would have matched the on-sale at 320, but that is fitting to the loss, so we left it.
 - **`cold` on the older planner.** A site whose instances were nearly full at the start tipped into starting all its rights early,
   by accident. More sites tipped in real runs than in simulated ones. Slow first requests and hosts' stalls did not close the
   gap. The planner no longer does this, and `cold` is now predicted within 5%.
 - **The first 100 machines** have only the old probe. With each machine's speed taken from its CPU in one run, the model gives the
   fleet's CPU within 6 points in all eight runs, but it is still too gloomy where cores are full: 27% lost against 19.7% for the
   on-sale, 83 against 70 for the burst, 35 against 30.5 for the outage and 25 against 19.8 for `cold`. At half the load it gives
-  2.8% against 7.2 and 9.7%, for want of late answers.
+  2.8% against 7.2 and 9.7%, for want of late answers. This was before the last correction to tunnels.
 
 At the default costs the on-sales still lose nothing. The bursts lose a little more, as new clones are slow at first: medians of
 three seeds went from 2.06 to 2.21% for `burst-16`, 2.93 to 3.13% for `orphans-16` and 7.23 to 7.44% for `burst-800`. The table of
