@@ -63,17 +63,34 @@ func (o *Writer) Hide(secret []byte) {
 	}
 }
 
+// redact finds every secret before it replaces any, since replacing one could
+// break up another and leave the rest of that in the clear.
 func (o *Writer) redact(line string) string {
-	cut := len(line) == MaxLineBytes
+	var covered [MaxLineBytes]bool
 	for _, secret := range o.hidden {
-		line = strings.ReplaceAll(line, secret, hiddenMark)
-		for n := min(len(secret), len(line)); cut && n > 0; n-- { // the cut may have gone through it
-			if start, ok := strings.CutSuffix(line, secret[:n]); ok {
-				line, cut = start+hiddenMark, false
+		for at := 0; at < len(line); at++ {
+			next := strings.IndexByte(line[at:], secret[0])
+			if next < 0 {
+				break
+			}
+			at += next
+			cutThrough := len(line) == MaxLineBytes && strings.HasPrefix(secret, line[at:])
+			if cutThrough || strings.HasPrefix(line[at:], secret) {
+				for i := at; i < min(at+len(secret), len(line)); i++ {
+					covered[i] = true
+				}
 			}
 		}
 	}
-	return line
+	var shown strings.Builder
+	for i := range len(line) {
+		if !covered[i] {
+			shown.WriteByte(line[i])
+		} else if i == 0 || !covered[i-1] {
+			shown.WriteString(hiddenMark)
+		}
+	}
+	return shown.String()
 }
 
 func (o *Writer) Write(text []byte) (int, error) {
