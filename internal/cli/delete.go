@@ -1,6 +1,10 @@
 package cli
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/client"
+)
 
 func deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -16,11 +20,7 @@ then the node's share of the quota counts against any new function of that name.
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		deleted, err := cluster.DeleteFunction(cmd.Context(), args[0])
 		if err != nil {
 			return err
@@ -30,6 +30,6 @@ then the node's share of the quota counts against any new function of that name.
 				rights.Node, count(int(rights.Count), "instance"))
 		}
 		return printResult(cmd, *asJSON, deleted, "Deleted %s.", args[0])
-	}
+	})
 	return cmd
 }

@@ -78,7 +78,7 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	if err != nil {
 		return err
 	}
-	steps := &stepPrinter{w: cmd.ErrOrStderr(), redraw: isTerminal(cmd.ErrOrStderr()), began: time.Now()}
+	steps := newStepPrinter(cmd.ErrOrStderr())
 	defer steps.endLine()
 	steps.print("building "+dir, 0, 0)
 	built, err := artifact.Build(cmd.Context(), dir, fn)
@@ -107,6 +107,10 @@ type stepPrinter struct {
 	redraw bool
 	began  time.Time
 	step   string // on the line that has not been ended
+}
+
+func newStepPrinter(w io.Writer) *stepPrinter {
+	return &stepPrinter{w: w, redraw: isTerminal(w), began: time.Now()}
 }
 
 func (p *stepPrinter) print(step string, done, total int64) {

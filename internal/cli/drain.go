@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/api/client"
 )
 
 func drainNodeCommand() *cobra.Command {
@@ -22,17 +24,13 @@ on SIGTERM, so a restart needs no drain beforehand.`,
 	}
 	within := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the node to be empty")
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		cmd.PrintErrf("Draining %s...\n", args[0])
 		if err := cluster.Drain(cmd.Context(), args[0], *within); err != nil {
 			return fmt.Errorf("drain %s: %w", args[0], err)
 		}
 		return printResult(cmd, *asJSON, map[string]string{"drained": args[0]}, "Drained %s. Stop it, or run `forktree node resume %[1]s`.", args[0])
-	}
+	})
 	return cmd
 }
 
@@ -44,15 +42,34 @@ func resumeNodeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		if err := cluster.Resume(cmd.Context(), args[0]); err != nil {
 			return fmt.Errorf("resume %s: %w", args[0], err)
 		}
 		return printResult(cmd, *asJSON, map[string]string{"resumed": args[0]}, "%s is back in service.", args[0])
+	})
+	return cmd
+}
+
+func removeNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove NODE",
+		Short: "Forget a node that is gone for good, and take back its share of each quota",
+		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
+its stored copies are made again elsewhere.
+
+To retire a working node, stop it first, which drains it.
+Be sure that the node has stopped. One that is only cut off may still be running
+instances, and the quota would then be exceeded.`,
+		Example: "  forktree node remove edge7",
+		Args:    cobra.ExactArgs(1),
 	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
+		if err := cluster.RemoveNode(cmd.Context(), args[0]); err != nil {
+			return err
+		}
+		return printResult(cmd, *asJSON, map[string]string{"removed": args[0]}, "Removed %s.", args[0])
+	})
 	return cmd
 }

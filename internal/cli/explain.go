@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/event"
 )
 
@@ -31,11 +32,7 @@ instance. Nodes keep their latest events in memory, so old reasons are forgotten
 	last := cmd.Flags().Int("last", 10, "print this many of the newest decisions; 0 prints all")
 	asJSON := jsonFlag(cmd)
 
-	cmd.RunE = func(cmd *cobra.Command, names []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, names []string) error {
 		functions, err := cluster.Functions(cmd.Context())
 		if err != nil {
 			return err
@@ -64,7 +61,7 @@ instance. Nodes keep their latest events in memory, so old reasons are forgotten
 		}
 		printExplanation(cmd.OutOrStdout(), response, *last)
 		return nil
-	}
+	})
 	return cmd
 }
 
@@ -83,7 +80,7 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 		events = events[len(events)-last:]
 	}
 	for _, e := range events {
-		at := e.Time.AsTime().Local().Format("15:04:05.000")
+		at := e.Time.AsTime().Local().Format(clockLayout)
 		if e.Kind == string(event.Refused) {
 			fmt.Fprintf(w, "%s  %s: refused at %s: %s\n\n", at, e.Function, e.Subject(), e.Reason)
 			continue

@@ -14,6 +14,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 const (
@@ -114,12 +115,7 @@ func (t *tail) run(cmd *cobra.Command) error {
 // keepFollowing ends well on an interrupt, since there is no other way to end it.
 func (t *tail) keepFollowing(cmd *cobra.Command, cluster *client.Client, request *apiv1.TailRequest) error {
 	ctx, lost := cmd.Context(), false
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(followPeriod):
-		}
+	for poll.Sleep(ctx, followPeriod) {
 		response, err := cluster.Tail(ctx, request)
 		switch {
 		case ctx.Err() != nil:
@@ -137,6 +133,7 @@ func (t *tail) keepFollowing(cmd *cobra.Command, cluster *client.Client, request
 			request.Cursors, lost = response.Cursors, false
 		}
 	}
+	return nil
 }
 
 func mustBeDeployed(ctx context.Context, cluster *client.Client, name string) error {

@@ -177,31 +177,3 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 	slog.SetDefault(config.Log)
 	return config, nil
 }
-
-func removeNodeCommand() *cobra.Command {
-	var asJSON *bool
-	cmd := &cobra.Command{
-		Use:   "remove NODE",
-		Short: "Forget a node that is gone for good, and take back its share of each quota",
-		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
-its stored copies are made again elsewhere.
-
-To retire a working node, stop it first, which drains it.
-Be sure that the node has stopped. One that is only cut off may still be running
-instances, and the quota would then be exceeded.`,
-		Example: "  forktree node remove edge7",
-		Args:    cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			cluster, err := clusterClient()
-			if err != nil {
-				return err
-			}
-			if err := cluster.RemoveNode(cmd.Context(), args[0]); err != nil {
-				return err
-			}
-			return printResult(cmd, *asJSON, map[string]string{"removed": args[0]}, "Removed %s.", args[0])
-		},
-	}
-	asJSON = jsonFlag(cmd)
-	return cmd
-}

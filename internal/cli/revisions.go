@@ -26,17 +26,13 @@ rollback would return to, and the last two others. Each is stored on two nodes.`
 		Args:    cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		revisions, err := cluster.Revisions(cmd.Context(), args[0])
 		if err != nil {
 			return err
 		}
 		return printRevisions(cmd, revisions, *asJSON)
-	}
+	})
 	return cmd
 }
 

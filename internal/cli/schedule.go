@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/plan/calendar"
 )
 
@@ -122,11 +123,7 @@ func listWindowsCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		list, err := cluster.Windows(cmd.Context(), cmp.Or(args...))
 		switch {
 		case err != nil:
@@ -138,7 +135,7 @@ func listWindowsCommand() *cobra.Command {
 			return err
 		}
 		return printWindows(cmd, list.Windows...)
-	}
+	})
 	return cmd
 }
 
@@ -150,20 +147,12 @@ func removeWindowCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(2),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err == nil {
-			err = cluster.RemoveWindow(cmd.Context(), args[0], args[1])
-		}
-		if err != nil {
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
+		if err := cluster.RemoveWindow(cmd.Context(), args[0], args[1]); err != nil {
 			return err
 		}
-		if *asJSON {
-			return printJSON(cmd.OutOrStdout(), map[string]string{"function": args[0], "removed": args[1]})
-		}
-		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Removed window %s of %s.\n", args[1], args[0])
-		return err
-	}
+		return printResult(cmd, *asJSON, map[string]string{"function": args[0], "removed": args[1]}, "Removed window %s of %s.", args[1], args[0])
+	})
 	return cmd
 }
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -120,11 +121,7 @@ func listSecretsCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, _ []string) error {
 		list, err := cluster.Secrets(cmd.Context())
 		if err != nil {
 			return err
@@ -138,7 +135,7 @@ func listSecretsCommand() *cobra.Command {
 			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", s.Name, s.Version, s.Updated.AsTime().Local().Format(time.DateTime), strings.Join(s.UsedBy, ", "))
 		}
 		return table.Flush()
-	}
+	})
 	return cmd
 }
 
@@ -151,17 +148,13 @@ func deleteSecretCommand() *cobra.Command {
 	}
 	force := cmd.Flags().Bool("force", false, "delete it even if a function uses it")
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		deleted, err := cluster.DeleteSecret(cmd.Context(), args[0], *force)
 		if err != nil {
 			return err
 		}
 		warnFormerValue(cmd, deleted.Unreachable)
 		return printResult(cmd, *asJSON, deleted, "Deleted %s.", args[0])
-	}
+	})
 	return cmd
 }

@@ -51,6 +51,18 @@ func clusterClient() (*client.Client, error) {
 	return client.New(s.Token, s.API...), nil
 }
 
+// withCluster suits a command that has nothing to check before it calls the
+// cluster. One that has should do so first: a wrong command line needs no cluster.
+func withCluster(run func(*cobra.Command, *client.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		cluster, err := clusterClient()
+		if err != nil {
+			return err
+		}
+		return run(cmd, cluster, args)
+	}
+}
+
 func loadSettings() (settings, error) {
 	token := os.Getenv(apiTokenEnv)
 	if urls := os.Getenv(apiEnv); urls != "" {

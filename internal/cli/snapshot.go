@@ -41,7 +41,7 @@ image is sent only what changed. If the hook fails, nothing is published.`,
 		if err != nil {
 			return err
 		}
-		steps := &stepPrinter{w: cmd.ErrOrStderr(), redraw: isTerminal(cmd.ErrOrStderr()), began: time.Now()}
+		steps := newStepPrinter(cmd.ErrOrStderr())
 		published, err := cluster.Refresh(cmd.Context(), request, steps.print)
 		if steps.endLine(); err != nil {
 			return fmt.Errorf("snapshot %s: %w", args[0], err)

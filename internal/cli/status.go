@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 )
 
 func statusCommand() *cobra.Command {
@@ -20,11 +21,7 @@ func statusCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, _ []string) error {
 		status, err := cluster.Status(cmd.Context())
 		if err != nil {
 			return err
@@ -40,7 +37,7 @@ func statusCommand() *cobra.Command {
 			return Exit(exitFailed)
 		}
 		return err
-	}
+	})
 	return cmd
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 )
 
 func treeCommand() *cobra.Command {
@@ -24,11 +25,7 @@ its image. --json lists every instance and every image.`,
 		Args: cobra.ExactArgs(1),
 	}
 	asJSON := jsonFlag(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		cluster, err := clusterClient()
-		if err != nil {
-			return err
-		}
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		tree, err := cluster.Tree(cmd.Context(), args[0])
 		if err != nil {
 			return err
@@ -39,7 +36,7 @@ its image. --json lists every instance and every image.`,
 		}
 		printTree(cmd.OutOrStdout(), args[0], tree)
 		return nil
-	}
+	})
 	return cmd
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 type upOptions struct {
@@ -140,12 +141,7 @@ func printCluster(w io.Writer, cluster *local.Cluster) {
 // watchCluster reports nodes that die, until ctx ends or the cluster is deleted.
 func watchCluster(ctx context.Context, w io.Writer, cluster *local.Cluster) {
 	reported := map[string]bool{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(500 * time.Millisecond):
-		}
+	for poll.Sleep(ctx, 500*time.Millisecond) {
 		// Opening it afresh shows what other commands have done to it.
 		now, err := local.Open(cluster.Home())
 		if err != nil || now.JoinToken() != cluster.JoinToken() {
