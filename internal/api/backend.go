@@ -8,7 +8,7 @@ import (
 )
 
 // A Backend is the running node, as far as the API needs it beyond the
-// catalog, the depot, the runtime and the event log.
+// catalog, the depot, the publisher and the logs.
 type Backend interface {
 	// Scale starts a scale-out request and returns when it has ended, at its
 	// deadline at the latest. It records the request and the result in the
@@ -34,8 +34,6 @@ type NodeState struct {
 	Functions map[string]FunctionState
 	// Control-plane messages sent since the node started.
 	ControlMessages, ControlBytes uint64
-	// Memory kept touched for a spike, and what is still to be touched.
-	ReserveBytes, ReserveMissingBytes int64
 }
 
 // FunctionState holds one function's figures on one node. Counters run from

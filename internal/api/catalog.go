@@ -14,8 +14,12 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 )
 
-// catalogPatience is the wait for etcd in calls that can do without it.
-const catalogPatience = 2 * time.Second
+const (
+	// catalogPatience is the wait for etcd in calls that can do without it.
+	catalogPatience = 2 * time.Second
+	// writePatience is the wait in those that cannot.
+	writePatience = 15 * time.Second
+)
 
 // Functions implements FleetService.
 func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
@@ -37,7 +41,7 @@ func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeReques
 	if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
 		return nil, errorf(connect.CodeFailedPrecondition, "%s is running; stop it first", request.Name)
 	}
-	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	if err := s.config.Catalog.RemoveNode(ctx, request.Name); err != nil && !errors.Is(err, catalog.ErrNotFound) {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

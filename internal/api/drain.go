@@ -44,7 +44,7 @@ func (s *Server) operate(ctx context.Context, name string, within time.Duration,
 	} else {
 		ctx, cancel := context.WithTimeout(ctx, within+nodePatience)
 		defer cancel()
-		err = plainError(there(ctx, apiv1.NewOperatorServiceClient(s.config.Peers.http, peerURL(name))))
+		err = plainError(there(ctx, s.config.Peers.operator(name)))
 	}
 	if err != nil {
 		return connect.NewError(connect.CodeFailedPrecondition, err)

@@ -20,12 +20,15 @@ const (
 
 // fanOut asks each member, and returns the answers in the members' order.
 func fanOut[T any](ctx context.Context, s *Server, members []catalog.Member, ask func(context.Context, apiv1.NodeServiceClient) (T, error)) ([]T, []*apiv1.Unreachable) {
-	return askEach(ctx, members, func(ctx context.Context, node string) (T, error) {
-		if node == s.config.Name {
-			return ask(ctx, s)
-		}
-		return ask(ctx, s.config.Peers.node(node))
-	})
+	return askEach(ctx, members, func(ctx context.Context, node string) (T, error) { return ask(ctx, s.node(node)) })
+}
+
+// node returns a node's service, which for this one needs no connection.
+func (s *Server) node(name string) apiv1.NodeServiceClient {
+	if name == s.config.Name {
+		return s
+	}
+	return s.config.Peers.node(name)
 }
 
 // askEach is fanOut for any service.

@@ -21,7 +21,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		Name: s.config.Name, Site: s.config.Site, Started: timestamppb.New(s.started),
 		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
-		ReserveBytes: state.ReserveBytes, ReserveMissingBytes: state.ReserveMissingBytes,
+		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
 		Draining:  state.Draining,
 		Functions: map[string]*apiv1.FunctionState{},
 		Depot:     describeDepot(stats),

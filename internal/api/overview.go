@@ -108,10 +108,7 @@ func (s *Server) story(r *http.Request) []event.Event {
 		if node == subject.Name {
 			request = &apiv1.EventsRequest{}
 		}
-		if node == s.config.Name {
-			return s.Events(ctx, request)
-		}
-		return s.config.Peers.node(node).Events(ctx, request)
+		return s.node(node).Events(ctx, request)
 	})
 	story := []event.Event{}
 	for _, log := range logs {

@@ -3,7 +3,10 @@ package api
 import (
 	"context"
 	"encoding/hex"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
@@ -53,6 +56,33 @@ func (p *Peers) node(name string) apiv1.NodeServiceClient {
 
 func (p *Peers) store(name string) apiv1.StoreServiceClient {
 	return apiv1.NewStoreServiceClient(p.http, peerURL(name), connect.WithReadMaxBytes(maxAnswerBytes))
+}
+
+func (p *Peers) follower(name string) apiv1.FollowServiceClient {
+	return apiv1.NewFollowServiceClient(p.http, peerURL(name), connect.WithReadMaxBytes(maxAnswerBytes))
+}
+
+func (p *Peers) operator(name string) apiv1.OperatorServiceClient {
+	return apiv1.NewOperatorServiceClient(p.http, peerURL(name), connect.WithReadMaxBytes(maxAnswerBytes))
+}
+
+func (p *Peers) getJSON(node, path string, patience time.Duration, into any) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL(node)+path, nil)
+	if err != nil {
+		return err
+	}
+	response, err := p.http.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
+	if err != nil || response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s answers %s (%v)", node, response.Status, err)
+	}
+	return json.Unmarshal(body, into)
 }
 
 // Store implements publish.Peers.

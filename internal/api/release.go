@@ -17,9 +17,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 )
 
-// writePatience is the wait for etcd in calls that cannot do without it.
-const writePatience = 15 * time.Second
-
 // Revisions implements ReleaseService.
 func (s *Server) Revisions(ctx context.Context, request *apiv1.RevisionsRequest) (*apiv1.RevisionsResponse, error) {
 	view, err := s.viewWith(ctx, request.Function)

@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"fmt"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -129,25 +127,6 @@ func (s *Server) askRelay(site string, members []catalog.Member) (glances []*Gla
 		s.sweeper.relays.Store(site, (at+1)%len(members))
 	}
 	return nil
-}
-
-func (p *Peers) getJSON(node, path string, patience time.Duration, into any) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, peerURL(node)+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := p.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswerBytes))
-	if err != nil || response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s answers %s (%v)", node, response.Status, err)
-	}
-	return json.Unmarshal(body, into)
 }
 
 // answerJSON serves whatever a function makes of the request.

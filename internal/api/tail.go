@@ -116,5 +116,5 @@ func (s *Server) follower(node string) apiv1.FollowServiceClient {
 	if node == s.config.Name {
 		return s
 	}
-	return apiv1.NewFollowServiceClient(s.config.Peers.http, peerURL(node), connect.WithReadMaxBytes(maxAnswerBytes))
+	return s.config.Peers.follower(node)
 }

@@ -118,8 +118,6 @@ func (n *node) State() api.NodeState {
 		Draining: n.drainer.reached(replacing), Heat: n.heat(),
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
-	held := n.depot.Stats()
-	state.ReserveBytes, state.ReserveMissingBytes = held.ReserveBytes, held.ReserveMissingBytes
 	for _, f := range *n.loop.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		state.Functions[f.name] = api.FunctionState{

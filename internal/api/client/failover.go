@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // ErrUnreachable means that no node answered, so nothing was asked of any.
@@ -63,12 +65,7 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 	defer abandon()
 	go func() {
 		defer abandon()
-		for {
-			select {
-			case <-callCtx.Done():
-				return
-			case <-time.After(pingPeriod):
-			}
+		for poll.Sleep(callCtx, pingPeriod) {
 			if node.ping(callCtx, patience) != nil {
 				return
 			}
