@@ -72,9 +72,7 @@ func (l *loop) dismiss(f *function) {
 		if w.request.Function != f.name {
 			return false
 		}
-		w.result = catalog.ScaleResult{Outcome: catalog.OutcomeFailed, Reason: wasDeleted}
-		close(w.ended)
-		go l.record(w.request, &w.result)
+		l.endWatch(w, catalog.ScaleResult{Outcome: catalog.OutcomeFailed, Reason: wasDeleted})
 		return true
 	})
 }
@@ -88,9 +86,8 @@ func (l *loop) clearDeleted() {
 			l.databases.Forget(f.name) // a last request may have connected again
 		}
 		l.dropRetired(f)
-		if status.Rights > 0 && !f.giving {
-			f.giving = true
-			go l.give(f, map[string]int{quota.Nobody: status.Rights}, false)
+		if status.Rights > 0 {
+			l.startGift(f, map[string]int{quota.Nobody: status.Rights}, false)
 		}
 	}
 }

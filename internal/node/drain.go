@@ -208,12 +208,7 @@ func (n *node) shed(ctx context.Context) (instances, rights int, heirless bool) 
 		for i, heir := range heirs {
 			to[heir] = (unused + len(heirs) - 1 - i) / len(heirs)
 		}
-		n.loop.do(func() {
-			if len(to) > 0 && !f.giving {
-				f.giving = true
-				go n.loop.give(f, to, false)
-			}
-		})
+		n.loop.do(func() { n.loop.startGift(f, to, false) })
 	}
 	return instances, rights, heirless
 }

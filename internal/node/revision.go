@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -23,10 +22,8 @@ const patchWait = time.Minute
 // A canary is the second revision of a split, on this node.
 type canary struct {
 	catalog.Revision
-	snapshot  snapshot.ID
-	copy      plan.Copy
-	parents   []string
-	preloaded bool
+	snapshot snapshot.ID
+	holding
 }
 
 // syncRevisions follows a publish, a rollback or a change of split.
@@ -98,15 +95,8 @@ func (l *loop) syncCanary(f *function, images []depot.ImageStatus, stored []snap
 		return
 	}
 	var from *dispatch.Source
-	c.copy, c.parents = plan.None, nil
-	if slices.Contains(stored, c.snapshot) {
-		c.copy = plan.Stored
-	}
-	if at := slices.IndexFunc(images, func(s depot.ImageStatus) bool { return s.ID == c.snapshot }); at >= 0 {
-		c.copy, c.parents = max(c.copy, plan.Arriving), images[at].Parents
-		if images[at].Whole {
-			c.copy, c.parents, from = plan.Whole, nil, memorySource(c.Spec, images[at])
-		}
+	if status := c.holding.update(c.snapshot, images, stored); status.Whole {
+		from = memorySource(c.Spec, status)
 	}
 	f.pool.SetCanary(from, c.Percent)
 	if c.copy == plan.Stored && f.wantsCanary() && !c.preloaded {

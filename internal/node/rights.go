@@ -15,7 +15,31 @@ const (
 	giftRetry   = 20 * time.Millisecond
 )
 
-// give moves rights to other nodes, in the background of everything else.
+func (l *loop) syncRights(f *function, view *catalog.View) {
+	var parcels []quota.Parcel
+	for _, p := range view.Parcels {
+		if p.Function == f.name {
+			parcels = append(parcels, quota.Parcel{ID: p.ID, Count: p.Count})
+		}
+	}
+	if l.Hooks.ExtraRights > 0 {
+		parcels = append(parcels, quota.Parcel{ID: "forged", Count: l.Hooks.ExtraRights})
+	}
+	before := f.pool.Status().Rights
+	if f.pool.SetRights(parcels); f.pool.Status().Rights != before {
+		l.agent.Stir(l.now())
+	}
+}
+
+// startGift moves rights to other nodes, in the background of everything else.
+// It does nothing while the function's last gift is under way.
+func (l *loop) startGift(f *function, to map[string]int, recall bool) {
+	if len(to) > 0 && !f.giving {
+		f.giving = true
+		go l.give(f, to, recall)
+	}
+}
+
 func (l *loop) give(f *function, to map[string]int, recall bool) {
 	// Rights that are set aside stay unusable until the ledger has answered, so
 	// an outage must not find them on their way.

@@ -119,14 +119,20 @@ func (l *loop) checkWatches() {
 		if !ended {
 			return false
 		}
-		w.result = catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: end.Ready, Reason: end.Failure, Took: time.Since(w.began)}
+		result := catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: end.Ready, Reason: end.Failure, Took: time.Since(w.began)}
 		if end.Failure != "" {
-			w.result.Outcome = catalog.OutcomeFailed
+			result.Outcome = catalog.OutcomeFailed
 		}
-		close(w.ended)
-		go l.record(w.request, &w.result)
+		l.endWatch(w, result)
 		return true
 	})
+}
+
+// endWatch answers whoever waits, and only then troubles the catalog.
+func (l *loop) endWatch(w *watch, result catalog.ScaleResult) {
+	w.result = result
+	close(w.ended)
+	go l.record(w.request, &w.result)
 }
 
 // record writes a request, and its result if it has one, to the catalog.

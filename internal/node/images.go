@@ -1,0 +1,114 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// A holding is what the node has of one snapshot.
+type holding struct {
+	copy      plan.Copy
+	parents   []string // while the image arrives
+	preloaded bool     // the stored copy has been brought into memory once
+}
+
+// update takes the depot's lists. It returns the status of the snapshot's image,
+// which is zero if that is not in memory.
+func (h *holding) update(id snapshot.ID, images []depot.ImageStatus, stored []snapshot.ID) depot.ImageStatus {
+	h.copy, h.parents = plan.None, nil
+	if slices.Contains(stored, id) {
+		h.copy = plan.Stored
+	}
+	at := slices.IndexFunc(images, func(s depot.ImageStatus) bool { return s.ID == id })
+	switch {
+	case at < 0:
+		return depot.ImageStatus{}
+	case images[at].Whole:
+		h.copy = plan.Whole
+	default:
+		h.copy, h.parents = max(h.copy, plan.Arriving), images[at].Parents
+	}
+	return images[at]
+}
+
+// syncImages tells each pool what it can fork from.
+func (l *loop) syncImages() {
+	images, stored := l.depot.Images(), l.depot.Stored()
+	for _, f := range *l.functions.Load() {
+		var from *dispatch.Source
+		if status := f.holding.update(f.snapshot, images, stored); status.Startable {
+			from = memorySource(f.record.Spec, status)
+		} else if slices.Contains(stored, f.snapshot) {
+			from = l.storedSource(f)
+		}
+		if l.syncFit(&f.fit, f.name, f.record.Snapshot, f.snapshot); !f.fit.fits() {
+			from = nil
+		} else if from != nil {
+			from.CopyBytes = f.fit.CopyBytes
+		}
+		l.syncCanary(f, images, stored)
+		f.pool.SetSource(f.snapshot, from)
+		if f.copy == plan.Stored && !f.preloaded {
+			f.preloaded = true // a first request should not wait for the disk
+			l.depot.Fetch(f.record.Snapshot, source.Feed{})
+		}
+		l.paceImages(f)
+		l.dropRetired(f)
+	}
+}
+
+func (l *loop) storedSource(f *function) *dispatch.Source {
+	manifest := f.record.Snapshot
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Load: func() error {
+		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
+	}}
+}
+
+func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
+	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
+	switch {
+	case status.FromDisk:
+	case status.Lazy:
+		from.Mode, from.Parent = "lazy", status.LazyParent
+	case len(status.Parents) > 0:
+		// Each stripe has a tree of its own; the first stands for them all.
+		from.Mode, from.Parent = "full", cmp.Or(status.Parents...)
+	}
+	return from
+}
+
+// dropRetired frees older snapshots' images once no instance runs on them.
+func (l *loop) dropRetired(f *function) {
+	f.retired = slices.DeleteFunc(f.retired, func(id snapshot.ID) bool {
+		if id == f.snapshot || f.canary != nil && id == f.canary.snapshot {
+			return true
+		}
+		if f.patchesFrom(id) {
+			return false
+		}
+		name := id.String()
+		if slices.ContainsFunc(f.pool.Instances(), func(in dispatch.Info) bool { return in.Snapshot == name }) {
+			return false
+		}
+		l.depot.Drop(id)
+		return true
+	})
+}
+
+// nextImage returns a size that would hold any image that a spike could bring.
+func (l *loop) nextImage() (size image.Size) {
+	for _, f := range *l.functions.Load() {
+		if f.copy == plan.None && l.Room > 0 && f.fit.fits() {
+			size = size.Union(image.SizeOf(f.record.Snapshot))
+		}
+	}
+	return size
+}

@@ -1,0 +1,84 @@
+package node
+
+import (
+	"github.com/forktree/forktree/internal/cores"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/source"
+)
+
+// observe is all that the agent learns of the node.
+func (l *loop) observe() plan.Observation {
+	l.syncImages()
+	l.clearDeleted()
+	var seen plan.Observation
+	var private int64
+	for _, f := range *l.functions.Load() {
+		status, counters := f.pool.Status(), f.front.Counters()
+		private += status.PrivateMemoryCeiling
+		seen.Functions = append(seen.Functions, plan.Local{
+			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
+			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Live: status.Live,
+			Rights: status.Rights, Limit: status.Limit, Capacity: status.Capacity,
+			Service: status.Service, StartTime: status.StartTime,
+			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,
+		})
+		if f.canary != nil {
+			seen.Functions = append(seen.Functions, f.canary.local(f, status.Live))
+		}
+		if status.Failure != "" {
+			l.agent.Refuse(l.now(), f.name, status.Failure)
+		}
+	}
+	l.depot.Reserve(private)
+	l.depot.Expect(l.nextImage())
+	stats := l.depot.Stats()
+	l.setCeilings(seen.Functions, stats.MemoryFree)
+	l.understate(seen.Functions)
+	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
+		seen.Heat = &heat.Report{
+			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
+			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
+			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
+		}
+		if stats.LazyUnsupported != nil {
+			seen.Heat.FreeSlots = 0
+		}
+		l.lastHeat.Store(seen.Heat)
+	}
+	return seen
+}
+
+// obey carries out as much of an order as the node's own resources allow.
+func (l *loop) obey(f *function, order plan.Order) {
+	f.outlook = order.Outlook
+	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
+		l.fetch(f, fetch.Feed)
+	}
+	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
+		f.pool.SetTarget(order.Instances)
+	}
+	f.routes = order.Routes
+	f.front.SetRoutes(order.Routes)
+	if len(order.Routes.Peers)+len(order.Routes.Sites) > 0 {
+		l.markOrdered()
+	}
+	l.startGift(f, order.Give, order.Recall)
+}
+
+func (l *loop) fetch(f *function, feed source.Feed) {
+	var refusal string
+	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
+		refusal = "the node has no room"
+	} else if f.fit.Err != nil {
+		refusal = f.fit.Err.Error()
+	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
+		refusal = err.Error()
+	}
+	if refusal != "" {
+		l.agent.Refuse(l.now(), f.name, refusal)
+		l.events.Add(event.Event{Kind: event.Refused, Function: f.name, Snapshot: f.snapshot.String(), Reason: refusal})
+	}
+	l.syncImages()
+}
