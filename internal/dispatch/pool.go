@@ -110,6 +110,19 @@ func New(node *Node, function string) *Pool {
 // Close kills every instance.
 func (p *Pool) Close() { p.cancel() }
 
+// Dismiss forgets every source, and ends each instance as soon as it has
+// answered the request that it has. The pool can be given a source again.
+func (p *Pool) Dismiss(why string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.source, p.canary, p.sizer.Target = nil, nil, 0
+	for _, in := range p.instances {
+		if in.Ready {
+			p.retire(in, why)
+		}
+	}
+}
+
 // SetTarget takes the planner's wish.
 func (p *Pool) SetTarget(instances int) {
 	p.mu.Lock()

@@ -86,10 +86,23 @@ func (g *Gateway) Add(spec manifest.Function, pool *dispatch.Pool, rank int) *Fu
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	f := &Function{gateway: g, pool: pool, router: route.New(g.node, rank, random, g.peers.Usable)}
 	f.SetSpec(spec)
-	functions := maps.Clone(*g.functions.Load())
-	functions[spec.Name] = f
-	g.functions.Store(&functions)
+	f.Reinstate()
 	return f
+}
+
+// Withdraw makes the function unknown to new requests. Those that it has are
+// still answered. Only the goroutine that calls Add may call it, or Reinstate.
+func (f *Function) Withdraw() {
+	functions := maps.Clone(*f.gateway.functions.Load())
+	delete(functions, f.spec.Load().Name)
+	f.gateway.functions.Store(&functions)
+}
+
+// Reinstate undoes Withdraw. The counters carry on.
+func (f *Function) Reinstate() {
+	functions := maps.Clone(*f.gateway.functions.Load())
+	functions[f.spec.Load().Name] = f
+	f.gateway.functions.Store(&functions)
 }
 
 // SetSpec replaces the function's settings.
