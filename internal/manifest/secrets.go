@@ -37,8 +37,6 @@ func (f Function) SecretsUsed() []string {
 }
 
 func (f Function) validateSecrets(require func(ok bool, key, advice string, args ...any)) {
-	require(f.Runtime != RuntimeProcess || len(f.Secrets) == 0, "secrets", "is only for runtime: "+RuntimeWasm)
-	require(f.Runtime != RuntimeProcess || len(f.Databases) == 0, "databases", "is only for runtime: "+RuntimeWasm)
 	for _, name := range f.Secrets {
 		err := checkSecretName(name)
 		require(err == nil, "secrets", "%v", err)
