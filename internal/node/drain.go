@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -11,8 +12,9 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api"
-	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/gateway"
 )
 
 // A phase is how far a node is out of service. Others get ready to do its work
@@ -48,7 +50,17 @@ var errAlone = errors.New("no other node is in service to take its work")
 
 // A drainer takes a node out of service, and puts it back.
 type drainer struct {
-	phase atomic.Int32
+	name, site string
+	delay      time.Duration // Config.DrainDelay
+	log        *slog.Logger
+	catalog    *catalog.Catalog
+	depot      *depot.Depot
+	gateway    *gateway.Gateway
+	peers      *api.Peers
+	loop       *loop
+
+	phase    atomic.Int32
+	stopping atomic.Bool // the node has been told to stop, and cannot resume
 
 	mu      sync.Mutex // guards current
 	current *drain     // nil while the node is in service
@@ -63,14 +75,14 @@ type drain struct {
 	ended      chan struct{}
 }
 
-func (d *drainer) reached(p phase) bool { return phase(d.phase.Load()) >= p }
+func (dr *drainer) reached(p phase) bool { return phase(dr.phase.Load()) >= p }
 
-// Drain implements api.Backend.
-func (n *node) Drain(ctx context.Context) error {
-	if len(n.heirs(ctx)) == 0 {
+// Drain returns once the node is empty. The drain goes on if ctx ends first.
+func (dr *drainer) Drain(ctx context.Context) error {
+	if len(dr.heirs(ctx)) == 0 {
 		return errAlone
 	}
-	d := n.beginDrain()
+	d := dr.begin()
 	select {
 	case <-d.emptied:
 		return nil
@@ -81,54 +93,54 @@ func (n *node) Drain(ctx context.Context) error {
 	}
 }
 
-// Resume implements api.Backend.
-func (n *node) Resume(ctx context.Context) error {
-	n.drainer.mu.Lock()
-	defer n.drainer.mu.Unlock()
-	if n.stopping.Load() {
+// Resume ends a drain, however far it has come.
+func (dr *drainer) Resume(ctx context.Context) error {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	if dr.stopping.Load() {
 		return errors.New("the node is stopping")
 	}
-	if d := n.drainer.current; d != nil {
+	if d := dr.current; d != nil {
 		d.cancel()
 		<-d.ended
 	}
-	n.drainer.current = nil
-	n.enter(inService)
-	n.gateway.SetDraining(false)
-	if err := n.catalog.SetDraining(ctx, false); err != nil {
+	dr.current = nil
+	dr.enter(inService)
+	dr.gateway.SetDraining(false)
+	if err := dr.catalog.SetDraining(ctx, false); err != nil {
 		return fmt.Errorf("the node serves again, but is still listed as draining; try again when etcd is back: %w", err)
 	}
 	return nil
 }
 
-func (n *node) beginDrain() *drain {
-	n.drainer.mu.Lock()
-	defer n.drainer.mu.Unlock()
-	if n.drainer.current == nil {
+func (dr *drainer) begin() *drain {
+	dr.mu.Lock()
+	defer dr.mu.Unlock()
+	if dr.current == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		d := &drain{began: time.Now(), cancel: cancel, emptied: make(chan struct{}), ended: make(chan struct{})}
 		d.waitingFor.Store(new("etcd"))
-		n.drainer.current = d
-		n.gateway.SetDraining(true)
-		n.enter(replacing)
-		go n.runDrain(ctx, d)
+		dr.current = d
+		dr.gateway.SetDraining(true)
+		dr.enter(replacing)
+		go dr.run(ctx, d)
 	}
-	return n.drainer.current
+	return dr.current
 }
 
-func (n *node) enter(p phase) {
-	n.drainer.phase.Store(int32(p))
-	n.loop.wake()
+func (dr *drainer) enter(p phase) {
+	dr.phase.Store(int32(p))
+	dr.loop.wake()
 }
 
-func (n *node) runDrain(ctx context.Context, d *drain) {
+func (dr *drainer) run(ctx context.Context, d *drain) {
 	defer close(d.ended)
 	pause := func(length time.Duration) bool {
 		select {
 		case <-time.After(length):
 			return true
 		case <-ctx.Done():
-		case <-n.catalog.Done():
+		case <-dr.catalog.Done():
 		}
 		return false
 	}
@@ -137,32 +149,32 @@ func (n *node) runDrain(ctx context.Context, d *drain) {
 		for began := time.Now(); !done() && time.Since(began) < patience && pause(drainPoll); {
 		}
 	}
-	n.Log.Info("draining")
-	await("another voter to lead etcd", catalogPatience, func() bool { return !n.catalog.YieldLeadership() })
-	announced := n.announce(ctx)
-	if len(*n.loop.functions.Load()) > 0 {
+	dr.log.Info("draining")
+	await("another voter to lead etcd", catalogPatience, func() bool { return !dr.catalog.YieldLeadership() })
+	announced := dr.announce(ctx)
+	if len(*dr.loop.functions.Load()) > 0 {
 		pause(2 * planningRound) // one for new planners to take over
-		await("other nodes to get its images", imagePatience, func() bool { return !n.loop.expecting() })
-		n.enter(unlisted)
+		await("other nodes to get its images", imagePatience, func() bool { return !dr.loop.expecting() })
+		dr.enter(unlisted)
 		pause(planningRound)
 	}
 	if ctx.Err() != nil {
 		return
 	}
-	n.enter(empty)
+	dr.enter(empty)
 	emptied := sync.OnceFunc(func() {
-		await("the nodes that it feeds", imagePatience, func() bool { return n.depot.Stats().Children == 0 })
-		n.Log.Info("drained", "took", time.Since(d.began).Round(time.Millisecond))
+		await("the nodes that it feeds", imagePatience, func() bool { return dr.depot.Stats().Children == 0 })
+		dr.log.Info("drained", "took", time.Since(d.began).Round(time.Millisecond))
 		close(d.emptied)
 	})
 	// This goes on, since a deploy or a late gift can bring new rights.
 	for gap := drainPoll; pause(gap); {
-		announced = announced || n.announce(ctx)
-		instances, rights, heirless := n.shed(ctx)
+		announced = announced || dr.announce(ctx)
+		instances, rights, heirless := dr.shed(ctx)
 		d.waitingFor.Store(new(fmt.Sprintf("%d instances to finish, and for etcd and another node to take %d rights", instances, rights)))
 		// Rights that cannot move are no reason to put off a stop. They wait for the node's return.
-		stuck := heirless || rights > 0 && !n.catalogAnswers(ctx)
-		if instances == 0 && (rights == 0 || stuck && n.stopping.Load()) {
+		stuck := heirless || rights > 0 && !catalogAnswers(ctx, dr.catalog)
+		if instances == 0 && (rights == 0 || stuck && dr.stopping.Load()) {
 			emptied()
 		}
 		if gap = drainPoll; stuck || instances+rights == 0 {
@@ -171,32 +183,22 @@ func (n *node) runDrain(ctx context.Context, d *drain) {
 	}
 }
 
-func (n *node) announce(ctx context.Context) bool {
+func (dr *drainer) announce(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	return n.catalog.SetDraining(ctx, true) == nil
+	return dr.catalog.SetDraining(ctx, true) == nil
 }
 
-func (n *node) catalogAnswers(ctx context.Context) bool {
+func catalogAnswers(ctx context.Context, c *catalog.Catalog) bool {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
-	return n.catalog.Ping(ctx) == nil
-}
-
-// expecting reports whether images are on their way for a function that this node runs.
-func (l *loop) expecting() (expecting bool) {
-	l.do(func() {
-		expecting = slices.ContainsFunc(*l.functions.Load(), func(f *function) bool {
-			return f.routes != nil && f.routes.Expecting && f.pool.Status().Live > 0
-		})
-	})
-	return expecting
+	return c.Ping(ctx) == nil
 }
 
 // shed starts to give unused rights away, and says what the node still has.
-func (n *node) shed(ctx context.Context) (instances, rights int, heirless bool) {
-	findHeirs := sync.OnceValue(func() []string { return n.heirs(ctx) })
-	for _, f := range *n.loop.functions.Load() {
+func (dr *drainer) shed(ctx context.Context) (instances, rights int, heirless bool) {
+	findHeirs := sync.OnceValue(func() []string { return dr.heirs(ctx) })
+	for _, f := range *dr.loop.functions.Load() {
 		status := f.pool.Status()
 		instances, rights = instances+status.Live, rights+status.Rights
 		unused := status.Rights - status.Live
@@ -208,20 +210,20 @@ func (n *node) shed(ctx context.Context) (instances, rights int, heirless bool) 
 		for i, heir := range heirs {
 			to[heir] = (unused + len(heirs) - 1 - i) / len(heirs)
 		}
-		n.loop.do(func() { n.loop.startGift(f, to, false) })
+		dr.loop.do(func() { dr.loop.startGift(f, to, false) })
 	}
 	return instances, rights, heirless
 }
 
 // heirs names a few nodes that answer and are in service. It prefers this
 // site's, and of those the ones that have an image.
-func (n *node) heirs(ctx context.Context) []string {
+func (dr *drainer) heirs(ctx context.Context) []string {
 	const batch = 16
 	var near, far []string
-	for _, m := range n.catalog.View().Members {
+	for _, m := range dr.catalog.View().Members {
 		switch {
-		case m.Name == n.Name || m.Draining || m.Room == 0:
-		case m.Site == n.Site:
+		case m.Name == dr.name || m.Draining || m.Room == 0:
+		case m.Site == dr.site:
 			near = append(near, m.Name)
 		default:
 			far = append(far, m.Name)
@@ -229,7 +231,7 @@ func (n *node) heirs(ctx context.Context) []string {
 	}
 	for _, group := range [][]string{near, far} {
 		for names := range slices.Chunk(group, batch) {
-			images := api.ImagesInService(ctx, n.peers, names)
+			images := api.ImagesInService(ctx, dr.peers, names)
 			heirs := slices.SortedFunc(maps.Keys(images), func(a, b string) int { return images[b] - images[a] })
 			if len(heirs) > 0 {
 				equipped := slices.DeleteFunc(slices.Clone(heirs), func(name string) bool { return images[name] < images[heirs[0]] })
@@ -240,48 +242,23 @@ func (n *node) heirs(ctx context.Context) []string {
 	return nil
 }
 
-// understate makes the node's report and its pools follow the phase.
-func (l *loop) understate(locals []plan.Local) {
-	if !l.drainer.reached(replacing) {
-		return
-	}
-	for i := range locals {
-		local := &locals[i]
-		local.Ceiling, local.Limit = new(0), 0
-		f := l.function(local.Function) // nil for a canary's companion
-		if l.drainer.reached(empty) || l.drainer.reached(unlisted) && (f == nil || f.servedBeyond(l.Name)) {
-			local.Serving, local.Capacity = false, 0
-		}
-		if l.drainer.reached(empty) && f != nil {
-			f.pool.Dismiss("the node is draining")
-			f.pool.Recheck()
-		}
-	}
-}
-
-// servedBeyond is false when the node has all of the function's rights. It then
-// serves to the last, since nobody can start before it has stopped.
-func (f *function) servedBeyond(node string) bool {
-	return f.routes != nil && (len(f.routes.Sites) > 0 || slices.ContainsFunc(f.routes.Peers, func(p route.Peer) bool { return p.Node != node }))
-}
-
 // leave drains a node that has been told to stop, as far as time allows, and
 // returns when no load balancer should be sending to it any more.
-func (n *node) leave(ctx context.Context) {
-	n.stopping.Store(true)
-	if len(n.heirs(ctx)) == 0 {
+func (dr *drainer) leave(ctx context.Context) {
+	dr.stopping.Store(true)
+	if len(dr.heirs(ctx)) == 0 {
 		return
 	}
-	d := n.beginDrain()
+	d := dr.begin()
 	select {
 	case <-d.emptied:
 	case <-ctx.Done():
-		n.Log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
-	case <-n.catalog.Done():
+		dr.log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
+	case <-dr.catalog.Done():
 	}
-	if n.gateway.Balanced() {
+	if dr.gateway.Balanced() {
 		select {
-		case <-time.After(time.Until(d.began.Add(n.DrainDelay))):
+		case <-time.After(time.Until(d.began.Add(dr.delay))):
 		case <-ctx.Done():
 		}
 	}

@@ -35,7 +35,7 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.Gauge("room_free", "Instances that the node could still start.", float64(n.loop.shared.Room.Free()))
 	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
 	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
-	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", n.catalogAnswers(context.Background()))
+	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", catalogAnswers(context.Background(), n.catalog))
 	if n.certificates != nil {
 		sink.Gauge("certificate_expiry_timestamp_seconds", "When the first of the gateway's certificates runs out.", float64(n.certificates.Expiry().Unix()))
 	}

@@ -45,10 +45,9 @@ type node struct {
 	gateway   *gateway.Gateway
 	loop      *loop
 	peers     *api.Peers
+	drainer   *drainer
 
 	certificates *gateway.Certificates // nil without TLS
-	drainer      drainer
-	stopping     atomic.Bool
 
 	controlMessages, controlBytes atomic.Uint64
 }
@@ -109,6 +108,11 @@ func Run(ctx context.Context, config Config) error {
 	})
 	defer n.mesh.Close()
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{Hosts: n.Hosts, Tracer: tracer})
+	n.peers = api.NewPeers(n.dialer(api.Protocol))
+	n.drainer = &drainer{
+		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,
+		catalog: n.catalog, depot: n.depot, gateway: n.gateway, peers: n.peers, loop: n.loop,
+	}
 	n.loop.start(&dispatch.Node{
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
 		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,

@@ -5,7 +5,9 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"slices"
 )
 
 // observe is all that the agent learns of the node.
@@ -81,4 +83,39 @@ func (l *loop) fetch(f *function, feed source.Feed) {
 		l.events.Add(event.Event{Kind: event.Refused, Function: f.name, Snapshot: f.snapshot.String(), Reason: refusal})
 	}
 	l.syncImages()
+}
+
+// expecting reports whether images are on their way for a function that this node runs.
+func (l *loop) expecting() (expecting bool) {
+	l.do(func() {
+		expecting = slices.ContainsFunc(*l.functions.Load(), func(f *function) bool {
+			return f.routes != nil && f.routes.Expecting && f.pool.Status().Live > 0
+		})
+	})
+	return expecting
+}
+
+// understate makes the node's report and its pools follow the phase.
+func (l *loop) understate(locals []plan.Local) {
+	if !l.drainer.reached(replacing) {
+		return
+	}
+	for i := range locals {
+		local := &locals[i]
+		local.Ceiling, local.Limit = new(0), 0
+		f := l.function(local.Function) // nil for a canary's companion
+		if l.drainer.reached(empty) || l.drainer.reached(unlisted) && (f == nil || f.servedBeyond(l.Name)) {
+			local.Serving, local.Capacity = false, 0
+		}
+		if l.drainer.reached(empty) && f != nil {
+			f.pool.Dismiss("the node is draining")
+			f.pool.Recheck()
+		}
+	}
+}
+
+// servedBeyond is false when the node has all of the function's rights. It then
+// serves to the last, since nobody can start before it has stopped.
+func (f *function) servedBeyond(node string) bool {
+	return f.routes != nil && (len(f.routes.Sites) > 0 || slices.ContainsFunc(f.routes.Peers, func(p route.Peer) bool { return p.Node != node }))
 }

@@ -28,7 +28,6 @@ const (
 func (n *node) serve(stop context.Context) error {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop)) // outlasts the drain
 	defer cancel()
-	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	scrape := metrics.Handler(n.gather)
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
@@ -93,7 +92,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server) {
 	defer cancel()
 	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
 	defer cancel()
-	n.leave(draining)
+	n.drainer.leave(draining)
 	control.AwaitCalls(draining)
 	front.Drain(closing)
 }
@@ -109,6 +108,10 @@ func (n *node) listenControl() (net.Listener, error) {
 	}
 	return tls.NewListener(listener, config), nil
 }
+
+// Drain and Resume implement api.Backend.
+func (n *node) Drain(ctx context.Context) error  { return n.drainer.Drain(ctx) }
+func (n *node) Resume(ctx context.Context) error { return n.drainer.Resume(ctx) }
 
 // State implements api.Backend.
 func (n *node) State() api.NodeState {
