@@ -97,7 +97,7 @@ func upToSelf(candidates []string, self string) []string {
 func (a *Agent) SetFunctions(functions []*Function) { a.functions = functions }
 
 // Forget drops what was planned for a deleted function, so that the next one of
-// that name does not inherit its demand.
+// that name does not inherit its orders.
 func (a *Agent) Forget(function string) {
 	a.member.function(function).order = Order{}
 	if a.planner != nil {

@@ -2,9 +2,13 @@ package plan
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan/quota"
 )
+
+// rebalanceEvery leaves time for one round of moves to reach the ledger.
+const rebalanceEvery = 400 * time.Millisecond
 
 // When the quota is spent, a node whose requests take sluggishBy times the
 // fleet's mean gives up a right each round, and one under briskWithin may get it.

@@ -86,7 +86,7 @@ type surveyed struct {
 	recall  bool
 }
 
-// receiving and sending describe the newest snapshot.
+// receiving and complete describe the newest snapshot.
 func (n *surveyed) receiving() bool { return n.current && n.Copy == Arriving || n.pending != nil }
 func (n *surveyed) complete() bool  { return n.current && n.Copy >= Stored }
 

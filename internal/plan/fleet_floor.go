@@ -1,0 +1,80 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/share"
+)
+
+// divideFloor shares out a hold or the minimum: first where there is demand,
+// then to the instances that are running, then evenly. Rights follow; if they
+// seem not to, the rest goes where they are.
+func (c *census) divideFloor(hold Hold) {
+	if pins := hold.pinned(func(string) bool { return true }); pins != nil {
+		bySite := map[string]int{}
+		for node, count := range pins {
+			bySite[c.fleet.siteOf[node]] += count
+		}
+		for _, s := range c.counted {
+			s.plan.Outlook.Floor = bySite[s.name]
+		}
+		return
+	}
+	total := min(max(hold.Instances, c.fn.Min), c.fn.Quota, c.outlook.FleetHeld)
+	if total == 0 {
+		return
+	}
+	if c.outlook.FleetReady >= total || c.floorTotal != total {
+		c.floorTotal, c.floorMetAt = total, c.now
+	}
+	stuck := c.now > c.floorMetAt+2*rightsPatience
+	// The odd instances stay where they are, or go where the image is.
+	sites := slices.Clone(c.counted)
+	slices.SortStableFunc(sites, func(a, b *counted) int {
+		return cmp.Or(cmp.Compare(b.Live, a.Live), cmp.Compare(b.Copy, a.Copy))
+	})
+	// A gift that an outage of the ledger has caught is held, but is of no use.
+	usable := func(s *counted) int {
+		if stuck {
+			return min(s.Limit, s.Room)
+		}
+		return min(s.Rights, s.Room)
+	}
+	tiers := []func(*counted) (limit, weight int){
+		func(s *counted) (int, int) { return min(s.Want, usable(s)) * btoi(s.Useful > 0), s.Want },
+		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
+		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
+		func(s *counted) (int, int) { return s.Room, s.Room },
+	}
+	claims := make([]share.Claim, len(sites))
+	for _, tier := range tiers {
+		for i, s := range sites {
+			limit, weight := tier(s)
+			claims[i] = share.Claim{Floor: s.plan.Outlook.Floor, Cap: limit, Weight: float64(weight)}
+		}
+		for i, floor := range share.Divide(total, claims) {
+			sites[i].plan.Outlook.Floor = floor
+			// A hold comes with a load, whose forecast would add nodes a moment
+			// later, when every uplink of the tree is taken. Let them join now.
+			sites[i].plan.Prepare = floor + floor*3/4
+		}
+	}
+}
+
+// divideStaged readies the sites for a load that is known to be coming. Nobody
+// knows yet where it will enter, so it is shared out by room.
+func (c *census) divideStaged() {
+	if c.fn.Staged == 0 {
+		return
+	}
+	claims := make([]share.Claim, len(c.counted))
+	for i, s := range c.counted {
+		claims[i] = share.Claim{Cap: s.Room, Weight: float64(s.Room)}
+	}
+	for i, staged := range share.Divide(min(c.fn.Staged, c.fn.Quota), claims) {
+		s := c.counted[i]
+		s.staged = staged
+		s.plan.Prepare = max(s.plan.Prepare, staged+staged/3)
+	}
+}
