@@ -89,9 +89,10 @@ func (h Hold) pinned(keep func(node string) bool) map[string]int {
 		return nil
 	}
 	pins := map[string]int{}
-	for i := range h.Instances {
-		if node := h.Nodes[i%len(h.Nodes)]; keep(node) {
-			pins[node]++
+	each, odd := h.Instances/len(h.Nodes), h.Instances%len(h.Nodes)
+	for i, node := range h.Nodes {
+		if count := each + btoi(i < odd); count > 0 && keep(node) {
+			pins[node] += count
 		}
 	}
 	return pins

@@ -1,0 +1,25 @@
+package plan
+
+import (
+	"maps"
+	"math"
+	"testing"
+)
+
+func TestHoldIsDealtOverItsNodesInTurn(t *testing.T) {
+	nodes := []string{"a", "b", "elsewhere", "a"}
+	here := func(node string) bool { return node != "elsewhere" }
+	for instances, want := range map[int]map[string]int{
+		0: {},
+		1: {"a": 1},
+		4: {"a": 2, "b": 1},
+		6: {"a": 3, "b": 2},
+		// A client may ask for any total, and planners deal it out at every step.
+		math.MaxInt: {"a": 1<<62 - 1, "b": 1 << 61},
+	} {
+		got := Hold{Instances: instances, Nodes: nodes}.pinned(here)
+		if got == nil || !maps.Equal(got, want) {
+			t.Errorf("%d instances were dealt as %v, want %v", instances, got, want)
+		}
+	}
+}
