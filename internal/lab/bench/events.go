@@ -3,7 +3,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -15,12 +14,8 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
-const (
-	// scaleHold is how long a scenario's scale event keeps its total.
-	scaleHold = 10 * time.Second
-	// tardy is how late an event may be before the report remarks on it.
-	tardy = 50 * time.Millisecond
-)
+// tardy is how late an event may be before the report remarks on it.
+const tardy = 50 * time.Millisecond
 
 // fireEvents starts each event on time. Whatever takes longer than a signal
 // goes on in a task of its own.
@@ -64,7 +59,7 @@ func (r *run) logEvent(e scenario.Event, target string, hit []string, note strin
 // scale asks as `forktree scale` does, knowing nothing of which nodes are well.
 func (r *run) scale(ctx context.Context, e scenario.Event) {
 	began := time.Now()
-	result, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scaleHold)})
+	result, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scenario.ScaleHold)})
 	outcome := report.ScaleOut{
 		Function: e.Function, Wanted: e.Instances, TookS: seconds(time.Since(began)),
 		Ready: int(result.GetReady()), Outcome: result.GetOutcome(), Reason: result.GetReason(),
@@ -97,20 +92,14 @@ func (r *run) publish(ctx context.Context, e scenario.Event) {
 
 // handOver gives the function's starting instances up to the policy.
 func (r *run) handOver(ctx context.Context, f scenario.Function) {
-	// By now the planners have seen the load, and so have their own reason to
-	// keep the instances that it needs.
-	const releaseAt = 250 * time.Millisecond
-	replacedSoon := slices.ContainsFunc(r.Scenario.Events, func(e scenario.Event) bool {
-		return e.Do == scenario.Scale && e.Function == f.Name && e.At < 3*releaseAt
-	})
 	switch {
 	case r.Policy.Knative:
 		if err := r.followKnative(ctx, f); err != nil {
 			r.invalidate("%v", err)
 		}
-	case r.Policy.Prestarted || replacedSoon:
-	case r.until(ctx, releaseAt):
-		_, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Hold: durationpb.New(scaleHold)})
+	case r.Policy.Prestarted || r.Scenario.ScaledAtStart(f.Name):
+	case r.until(ctx, scenario.ReleaseAt):
+		_, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Hold: durationpb.New(scenario.ScaleHold)})
 		if err != nil && ctx.Err() == nil {
 			r.note("the starting instances of %s stayed pinned: %v", f.Name, err)
 		}

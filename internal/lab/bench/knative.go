@@ -27,7 +27,7 @@ func (r *run) followKnative(ctx context.Context, f scenario.Function) error {
 		}
 		r.watcher.refresh(ctx, r.upNodes(), lookPatience, false)
 		now := r.totals(f.Name)
-		_, ready := r.watcher.instances(f.Name)
+		ready := r.watcher.ready(f.Name)
 		concurrency := policy.Concurrency(now.requestSeconds-before.requestSeconds, now.refused-before.refused, r.Scenario.Deadline, time.Second)
 		before = now
 		wanted, decided, err := decider.Observe(policy.Sample{Second: second, Concurrency: concurrency, Ready: ready})
@@ -35,7 +35,7 @@ func (r *run) followKnative(ctx context.Context, f scenario.Function) error {
 			return err
 		}
 		// The newest request replaces earlier holds, so the scenario's own goes in too.
-		wanted = min(max(wanted, r.scenarioHold(f.Name)), f.Quota)
+		wanted = min(max(wanted, r.Scenario.HeldAt(f.Name, r.now())), f.Quota)
 		if decided && wanted != held {
 			held = wanted
 			r.console.say("  %5.1f s  >> Knative wants %d of %s", r.now().Seconds(), wanted, f.Name)
@@ -43,20 +43,9 @@ func (r *run) followKnative(ctx context.Context, f scenario.Function) error {
 				r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Instances: int32(wanted), Hold: durationpb.New(24 * time.Hour)})
 			})
 		}
-		if r.scenarioHold(f.Name) > 0 {
+		if r.Scenario.HeldAt(f.Name, r.now()) > 0 {
 			held = -1 // the scenario's request may have replaced ours, and will run out
 		}
 	}
 	return nil
-}
-
-// scenarioHold is the total that a scale event holds the function at now, or 0.
-func (r *run) scenarioHold(function string) (total int) {
-	now := r.now()
-	for _, e := range r.Scenario.Events {
-		if e.Do == scenario.Scale && e.Function == function && e.At <= now && now < e.At+scaleHold {
-			total = e.Instances
-		}
-	}
-	return total
 }

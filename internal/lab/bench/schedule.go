@@ -28,23 +28,12 @@ func (r *run) schedule(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("schedule %s: %w", f.Name, err)
 		}
-		for r.ready(f.Name) < total && poll.Sleep(ctx, watchPeriod) {
+		for r.watcher.ready(f.Name) < total && poll.Sleep(ctx, watchPeriod) {
 			if time.Since(began) > rightsPatience {
-				r.note("only %d of the %d scheduled instances of %s were ready after %v", r.ready(f.Name), total, f.Name, rightsPatience)
+				r.note("only %d of the %d scheduled instances of %s were ready after %v", r.watcher.ready(f.Name), total, f.Name, rightsPatience)
 				break
 			}
 		}
 	}
 	return ctx.Err()
-}
-
-func (r *run) ready(function string) (count int) {
-	for _, status := range r.watcher.alive() {
-		for _, instance := range status.Instances {
-			if instance.Function == function && instance.Ready {
-				count++
-			}
-		}
-	}
-	return count
 }

@@ -198,17 +198,14 @@ func (w *watcher) eventsByNode() map[string][]event.Event {
 	return byNode
 }
 
-// instances counts a function's instances on the nodes that are alive.
-func (w *watcher) instances(function string) (all, ready int) {
+// ready counts a function's ready instances on the nodes that are alive.
+func (w *watcher) ready(function string) (count int) {
 	for _, status := range w.alive() {
 		for _, instance := range status.Instances {
-			if instance.Function == function {
-				all++
-				if instance.Ready {
-					ready++
-				}
+			if instance.Function == function && instance.Ready {
+				count++
 			}
 		}
 	}
-	return all, ready
+	return count
 }

@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -23,11 +22,6 @@ import (
 const (
 	// startID names the scale request whose deadline is the scenario's second 0.
 	startID = "fleet-run-starts"
-	// scaleHold is how long a scenario's scale event keeps its total.
-	scaleHold = 10 * time.Second
-	// By releaseAt the planners have seen the load, and so have their own reason
-	// to keep the starting instances.
-	releaseAt = 250 * time.Millisecond
 
 	restPatience, stagingPatience = 40 * time.Second, 2 * time.Minute
 	pinAttempts                   = 3
@@ -122,14 +116,11 @@ func (m *machine) conduct(ctx context.Context) {
 	cluster := m.cluster(0)
 	cluster.Functions(ctx) // so that no event waits for a handshake
 	for _, f := range m.Scenario.Functions {
-		replacedSoon := slices.ContainsFunc(m.Scenario.Events, func(e scenario.Event) bool {
-			return e.Do == scenario.Scale && e.Function == f.Name && e.At < 3*releaseAt
-		})
 		tasks.Go(func() {
-			if m.Policy.Prestarted || replacedSoon || !m.until(ctx, releaseAt) {
+			if m.Policy.Prestarted || m.Scenario.ScaledAtStart(f.Name) || !m.until(ctx, scenario.ReleaseAt) {
 				return
 			}
-			if _, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Hold: durationpb.New(scaleHold)}); err != nil {
+			if _, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: f.Name, Hold: durationpb.New(scenario.ScaleHold)}); err != nil {
 				m.note("the starting instances of %s stayed pinned: %v", f.Name, err)
 			}
 		})
@@ -147,7 +138,7 @@ func (m *machine) conduct(ctx context.Context) {
 
 func (m *machine) scale(ctx context.Context, cluster *client.Client, e scenario.Event) {
 	began := time.Now()
-	result, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scaleHold)})
+	result, err := cluster.Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scenario.ScaleHold)})
 	outcome := check.ScaleOut{
 		Function: e.Function, Wanted: e.Instances, Began: began, Ended: time.Now(),
 		Ready: int(result.GetReady()), Outcome: result.GetOutcome(), Reason: result.GetReason(),

@@ -13,11 +13,7 @@ import (
 // These mirror packages node and bench.
 const (
 	scaleLimit = 28 * time.Second
-	scaleHold  = 10 * time.Second
 	forGood    = 24 * time.Hour
-	// releaseAt is when the starting instances are given up to the planners,
-	// which by then have seen the load.
-	releaseAt = 250 * time.Millisecond
 )
 
 // A scaleRequest is an explicit request for a total, and its client.
@@ -114,19 +110,16 @@ func (w *world) scaleEvent(e scenario.Event) {
 			w.broke(&w.seen.Promises.ScaleOutEnds, "the request for %d instances of %s was called ready with %d", e.Instances, f.Name, ready)
 		}
 		w.seen.ScaleOuts = append(w.seen.ScaleOuts, result)
-	}}, scaleHold)
+	}}, scenario.ScaleHold)
 }
 
 // handOver gives the function's starting instances up to the policy.
 func (w *world) handOver(f *function) error {
-	replacedSoon := slices.ContainsFunc(w.Scenario.Events, func(e scenario.Event) bool {
-		return e.Do == scenario.Scale && e.Function == f.Name && e.At < 3*releaseAt
-	})
 	if w.Policy.Knative {
 		return w.followKnative(f)
 	}
-	if !w.Policy.Prestarted && !replacedSoon {
-		w.after(releaseAt, func() { w.scale(&scaleRequest{fn: f}, scaleHold) })
+	if !w.Policy.Prestarted && !w.Scenario.ScaledAtStart(f.Name) {
+		w.after(scenario.ReleaseAt, func() { w.scale(&scaleRequest{fn: f}, scenario.ScaleHold) })
 	}
 	return nil
 }
@@ -156,12 +149,7 @@ func (w *world) followKnative(f *function) error {
 			return false
 		}
 		// The newest request replaces earlier holds, so the scenario's own goes in too.
-		scenarioHold := 0
-		for _, e := range w.Scenario.Events {
-			if e.Do == scenario.Scale && e.Function == f.Name && e.At <= now && now < e.At+scaleHold {
-				scenarioHold = e.Instances
-			}
-		}
+		scenarioHold := w.Scenario.HeldAt(f.Name, now)
 		if wanted = min(max(wanted, scenarioHold), f.Quota); decided && wanted != held {
 			held = wanted
 			w.scale(&scaleRequest{fn: f, instances: wanted}, forGood)
