@@ -3,7 +3,6 @@ package bench
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
@@ -64,72 +63,22 @@ func (r *run) publishedAs(snapshot string) *apiv1.Function {
 }
 
 func (r *run) observeFunction(name string, s *samples, census check.Census) report.FunctionObservations {
-	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: InstancesOverTime(census, r.zero)}
-	var events []LoggedEvent
+	o := report.FunctionObservations{Executions: s.executions[name], StagedImages: s.staged[name], Instances: census.OverTime(r.zero)}
+	var events []report.LoggedEvent
 	for _, e := range r.watcher.history() {
 		if e.Function == name || r.publishedAs(e.Snapshot).GetName() == name {
 			events = append(events, e)
 		}
 	}
 	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
-	scored := slices.DeleteFunc(events, func(e LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
-	o.Forks, o.Orphans = CountForks(scored), CountOrphans(scored)
+	scored := slices.DeleteFunc(events, func(e report.LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
+	o.Forks, o.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 	return o
-}
-
-// CountForks counts new instances by how they got their memory.
-func CountForks(events []LoggedEvent) report.Forks {
-	byMode := map[string]int{}
-	for _, e := range events {
-		if e.Kind == event.InstanceStarted {
-			byMode[e.Mode]++
-		}
-	}
-	return report.Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"]}
-}
-
-// CountOrphans counts a node's image once, however many of its stripes lost a parent.
-func CountOrphans(events []LoggedEvent) (orphans report.Orphans) {
-	fate := map[[2]string]event.Kind{}
-	for _, e := range events {
-		image := [2]string{e.LoggedBy, e.Snapshot}
-		orphaned := fate[image] != ""
-		if fate[image] != event.ImageLost && (e.Kind == event.Orphaned || e.Kind == event.ImageLost || orphaned && e.Kind == event.Rescued) {
-			fate[image] = e.Kind
-		}
-	}
-	for _, last := range fate {
-		orphans.Seen++
-		switch last {
-		case event.Rescued:
-			orphans.Rescued++
-		case event.ImageLost:
-			orphans.Killed++
-		}
-	}
-	return orphans
-}
-
-// InstancesOverTime has a sample for every change. It counts a process from
-// when the checker first saw it to when it last did.
-func InstancesOverTime(census check.Census, zero time.Time) []report.InstanceSample {
-	change := map[time.Duration]int{}
-	for _, p := range census {
-		change[p.FirstSeen.Sub(zero)]++
-		change[p.LastSeen.Sub(zero)]--
-	}
-	var samples []report.InstanceSample
-	count := 0
-	for _, at := range slices.Sorted(maps.Keys(change)) {
-		count += change[at]
-		samples = append(samples, report.InstanceSample{At: at, Count: count})
-	}
-	return samples
 }
 
 // tree shows how each node first got an image of the function. Those that had
 // one before the load are its roots.
-func (r *run) tree(roots map[string]*apiv1.Image, events []LoggedEvent, census check.Census) []report.Holder {
+func (r *run) tree(roots map[string]*apiv1.Image, events []report.LoggedEvent, census check.Census) []report.Holder {
 	var tree []report.Holder
 	for _, n := range r.cluster.Nodes {
 		holder, holds := report.Holder{Node: n.Name, Site: n.Site}, roots[n.Name] != nil

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -44,7 +45,7 @@ func (r *run) keepEvents() {
 	for _, e := range r.watcher.history() {
 		out.Encode(struct {
 			AtS float64 `json:"at_s"`
-			LoggedEvent
+			report.LoggedEvent
 		}{seconds(e.Time.Sub(zero)), e})
 	}
 	if err := os.WriteFile(filepath.Join(r.Out, eventsFile), lines.Bytes(), 0o644); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -27,7 +28,7 @@ type watcher struct {
 
 	mu     sync.Mutex
 	lives  map[string][]*life // by node, oldest first
-	events []LoggedEvent
+	events []report.LoggedEvent
 }
 
 // A life is one run of a node's process. Counters start again with each.
@@ -37,12 +38,6 @@ type life struct {
 	asked     time.Time                 // for status
 	lastEvent uint64
 	over      bool
-}
-
-// A LoggedEvent is an event and the node that logged it.
-type LoggedEvent struct {
-	LoggedBy string `json:"logged_by"`
-	event.Event
 }
 
 func newWatcher(nodes []*local.Node, judge *judge) *watcher {
@@ -132,7 +127,7 @@ func (w *watcher) askEvents(ctx context.Context, n *local.Node) {
 	for _, e := range response.Events {
 		if e.Seq > current.lastEvent {
 			current.lastEvent = e.Seq
-			w.events = append(w.events, LoggedEvent{n.Name, e.Native()})
+			w.events = append(w.events, report.LoggedEvent{LoggedBy: n.Name, Event: e.Native()})
 		}
 	}
 }
@@ -182,11 +177,11 @@ func (w *watcher) everyLife() []*apiv1.NodeStatusResponse {
 }
 
 // history returns every event so far, oldest first.
-func (w *watcher) history() []LoggedEvent {
+func (w *watcher) history() []report.LoggedEvent {
 	w.mu.Lock()
 	events := slices.Clone(w.events)
 	w.mu.Unlock()
-	slices.SortStableFunc(events, func(a, b LoggedEvent) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(events, func(a, b report.LoggedEvent) int { return a.Time.Compare(b.Time) })
 	return events
 }
 

@@ -1,6 +1,12 @@
 package check
 
-import "github.com/forktree/forktree/internal/lab/report"
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+)
 
 // AddTo enters the promises and their violations in what a report is made from.
 func (v Verdict) AddTo(o *report.Observations) {
@@ -13,4 +19,21 @@ func (v Verdict) AddTo(o *report.Observations) {
 	for _, violation := range v.Violations {
 		o.Violations = append(o.Violations, violation.String())
 	}
+}
+
+// OverTime has a sample for every change. It counts a process from
+// when the checker first saw it to when it last did.
+func (c Census) OverTime(zero time.Time) []report.InstanceSample {
+	change := map[time.Duration]int{}
+	for _, p := range c {
+		change[p.FirstSeen.Sub(zero)]++
+		change[p.LastSeen.Sub(zero)]--
+	}
+	var samples []report.InstanceSample
+	count := 0
+	for _, at := range slices.Sorted(maps.Keys(change)) {
+		count += change[at]
+		samples = append(samples, report.InstanceSample{At: at, Count: count})
+	}
+	return samples
 }

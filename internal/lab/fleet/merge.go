@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -273,7 +272,7 @@ func (m *merger) network() (network report.Network) {
 
 func (m *merger) function(name string, census check.Census) report.FunctionObservations {
 	start := m.conductor.Start
-	o := report.FunctionObservations{Instances: bench.InstancesOverTime(census, start)}
+	o := report.FunctionObservations{Instances: census.OverTime(start)}
 	byNode := map[string]check.Census{}
 	for _, p := range census {
 		byNode[p.Node] = append(byNode[p.Node], p)

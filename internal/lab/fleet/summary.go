@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
@@ -179,14 +178,14 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 	if root {
 		f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
 	}
-	var scored []bench.LoggedEvent
+	var scored []report.LoggedEvent
 	for _, e := range events {
 		at := e.Time.Sub(m.summary.Start)
 		if e.Function != function && !snapshots[e.Snapshot] || at >= m.Scenario.Score.To {
 			continue
 		}
 		if m.Scenario.Score.Contains(at) {
-			scored = append(scored, bench.LoggedEvent{LoggedBy: self.Name, Event: e})
+			scored = append(scored, report.LoggedEvent{LoggedBy: self.Name, Event: e})
 		}
 		switch {
 		case root || f.Holder != nil && f.Holder.WholeS > 0:
@@ -199,7 +198,7 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 	if h := f.Holder; h != nil && (h.Parent == self.Name || h.Parent == "") { // loaded from its own disk
 		h.Parent, h.Mode = "", ""
 	}
-	f.Forks, f.Orphans = bench.CountForks(scored), bench.CountOrphans(scored)
+	f.Forks, f.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 	return f
 }
 

@@ -132,7 +132,8 @@ func (w *world) report() *report.Report {
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range w.functions {
 		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}
-		seen.Forks, seen.Orphans = w.countEvents(f)
+		scored := w.scoredEvents(f)
+		seen.Forks, seen.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 		o.Functions[f.Name] = seen
 		for r, count := range f.results() {
 			if count > 0 && result(r) != answered {
@@ -143,29 +144,14 @@ func (w *world) report() *report.Report {
 	return report.Build(w.Scenario, w.tally, o)
 }
 
-// countEvents covers the scored window. It counts a node's image as one orphan,
-// however many of its stripes lost a parent.
-func (w *world) countEvents(f *function) (forks report.Forks, orphans report.Orphans) {
-	started, fate := map[string]int{}, map[[2]string]event.Kind{}
+// scoredEvents are the function's in the scored window.
+func (w *world) scoredEvents(f *function) (events []report.LoggedEvent) {
 	for _, e := range w.events {
-		if e.Function != f.Name || !w.Scenario.Score.Contains(e.at-w.zero) {
-			continue
-		}
-		image := [2]string{e.by.name, e.Snapshot}
-		switch {
-		case e.Kind == event.InstanceStarted:
-			started[e.Mode]++
-		case fate[image] == event.ImageLost:
-		case e.Kind == event.Orphaned || e.Kind == event.ImageLost || e.Kind == event.Rescued && fate[image] != "":
-			fate[image] = e.Kind
+		if e.Function == f.Name && w.Scenario.Score.Contains(e.at-w.zero) {
+			events = append(events, report.LoggedEvent{LoggedBy: e.by.name, Event: e.Event})
 		}
 	}
-	fates := map[event.Kind]int{}
-	for _, last := range fate {
-		fates[last]++
-	}
-	return report.Forks{Local: started["local"], Lazy: started["lazy"], Full: started["full"]},
-		report.Orphans{Seen: len(fate), Rescued: fates[event.Rescued], Killed: fates[event.ImageLost]}
+	return events
 }
 
 // tree shows how each node first got an image of the function. Those that had
