@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
@@ -65,7 +66,7 @@ type run struct {
 	switches map[string]*labnode.Switches
 	watcher  *watcher
 	judge    *judge
-	cpu      CPUMeter
+	cpu      host.CPUMeter
 
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
@@ -89,7 +90,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		}
 	}
 	r := &run{Options: o, console: newConsole(o.Progress), versions: map[string]int{}}
-	r.seen = report.Observations{Policy: o.Policy.Name, Testbed: report.OneMachine, Hardware: ThisMachine().String()}
+	r.seen = report.Observations{Policy: o.Policy.Name, Testbed: report.OneMachine, Hardware: host.ThisMachine().String()}
 	defer r.cleanUp()
 
 	if err := r.setUp(ctx); err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -40,7 +41,7 @@ func runTests(m *testing.M) (err error) {
 }
 
 // clusters bounds the runs at once, so that a small machine is not swamped.
-var clusters = make(chan struct{}, max(1, ThisMachine().Cores/4))
+var clusters = make(chan struct{}, max(1, host.ThisMachine().Cores/4))
 
 // options describes a run of a scenario in testdata, in parallel with other tests.
 func options(t *testing.T, name, policyName string) Options {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/linkmodel"
 )
@@ -34,7 +35,7 @@ func (r *run) baseline(ctx context.Context) *samples {
 func (r *run) sampleWindow(ctx context.Context, s *samples) {
 	// A little early, since the generator's process may end with the window.
 	const early = 10 * time.Millisecond
-	read := func() (CPUReading, map[string]*apiv1.NodeStatusResponse) {
+	read := func() (host.CPUReading, map[string]*apiv1.NodeStatusResponse) {
 		var groups []int
 		for _, n := range r.cluster.Nodes {
 			if n.Running() {

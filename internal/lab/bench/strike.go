@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/fault"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/local"
 )
@@ -160,7 +161,7 @@ func (r *run) hitInstance(e scenario.Event, v fault.Victim, status *apiv1.NodeSt
 	if err != nil {
 		return nil, err
 	}
-	if groupOf(pid) != r.cluster.Node(status.Name).PID() {
+	if host.GroupOf(pid) != r.cluster.Node(status.Name).PID() {
 		return nil, errors.New("the instance was already gone")
 	}
 	if e.Do == scenario.Kill {

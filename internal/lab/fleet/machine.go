@@ -19,8 +19,8 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/identity"
-	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
@@ -73,7 +73,7 @@ type machine struct {
 	process  *nodeProcess // nil without a node
 	switches *labnode.Switches
 	checker  *check.Checker
-	cpu      bench.CPUMeter
+	cpu      host.CPUMeter
 	clock    fleetClock
 	zero     time.Time // the scenario's second 0, on the monotonic clock
 
@@ -88,7 +88,7 @@ type machine struct {
 // no process behind.
 func Run(ctx context.Context, o Options) (*Summary, error) {
 	m := &machine{Options: o, versions: map[string]int{}, clock: fleetClock{born: time.Now()}}
-	m.summary = Summary{Policy: o.Policy.Name, Hardware: bench.ThisMachine().String(), Conducted: o.Example != ""}
+	m.summary = Summary{Policy: o.Policy.Name, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := m.setUp(); err != nil {

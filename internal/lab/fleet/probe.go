@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
@@ -242,7 +242,7 @@ func measurePath(ctx context.Context, addr string, sendFor time.Duration) Path {
 		return Path{Error: err.Error()}
 	}
 
-	var meter bench.CPUMeter
+	var meter host.CPUMeter
 	block, sent := slices.Repeat([]byte{discard}, 256<<10), 0
 	began, before := time.Now(), meter.Read(nil)
 	for ; time.Since(began) < sendFor; sent += len(block) {

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
 
-	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -74,11 +74,11 @@ func meterUsage() func() Usage {
 		unix.Getrusage(unix.RUSAGE_SELF, &used)
 		return time.Duration(used.Utime.Nano() + used.Stime.Nano()).Seconds()
 	}
-	began, ownBefore, idleBefore := time.Now(), own(), bench.IdleSeconds()
+	began, ownBefore, idleBefore := time.Now(), own(), host.IdleSeconds()
 	return func() Usage {
 		u := Usage{Elapsed: time.Since(began).Seconds(), Own: own() - ownBefore}
 		// Busy time is only sampled at each tick, but idle time is measured.
-		u.All = max(u.Own, u.Elapsed*float64(runtime.NumCPU())-(bench.IdleSeconds()-idleBefore))
+		u.All = max(u.Own, u.Elapsed*float64(runtime.NumCPU())-(host.IdleSeconds()-idleBefore))
 		return u
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -37,7 +38,7 @@ func runDemo(cmd *cobra.Command, out string) error {
 	if err != nil {
 		return err
 	}
-	machine := bench.ThisMachine()
+	machine := host.ThisMachine()
 	s, err := demoScenario(machine)
 	if err != nil {
 		return err
@@ -92,7 +93,7 @@ func showDemo(w io.Writer, out string, results []*report.Report) error {
 }
 
 // demoScenario is the on-sale, cut down to what the machine can carry.
-func demoScenario(m bench.Machine) (*scenario.Scenario, error) {
+func demoScenario(m host.Machine) (*scenario.Scenario, error) {
 	const (
 		heapMB      = 600
 		nodeMB      = 1200 // an image, its compressed chunks, the node and its instances

@@ -4,11 +4,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/forktree/forktree/internal/lab/bench"
+	"github.com/forktree/forktree/internal/lab/host"
 )
 
 func TestDemoFitsTheMachine(t *testing.T) {
-	for machine, nodes := range map[bench.Machine]int{
+	for machine, nodes := range map[host.Machine]int{
 		{Cores: 1, MemoryMB: 6500}:    3,
 		{Cores: 2, MemoryMB: 7800}:    3,
 		{Cores: 4, MemoryMB: 7800}:    4,
@@ -26,7 +26,7 @@ func TestDemoFitsTheMachine(t *testing.T) {
 			t.Errorf("%v: %d nodes (want %d), and a peak of %.1f busy instances for a quota of %d", machine, s.Fleet.NodeCount(), nodes, busy, f.Quota)
 		}
 	}
-	if _, err := demoScenario(bench.Machine{Cores: 2, MemoryMB: 4000}); err == nil || !strings.Contains(err.Error(), "memory") {
+	if _, err := demoScenario(host.Machine{Cores: 2, MemoryMB: 4000}); err == nil || !strings.Contains(err.Error(), "memory") {
 		t.Errorf("with too little memory: %v", err)
 	}
 }

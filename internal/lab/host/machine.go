@@ -1,4 +1,6 @@
-package bench
+// Package host reads what the machine under a real run has, and what each kind
+// of process uses of it.
+package host
 
 import (
 	"fmt"

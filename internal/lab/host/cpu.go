@@ -1,4 +1,4 @@
-package bench
+package host
 
 import (
 	"fmt"
@@ -53,7 +53,7 @@ func (m *CPUMeter) Read(groups []int) CPUReading {
 		if err != nil {
 			continue
 		}
-		group := groupOf(pid)
+		group := GroupOf(pid)
 		if ticks, ours := fresh[group]; ours && pid != group {
 			stat, _ := readProcess(pid)
 			if isEtcd(pid) {
@@ -94,9 +94,9 @@ func (r CPUReading) Since(earlier CPUReading) (seconds map[string]float64, busyP
 	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
 }
 
-// groupOf returns a process's group, or -1. A server of the process runtime has
+// GroupOf returns a process's group, or -1. A server of the process runtime has
 // a session of its own, and counts with its warden.
-func groupOf(pid int) int {
+func GroupOf(pid int) int {
 	group, _ := unix.Getpgid(pid)
 	var owner unix.Stat_t
 	if group == pid && unix.Stat(fmt.Sprint("/proc/", pid), &owner) == nil && owner.Uid == warden.User {
