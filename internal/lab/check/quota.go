@@ -37,31 +37,6 @@ func takeCensus(h *History, found *Findings) map[string]Census {
 	return all
 }
 
-// likelyLife is the best guess at when a process began and ended.
-func (p Process) likelyLife() (from, to time.Time) {
-	return p.After.Add(p.FirstSeen.Sub(p.After) / 2), p.LastSeen.Add(p.Before.Sub(p.LastSeen) / 2)
-}
-
-// At returns the number of instances at a moment, to within a scan.
-func (c Census) At(t time.Time) (n int) {
-	for _, p := range c {
-		if from, to := p.likelyLife(); !from.After(t) && !to.Before(t) {
-			n++
-		}
-	}
-	return n
-}
-
-// Seconds returns the instance-seconds in a window.
-func (c Census) Seconds(from, to time.Time) float64 {
-	var sum time.Duration
-	for _, p := range c {
-		born, gone := p.likelyLife()
-		sum += max(0, min(gone.Sub(from), to.Sub(from))-max(born.Sub(from), 0))
-	}
-	return sum.Seconds()
-}
-
 // Peak returns the most instances that were certainly alive at one instant of a window.
 func (c Census) Peak(from, to time.Time) (peak int) {
 	before := 0

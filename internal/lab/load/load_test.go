@@ -202,19 +202,19 @@ func TestAsAProcess(t *testing.T) {
 	if err := p.Begin(time.Now().Add(50 * time.Millisecond)); err != nil {
 		t.Fatal(err)
 	}
-	var followed int64
-	for r, err := range load.Follow(t.Context(), f.job.RecordPath) {
-		if followed++; err != nil || r.Node[:2] != "s1" {
-			t.Fatal(r, err)
-		}
-	}
 	reports := 0
 	summary, err := p.Wait(func(load.Progress) { reports++ })
 	if err != nil {
 		t.Fatal(err)
 	}
-	if reports == 0 || followed == 0 || followed != summary.Attempts {
-		t.Errorf("%d reports of progress; followed %d of %d records", reports, followed, summary.Attempts)
+	var recorded int64
+	for r, err := range load.Records(f.job.RecordPath) {
+		if recorded++; err != nil || r.Node[:2] != "s1" {
+			t.Fatal(r, err)
+		}
+	}
+	if reports == 0 || recorded == 0 || recorded != summary.Attempts {
+		t.Errorf("%d reports of progress; read %d of %d records", reports, recorded, summary.Attempts)
 	}
 }
 

@@ -2,7 +2,6 @@ package load
 
 import (
 	"bufio"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -84,34 +83,6 @@ func (w *RecordWriter) Close() error {
 // Records reads a record file, holding one record at a time. Records come in
 // no particular order. A damaged or unfinished file ends with an error.
 func Records(path string) iter.Seq2[Record, error] {
-	return records(path, func(file io.Reader) io.Reader { return file })
-}
-
-// Follow is Records for a file that a generator is still writing; it exists
-// once Launch has returned. Under load a record shows within about 50 ms of
-// its response. Follow ends when the generator does, or with an error if it
-// runs out of records after ctx has ended.
-func Follow(ctx context.Context, path string) iter.Seq2[Record, error] {
-	return records(path, func(file io.Reader) io.Reader { return follower{ctx, file} })
-}
-
-// A follower waits at the end of a file for more.
-type follower struct {
-	ctx  context.Context
-	file io.Reader
-}
-
-func (f follower) Read(p []byte) (int, error) {
-	for {
-		ended := f.ctx.Err() != nil
-		if n, err := f.file.Read(p); err != io.EOF || ended {
-			return n, err
-		}
-		time.Sleep(10 * time.Millisecond)
-	}
-}
-
-func records(path string, wrap func(io.Reader) io.Reader) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
@@ -119,7 +90,7 @@ func records(path string, wrap func(io.Reader) io.Reader) iter.Seq2[Record, erro
 			return
 		}
 		defer file.Close()
-		if err := readRecords(wrap(file), func(r Record) bool { return yield(r, nil) }); err != nil {
+		if err := readRecords(file, func(r Record) bool { return yield(r, nil) }); err != nil {
 			yield(Record{}, fmt.Errorf("read %s: %w", path, err))
 		}
 	}

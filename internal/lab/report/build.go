@@ -43,7 +43,6 @@ type FunctionObservations struct {
 	Forks        Forks
 	Orphans      Orphans
 	Tree         []Holder
-	TreeDepth    int // in hops between nodes; Build raises it to that of Tree
 }
 
 // An InstanceSample is the number of instances from a moment on.
@@ -111,7 +110,7 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 		PeakInstances:        peak,
 		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered())),
 		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans,
-		TreeDepth:  max(o.TreeDepth, newForest(o.Tree).depth),
+		TreeDepth:  newForest(o.Tree).depth,
 		WrongInRun: sum(tally.Steps)[Wrong],
 		Quota:      spec.Quota,
 		Timeline:   buildTimeline(tally, t.Slice, s.Duration(), o.Instances),
