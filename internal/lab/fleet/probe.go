@@ -57,7 +57,8 @@ type Probe struct {
 	LocalCalls Calls   `json:"local_calls"`
 	SiteCalls  Calls   `json:"site_calls"`
 	Streams    Streams `json:"streams"`
-	// Chain is streams that all go to the next node, as most do in a site's tree.
+	// Chain is streams that all go to the next node. One pair of machines may
+	// carry less than either's link does.
 	Chain Streams `json:"chain"`
 	// CrowdedCalls go to a neighbour, one at a time, among the streams.
 	CrowdedCalls Calls `json:"crowded_calls"`

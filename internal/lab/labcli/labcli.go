@@ -1,5 +1,5 @@
-// Package labcli holds the commands that measure forktree: bench, sim, demo, and
-// the hidden ones that a run starts as its nodes and its load generator.
+// Package labcli holds the commands that measure forktree: bench, soak, sim,
+// fleet, demo, and the hidden ones that a run starts as its nodes and its load generator.
 package labcli
 
 import (

@@ -7,9 +7,9 @@
 // slow system cannot slow the load that judges it.
 //
 // A generator shares its machine with the system it measures, so it is one
-// thread around epoll, with its own small HTTP client. A test bed on one
-// machine starts it as a process with Launch; on a fleet, each machine calls
-// Run with its share and a common start time.
+// thread around epoll, with its own small HTTP client. Measured runs start it
+// as a process with Launch, in a fleet one on each machine with its own share.
+// Tests call Run, in their own process.
 package load
 
 import (

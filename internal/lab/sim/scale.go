@@ -10,9 +10,8 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 )
 
-// These mirror packages node and bench.
 const (
-	scaleLimit = 28 * time.Second
+	scaleLimit = 28 * time.Second // mirrors package node
 	forGood    = 24 * time.Hour
 )
 

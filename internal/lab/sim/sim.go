@@ -139,8 +139,8 @@ func (w *world) await(ctx context.Context, patience time.Duration, condition fun
 	return false
 }
 
-// These mirror package bench: the fleet is at rest once no right has moved and
-// no image has been on its way for rightsQuiet.
+// As in package bench, the fleet is at rest once no right has moved and no image
+// has been on its way for rightsQuiet. A simulated one gets less time for that.
 const rightsQuiet, rightsPatience = time.Second, 15 * time.Second
 
 // setUp brings the fleet to the state in which the scenario begins.
