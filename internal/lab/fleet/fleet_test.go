@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -116,6 +117,15 @@ func TestFloorIsTheSlowerOfLinkAndMemory(t *testing.T) {
 		if err := WriteFloor(&out, []Probe{probe}, 500, 600); err != nil || !strings.Contains(out.String(), want) {
 			t.Errorf("got %s(%v), want %s", &out, err, want)
 		}
+	}
+}
+
+func TestFloorCountsAStepThatFailedEverywhere(t *testing.T) {
+	var out bytes.Buffer
+	probe := Probe{Near: Path{Mbit: 1000}, TouchedFillMB: 600}
+	err := WriteFloor(&out, []Probe{probe, probe}, 500, 600)
+	if err != nil || !regexp.MustCompile(`(?m)^round trip to the next site.* 2$`).Match(out.Bytes()) {
+		t.Errorf("both machines failed to reach the next site, but the table is:\n%s(%v)", &out, err)
 	}
 }
 

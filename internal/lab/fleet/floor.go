@@ -20,11 +20,12 @@ func WriteFloor(out io.Writer, probes []Probe, wireMB, memoryMB float64) error {
 				values = append(values, value)
 			}
 		}
+		failed := len(probes) - len(values)
 		if slices.Sort(values); len(values) == 0 {
 			values = []float64{0}
 		}
 		at := func(percent int) float64 { return values[(len(values)-1)*percent/100] }
-		fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", name, at(0), at(10), at(50), at(90), at(100), len(probes)-len(values))
+		fmt.Fprintf(w, "%s\t%.2f\t%.2f\t%.2f\t%.2f\t%.2f\t%d\n", name, at(0), at(10), at(50), at(90), at(100), failed)
 		return at(50)
 	}
 	row("round trip in a site, ms", func(p Probe) float64 { return p.Near.RTTMS })
