@@ -8,12 +8,34 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// version is what the Go toolchain stamped: a tag, or a commit and its date.
+// release is the newest heading of CHANGELOG.md. It is written here because the
+// toolchain knows no version in a source archive, or in a clone without tags.
+const release = "0.1.0"
+
 func version() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return release
 	}
-	return "(unknown)"
+	return versionOf(info.Settings)
+}
+
+// versionOf adds the commit to the release, if the build recorded one, as
+// semantic versioning's build metadata.
+func versionOf(build []debug.BuildSetting) string {
+	var commit, dirty string
+	for _, setting := range build {
+		switch {
+		case setting.Key == "vcs.revision":
+			commit = setting.Value
+		case setting.Key == "vcs.modified" && setting.Value == "true":
+			dirty = ".dirty"
+		}
+	}
+	if commit == "" {
+		return release
+	}
+	return fmt.Sprintf("%s+%.7s%s", release, commit, dirty)
 }
 
 func versionCommand() *cobra.Command {
