@@ -18,12 +18,13 @@ func deployCommand() *cobra.Command {
 		Use:   "deploy FOLDER",
 		Short: "Build, warm and snapshot a function, and publish it",
 		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
-take its snapshot. The command returns once the snapshot is synced to disk on two
-nodes and published. If a step fails, the function stays as it was, unless the
-error says that the snapshot is or may be published.
+take its snapshot. The snapshot is synced to disk on two nodes, and then published.
+If a step fails, the function stays as it was, unless the error says that the
+snapshot is or may be published.
 
 Each deploy makes a numbered revision. On every node it takes over from the old
-one once it has as many instances ready.`,
+one once it has as many instances ready. The command waits for that, and warns if
+it takes longer than --wait.`,
 		Example: `  forktree deploy examples/checkout
   forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8
   forktree deploy examples/checkout --traffic 10`,
@@ -33,6 +34,7 @@ one once it has as many instances ready.`,
 	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
 	share := trafficFlag(cmd)
+	wait := waitFlag(cmd)
 	asJSON := jsonFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -54,7 +56,7 @@ one once it has as many instances ready.`,
 		if err != nil {
 			return err
 		}
-		return deploy(cmd, args[0], fn, percent, *asJSON)
+		return deploy(cmd, args[0], fn, percent, *wait, *asJSON)
 	}
 	return cmd
 }
@@ -73,7 +75,7 @@ func setEnv(fn *manifest.Function, pairs []string) error {
 	return nil
 }
 
-func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32, asJSON bool) error {
+func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32, wait time.Duration, asJSON bool) error {
 	cluster, err := clusterClient()
 	if err != nil {
 		return err
@@ -89,12 +91,14 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	if err != nil {
 		return fmt.Errorf("deploy %s: %w", fn.Name, err)
 	}
+	took := time.Since(steps.began)
+	awaitTakeover(cmd, cluster, published, steps, wait)
 	steps.endLine()
 	if asJSON {
 		return printJSON(cmd.OutOrStdout(), published)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s of memory, %s on the wire, stored on %s.\n",
-		published.Name, shortID(published.Snapshot), time.Since(steps.began).Seconds(),
+		published.Name, shortID(published.Snapshot), took.Seconds(),
 		megabytes(published.MemoryBytes), megabytes(published.WireBytes), strings.Join(published.StoredOn, " and "))
 	printShare(cmd, published)
 	return nil

@@ -13,9 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/api/client"
 )
 
-// movePatience is the default wait for the nodes to follow a change of traffic.
-const movePatience = 30 * time.Second
-
 func revisionsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "revisions FUNCTION",
@@ -116,9 +113,8 @@ The command returns when no other revision has an instance left.`,
 
 // moveFlags adds the flags of a command that moves traffic, and returns the move.
 func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string, percents map[int32]int32) error {
-	wait := cmd.Flags().Duration("wait", movePatience, "how long to wait for the nodes to follow; 0 returns at once")
+	wait := waitFlag(cmd)
 	asJSON := jsonFlag(cmd)
-	lingers := func(r *apiv1.Revision) bool { return r.Percent == 0 && r.Instances > 0 }
 	return func(cluster *client.Client, function string, percents map[int32]int32) error {
 		revisions, err := cluster.SetTraffic(cmd.Context(), function, percents)
 		// The next node to answer may not have heard of the change yet.
@@ -126,7 +122,7 @@ func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string,
 			return *wait > 0 && slices.ContainsFunc(revisions.Revisions, func(r *apiv1.Revision) bool { return lingers(r) || r.Percent != percents[r.Number] })
 		}
 		for deadline := time.Now().Add(*wait); err == nil && following() && time.Now().Before(deadline); {
-			time.Sleep(100 * time.Millisecond)
+			time.Sleep(movePoll)
 			revisions, err = cluster.Revisions(cmd.Context(), function)
 		}
 		if err != nil {

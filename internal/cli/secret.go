@@ -51,6 +51,9 @@ never an argument, since any user can read a command line.`,
 		if err != nil {
 			return err
 		}
+		if len(value) == 0 && *file == "" {
+			return usagef("standard input was empty; if another command was to print the value, it may have failed")
+		}
 		if err := manifest.CheckSecret(args[0], value); err != nil {
 			return usageError{err}
 		}

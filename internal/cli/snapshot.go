@@ -28,6 +28,7 @@ image is sent only what changed. If the hook fails, nothing is published.`,
 	}
 	path := cmd.Flags().String("input", "", "a `FILE` to pass to the hook, or - for standard input")
 	share := trafficFlag(cmd)
+	wait := waitFlag(cmd)
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		request := &apiv1.RefreshRequest{Function: args[0]}
@@ -46,11 +47,14 @@ image is sent only what changed. If the hook fails, nothing is published.`,
 		if steps.endLine(); err != nil {
 			return fmt.Errorf("snapshot %s: %w", args[0], err)
 		}
+		took := time.Since(steps.began)
+		awaitTakeover(cmd, cluster, published, steps, *wait)
+		steps.endLine()
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), published)
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s on the wire, with a patch of %d kB, stored on %s.\n",
-			published.Name, shortID(published.Snapshot), time.Since(steps.began).Seconds(),
+			published.Name, shortID(published.Snapshot), took.Seconds(),
 			megabytes(published.WireBytes), published.PatchBytes>>10, strings.Join(published.StoredOn, " and "))
 		printShare(cmd, published)
 		return nil

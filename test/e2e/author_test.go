@@ -191,7 +191,7 @@ func TestDelete(t *testing.T) {
 
 	sh.fails("more than the new quota of 3", "deploy", sh.curious("quota: 3\n"))
 	var second struct{ Snapshot string }
-	sh.json(&second, "deploy", sh.curious("quota: 5\n"))
+	sh.json(&second, "deploy", sh.curious("quota: 5\n"), "--wait", "0")
 	defer watchClones(t, cluster, 5, first.Snapshot, second.Snapshot)()
 	time.Sleep(time.Second) // in which the former hold would show
 	if instances := sh.tree("curious"); len(instances) > 0 {

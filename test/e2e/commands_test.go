@@ -168,7 +168,8 @@ func TestScale(t *testing.T) {
 			checkTree(sh, mode, 12, mode)
 
 			sh.run("scale", mode, "0")
-			sh.run("deploy", sh.smallCheckout(mode, 1), "--env", "DATA_VERSION="+strconv.Itoa(version))
+			// With no wait for the takeover, which would hide a quota that came late.
+			sh.run("deploy", sh.smallCheckout(mode, 1), "--env", "DATA_VERSION="+strconv.Itoa(version), "--wait", "0")
 			if left := sh.tree(mode); len(left) > 1 {
 				t.Errorf("%d instances are left after the quota was lowered to 1", len(left))
 			}

@@ -206,7 +206,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 			WireBytes  int64 `json:"wire_bytes,string"`
 			PatchBytes int64 `json:"patch_bytes,string"`
 		}
-		sh.json(&published, "snapshot", "shop", "--input", list)
+		sh.json(&published, "snapshot", "shop", "--input", list, "--wait", "0")
 		took := time.Since(began)
 		sh.run("traffic", "shop", fmt.Sprint(round+2, "=100")) // to wait for the nodes
 		t.Logf("published in %v, everywhere in %v: %+v", took, time.Since(began), published)
