@@ -65,26 +65,12 @@ type Config struct {
 
 // Hooks bend the depot for experiments. Only the lab sets them.
 type Hooks struct {
-	SlotsTaken       func() bool        // while true, every free slot counts as taken
-	ForwardOnlyWhole bool               // pass nothing on until the image is whole
-	AtStep           func(label string) // after each of snapshot's Step labels
+	SlotsTaken func() bool        // while true, every free slot counts as taken
+	AtStep     func(label string) // after each of snapshot's Step labels
 
-	// HoldStream takes the place of ForwardOnlyWhole for finer control: see
-	// link.Server.Hold. With either, the node is patient with its own parents.
+	// HoldStream may delay each bulk stream: see link.Server.Hold. A node that has
+	// it expects the same of its own parents, and is patient with them.
 	HoldStream func(ctx context.Context, child string, whole <-chan struct{}) (release func())
-}
-
-func (h Hooks) hold() func(context.Context, string, <-chan struct{}) func() {
-	if h.HoldStream != nil || !h.ForwardOnlyWhole {
-		return h.HoldStream
-	}
-	return func(ctx context.Context, _ string, whole <-chan struct{}) func() {
-		select {
-		case <-whole:
-		case <-ctx.Done():
-		}
-		return nil
-	}
 }
 
 // A Depot is safe for concurrent use.
@@ -129,7 +115,7 @@ func Open(config Config) (*Depot, error) {
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
 	}
-	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.hold()}
+	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
 		LazyLatency: config.LazyLatency, Patient: d.server.Hold != nil,

@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -144,11 +145,19 @@ func TestChildNeedsASlotToo(t *testing.T) {
 	f.awaitRight(img)
 }
 
-func TestForwardOnlyWhole(t *testing.T) {
+func TestStreamsCanBeHeldUntilTheImageIsWhole(t *testing.T) {
 	f := newFleet(t, "a1", "a2", "a3")
 	f.publisher("a1")
 	f.slow("a1")
-	onlyWhole := func(c *Config) { c.Hooks.ForwardOnlyWhole = true }
+	onlyWhole := func(c *Config) {
+		c.Hooks.HoldStream = func(ctx context.Context, _ string, whole <-chan struct{}) func() {
+			select {
+			case <-whole:
+			case <-ctx.Done():
+			}
+			return nil
+		}
+	}
 	middle := f.start("a2", onlyWhole).fetch(from("a1"))
 	last := f.start("a3", onlyWhole).fetch(from("a2"))
 	eventually(t, "some chunks", func() bool { return middle.Count() >= 5 })
