@@ -24,21 +24,14 @@ const (
 // would choose, which by default is 4 MB. Setting a size turns the kernel's
 // own tuning off, so it is left alone unless the system permits a larger one.
 func widenSendBuffer(conn net.Conn) {
-	tcp, ok := conn.(syscall.Conn) // a modelled link is not one
-	if !ok {
-		return
-	}
 	// The kernel doubles what it is asked for, after applying this limit.
 	size, tuned := min(2*lastSysctlField("net/core/wmem_max"), maxSendBuffer), lastSysctlField("net/ipv4/tcp_wmem")
-	raw, err := tcp.SyscallConn()
-	if err != nil || tuned == 0 || size <= tuned {
+	if tuned == 0 || size <= tuned {
 		return
 	}
-	_ = raw.Control(func(fd uintptr) { // on failure the connection is only slower
-		if unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) == nil {
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, size/2)
-		}
-	})
+	if setOption(conn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) {
+		setOption(conn, unix.SOL_SOCKET, unix.SO_SNDBUF, size/2)
+	}
 }
 
 // KeepQueuesShort limits the bytes that a nearby peer may have on their way to this
@@ -48,17 +41,22 @@ func (c *Conn) KeepQueuesShort() { KeepQueuesShort(c.NetConn()) }
 
 // KeepQueuesShort does the same for a plain connection.
 func KeepQueuesShort(conn net.Conn) {
-	tcp, ok := conn.(syscall.Conn)
+	// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
+	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, shortWindow)
+	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, shortWindow)
+}
+
+// setOption reports whether it set a socket option. A connection without it is
+// only slower, and a modelled link has no socket to set it on.
+func setOption(conn net.Conn, level, option, value int) (set bool) {
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return
+		return false
 	}
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // on failure the queues are only longer
-			// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
-			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, shortWindow)
-			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, shortWindow)
-		})
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { set = unix.SetsockoptInt(int(fd), level, option, value) == nil })
 	}
+	return set
 }
 
 // lastSysctlField returns 0 if the setting cannot be read.
