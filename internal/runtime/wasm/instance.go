@@ -150,9 +150,9 @@ func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, pay
 			return report, kind == wire.DoneAndWorn, nil
 		case kind == wire.Failed:
 			err = failure(report[:min(len(report), output.MaxLineBytes)])
-		case kind == wire.Fetch && len(report) >= 4:
+		case kind == wire.Fetch && len(report) >= timeoutBytes:
 			err = in.fetch(deadline, report)
-		case kind == wire.SQL && len(report) >= 4:
+		case kind == wire.SQL && len(report) >= timeoutBytes:
 			err = in.runSQL(deadline, report)
 		case kind == wire.Secret:
 			err = in.tellSecret(string(report))
@@ -207,20 +207,6 @@ func (d *death) Unwrap() error { return d.outcome }
 
 func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
-}
-
-// fetch makes an outbound call for the guest, which waits for it.
-func (in *instance) fetch(deadline time.Time, call []byte) error {
-	if in.imageLost() {
-		return errImageLost
-	}
-	timeout := time.Until(deadline)
-	if asked := time.Duration(binary.LittleEndian.Uint32(call)) * time.Millisecond; asked > 0 {
-		timeout = min(timeout, asked)
-	}
-	ctx, cancel := context.WithTimeout(in.ctx, timeout)
-	defer cancel()
-	return in.reply(in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, call[4:]))
 }
 
 // load gives the process its files. The state is zero for a cold start.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -33,8 +34,19 @@ func (in *instance) lookUpSecret(name string) ([]byte, error) {
 	return value, err
 }
 
+// fetch makes an outbound call for the guest, which waits for it.
+func (in *instance) fetch(deadline time.Time, question []byte) error {
+	if in.imageLost() {
+		return errImageLost
+	}
+	timeout, request := splitTimeout(question, time.Until(deadline))
+	ctx, cancel := context.WithTimeout(in.ctx, timeout)
+	defer cancel()
+	return in.reply(in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, request))
+}
+
 // runSQL makes a call to a database for the guest, which waits for it.
-func (in *instance) runSQL(deadline time.Time, call []byte) error {
+func (in *instance) runSQL(deadline time.Time, question []byte) error {
 	if in.imageLost() {
 		return errImageLost
 	}
@@ -42,18 +54,28 @@ func (in *instance) runSQL(deadline time.Time, call []byte) error {
 		return in.reply(nil, errors.New("this node has no databases"))
 	}
 	left := time.Until(deadline)
-	timeout := left
-	if asked := time.Duration(binary.LittleEndian.Uint32(call)) * time.Millisecond; asked > 0 {
-		timeout = min(timeout, asked)
-	}
+	timeout, call := splitTimeout(question, left)
 	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
-	return in.reply(in.sql.Do(ctx, left, call[4:]))
+	return in.reply(in.sql.Do(ctx, left, call))
+}
+
+// timeoutBytes is the length of the timeout that begins a wire.Fetch or wire.SQL.
+const timeoutBytes = 4
+
+// splitTimeout takes a question's timeout off it. A guest gets no more time than
+// its request has left, and all of that if it names none.
+func splitTimeout(question []byte, left time.Duration) (timeout time.Duration, rest []byte) {
+	timeout = left
+	if asked := time.Duration(binary.LittleEndian.Uint32(question)) * time.Millisecond; asked > 0 {
+		timeout = min(left, asked)
+	}
+	return timeout, question[timeoutBytes:]
 }
 
 func (in *instance) reply(answer []byte, err error) error {
 	if err != nil {
-		return in.conn.Send(wire.FetchFailed, []byte(err.Error()))
+		return in.conn.Send(wire.NoAnswer, []byte(err.Error()))
 	}
-	return in.conn.Send(wire.Fetched, answer)
+	return in.conn.Send(wire.Answer, answer)
 }

@@ -36,8 +36,8 @@ const (
 	Failed           // why; the worker then exits
 	Faults           // a uint64 base address, with the userfaultfd that watches it
 	Fetch            // a uint32 timeout in milliseconds (0 for none), then an outbound request
-	Fetched          // its response
-	FetchFailed      // why there is none
+	Answer           // the reply to Fetch, Secret or SQL
+	NoAnswer         // why there is none
 	Secret           // a secret's name
 	SQL              // a timeout as for Fetch, then a call to a database
 )

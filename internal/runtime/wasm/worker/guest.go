@@ -58,6 +58,15 @@ func (w *worker) instantiate() (*guest, error) {
 	return g, nil
 }
 
+// growTo gives a new guest as much memory as its snapshot has. It touches none of it.
+func (g *guest) growTo(size int64) error {
+	if _, err := g.memory.Grow(g.store, uint64(size-int64(len(g.view)))/wasmPageBytes); err != nil {
+		return fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
+	}
+	g.view = g.memory.UnsafeData(g.store)
+	return nil
+}
+
 func (g *guest) call(f *wasmtime.Func, args ...any) error {
 	_, err := f.Call(g.store, args...)
 	if err == nil {

@@ -103,7 +103,7 @@ func (w *worker) ask(question wire.Kind, args []uint64) (int32, error) {
 		return 0, err
 	}
 	var kind wire.Kind
-	if kind, w.input, err = w.conn.Receive(math.MaxInt32); kind != wire.Fetched {
+	if kind, w.input, err = w.conn.Receive(math.MaxInt32); kind != wire.Answer {
 		return -int32(len(w.input)), err
 	}
 	return int32(len(w.input)), err

@@ -86,8 +86,8 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, err
 	}
 	state := w.setup.State
-	if _, err := g.memory.Grow(g.store, uint64(state.MemoryBytes-int64(len(g.view)))/wasmPageBytes); err != nil {
-		return nil, fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
+	if err := g.growTo(state.MemoryBytes); err != nil {
+		return nil, err
 	}
 	address := uintptr(g.memory.Data(g.store))
 	if g.faults, err = image.MapPrivate(w.memory, address, state.MemoryBytes, life.Guard); err != nil {

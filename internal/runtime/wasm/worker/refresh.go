@@ -2,7 +2,6 @@ package worker
 
 import (
 	"errors"
-	"fmt"
 )
 
 const refreshExport = "forktree_refresh"
@@ -18,10 +17,9 @@ func (w *worker) refresh(input []byte) (err error) {
 	if hook == nil {
 		return errors.New("the function does not export " + refreshExport + "; see docs/releasing.md")
 	}
-	if _, err := g.memory.Grow(g.store, uint64(state.MemoryBytes-int64(len(g.view)))/wasmPageBytes); err != nil {
-		return fmt.Errorf("the snapshot does not fit memory_limit_mb: %w", err)
+	if err := g.growTo(state.MemoryBytes); err != nil {
+		return err
 	}
-	g.view = g.memory.UnsafeData(g.store)
 	if err := w.shareMemory(); err != nil {
 		return err
 	}
