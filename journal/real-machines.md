@@ -95,5 +95,9 @@ A late start now makes a run invalid.
   went to its sixteen lazy children, while every other site waited for its stream. Limiting a holder to 8, 4 or 2 lazy links did
   not help in the simulator (`burst-100` on that fleet's costs: 20.8% lost without a limit, then 21.1, 21.1 and 21.7%; at 10 Gbit/s 4.0%,
   then 4.4, 4.7 and 4.8%). We did not try it on real machines.
-- **One node in 320 could not read the catalog for 17 s**, once in eight runs. It went on serving.
+- **One node in 320 could not read the catalog for 17 s**, once in eight runs. It went on serving, and its log was not kept.
+  One stalled connection does not explain it. With a voter frozen on one machine, its clients had an answer from another after 1.4 s,
+  or 4.0 to 4.4 s if they had started before the voters (seven clients, one run). The search did find that a node never left a voter
+  that hears its leader but cannot reach it, if every caller gave up within 2 s. That is mended, but cannot be the cause either: it
+  would have struck all of that voter's clients, and their watches would still have brought the record.
 - **800 machines** could not be had.

@@ -228,6 +228,21 @@ func TestClientLeavesAVoterThatFails(t *testing.T) {
 	}
 }
 
+// Such a voter answers probes, so only requests show that it is of no use. They
+// must show it even if every caller is less patient than the session.
+func TestImpatientClientLeavesAVoterThatCannotReachItsLeader(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).start()
+	follower := c.votersBut(c.leader())[0]
+	node, _ := c.joinThrough(follower, "node")
+	defer c.cut(follower.config.Name, true)()
+	left := func() bool {
+		s, _ := node.current.get()
+		return s != nil && !strings.HasSuffix(s.conn.Target(), follower.config.Name)
+	}
+	eventually(t, "an answer from another voter", func() bool { return node.Ping(within(t, minPatience)) == nil && left() })
+}
+
 func TestViewWorksWithoutAQuorum(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0).start()

@@ -21,13 +21,14 @@ import (
 )
 
 const (
-	// A server that is frozen or has lost its leader is left within
-	// probeInterval + minPatience. gRPC's own keepalive needs 10 s at least.
+	// A server that is frozen or has lost its leader is left within probeInterval
+	// and the session's patience. gRPC's own keepalive needs 10 s at least.
 	probeInterval = 500 * time.Millisecond
 	// electionPause lets an election finish before a leaderless server is left.
 	electionPause = 300 * time.Millisecond
 	// Patience doubles with each session that fails young, so that a fleet does
-	// not bury slow servers under reconnections.
+	// not bury slow servers under reconnections. A session keeps what it began
+	// with, so a node that started before the voters has maxPatience.
 	minPatience = time.Second
 	maxPatience = 4 * time.Second
 	// A session that has lasted this long shows that the servers are well.
@@ -48,6 +49,8 @@ type session struct {
 	// term ends when a new leader is noticed. Requests then start again, since
 	// etcd says nothing of those that it had passed on to the old one.
 	term atomic.Pointer[context.Context]
+
+	checking atomic.Bool // a request of checkQuorum's is on its way
 }
 
 // currentSession hands the working session to those who wait for one.
@@ -214,7 +217,22 @@ func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, then, o
 	attempt, cancel := context.WithCancel(*s.term.Load())
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
-	return s.kv.Txn(attempt).If(conditions...).Then(then...).Else(otherwise...).Commit()
+	response, err := s.kv.Txn(attempt).If(conditions...).Then(then...).Else(otherwise...).Commit()
+	if err != nil && ctx.Err() != nil {
+		s.checkQuorum()
+	}
+	return response, err
+}
+
+// checkQuorum waits for an answer in place of a caller that has given up. If all
+// callers were less patient than the session, it would otherwise never end.
+func (s *session) checkQuorum() {
+	if s.life.Err() == nil && s.checking.CompareAndSwap(false, true) {
+		go func() {
+			defer s.checking.Store(false)
+			_, _ = s.commit(s.life, nil, []clientv3.Op{clientv3.OpGet(root)}, nil) // only silence matters
+		}()
+	}
 }
 
 // commit sends a transaction until it gets an answer. It may therefore run
