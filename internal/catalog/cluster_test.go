@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -371,6 +372,11 @@ func spec(quota int) manifest.Function {
 // newSnapshot returns a manifest unlike any other.
 func newSnapshot() snapshot.Manifest {
 	return snapshot.Manifest{Runtime: "wasm", CodeBytes: 1, MemoryBytes: snapshot.ChunkSize, State: []byte(newID())}
+}
+
+// Publish gives a snapshot all the traffic, whatever has been fenced.
+func (c client) Publish(ctx context.Context, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
+	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn, Rollout{})
 }
 
 func (c client) publish(t testing.TB, quota int) Function {

@@ -32,13 +32,11 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 	if err := checkSegment("a function's name", name); err != nil {
 		return err
 	}
-	// The receipt keeps a repeat from deleting a function that was deployed since.
+	// A repeat could delete a function that was deployed since.
 	key, id := functionKey(name), newID()
-	receipt := receiptsPrefix(c.self.Name) + id
-	defer c.wroteReceipt()
-	return c.updateFleet(ctx, []string{key, receipt}, func(r *reading) ([]clientv3.Op, error) {
+	return c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		f, err := r.function(name)
-		if r.get(receipt) != nil || f.Deleted {
+		if f.Deleted {
 			return nil, nil
 		}
 		if err != nil {
@@ -48,7 +46,7 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		for _, p := range f.History() {
 			remains.Previous = append(remains.Previous, Publication{Snapshot: p.Snapshot, Generation: p.Generation})
 		}
-		writes := []clientv3.Op{putFunction(key, remains), put(receipt, true)}
+		writes := []clientv3.Op{putFunction(key, remains)}
 		if release, held := releaseOf(c.View(), name, id); held {
 			writes = append(writes, put(scaleOutKey(id), release))
 		}

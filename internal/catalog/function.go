@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -92,14 +91,6 @@ func (r *reading) function(name string) (Function, error) {
 	return f, err
 }
 
-// Publish makes a snapshot the function's current one, in one transaction, and
-// returns the new record. The caller vouches that the snapshot is synced to the
-// disks of storedOn. Rights that the quota lacks are minted to this node.
-// Publishing what is already current changes nothing.
-func (c *Catalog) Publish(ctx context.Context, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
-	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn, Rollout{})
-}
-
 // A Rollout says how a new revision starts out. The zero value gives it all the traffic.
 type Rollout struct {
 	// Percent, if set, is its share. The main revision keeps the rest.
@@ -109,8 +100,13 @@ type Rollout struct {
 	Patch *Patch
 }
 
-// PublishSince is Publish for copies that were vouched for after the given
-// Revision. It returns ErrFenced if one of their nodes has called FenceCopies since.
+// PublishSince makes a snapshot a revision of the function, in one transaction, and
+// returns the new record. Rights that the quota lacks are minted to this node.
+// Publishing what is already current changes nothing.
+//
+// The caller vouches that the snapshot was synced to the disks of storedOn after
+// the catalog's Revision was since. It returns ErrFenced if one of those nodes has
+// called FenceCopies from then on.
 func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.Function, m snapshot.Manifest, storedOn []string, rollout Rollout) (Function, error) {
 	stored := nodeSet(storedOn)
 	if len(stored) < 2 {
@@ -121,16 +117,12 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		return Function{}, err
 	}
 	var next Function
-	key, receipt := functionKey(spec.Name), receiptsPrefix(c.self.Name)+newID()
-	defer c.wroteReceipt()
+	key := functionKey(spec.Name)
 	var fences []string
 	for _, node := range stored {
 		fences = append(fences, fenceKey(node))
 	}
-	err := c.updateFleet(ctx, append([]string{key, receipt}, fences...), func(r *reading) ([]clientv3.Op, error) {
-		if r.get(receipt) != nil {
-			return nil, nil // next is what the lost reply was about
-		}
+	err := c.updateOnce(ctx, append([]string{key}, fences...), func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
 		}
@@ -150,7 +142,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			return nil, ErrOvertaken
 		}
 		next = successor(old, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}, rollout.Percent)
-		writes := []clientv3.Op{putFunction(key, next), put(receipt, true)}
+		writes := []clientv3.Op{putFunction(key, next)}
 		if missing := next.Minted - old.Minted; missing > 0 {
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
 		}

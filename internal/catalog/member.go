@@ -76,18 +76,12 @@ func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
 	}
 	// The node's own Give may only delete parcels, which the guard on a prefix
 	// would miss, but it always adds a receipt.
-	receipt := receiptsPrefix(c.self.Name) + newID()
-	keys := []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node), receipt}
-	defer c.wroteReceipt()
-	return c.updateFleet(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
-		if r.get(receipt) != nil {
-			return nil, nil
-		}
+	keys := []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
+	return c.updateOnce(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
 		if r.get(memberKey(node)) == nil {
 			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
 		}
 		writes := []clientv3.Op{
-			put(receipt, true),
 			clientv3.OpDelete(memberKey(node)),
 			put(holderKey(node), nobody),
 			clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),

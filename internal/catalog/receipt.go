@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -10,6 +11,24 @@ import (
 // A write that must not happen twice leaves a receipt in its own transaction.
 // A node keeps the receipts of its last receiptsKept such writes at least.
 const receiptsKept = 256
+
+// updateOnce is updateFleet for a decision that cannot tell its own earlier write
+// from someone else's. Once a write of decide's has taken effect, decide is not
+// called again, so what it last worked out is what the catalog holds.
+func (c *Catalog) updateOnce(ctx context.Context, keys []string, decide decision) error {
+	receipt := receiptsPrefix(c.self.Name) + newID()
+	defer c.wroteReceipt()
+	return c.updateFleet(ctx, append(slices.Clone(keys), receipt), func(r *reading) ([]clientv3.Op, error) {
+		if r.get(receipt) != nil {
+			return nil, nil
+		}
+		writes, err := decide(r)
+		if err != nil || len(writes) == 0 {
+			return nil, err
+		}
+		return append(writes, put(receipt, true)), nil
+	})
+}
 
 // wroteReceipt asks for old receipts to be dropped, now and then.
 func (c *Catalog) wroteReceipt() {

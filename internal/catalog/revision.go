@@ -202,19 +202,15 @@ func (c *Catalog) changeFunction(ctx context.Context, name string, change func(*
 		return Function{}, err
 	}
 	var next Function
-	key, receipt := functionKey(name), receiptsPrefix(c.self.Name)+newID()
-	defer c.wroteReceipt()
-	err := c.updateFleet(ctx, []string{key, receipt}, func(r *reading) (_ []clientv3.Op, err error) {
-		if r.get(receipt) != nil {
-			return nil, nil
-		}
+	key := functionKey(name)
+	err := c.updateOnce(ctx, []string{key}, func(r *reading) (_ []clientv3.Op, err error) {
 		if next, err = r.function(name); err == nil {
 			err = change(&next)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return []clientv3.Op{putFunction(key, next), put(receipt, true)}, nil
+		return []clientv3.Op{putFunction(key, next)}, nil
 	})
 	return next, err
 }

@@ -24,17 +24,13 @@ func (c *Catalog) PutSecret(ctx context.Context, name string, sealed []byte) (Se
 		return Secret{}, err
 	}
 	var next Secret
-	key, receipt := secretsPrefix+name, receiptsPrefix(c.self.Name)+newID()
-	defer c.wroteReceipt()
-	err := c.updateFleet(ctx, []string{key, receipt}, func(r *reading) ([]clientv3.Op, error) {
-		if r.get(receipt) != nil {
-			return nil, nil
-		}
+	key := secretsPrefix + name
+	err := c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		if r.get(key) == nil && len(c.View().Secrets) >= maxSecrets {
 			return nil, fmt.Errorf("the cluster has %d secrets already; delete one first", maxSecrets)
 		}
 		next = Secret{sealed, r.get(key).GetVersion() + 1, time.Now().UTC()}
-		return []clientv3.Op{put(key, next), put(receipt, true)}, nil
+		return []clientv3.Op{put(key, next)}, nil
 	})
 	return next, err
 }
@@ -44,15 +40,11 @@ func (c *Catalog) DeleteSecret(ctx context.Context, name string) error {
 	if err := checkSegment("a secret's name", name); err != nil {
 		return err
 	}
-	key, receipt := secretsPrefix+name, receiptsPrefix(c.self.Name)+newID()
-	defer c.wroteReceipt()
-	return c.updateFleet(ctx, []string{key, receipt}, func(r *reading) ([]clientv3.Op, error) {
-		switch {
-		case r.get(receipt) != nil:
-			return nil, nil
-		case r.get(key) == nil:
+	key := secretsPrefix + name
+	return c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
+		if r.get(key) == nil {
 			return nil, fmt.Errorf("secret %s: %w", name, ErrNotFound)
 		}
-		return []clientv3.Op{clientv3.OpDelete(key), put(receipt, true)}, nil
+		return []clientv3.Op{clientv3.OpDelete(key)}, nil
 	})
 }
