@@ -288,7 +288,8 @@ func (r *run) fleet(statuses map[string]*apiv1.NodeStatusResponse) fault.Fleet {
 			}
 		}
 		for _, instance := range status.GetInstances() {
-			if instance.Pid > 0 && !slices.Contains(r.faults.frozen, instance.Id) {
+			// A busy node's word may be old, and a fault must not be spent on an instance that has gone since.
+			if instance.Pid > 0 && host.GroupOf(int(instance.Pid)) == n.PID() && !slices.Contains(r.faults.frozen, instance.Id) {
 				node.Instances = append(node.Instances, instance.Id)
 			}
 		}
