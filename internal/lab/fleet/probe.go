@@ -111,10 +111,14 @@ func RunProbe(ctx context.Context, l Layout, node int, start time.Time) (*Probe,
 	dialling.Go(func() { neighbours = dialSeveral(ahead, connections, neighbour, start.Add(siteCallsAt)) })
 	dialling.Go(func() { spare = dialSeveral(ahead, 1, neighbour, start.Add(siteCallsAt)) })
 	pinging.Go(func() { p.SiteRTTMS = pingSites(ahead, l, node) })
-	own := dialSeveral(ahead, connections, func(int) string { return l.loopback(node, probePort) }, start.Add(siteCallsAt))
+	// Calls to itself need no other machine, so one that has fallen behind still makes them.
+	local, endLocal := context.WithTimeout(ctx, pathPatience)
+	defer endLocal()
+	own := dialSeveral(local, connections, func(int) string { return l.loopback(node, probePort) }, time.Now().Add(pathPatience))
 
 	await(localCallsAt)
 	p.LocalCalls = measureCalls(own)
+	endLocal()
 	dialling.Wait()
 	await(siteCallsAt)
 	p.SiteCalls = measureCalls(neighbours)

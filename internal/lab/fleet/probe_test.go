@@ -45,3 +45,15 @@ func TestProbesCoverEveryPairOfSites(t *testing.T) {
 		t.Errorf("round trips were measured for %v, want all six pairs", pairs)
 	}
 }
+
+func TestProbeThatHasFallenBehindStillCallsItself(t *testing.T) {
+	network := rand.IntN(1 << 14)
+	layout := Layout{Nodes: scenario.Fleet{Sites: []int{1}}.Nodes(), Port: 7700, Hosts: []string{fmt.Sprintf("127.%d.%d.1", 192+network>>8, network&255)}}
+	p, err := RunProbe(t.Context(), layout, 0, time.Now().Add(-fillAt))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p.LocalCalls.Count == 0 {
+		t.Errorf("no local calls in %+v", p)
+	}
+}
