@@ -14,7 +14,7 @@ are in `internal/plan/source`, whose `testdata` shows each of them as a timeline
 | a sixth of the best rate so far, or under about 260 Mbit/s, and a third of what its other parents give | tries the next source, and goes back unless it is twice as fast. Each failed trial quadruples the wait |
 | beats but no chunks | waits 1 s (2.5 s for a parent in its own site), since an ancestor is probably moving, and then searches |
 | no source left | searches: asks the holders what they have, 4 at a time and widening to 256 |
-| nothing gained for 3 s, and a whole search found nothing | loses the image, which kills its clones |
+| nothing gained or offered for 3 s, and a whole search found nothing | loses the image, which kills its clones |
 
 A child that leaves a silent parent for a worse one dials it again at once, and goes back if it answers within 2 s. A parent
 in the child's own site is worth more still, since any other brings the stripe over the site's link again (scenario `home`).
@@ -55,12 +55,17 @@ needed. It costs one handshake for each stripe.
   They stall together, and so they decide together.
 - **A bulk parent hears of a faulted chunk once it has arrived,** not when it is asked for. Otherwise the death of the
   lazy link would leave a chunk that nobody sends.
+- **The three seconds count from a holder's last offer too.** They used to count from the stripe's last chunk alone, so behind a very
+  slow parent they were spent before it died. In scenario `slow` the image was lost 1.9 s after the death, and is now after 3.1 s.
+  We found it when 52 of 208 orphans were killed on an overloaded machine, half a second before the others reached the other holder.
 
 ## Limits
 
 - The spare covers only a stripe's next source, for 8 s. A second failure, or a search, pays all three round trips. And
   acceptance is not speed: on a long path the new connection still has its slow start to go through.
 - An only holder that is frozen or cut off for more than about 3 s costs the image. A later fetch starts from nothing.
+- Nobody is asked for an offer until a stripe has waited 1 s (2.5 s on a parent in its own site), so a slow holder's death can still
+  leave that much less than 3 s.
 - With 400 holders all behind a partition, the verdict takes 5.2 s (scenario `lost`).
 - A lazy link is replaced when it breaks or freezes, but not when it crawls. Bulk streams then resolve the faults.
 - Losing the last packet of a burst costs TCP at least 200 ms, which looks like a freeze. That costs a move, never an

@@ -14,8 +14,8 @@ const (
 	// behind it, and each that moved would bring the stripe in again.
 	starveNearAfter = 2500 * time.Millisecond
 
-	// A stripe is lost when it has gained nothing for lostAfter and a whole
-	// round has found nothing. Descendants stall at the same moment, so they
+	// A stripe is lost when it has been neither fed nor offered for lostAfter, and
+	// a whole round has found nothing. Descendants stall at the same moment, so they
 	// reach the same verdict without waiting to be told. hopelessAfter ends
 	// even a fetch whose holders answer probes but never deliver.
 	lostAfter     = 3 * time.Second
@@ -69,7 +69,7 @@ func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
 		if offer == None {
 			continue
 		}
-		m.search.offered[i] = true
+		m.search.offered[i], m.stripes[i].offered = true, m.awake
 		rank := rankSome
 		if s := m.stripes[i]; s.stream != nil && s.parent == c.node {
 			continue
@@ -185,7 +185,9 @@ func (m *Machine) endRound(exhausted bool) {
 	}
 	for i, s := range m.stripes {
 		// An early round does not count: a holder may have come back since.
-		stalled := m.awake-s.progressed >= lostAfter && r.began-s.progressed >= lostAfter/2
+		// Nor does the time spent waiting on a slow holder that was still there.
+		since := max(s.progressed, s.offered)
+		stalled := m.awake-since >= lostAfter && r.began-since >= lostAfter/2
 		if m.needy(s) && stalled && !r.offered[i] {
 			m.end(Action{Kind: Lost, Stripe: i})
 			return

@@ -28,6 +28,7 @@ type stripe struct {
 
 	fed        time.Duration // when the stream began or last brought a chunk
 	progressed time.Duration // when missing last fell
+	offered    time.Duration // when a probe last found some of what is missing
 }
 
 // An orphan remembers the loss of a parent until there is a new one.
