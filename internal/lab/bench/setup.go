@@ -231,7 +231,7 @@ func (r *run) startInstances(ctx context.Context) error {
 // be: quota rights have stopped moving, no image is on its way, and the nodes
 // have touched their reserves of memory.
 func (r *run) awaitRights(ctx context.Context) error {
-	r.console.step("letting quota rights settle")
+	r.console.step("letting quota rights settle and nodes touch their spare memory, which can take a minute")
 	var last map[[2]string]int32
 	began, changed, patience := time.Now(), time.Now(), rightsPatience
 	for poll.Sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
