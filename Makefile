@@ -7,7 +7,7 @@ SCENARIO ?= scenarios/onsale-16.yaml
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 TEST_FLAGS ?=
 
-.PHONY: build test lint demo bench generate clean
+.PHONY: build test test-quick lint demo bench generate clean
 
 build:
 	go build -o bin/forktree ./cmd/forktree
@@ -15,6 +15,10 @@ build:
 test: lint
 	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 20m $(TEST_FLAGS) ./...
 	cd rivals/knative && go test ./...
+
+# Leaves out the packages that run many clusters, which take most of the time.
+test-quick: lint
+	go test -p $(TEST_PACKAGES_AT_ONCE) $(TEST_FLAGS) $$(go list ./... | grep -Ev '/test/(e2e|faults|netns|ops|process)$$|/lab/(bench|fleet)$$')
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \
