@@ -13,8 +13,8 @@ import (
 )
 
 // replyMargin is how long, beyond the function's own limits, a node waits for a
-// peer that is alive.
-const replyMargin = time.Second
+// peer that is alive. The promise allows a second, in which the error must leave too.
+const replyMargin = 750 * time.Millisecond
 
 // tableAge is how long a draining node holds back a refusal. The sender's table
 // may list no other node, and it would use up its tries before the next came.
