@@ -50,6 +50,7 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 - `TestImageEntersASiteOnce`, which allows 1.25 images, has little margin on starved cores: a first stall of over 200 ms
   cannot be told from a freeze in time. It gave up to 2.9 at first, and up to 1.24 in its last ten runs
   ([stalls.md](stalls.md)). Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
+  It has since failed with 1.56, and `TestBuyersWaitForASlowFirstInstance` has failed too ([two-cores.md](two-cores.md)).
 - The overload test demands 90% of capacity for ten seconds, so a machine that stalls for over a second fails it.
 - With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
