@@ -136,3 +136,14 @@ The soak has found no bug so far. These runs came before the later fixes.
   The quota is 8 and a request takes 200 ms, so
   this tests admission, not a node that is out of processor time.
 - By the kernel's count, 1.003 and 1.004 images entered a site for its four nodes, when the machine was not starved.
+
+## The check before 0.1
+
+An outside recorder and checker ran both runtimes on f7605e6: 966,322 requests, 96 kills of nodes with kept, empty, old and corrupt
+disks, 50 freezes, 65 partitions and 76 drains. It catches six planted faults. It found one violation: an error came 3.6 ms after the
+bound on a request's time, because the forward's timer was set at the bound itself. Our own test allows 3 s of slack, and could not
+see that. The timer now fires 250 ms sooner.
+
+With nodes built for the race detector, the end-to-end, operating and 29 fault tests showed no race. At a load average of 85, one
+rolling restart with a quota of one refused 76 of 885 requests, while the node that was to take over stalled for 3 s. Under the
+detector and a like load, the overload test once served 76% of capacity where it needs 90%. Neither is fixed.
