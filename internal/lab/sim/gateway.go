@@ -9,7 +9,7 @@ import (
 
 // These, and the behaviour in this file, mirror package gateway.
 const (
-	replyMargin = time.Second
+	replyMargin = 750 * time.Millisecond
 	quietSpell  = 500 * time.Millisecond
 	neverFree   = pool.Never
 )
