@@ -147,3 +147,6 @@ see that. The timer now fires 250 ms sooner.
 With nodes built for the race detector, the end-to-end, operating and 29 fault tests showed no race. At a load average of 85, one
 rolling restart with a quota of one refused 76 of 885 requests, while the node that was to take over stalled for 3 s. Under the
 detector and a like load, the overload test once served 76% of capacity where it needs 90%. Neither is fixed.
+
+The check was repeated on d3856bf, with that fix: 639,130 requests and 222 faults in both runtimes, and no violation. The timer
+did not fire for any request that it judged, so it shows that nothing broke, and not that the fix works.
