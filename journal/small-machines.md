@@ -38,7 +38,9 @@ only measurement at hand is from the deploy, made on another path and without lo
 
 **Streams within a site have a short window.** Beside eight streams a round trip took 29 ms in place of 0.85, and a forwarded
 request crosses such a queue twice. Answers that came late had used an instance for nothing. Too small a window starves the
-copy whenever a receiver waits for a core. The limit is 10 Gbit/s over 3 ms, so it costs nothing in a real site.
+copy whenever a receiver waits for a core. The limit is 10 Gbit/s over 3 ms, so it should cost nothing in a real site. These machines had
+`net.core.rmem_max` at 4 MiB. Where it is 208 KiB, as on many kernels, the window is smaller than we ask for, so
+`deploy/sysctl.conf` raises it; that case was not measured.
 
 **Lazy clones are given up when their faults turn slow.** Three of six runs had a request with no answer after 2 s, which was all
 the patience that these runs gave. Each had been sent 0.3 to 0.5 s after its node began a lazy fork. The node had timed its first
