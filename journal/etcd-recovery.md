@@ -37,8 +37,7 @@ unix sockets, which are tunnelled through the peer port.
 - There are one or three voters, and one process for each name. Larger fleets can use an external etcd, for which
   none of this applies.
 - At most one disk is bad at a time, where a disk stays bad until its voter has recovered. Two that are empty or
-  corrupt are noticed, and the voters wait. A disk also counts as bad from when its voter is sent a whole database
-  until its next checkpoint, about half a second. An old disk together with another bad one may go unnoticed by the voters.
+  corrupt are noticed, and the voters wait. An old disk together with another bad one may go unnoticed by the voters.
   A running node that has seen more than the store now holds then stops.
 - **A restarting voter needs both others**, and without a quorum its node does not serve. With one voter dead, restarting a
   second stops etcd until the first is back. Plain etcd would carry on; we chose safety. Running nodes keep serving.
@@ -99,9 +98,15 @@ intact, so it does not test a real loss of power.
 - **A confirmed write could be lost**, which reading the code found and the history test never did. Say a leader is cut
   off with unconfirmed entries, and is later sent a whole database that ends among them. Its log file then has no gap,
   and we replayed it as sound: the dead entries, and the new leader's after them. If all voters then restarted and this
-  log was chosen, it undid what had been confirmed. The replay now heeds etcd's note of each database, and a voter that
-  gets one takes a checkpoint at once. `TestDeposedLeadersEntriesDoNotComeBack` lost a publish in 10 of 10 runs before,
+  log was chosen, it undid what had been confirmed. The replay now heeds etcd's note of each database.
+  `TestDeposedLeadersEntriesDoNotComeBack` lost a publish in 10 of 10 runs before,
   and in none of 10 after.
+- After that fix a disk counted as bad from a leader's database until the next checkpoint, half a second later. We wrote
+  that down as a price. It was a defect: with one more disk lost in that time, no voter would start without an operator, and
+  `TestVoterFarBehindCatchesUp` once fell into it. A quicker checkpoint would only shorten the time. Reading etcd's own copy
+  would trust a file with no checksum. Making the voter recover instead would need both others, just when one may be dead. So
+  the voter now takes raft's traffic itself, and seals the database to disk before raft hears of it.
+  `TestVoterKilledAsItCatchesUpHasASoundDisk` was stuck in 6 of 6 runs before, and in none of 30 after.
 - The history test itself was wrong: it let one node give to another that had not joined yet. It failed 2 of 10 long
   runs, both with seed 5, and only one could say where. With that start put back and no fault at all, seed 5 fails 10 of
   10 times, and nine other seeds 3 of 90, each time on a gift to a node that is not yet a member. That accounts for both.

@@ -290,3 +290,43 @@ func TestVoterFarBehindCatchesUp(t *testing.T) {
 		t.Fatalf("generation %d, want %d", got, want)
 	}
 }
+
+// As above, but all are killed the moment that the leader's database has
+// replaced the voter's own, which is before its next checkpoint.
+func TestVoterKilledAsItCatchesUpHasASoundDisk(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).start()
+	leader := c.leader()
+	behind := c.votersBut(leader)[0]
+	own := behind.database()
+	heal := c.cut(behind.config.Name, false)
+	writer := c.join("writer", leader.config.Addr)
+	var writers sync.WaitGroup
+	for range 110 { // more entries in all than etcd keeps
+		writers.Go(func() {
+			for range 100 {
+				if _, err := writer.commit(patient(t), nil, []clientv3.Op{put("filler", true)}, nil); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
+	want := writer.publish(t, 1).Generation
+	heal()
+	eventually(t, "a leader's database", func() bool { return !os.SameFile(own, behind.database()) })
+	c.killAll()
+	leader.restoreDisk(nil)
+	if got := c.start().join("reader").generation(t); got != want {
+		t.Fatalf("generation %d, want %d", got, want)
+	}
+}
+
+func (p *process) database() os.FileInfo {
+	paths, err := filepath.Glob(filepath.Join(p.config.Dir, "etcd/data-*/member/snap/db"))
+	must(p.t, err)
+	info, err := os.Stat(paths[0])
+	must(p.t, err)
+	return info
+}

@@ -13,9 +13,10 @@ import (
 
 // A voter's folder holds:
 //
-//	sockets/             the child's working directory
-//	data-<n>/checkpoint  a sealed state, without entries
-//	data-<n>/member/     etcd's own files
+//	sockets/                   the child's working directory
+//	data-<n>/checkpoint        a sealed state, without entries
+//	data-<n>/received-<index>  the same, of a leader's database (received.go)
+//	data-<n>/member/           etcd's own files
 //
 // The highest n counts, so one rename replaces everything. etcd's database has
 // no checksums and is not trusted after the node stops. The checkpoint and
@@ -25,6 +26,7 @@ const (
 	dataPrefix     = "data-"
 	incomingDir    = "incoming"
 	checkpointFile = "checkpoint"
+	receivedPrefix = "received-"
 )
 
 type folder struct {
@@ -114,11 +116,7 @@ func (f *folder) read() *state {
 }
 
 func readData(data string) *state {
-	sealed, err := os.ReadFile(filepath.Join(data, checkpointFile))
-	if err != nil {
-		return &state{Damage: err.Error()}
-	}
-	s, err := unseal(sealed)
+	s, err := readSealed(filepath.Join(data, checkpointFile))
 	if err != nil {
 		return &state{Damage: "checkpoint: " + err.Error()}
 	}
@@ -126,6 +124,14 @@ func readData(data string) *state {
 		s.Damage = "log: " + err.Error()
 	}
 	return s
+}
+
+func readSealed(path string) (*state, error) {
+	sealed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return unseal(sealed)
 }
 
 // install makes s the disk's state, for the given member, all or nothing.

@@ -42,10 +42,10 @@ func readLog(data string, s *state) (err error) {
 		defer file.Close()
 		segments = append(segments, fileutil.NewFileReader(file))
 	}
-	return replay(wal.NewDecoder(segments...), s)
+	return replay(wal.NewDecoder(segments...), data, s)
 }
 
-func replay(decoder wal.Decoder, s *state) error {
+func replay(decoder wal.Decoder, data string, s *state) error {
 	var hard *raftpb.HardState
 	var written span
 	for {
@@ -76,7 +76,12 @@ func replay(decoder wal.Decoder, s *state) error {
 			// A leader's database has replaced the whole log, which may reach
 			// as far and yet hold other entries. What follows does not continue it.
 			if mark.GetIndex() > s.DBIndex {
-				return errLogGap
+				received, err := readSealed(receivedPath(data, mark.GetIndex()))
+				if err != nil || received.DBIndex < mark.GetIndex() {
+					return errors.Join(errLogGap, err)
+				}
+				received.Term = max(received.Term, s.Term)
+				*s = *received
 			}
 			s.Entries, written = nil, span{first: mark.GetIndex(), terms: []uint64{mark.GetTerm()}}
 		case wal.EntryType: // an entry replaces any from its index on

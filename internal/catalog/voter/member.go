@@ -50,7 +50,7 @@ func init() {
 type member struct {
 	childConfig
 	server    *etcdserver.EtcdServer
-	captureMu sync.Mutex // captures share a scratch file
+	scratchMu sync.Mutex // held to use stateOf's scratch file
 }
 
 // runMember returns only on failure.
@@ -67,7 +67,8 @@ func runMember(argument string) error {
 	}
 	m.server = etcd.Server
 	go m.yieldWhenAsked()
-	failed := make(chan error, 4)
+	failed := make(chan error, 5)
+	go func() { failed <- m.serveRaft() }()
 	go func() { failed <- m.serveClients() }()
 	go func() { failed <- m.serveCommitted() }()
 	go func() { failed <- m.keepCheckpoint() }()
@@ -85,7 +86,7 @@ func etcdConfig(c childConfig) *embed.Config {
 	config := embed.NewConfig()
 	self := url.URL{Scheme: "unix", Host: raftSocket(c.ID)}
 	config.Name, config.Dir = fmt.Sprint("voter", c.ID), c.Data
-	config.ListenPeerUrls, config.AdvertisePeerUrls = []url.URL{self}, []url.URL{self}
+	config.ListenPeerUrls, config.AdvertisePeerUrls = nil, []url.URL{self}
 	config.ListenClientUrls, config.AdvertiseClientUrls = nil, nil
 	// Without its files etcd must fail, and never found a cluster of its own.
 	config.ClusterState, config.InitialCluster = embed.ClusterStateFlagExisting, config.Name+"="+self.String()
@@ -158,32 +159,28 @@ func (m *member) committed() (*state, error) {
 }
 
 func (m *member) capture() (*state, error) {
-	m.captureMu.Lock()
-	defer m.captureMu.Unlock()
+	m.scratchMu.Lock()
+	defer m.scratchMu.Unlock()
 	return capture(m.server.Backend(), m.Data, m.Cluster, m.Voters)
 }
 
 func (m *member) keepCheckpoint() error {
 	var last uint64
-	lastDB := m.server.Backend()
-	if readData(m.Data).Damage != "" { // the run before ended with a checkpoint due
-		lastDB = nil
-	}
 	for range time.Tick(500 * time.Millisecond) {
-		// When the leader sends a whole database, the log no longer leads to it,
-		// and the disk counts as damaged until there is a new checkpoint.
-		db := m.server.Backend()
-		if db == lastDB && m.server.CommittedIndex() < last+checkpointEntries {
+		if m.server.CommittedIndex() < last+checkpointEntries {
 			continue
 		}
 		s, err := m.capture()
 		if err == nil {
 			err = writeCheckpoint(m.Data, s)
 		}
+		if err == nil {
+			err = dropReceived(m.Data, s.DBIndex)
+		}
 		if err != nil {
 			return fmt.Errorf("write a checkpoint: %w", err)
 		}
-		last, lastDB = s.DBIndex, db
+		last = s.DBIndex
 	}
 	return nil
 }

@@ -112,6 +112,7 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 		term         uint64 // of the database's last entry
 		appended     bool   // an entry 4 follows
 		checkpointed bool   // at entry 3
+		received     bool   // a sealed copy of it is there
 		wantLast     uint64
 		wantDamage   bool
 	}{
@@ -119,6 +120,9 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 		"its own, with a checkpoint": {term: 2, checkpointed: true, wantLast: 5},
 		"a leader's":                 {term: 3, appended: true, wantLast: 5, wantDamage: true},
 		"a leader's, checkpointed":   {term: 3, checkpointed: true, wantLast: 3},
+		"a leader's, kept":           {term: 3, received: true, wantLast: 3},
+		"kept and continued":         {term: 3, received: true, appended: true, wantLast: 4},
+		"kept, but raft needed none": {term: 2, received: true, wantLast: 5},
 		"and continued":              {term: 3, checkpointed: true, appended: true, wantLast: 4},
 	} {
 		f := installed(t, logOf(2, 2, 2, 2))
@@ -136,6 +140,10 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 		must(t, log.Close())
 		if test.checkpointed {
 			must(t, writeCheckpoint(f.current(), with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 3, test.term })))
+		}
+		if test.received {
+			copied := with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 3, test.term })
+			must(t, writeSynced(receivedPath(f.current(), 3), copied.seal()))
 		}
 		if got := f.read(); got.lastIndex() != test.wantLast || (got.Damage != "") != test.wantDamage {
 			t.Errorf("%s: read %+v", name, got)

@@ -79,10 +79,14 @@ func capture(db backend.Backend, dir string, cluster uint64, voters int) (*state
 	if err := errors.Join(err, snapshot.Close()); err != nil {
 		return nil, err
 	}
-	// Only the copy itself can say which entry it ends with.
+	return stateOf(content.Bytes(), dir, cluster, voters)
+}
+
+// stateOf asks a database which entry it ends with. It uses dir for scratch.
+func stateOf(db []byte, dir string, cluster uint64, voters int) (*state, error) {
 	path := filepath.Join(dir, "capture.db")
 	defer os.Remove(path)
-	if err := os.WriteFile(path, content.Bytes(), 0o600); err != nil {
+	if err := os.WriteFile(path, db, 0o600); err != nil {
 		return nil, err
 	}
 	copied, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true})
@@ -90,7 +94,7 @@ func capture(db backend.Backend, dir string, cluster uint64, voters int) (*state
 		return nil, err
 	}
 	defer copied.Close()
-	s := &state{Cluster: cluster, Voters: voters, DB: content.Bytes()}
+	s := &state{Cluster: cluster, Voters: voters, DB: db}
 	return s, copied.View(func(tx *bbolt.Tx) error {
 		meta := tx.Bucket(schema.Meta.Name())
 		s.DBIndex = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
