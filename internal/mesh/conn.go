@@ -18,8 +18,6 @@ const (
 	// since a call into an old partition would be lost.
 	pingAfter, staleAfter = time.Second, 2 * time.Second
 
-	// maxBacklog bounds what is waiting to be written, but for one last frame.
-	maxBacklog = 8 << 20
 	// keptBuffer is the largest write buffer that is used again.
 	keptBuffer = 256 << 10
 )
@@ -33,22 +31,50 @@ type conn struct {
 	heard     atomic.Bool // since the watchdog's last look
 	heardAt   atomic.Int64
 	suspect   atomic.Bool
+	swamped   atomic.Bool   // the outbox, for those who do not hold mu
 	roundTrip atomic.Int64  // the least that a ping has taken
 	silence   time.Duration // the watchdog's own
 
 	mu       sync.Mutex
 	closed   bool
-	backlog  []byte
-	spare    []byte
-	flushing bool
-	pinged   bool // and not yet answered
+	outbox   outbox
+	flushing bool   // one goroutine has the right to write
+	batch    []byte // that goroutine's own
+	pinged   bool   // and not yet answered
 	lastID   uint64
-	sentID   uint64 // calls up to this one have been written
-	calls    map[uint64]chan []byte
+	calls    map[uint64]*call
+}
+
+// A call is one that this node has made. Whoever takes it out of conn.calls ends it.
+type call struct {
+	message
+	writing atomic.Bool // the caller itself is in a write
+
+	ended sync.WaitGroup
+	reply []byte
+	err   error
+}
+
+func (c *call) end(reply []byte, err error) {
+	c.reply, c.err = reply, err
+	c.ended.Done()
+}
+
+// fail ends a call that has had no answer, with conn.mu held.
+func (c *call) fail() {
+	if c.withdraw(); c.begun {
+		c.end(nil, ErrNoReply)
+	} else {
+		c.end(nil, ErrNotSent)
+	}
 }
 
 func newConn(m *Mesh, raw net.Conn, node string) *conn {
-	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]chan []byte{}}
+	// Lanes are of no use if the kernel has megabytes lined up beyond them.
+	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
+		socket.KeepLittleUnsent()
+	}
+	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]*call{}}
 }
 
 func (c *conn) age() time.Duration { return time.Since(c.born) }
@@ -64,9 +90,10 @@ func (c *conn) Read(p []byte) (int, error) {
 
 func (c *conn) read() {
 	c.ping()
-	r := bufio.NewReaderSize(c, 8<<10)
+	r := frameReader{in: bufio.NewReaderSize(c, 8<<10)}
+	var spokeAt time.Duration
 	for {
-		f, err := readFrame(r)
+		f, err := r.next()
 		if err != nil {
 			return
 		}
@@ -76,8 +103,14 @@ func (c *conn) read() {
 		case kindCall:
 			go c.serve(f)
 		case kindReply:
-			if replies := c.take(f.id); replies != nil {
-				replies <- f.payload
+			c.answered(f.id, f.payload, nil)
+		case kindBusy:
+			c.answered(f.id, nil, ErrNotSent)
+		case kindPiece:
+			// The sender's pings may be seconds behind in the network's queues.
+			if now := c.age(); now-spokeAt > watchTick {
+				spokeAt = now
+				c.sendLater(kindAlive, 0, nil)
 			}
 		case kindPing:
 			c.sendLater(kindPong, f.id, nil)
@@ -93,14 +126,16 @@ func (c *conn) read() {
 }
 
 func (c *conn) serve(call frame) {
-	reply := c.mesh.config.Serve(c.node, call.payload)
+	if c.swamped.Load() {
+		c.sendLater(kindBusy, call.id, nil)
+		return
+	}
+	reply := newMessage(kindReply, call.id, c.mesh.config.Serve(c.node, call.payload))
 	c.mu.Lock()
-	queued, flush := c.queue(kindReply, call.id, reply)
+	_, flush := c.queue(reply)
 	c.mu.Unlock()
 	if flush {
-		c.flush()
-	} else if !queued {
-		c.close() // the caller must hear something
+		c.flushAll()
 	}
 }
 
@@ -130,59 +165,74 @@ func (c *conn) ping() {
 }
 
 func (c *conn) call(timeout time.Duration, parts [][]byte) ([]byte, error) {
-	replies := make(chan []byte, 1)
+	call := &call{message: message{kind: kindCall, parts: parts}}
+	call.ended.Add(1)
 	c.mu.Lock()
 	c.lastID++
-	id := c.lastID
-	queued, flush := c.queue(kindCall, id, parts...)
+	call.id = c.lastID
+	queued, flush := c.queue(&call.message)
 	if queued {
-		c.calls[id] = replies
+		c.calls[call.id] = call
 	}
 	c.mu.Unlock()
 	if !queued {
 		return nil, ErrNotSent
 	}
 	c.mesh.wakeWatchdog()
-	timer := time.AfterFunc(timeout, func() { c.giveUp(id) })
+	// A short call saves a goroutine's wake-up by making its own write.
+	writes := flush && call.size <= turnBytes
+	call.writing.Store(writes)
+	timer := time.AfterFunc(timeout, func() { c.giveUp(call) })
 	defer timer.Stop()
+	if writes {
+		flush = c.flush()
+		call.writing.Store(false)
+	}
 	if flush {
-		c.flush() // if this blocks, the watchdog or the timer ends it
+		go c.flushAll()
 	}
-	if reply, ok := <-replies; ok {
-		return reply, nil
-	}
-	return nil, ErrNoReply
+	call.ended.Wait()
+	return call.reply, call.err
 }
 
-// giveUp ends a call whose time is over. If it has not even been written, the
-// link crawls while the peer is still heard, which the watchdog lets by. Only
-// hanging up frees a caller from its write, and drops a backlog that is as late.
-func (c *conn) giveUp(id uint64) {
-	c.mu.Lock()
-	unwritten := id > c.sentID
-	c.mu.Unlock()
-	if unwritten {
+// giveUp ends a call whose time is over, and no other. But if in all that time
+// the caller's one small write has not gone, the link is of no use though the
+// peer is still heard, and only hanging up frees the caller.
+func (c *conn) giveUp(call *call) {
+	if call.writing.Load() {
 		c.close()
-	} else if replies := c.take(id); replies != nil {
-		close(replies)
+		return
 	}
-}
-
-func (c *conn) take(id uint64) chan []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	replies := c.calls[id]
-	delete(c.calls, id)
-	return replies
+	if c.calls[call.id] != nil {
+		delete(c.calls, call.id)
+		call.fail()
+	}
 }
 
-// queue adds a frame to the backlog, with mu held. The caller must see to a
+func (c *conn) answered(id uint64, reply []byte, err error) {
+	c.mu.Lock()
+	call := c.calls[id]
+	if call != nil {
+		delete(c.calls, id)
+		call.withdraw()
+	}
+	c.mu.Unlock()
+	if call != nil {
+		call.end(reply, err)
+	}
+}
+
+// queue adds a message to the outbox, with mu held. The caller must see to a
 // flush if told to.
-func (c *conn) queue(k kind, id uint64, parts ...[]byte) (queued, flush bool) {
-	if c.closed || len(c.backlog) > maxBacklog {
+func (c *conn) queue(m *message) (queued, flush bool) {
+	if c.closed || !c.outbox.add(m) {
 		return false, false
 	}
-	c.backlog = appendFrame(c.backlog, k, id, parts...)
+	if c.outbox.swamped() {
+		c.swamped.Store(true)
+	}
 	flush = !c.flushing
 	c.flushing = true
 	return true, flush
@@ -190,35 +240,42 @@ func (c *conn) queue(k kind, id uint64, parts ...[]byte) (queued, flush bool) {
 
 // sendLater is for callers that must not block.
 func (c *conn) sendLater(k kind, id uint64, payload []byte) {
+	m := newMessage(k, id, payload)
 	c.mu.Lock()
-	_, flush := c.queue(k, id, payload)
+	queued, flush := c.queue(m)
 	c.mu.Unlock()
 	if flush {
-		go c.flush()
+		go c.flushAll()
+	} else if !queued && k != kindNote {
+		c.close() // the peer asks and asks, and reads no answer
 	}
 }
 
-// flush writes the backlog once. What has gathered meanwhile is left to a new
-// goroutine, since the caller has a request of its own to finish.
-func (c *conn) flush() {
+// flush makes one write. If there is more, the caller must see to another.
+func (c *conn) flush() (more bool) {
 	c.mu.Lock()
-	batch, lastID := c.backlog, c.lastID
-	c.backlog, c.spare = c.spare[:0], nil
+	batch := c.outbox.take(c.batch[:0])
+	if c.swamped.Load() {
+		c.swamped.Store(c.outbox.swamped())
+	}
 	c.mu.Unlock()
 
 	if _, err := c.raw.Write(batch); err != nil {
 		c.close()
-		return
+		return false
 	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.sentID = lastID
 	if cap(batch) <= keptBuffer {
-		c.spare = batch
+		c.batch = batch
 	}
-	if c.flushing = len(c.backlog) > 0; c.flushing {
-		go c.flush()
+	c.flushing = !c.outbox.empty()
+	return c.flushing
+}
+
+func (c *conn) flushAll() {
+	for c.flush() {
 	}
 }
 
@@ -246,9 +303,9 @@ func (c *conn) check() bool {
 func (c *conn) close() {
 	c.suspect.Store(true)
 	c.mu.Lock()
-	c.closed = true
-	for id, replies := range c.calls {
-		close(replies)
+	c.closed, c.outbox = true, outbox{}
+	for id, call := range c.calls {
+		call.fail()
 		delete(c.calls, id)
 	}
 	c.mu.Unlock()

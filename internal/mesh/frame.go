@@ -22,6 +22,14 @@ const (
 	kindReply
 	kindPing
 	kindPong
+	kindBusy  // answers a call that was not served, and will not be
+	kindAlive // says only that pieces are arriving
+
+	// A long frame is sent in pieces, so that others can pass in between. One is
+	// under way at a time.
+	kindLong    // its payload is the long frame's header
+	kindPiece   // the next part of the long frame's payload
+	kindAbandon // the rest will not come
 )
 
 type frame struct {
@@ -30,31 +38,73 @@ type frame struct {
 	payload []byte
 }
 
-func appendFrame(dst []byte, k kind, id uint64, parts ...[]byte) []byte {
-	size := 0
+func sizeOf(parts [][]byte) (size int) {
 	for _, part := range parts {
 		size += len(part)
 	}
+	return size
+}
+
+func appendHeader(dst []byte, k kind, id uint64, size int) []byte {
 	dst = binary.LittleEndian.AppendUint32(dst, uint32(size))
-	dst = binary.LittleEndian.AppendUint64(append(dst, byte(k)), id)
+	return binary.LittleEndian.AppendUint64(append(dst, byte(k)), id)
+}
+
+func appendFrame(dst []byte, k kind, id uint64, parts ...[]byte) []byte {
+	dst = appendHeader(dst, k, id, sizeOf(parts))
 	for _, part := range parts {
 		dst = append(dst, part...)
 	}
 	return dst
 }
 
-func readFrame(r *bufio.Reader) (frame, error) {
+func readHeader(r *bufio.Reader) (f frame, size int, err error) {
 	header, err := r.Peek(headerSize)
 	if err != nil {
-		return frame{}, err
+		return frame{}, 0, err
 	}
-	size := binary.LittleEndian.Uint32(header)
-	f := frame{kind: kind(header[4]), id: binary.LittleEndian.Uint64(header[5:])}
-	if size > MaxPayload || f.kind > kindPong {
-		return frame{}, fmt.Errorf("bad frame of kind %d and %d bytes", f.kind, size)
+	size = int(binary.LittleEndian.Uint32(header))
+	f = frame{kind: kind(header[4]), id: binary.LittleEndian.Uint64(header[5:])}
+	if size > MaxPayload || f.kind > kindAbandon {
+		return frame{}, 0, badFrame(f, size)
 	}
 	r.Discard(headerSize)
-	f.payload = make([]byte, size)
-	_, err = io.ReadFull(r, f.payload)
+	return f, size, nil
+}
+
+func badFrame(f frame, size int) error {
+	return fmt.Errorf("bad frame of kind %d and %d bytes", f.kind, size)
+}
+
+// A frameReader reads frames, and puts long ones together.
+type frameReader struct {
+	in   *bufio.Reader
+	long frame // so far; its payload's capacity is the whole
+}
+
+// next returns a long frame in place of its last piece. The other pieces, and
+// what begins or abandons it, come without their payload.
+func (r *frameReader) next() (frame, error) {
+	f, size, err := readHeader(r.in)
+	switch {
+	case err != nil:
+	case f.kind < kindLong:
+		f.payload = make([]byte, size)
+		_, err = io.ReadFull(r.in, f.payload)
+	case f.kind == kindLong && size == headerSize:
+		r.long, size, err = readHeader(r.in)
+		r.long.payload = make([]byte, 0, size)
+	case f.kind == kindAbandon && size == 0:
+		r.long = frame{}
+	case f.kind == kindPiece && size > 0 && size <= cap(r.long.payload)-len(r.long.payload):
+		got := len(r.long.payload)
+		r.long.payload = r.long.payload[:got+size]
+		_, err = io.ReadFull(r.in, r.long.payload[got:])
+		if got+size == cap(r.long.payload) {
+			f, r.long = r.long, frame{}
+		}
+	default:
+		err = badFrame(f, size)
+	}
 	return f, err
 }

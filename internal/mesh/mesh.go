@@ -3,7 +3,8 @@
 // in a reply or in an error that says whether the peer may have seen them.
 //
 // Nothing here waits for a connection. A peer that goes quiet is first reported
-// unusable, and later hung up on.
+// unusable, and later hung up on. A connection that is full turns calls away,
+// and finishes those that it has.
 package mesh
 
 import (
@@ -25,9 +26,10 @@ const (
 	maxWaitingNotes = 4
 )
 
-// A call that fails does so with one of these.
+// A call that fails does so with one of these. After ErrNotSent it is certain that
+// the peer has not served it, and will not.
 var (
-	ErrNotSent = errors.New("the node is not connected")
+	ErrNotSent = errors.New("the node is not connected, or the connection is full")
 	ErrNoReply = errors.New("the node stopped answering")
 )
 
@@ -36,7 +38,7 @@ type Config struct {
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 	// Note must not block, and must not keep payload.
 	Note func(from string, payload []byte)
-	// Serve answers a call, on a goroutine of its own.
+	// Serve answers a call, on a goroutine of its own. The mesh keeps the reply.
 	Serve func(from string, payload []byte) []byte
 }
 
@@ -92,7 +94,7 @@ func (m *Mesh) Connect(node string) {
 	m.dial(node, nil)
 }
 
-// Send passes a note on, or drops it. It never blocks.
+// Send passes a note on, or drops it. It never blocks, and keeps payload.
 func (m *Mesh) Send(node string, payload []byte) {
 	if c := m.conn(node); c != nil {
 		c.note(payload)

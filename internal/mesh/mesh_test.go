@@ -14,7 +14,7 @@ import (
 )
 
 // connect returns a mesh that is connected, over TCP, to whatever accept does.
-func connect(t *testing.T, accept func(net.Conn)) *Mesh {
+func connect(t testing.TB, accept func(net.Conn)) *Mesh {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -93,7 +93,7 @@ func TestCallEndsThoughItsWriteCrawls(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
-	for c := m.conn("peer"); c.busy(); { // so that the call makes its own write
+	for c := m.conn("peer"); c.busy(); { // so that the call is the first to be written
 		time.Sleep(time.Millisecond)
 	}
 	ended := make(chan error, 1)
@@ -111,6 +111,24 @@ func TestCallEndsThoughItsWriteCrawls(t *testing.T) {
 	}
 }
 
+// A short call makes its own write, and net.Pipe has no buffer to take it.
+func TestCallEndsThoughItsOwnWriteIsStuck(t *testing.T) {
+	here, there := net.Pipe()
+	m := New(Config{})
+	defer m.Close()
+	go m.Accept(here, "peer")
+	io.ReadFull(there, make([]byte, headerSize)) // the first ping
+	go func() {
+		for err := error(nil); err == nil; time.Sleep(10 * time.Millisecond) {
+			_, err = there.Write(appendFrame(nil, kindPong, 0))
+		}
+	}()
+	await(func() bool { return !m.conn("peer").busy() })
+	if _, err := m.Call("peer", time.Second, []byte("call")); !errors.Is(err, ErrNoReply) {
+		t.Errorf("got %v", err)
+	}
+}
+
 // busy is true until the first ping has been answered, and during a write.
 func (c *conn) busy() bool {
 	c.mu.Lock()
@@ -120,9 +138,14 @@ func (c *conn) busy() bool {
 
 func FuzzFrame(f *testing.F) {
 	f.Add(appendFrame(nil, kindCall, 7, []byte("payload")))
+	f.Add(appendFrame(appendFrame(nil, kindLong, 0, appendHeader(nil, kindCall, 7, 5)), kindPiece, 0, []byte("piece")))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if got, err := readFrame(bufio.NewReader(bytes.NewReader(b))); err == nil && !bytes.HasPrefix(b, appendFrame(nil, got.kind, got.id, got.payload)) {
+		r := frameReader{in: bufio.NewReader(bytes.NewReader(b))}
+		if got, err := r.next(); err == nil && got.kind < kindLong && !bytes.HasPrefix(b, appendFrame(nil, got.kind, got.id, got.payload)) {
 			t.Fatalf("%x was read as %+v", b, got)
+		}
+		for err := error(nil); err == nil; { // pieces in any order must not panic
+			_, err = r.next()
 		}
 	})
 }

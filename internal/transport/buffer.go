@@ -16,6 +16,8 @@ const (
 	// maxUnsent keeps a large buffer for bytes that are in flight, so that it
 	// takes memory only on a path that needs it.
 	maxUnsent = 1 << 20
+	// littleUnsent takes 10 ms to leave at 100 Mbit/s.
+	littleUnsent = 128 << 10
 	// shortWindow lets eight stripes fill 10 Gbit/s over 3 ms.
 	shortWindow = 512 << 10
 )
@@ -44,6 +46,12 @@ func KeepQueuesShort(conn net.Conn) {
 	// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
 	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, shortWindow)
 	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, shortWindow)
+}
+
+// KeepLittleUnsent has writes wait rather than line up in the kernel, so that
+// the writer can still let an urgent message go first. It limits nothing in flight.
+func (c *Conn) KeepLittleUnsent() {
+	setOption(c.NetConn(), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, littleUnsent)
 }
 
 // setOption reports whether it set a socket option. A connection without it is
