@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/plan/route"
+)
+
+// The peer answers pings, so only the call's own timer can end the request. The
+// clock is the test's, and does not run while there is work to do.
+func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var calls atomic.Int64
+		peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+			calls.Add(1)
+			<-t.Context().Done()
+			return nil
+		}})
+		peers := mesh.New(mesh.Config{Dial: func(context.Context, string) (net.Conn, error) {
+			here, there := net.Pipe()
+			go peer.Accept(there, "entry")
+			return here, nil
+		}})
+		defer time.Sleep(time.Second) // for the watchdogs to end
+		defer peer.Close()
+		defer peers.Close()
+
+		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
+		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+		defer empty.Close()
+		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
+		synctest.Wait()
+
+		buyer, conn := net.Pipe()
+		defer buyer.Close()
+		go func() {
+			if x := newExchange(conn, &g.draining); x.readHeader() == nil {
+				g.Handle(x)
+			}
+		}()
+		began := time.Now()
+		buyer.SetDeadline(began.Add(time.Minute))
+		io.WriteString(buyer, "GET /function/checkout HTTP/1.1\r\nHost: shop\r\n\r\n")
+		caller{in: bufio.NewReader(buyer)}.expect(t, http.MethodGet, http.StatusBadGateway, `"code":"node_lost"`)
+
+		// On a real clock the answer takes time too, so to end at the bound is to miss it.
+		limits := spec.Deadline + spec.Timeout
+		if took := time.Since(began); took < limits || took >= limits+time.Second {
+			t.Errorf("the answer came after %v; the function may take %v, and the promise allows a second more", took, limits)
+		}
+		if calls.Load() != 1 || !peers.Usable("peer") {
+			t.Errorf("the peer had %d calls, and usable is %v; want one call, and a peer that stayed alive", calls.Load(), peers.Usable("peer"))
+		}
+	})
+}
