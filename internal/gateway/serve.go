@@ -12,10 +12,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 )
 
-// replyMargin is how long, beyond the function's own limits, a node waits for a
-// peer that is alive. The promise allows a second, in which the error must leave too.
-const replyMargin = 750 * time.Millisecond
-
 // tableAge is how long a draining node holds back a refusal. The sender's table
 // may list no other node, and it would use up its tries before the next came.
 const tableAge = 100 * time.Millisecond
@@ -93,7 +89,7 @@ func (f *Function) forward(to route.Choice, request []byte, due time.Time) (disp
 	f.router.Sent(to.Node)
 	f.mu.Unlock()
 
-	payload, err := f.gateway.peers.Call(to.Node, time.Until(due)+spec.Timeout+replyMargin, call.appendHeader(nil), request)
+	payload, err := f.gateway.peers.Call(to.Node, time.Until(due)+spec.Timeout+route.ReplyMargin, call.appendHeader(nil), request)
 	reply := handBack{wait: pool.Never, problem: nodeLost}
 	if errors.Is(err, mesh.ErrNotSent) {
 		reply.problem = overloaded

@@ -18,9 +18,11 @@ const (
 	maxUnsent = 1 << 20
 	// littleUnsent takes 10 ms to leave at 100 Mbit/s.
 	littleUnsent = 128 << 10
-	// shortWindow lets eight stripes fill 10 Gbit/s over 3 ms.
-	shortWindow = 512 << 10
 )
+
+// ShortWindow is the bytes in flight on a stream within a site. It lets eight stripes
+// fill 10 Gbit/s over 3 ms. The kernel grants no more than net.core.rmem_max.
+const ShortWindow = 512 << 10
 
 // widenSendBuffer lets a connection have more bytes in flight than the kernel
 // would choose, which by default is 4 MB. Setting a size turns the kernel's
@@ -44,8 +46,8 @@ func (c *Conn) KeepQueuesShort() { KeepQueuesShort(c.NetConn()) }
 // KeepQueuesShort does the same for a plain connection.
 func KeepQueuesShort(conn net.Conn) {
 	// Fixing the buffer stops the kernel's tuning, which would lift the clamp.
-	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, shortWindow)
-	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, shortWindow)
+	setOption(conn, unix.SOL_SOCKET, unix.SO_RCVBUF, ShortWindow)
+	setOption(conn, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, ShortWindow)
 }
 
 // KeepLittleUnsent has writes wait rather than line up in the kernel, so that

@@ -33,7 +33,7 @@ func TestAShortWindowOutlastsTheKernelsTuning(t *testing.T) {
 	var info *unix.TCPInfo
 	must(t, raw.Control(func(fd uintptr) { info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO) }))
 	must(t, err)
-	if info.Snd_wnd > 2*shortWindow { // the kernel doubles a buffer's size
+	if info.Snd_wnd > 2*ShortWindow { // the kernel doubles a buffer's size
 		t.Errorf("the sender may have %d bytes on their way", info.Snd_wnd)
 	}
 }

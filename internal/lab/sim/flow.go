@@ -6,14 +6,12 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/transport"
 )
 
 // flowStep is the resolution of bulk transfers. A relay forwards in one step
 // what it got in the step before, so this is also the delay of a hop.
 const flowStep = 2 * time.Millisecond
-
-// shortWindow mirrors package transport: the bytes in flight on a stream within a site.
-const shortWindow = 512 << 10
 
 // A landing says when a share of a stripe will have arrived.
 type landing struct {
@@ -113,7 +111,7 @@ func (s *stream) demand() float64 {
 	}
 	roundTrip := n.roundTrip(s.from)
 	if n.site == s.from.site && roundTrip > 0 {
-		ready = min(ready, shortWindow*float64(flowStep)/float64(roundTrip))
+		ready = min(ready, transport.ShortWindow*float64(flowStep)/float64(roundTrip))
 	}
 	if roundTrip > flowStep {
 		return min(ready, s.window.room(n.now, roundTrip, &n.Costs))

@@ -9,9 +9,8 @@ import (
 
 // These, and the behaviour in this file, mirror package gateway.
 const (
-	replyMargin = 750 * time.Millisecond
-	quietSpell  = 500 * time.Millisecond
-	neverFree   = pool.Never
+	quietSpell = 500 * time.Millisecond
+	neverFree  = pool.Never
 )
 
 // A result is how a request ended on one node. Those from instanceFailed on

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/route"
 )
 
 // These, and the behaviour in this file, mirror package mesh.
@@ -233,7 +234,7 @@ func (c *conn) watch() {
 		return
 	}
 	for _, v := range slices.Clone(c.calls) {
-		if v.call == c && n.now > v.due+functionTimeout+replyMargin {
+		if v.call == c && n.now > v.due+functionTimeout+route.ReplyMargin {
 			v.replied(nodeLost, neverFree)
 		}
 	}

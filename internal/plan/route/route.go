@@ -128,6 +128,10 @@ func (r *Router) SetTable(t *Table, connect func(node string)) {
 // MaxForwards is how many nodes a request is offered to before it is refused.
 const MaxForwards = 3
 
+// ReplyMargin is how long, beyond the function's own limits, a node waits for a
+// peer that is alive. The promise allows a second, in which the error must leave too.
+const ReplyMargin = 750 * time.Millisecond
+
 // StartBy is how much of its budget a request may spend in a queue. The rest is
 // for running it, and for the way back to the client.
 func StartBy(budget, service time.Duration) time.Duration {
