@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/sandbox"
+	"github.com/forktree/forktree/internal/transport"
 )
 
 // A Verdict says how much a finding matters.
@@ -43,7 +44,8 @@ type Finding struct {
 func Examine(ctx context.Context, data string) []Finding {
 	return []Finding{
 		processor(), instances(ctx), lazyForks(), landlock(), memory(), hugePages(),
-		disk(data), openFiles(), socketBuffers(), toolchain(ctx), processRuntime(ctx),
+		disk(data), openFiles(), socketBuffers(), siteWindow(setting("/proc/sys/net/core/rmem_max")),
+		toolchain(ctx), processRuntime(ctx),
 	}
 }
 
@@ -160,6 +162,18 @@ func socketBuffers() Finding {
 	least := min(largest("tcp_wmem"), largest("tcp_rmem"))
 	return judge("TCP buffers", least >= enough, Warning, fmt.Sprintf("up to %d MB", least>>20),
 		fmt.Sprintf("this slows images between far sites; raise the last number of net.ipv4.tcp_wmem and tcp_rmem to %d", enough))
+}
+
+// siteWindow judges the text of net.core.rmem_max. Streams within a site set their
+// own receive buffer, which the kernel silently cuts down to that.
+func siteWindow(rmemMax string) Finding {
+	limit, err := strconv.Atoi(strings.TrimSpace(rmemMax))
+	found := fmt.Sprintf("up to %d KB", limit>>10)
+	if err != nil {
+		found = "unknown" // many kernels hide it from a container
+	}
+	return judge("receive buffers", limit >= transport.ShortWindow, Warning, found,
+		fmt.Sprintf("less than %d KB may slow images within a site; raise the machine's net.core.rmem_max to %d or more", transport.ShortWindow>>10, transport.ShortWindow))
 }
 
 func toolchain(ctx context.Context) Finding {
