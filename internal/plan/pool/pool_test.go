@@ -24,3 +24,24 @@ func TestRoomIsNoCapacityWhileAForkIsOverdue(t *testing.T) {
 		t.Errorf("forks that were given up leave capacity %d, want 8", got)
 	}
 }
+
+// A lazy clone may be starting for as long as its pages take, which nothing here can foresee.
+func TestAForkOnAnImageThatIsStillArrivingIsNotTimedOrWaitedFor(t *testing.T) {
+	state := State{Starting: 1, Queued: 1, Limit: 8}
+	lazy := Sizer{Automatic: true, Missing: 0.5}
+	lazy.Want(0, state)
+	lazy.Want(time.Second, state)
+	if start, capacity := lazy.StartTime(), lazy.Capacity(state); start != 0 || capacity != 8 {
+		t.Errorf("a wait for pages counts as a start time of %v, and leaves capacity %d", start, capacity)
+	}
+
+	slow := Sizer{Automatic: true}
+	slow.Started(time.Minute, 0, true)
+	if wait := slow.Wait(state); wait >= Never {
+		t.Errorf("a slow fork on a whole image is not waited for: %v", wait)
+	}
+	slow.Missing = 0.5
+	if wait := slow.Wait(state); wait < Never {
+		t.Errorf("a slow fork on half an image promises a wait of %v", wait)
+	}
+}
