@@ -16,7 +16,7 @@ const nodeRoundTrip = time.Millisecond
 // attach gives each joiner its parents and its mode.
 func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 	request := tree.Request{
-		Stripes: s.policy.Stripes, Transfer: s.fn.transfer(),
+		Stripes: s.policy.Stripes, Transfer: s.fn.transfer(), Machines: true,
 		RoundTrip: func(string, string) time.Duration { return nodeRoundTrip },
 	}
 	if len(sources) == 0 {

@@ -53,8 +53,10 @@ type Request struct {
 	Stripes int
 	// Sources hold the image or are receiving it. With none, each stripe gets
 	// one root among the joiners, whose parent is Outside.
-	Sources   []Member
-	Joiners   []Member
+	Sources []Member
+	Joiners []Member
+	// Machines says that the members are nodes, and not whole sites.
+	Machines  bool
 	RoundTrip func(from, to string) time.Duration
 	// Transfer is the time that a whole image takes on one link.
 	Transfer time.Duration
@@ -142,7 +144,7 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
 		cost := r.delay(p, child) + 2*r.overload(p, streams)
-		if child.Cores > 0 {
+		if r.Machines {
 			// One pair of machines may carry less than either's link does.
 			cost += time.Duration(child.takes[p]) * r.Transfer / time.Duration(3*r.Stripes)
 		}

@@ -65,7 +65,7 @@ func TestAnOrphanOfOneSourceSparesTheOther(t *testing.T) {
 
 func TestSmallMachinesRelayLast(t *testing.T) {
 	sent := func(holderCores, joinerCores float64, joiners int) (byHolders, byJoiners int) {
-		r := Request{Stripes: 8, Transfer: time.Second, RoundTrip: func(string, string) time.Duration { return time.Millisecond }}
+		r := Request{Stripes: 8, Transfer: time.Second, Machines: true, RoundTrip: func(string, string) time.Duration { return time.Millisecond }}
 		for i := range 4 {
 			r.Sources = append(r.Sources, Member{Name: fmt.Sprint("holder", i), Cores: holderCores, Busy: true, Whole: true})
 		}
