@@ -49,6 +49,22 @@ func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeReques
 	return &apiv1.RemoveNodeResponse{}, nil
 }
 
+// write makes a change to the catalog, and words what went wrong with it.
+func write(ctx context.Context, change func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	switch err := change(ctx); {
+	case err == nil:
+		return nil
+	case errors.Is(err, catalog.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case ctx.Err() != nil:
+		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and try again: %w", err)
+	default:
+		return connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+}
+
 // viewWith returns a view that holds the function. It waits a little, since
 // the news of a deploy through another node may still be on its way.
 func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, error) {

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -17,22 +16,6 @@ const (
 	burnPatience = 30 * time.Second
 	ledgerPeriod = 200 * time.Millisecond
 )
-
-// write makes a change to the catalog, and words what went wrong with it.
-func write(ctx context.Context, change func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
-	switch err := change(ctx); {
-	case err == nil:
-		return nil
-	case errors.Is(err, catalog.ErrNotFound):
-		return connect.NewError(connect.CodeNotFound, err)
-	case ctx.Err() != nil:
-		return errorf(connect.CodeFailedPrecondition, "etcd did not confirm the change, which may yet be made; see `forktree status`, and run the command again")
-	default:
-		return connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-}
 
 // DeleteFunction implements AuthorService. A node burns its rights only when its
 // instances are gone, so the ledger shows when they all are.

@@ -33,7 +33,7 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 		percents[int64(number)] = int(percent)
 	}
 	var changed catalog.Function
-	err := s.change(ctx, request.Function, func(ctx context.Context) (err error) {
+	err := s.writeFunction(ctx, request.Function, func(ctx context.Context) (err error) {
 		changed, err = s.config.Catalog.SetTraffic(ctx, request.Function, percents)
 		return err
 	})
@@ -65,23 +65,12 @@ func (s *Server) Refresh(ctx context.Context, request *apiv1.RefreshRequest, str
 	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})
 }
 
-// change makes one write to a function's record.
-func (s *Server) change(ctx context.Context, function string, write func(context.Context) error) error {
+// writeFunction is write for a function's record, which may have been deployed a moment ago.
+func (s *Server) writeFunction(ctx context.Context, function string, change func(context.Context) error) error {
 	if _, err := s.viewWith(ctx, function); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
-	switch err := write(ctx); {
-	case err == nil:
-		return nil
-	case errors.Is(err, catalog.ErrNotFound):
-		return connect.NewError(connect.CodeNotFound, err)
-	case ctx.Err() != nil:
-		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and try again: %w", err)
-	default:
-		return connect.NewError(connect.CodeFailedPrecondition, err)
-	}
+	return write(ctx, change)
 }
 
 func trafficPercent(asked *int32) (*int, error) {
@@ -137,7 +126,7 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 	if w.Phase(time.Now()) == calendar.Over {
 		return nil, errorf(connect.CodeInvalidArgument, "the window is already over by the clock of %s; check its date and zone", s.config.Name)
 	}
-	err := s.change(ctx, asked.Function, func(ctx context.Context) error { return s.config.Catalog.AddWindow(ctx, asked.Function, w) })
+	err := s.writeFunction(ctx, asked.Function, func(ctx context.Context) error { return s.config.Catalog.AddWindow(ctx, asked.Function, w) })
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +135,7 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 
 // RemoveWindow implements ReleaseService.
 func (s *Server) RemoveWindow(ctx context.Context, request *apiv1.RemoveWindowRequest) (*apiv1.RemoveWindowResponse, error) {
-	err := s.change(ctx, request.Function, func(ctx context.Context) error {
+	err := s.writeFunction(ctx, request.Function, func(ctx context.Context) error {
 		return s.config.Catalog.RemoveWindow(ctx, request.Function, request.Id)
 	})
 	return &apiv1.RemoveWindowResponse{}, err
