@@ -12,8 +12,9 @@ TEST_FLAGS ?=
 build:
 	go build -o bin/forktree ./cmd/forktree
 
+# The timeout is a whole package's, and only there to end a hang. On two cores test/faults takes 15 minutes.
 test: lint
-	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 20m $(TEST_FLAGS) ./...
+	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 45m $(TEST_FLAGS) ./...
 	cd rivals/knative && go test ./...
 
 # Leaves out the packages that run many clusters, which take most of the time.
