@@ -59,6 +59,7 @@ func NewBlank(size Size) (_ *Blank, err error) {
 		b.Close()
 		return nil, err
 	}
+	_ = unix.Madvise(b.arena, unix.MADV_HUGEPAGE) // Touch makes them in a system call, which holds nobody up
 	return b, nil
 }
 
@@ -124,6 +125,7 @@ func (b *Blank) takeRegion(size int64) (*region, error) {
 func (b *Blank) takeArena(size int64) []byte {
 	arena := b.arena
 	b.arena = nil
+	growBySmallPages(arena) // the blank may not be finished
 	if keep := roundToPages(size); keep < int64(len(arena)) {
 		_ = unix.Madvise(arena[keep:], unix.MADV_DONTNEED) // at worst they go with the image
 	}

@@ -65,6 +65,14 @@ func newArena(size int64) ([]byte, error) {
 		return nil, fmt.Errorf("mapping memory for compressed chunks: %w", err)
 	}
 	arena := unsafe.Slice((*byte)(start), size)
-	_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // only saves page faults
+	growBySmallPages(arena)
 	return arena, nil
+}
+
+// growBySmallPages keeps a store into an arena from creating a huge page. That can
+// take a virtual machine tens of milliseconds, and Go does not hand on the processor
+// of a goroutine that faults. Receivers store side by side, so they would all wait
+// for the same page, and their node would run nothing else. Pages that exist stay.
+func growBySmallPages(arena []byte) {
+	_ = unix.Madvise(arena, unix.MADV_NOHUGEPAGE) // fails only where there are none
 }
