@@ -129,6 +129,7 @@ func (c *session) push() error {
 			if err := c.send(i); err != nil {
 				return err
 			}
+			giveWay()
 		}
 		if err := c.rest(chunks.More()); err != nil {
 			return err

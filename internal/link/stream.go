@@ -18,6 +18,11 @@ import (
 // goroutine is one more for a request to queue behind.
 const receiversPerFetch = 4
 
+// giveWay follows each bulk chunk, at both ends. A stream whose socket keeps up
+// never blocks, so Go would run it for 10 ms at a time, and eight in a row. Every
+// step of a request, a handshake or a beat would wait for a whole such round.
+func giveWay() { runtime.Gosched() }
+
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
 
 // A stream is the child's end of one connection, in any role.
@@ -177,6 +182,9 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 		s.chunks.Add(1)
 		if added != nil {
 			added(c.Index)
+		}
+		if s.role == source.Bulk {
+			giveWay()
 		}
 	}
 }
