@@ -151,7 +151,8 @@ func (x *Cursor) GetSeq() uint64 {
 type TailRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Filter *TailFilter            `protobuf:"bytes,1,opt,name=filter,proto3" json:"filter,omitempty"`
-	// The most to return. The node lowers it to 10,000.
+	// The most to return, up to 10,000, of which each node gets a share. With 0,
+	// only the cursors come back.
 	Last int32 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// By node.
 	Cursors       map[string]*Cursor `protobuf:"bytes,3,rep,name=cursors,proto3" json:"cursors,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`

@@ -74,6 +74,7 @@ type FleetServiceClient interface {
 	// Status asks every node how it is.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// RemoveNode forgets a node that is gone for good, and takes its rights back.
+	// It refuses a node that answers.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 }
 
@@ -256,6 +257,7 @@ type FleetServiceHandler interface {
 	// Status asks every node how it is.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
 	// RemoveNode forgets a node that is gone for good, and takes its rights back.
+	// It refuses a node that answers.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
 }
 

@@ -158,10 +158,11 @@ func (x *DeployResponse) GetPublished() *Function {
 }
 
 type Function struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Snapshot   string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	Generation int64                  `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Snapshot string                 `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The number of the newest revision.
+	Generation int64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// Nodes that have synced a full copy to disk.
 	StoredOn []string `protobuf:"bytes,4,rep,name=stored_on,json=storedOn,proto3" json:"stored_on,omitempty"`
 	Quota    int32    `protobuf:"varint,5,opt,name=quota,proto3" json:"quota,omitempty"`
@@ -312,6 +313,7 @@ func (x *Function) GetPatchBytes() int64 {
 type ScaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, so that it can ask another node about the same request.
+	// If it is empty, the node makes one up.
 	Id       string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Function string `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
 	// A total, not an increment.
@@ -799,7 +801,7 @@ func (x *Unreachable) GetError() string {
 	return ""
 }
 
-// Fields that are set all have to match.
+// Fields that are set all have to match, but an instance decides the node.
 type ExplainRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`

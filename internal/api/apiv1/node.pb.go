@@ -375,7 +375,8 @@ type FunctionState struct {
 	Answered uint64 `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
 	Refused  uint64 `protobuf:"varint,5,opt,name=refused,proto3" json:"refused,omitempty"`
 	Failed   uint64 `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
-	Spilled  uint64 `protobuf:"varint,7,opt,name=spilled,proto3" json:"spilled,omitempty"`
+	// Offers of a request to another node. One request may make several.
+	Spilled uint64 `protobuf:"varint,7,opt,name=spilled,proto3" json:"spilled,omitempty"`
 	// Given to an instance here, wherever they entered.
 	Executed uint64 `protobuf:"varint,8,opt,name=executed,proto3" json:"executed,omitempty"`
 	// Its rate is the mean concurrency of the requests that entered here.
@@ -849,7 +850,8 @@ type EventsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only events numbered above this.
 	After uint64 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
-	// If given, only these kinds, and only this function's.
+	// If given, only these kinds, and only this function's. That leaves out
+	// events about images, which name a snapshot alone; Tail includes them.
 	Kinds         []string `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
 	Function      string   `protobuf:"bytes,3,opt,name=function,proto3" json:"function,omitempty"`
 	unknownFields protoimpl.UnknownFields
