@@ -114,7 +114,7 @@ func TestFloorIsTheSlowerOfLinkAndMemory(t *testing.T) {
 		"floor_s=2.00": {Near: Path{Mbit: 8000}, TouchedFillMB: 300},
 	} {
 		var out bytes.Buffer
-		if err := WriteFloor(&out, []Probe{probe}, 500, 600); err != nil || !strings.Contains(out.String(), want) {
+		if err := FloorOf([]Probe{probe}, 500, 600).Write(&out); err != nil || !strings.Contains(out.String(), want) {
 			t.Errorf("got %s(%v), want %s", &out, err, want)
 		}
 	}
@@ -123,7 +123,7 @@ func TestFloorIsTheSlowerOfLinkAndMemory(t *testing.T) {
 func TestFloorCountsAStepThatFailedEverywhere(t *testing.T) {
 	var out bytes.Buffer
 	probe := Probe{Near: Path{Mbit: 1000}, TouchedFillMB: 600}
-	err := WriteFloor(&out, []Probe{probe, probe}, 500, 600)
+	err := FloorOf([]Probe{probe, probe}, 500, 600).Write(&out)
 	if err != nil || !regexp.MustCompile(`(?m)^round trip to the next site.* 2$`).Match(out.Bytes()) {
 		t.Errorf("both machines failed to reach the next site, but the table is:\n%s(%v)", &out, err)
 	}

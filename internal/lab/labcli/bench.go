@@ -1,7 +1,6 @@
 package labcli
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -92,20 +91,11 @@ func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
 	return summarize(cmd, result, o.Out)
 }
 
-// summarizing gives a command that ends in summarize its --json flag.
-func summarizing(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool("json", false, "print report.json, and send the summary to standard error")
-	return cmd
-}
-
 func summarize(cmd *cobra.Command, result *report.Report, out string) error {
-	w := cmd.OutOrStdout()
-	if asJSON, _ := cmd.Flags().GetBool("json"); asJSON {
-		if err := json.NewEncoder(w).Encode(result); err != nil {
-			return err
-		}
-		w = cmd.ErrOrStderr()
+	if err := printIfJSON(cmd, result); err != nil {
+		return err
 	}
+	w := forPeople(cmd)
 	fmt.Fprintf(w, "\nreport: %s\n", filepath.Join(out, "report.html"))
 	if err := result.WriteSummary(w); err != nil {
 		return err

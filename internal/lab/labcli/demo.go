@@ -43,7 +43,7 @@ func runDemo(cmd *cobra.Command, out string) error {
 	if err != nil {
 		return err
 	}
-	w, f := cmd.OutOrStdout(), s.Functions[0]
+	w, f := forPeople(cmd), s.Functions[0]
 	fmt.Fprintf(w, "An on-sale, sized for %s: %d nodes in %d sites run a checkout with a %d MB heap.\n", machine, s.Fleet.NodeCount(), len(s.Fleet.Sites), f.HeapMB)
 	fmt.Fprintf(w, "Traffic jumps from %.0f to %.0f requests a second in 3 s. A checkout is lost unless it is answered within %v.\n", f.Traffic.Rate(0), f.Traffic.PeakRate(), s.Deadline)
 
@@ -63,7 +63,7 @@ func runDemo(cmd *cobra.Command, out string) error {
 		}
 		results = append(results, result)
 	}
-	return showDemo(w, out, results)
+	return errors.Join(showDemo(w, out, results), printIfJSON(cmd, map[string]any{"reports": results}))
 }
 
 func showDemo(w io.Writer, out string, results []*report.Report) error {

@@ -23,7 +23,8 @@ collect the small file that each writes, and give those to "floor" or "merge".
 docs/fleet.md has the whole procedure.`,
 		Example: "  forktree fleet merge scenarios/onsale-16.yaml summaries/*.json.gz",
 	}
-	cmd.AddCommand(probeCommand(), floorCommand(), fleetRunCommand(), summarizing(mergeCommand()))
+	cmd.AddCommand(withJSON(probeCommand(), "the probe"), withJSON(floorCommand(), "the figures"),
+		withJSON(fleetRunCommand(), "the machine's summary"), withJSON(mergeCommand(), "the report"))
 	return cmd
 }
 
@@ -76,7 +77,7 @@ func probeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return fleet.WriteFile(where.out, probe)
+			return errors.Join(fleet.WriteFile(where.out, probe), printIfJSON(cmd, probe))
 		},
 	}
 	where.register(cmd, "probe.json.gz")
@@ -97,7 +98,8 @@ func floorCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := fleet.WriteFloor(cmd.OutOrStdout(), probes, wireMB, memoryMB); err != nil || costsPath == "" {
+			floor := fleet.FloorOf(probes, wireMB, memoryMB)
+			if err := errors.Join(floor.Write(forPeople(cmd)), printIfJSON(cmd, floor)); err != nil || costsPath == "" {
 				return err
 			}
 			costs, err := fleet.Costs(probes)
@@ -144,7 +146,7 @@ machine without --host has no node.`,
 			if err != nil {
 				return err
 			}
-			return fleet.WriteFile(where.out, summary)
+			return errors.Join(fleet.WriteFile(where.out, summary), printIfJSON(cmd, summary))
 		},
 	}
 	where.register(cmd, "summary.json.gz")

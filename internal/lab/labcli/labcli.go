@@ -16,7 +16,10 @@ import (
 func Commands() []*cobra.Command {
 	lab := &cobra.Command{Use: "lab", Short: "Processes that a bench run starts", Hidden: true}
 	lab.AddCommand(nodeCommand(), loadCommand(), costsCommand())
-	return []*cobra.Command{summarizing(benchCommand()), soakCommand(), summarizing(simCommand()), fleetCommand(), demoCommand(), lab}
+	return []*cobra.Command{
+		withJSON(benchCommand(), "the report"), withJSON(soakCommand(), "the verdict"), withJSON(simCommand(), "the report"),
+		fleetCommand(), withJSON(demoCommand(), "both reports"), lab,
+	}
 }
 
 func nodeCommand() *cobra.Command {

@@ -62,8 +62,11 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 		return err
 	}
 	result := soak.Judge(report)
-	fmt.Fprintf(cmd.OutOrStdout(), "\nreport: %s\n", filepath.Join(o.Out, "report.html"))
-	result.Write(cmd.OutOrStdout())
+	if err := printIfJSON(cmd, result); err != nil {
+		return err
+	}
+	fmt.Fprintf(forPeople(cmd), "\nreport: %s\n", filepath.Join(o.Out, "report.html"))
+	result.Write(forPeople(cmd))
 	if len(result.Failures) > 0 {
 		return cli.Exit(1)
 	}

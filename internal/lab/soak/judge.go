@@ -12,21 +12,24 @@ import (
 
 // A Result sums up a soak.
 type Result struct {
-	Length         time.Duration
-	Requests, Good int64
+	Length   time.Duration `json:"length_ns"`
+	Requests int64         `json:"requests"`
+	Good     int64         `json:"good"`
 	// Faults hit something. Missed ones found their target already down.
-	Faults, Missed int
-	ScaleOuts      int
+	Faults    int `json:"faults"`
+	Missed    int `json:"missed"`
+	ScaleOuts int `json:"scale_outs"`
 	// Rounds are counted as recovered if 99% of their last second was good.
-	Rounds, Recovered int
+	Rounds    int `json:"rounds"`
+	Recovered int `json:"recovered"`
 	// Failures are why the soak did not pass. Slowness is not among them.
-	Failures []string
+	Failures []string `json:"failures"`
 }
 
 // Judge reads the report of a run that Draw made. Unlike a benchmark, a soak
 // stands even if a fault found no target or the generator fell behind.
 func Judge(r *report.Report) Result {
-	result := Result{Length: time.Duration(r.DurationS) * time.Second, ScaleOuts: len(r.ScaleOuts), Failures: r.Violations}
+	result := Result{Length: time.Duration(r.DurationS) * time.Second, ScaleOuts: len(r.ScaleOuts), Failures: append([]string{}, r.Violations...)}
 	for _, e := range r.Events {
 		if len(e.Hit) > 0 {
 			result.Faults++
