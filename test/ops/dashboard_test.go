@@ -127,6 +127,39 @@ func TestDashboardShowsEightHundredNodes(t *testing.T) {
 	b.awaitText("why-title", "s7-n12")
 }
 
+// A reason may quote what a function printed. The story is that of a policy
+// which rates no node, and so has no terms.
+func TestDashboardShowsMarkupAsText(t *testing.T) {
+	t.Parallel()
+	needTool(t, "chromium", "chromium")
+	const markup = `"'></script><img src=x onerror=alert(1)>`
+	node := api.OverviewNode{Site: markup, Glance: api.Glance{Name: markup, Roles: []string{markup}}}
+	node.Image = &api.ImageGlance{Percent: 100, Source: markup}
+	mux := http.NewServeMux()
+	mux.Handle("/", web.Handler())
+	mux.HandleFunc("/dashboard/status", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode(api.Overview{
+			PeriodMillis: 250, Functions: []string{markup}, Function: api.OverviewFunction{Name: markup, Snapshot: markup},
+			Nodes: []api.OverviewNode{node}, ScaleOuts: []api.ScaleOutGlance{{Site: markup, Outcome: "failed", Reason: markup}},
+		})
+	})
+	mux.HandleFunc("/dashboard/story", func(w http.ResponseWriter, _ *http.Request) {
+		json.NewEncoder(w).Encode([]event.Event{{Kind: event.Placed, Mode: markup, Reason: markup, Why: &event.Why{
+			Planner: markup, Need: markup, Mode: markup, Parents: []string{markup}, Candidates: []event.Rating{{Node: markup}},
+		}}})
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+
+	b := openBrowser(t, server.URL, server.URL+"/")
+	b.await("tree.forks.size === 1")
+	b.clickFork(markup)
+	for _, id := range []string{"function", "sites", "scale-outs", "why-title", "why-now", "why-story"} {
+		b.awaitText(id, markup)
+	}
+	b.await(`!document.querySelector("img")`)
+}
+
 // drawnOnSale is 40 sites of 20 nodes, at a step of a spike that ends at lastStep.
 func drawnOnSale(step int) api.Overview {
 	const sites, perSite, lastStep = 40, 20, 28

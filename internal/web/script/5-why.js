@@ -47,10 +47,11 @@ function tell(story) {
   ];
 }
 
+// A policy that places at random gives ratings with no terms.
 function ratingTable(ratings) {
   const row = (tag, name, cellOf) => html("tr", "", html(tag, "quiet", name), ...ratings.map((rating) => html(tag, "", cellOf(rating))));
-  const valueOf = (rating, name) => rating.terms.find((term) => term.name === name)?.value ?? 0;
-  const names = ratings[0].terms.map((term) => term.name).filter((name) => ratings.some((rating) => valueOf(rating, name) !== 0));
+  const valueOf = (rating, name) => rating.terms?.find((term) => term.name === name)?.value ?? 0;
+  const names = (ratings[0].terms ?? []).map((term) => term.name).filter((name) => ratings.some((rating) => valueOf(rating, name) !== 0));
   return html("table", "terms",
     row("th", "", (rating) => rating.node),
     ...names.map((name) => row("td", name, (rating) => valueOf(rating, name).toFixed(2))),

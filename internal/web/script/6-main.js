@@ -37,7 +37,7 @@ async function poll() {
   try {
     if (!document.hidden) show(await ask("status", { function: byId("function").value }));
   } catch (error) {
-    showHealth([`this node does not answer: ${error.message}`]);
+    showHealth([`no news from this node: ${error.message}`]);
   }
   setTimeout(poll, shown.overview?.period_ms ?? 1000);
 }
