@@ -29,7 +29,7 @@ app.post('/after-clone', async (request, reply) => {
 });
 
 app.get('/checksum', async ({ query }) => {
-  if (query.collect) globalThis.gc?.(); // with NODE_OPTIONS=--expose-gc
+  if ('collect' in query) globalThis.gc?.(); // with NODE_OPTIONS=--expose-gc
   return shop.checksum(Number(whole(query.from ?? 0, 'from')), Number(whole(query.count ?? settings.offers, 'count')));
 });
 

@@ -56,7 +56,7 @@ export class Shop {
         priceCents: 1500 + Number(base % 18500n),
         version: versionText,
         sold: 0,
-        details: buffer.latin1Slice(0, detailBytes), // a seal of random bytes, then the terms
+        details: buffer.toString('latin1', 0, detailBytes), // a seal of random bytes, then the terms
       });
     }
   }

@@ -2,7 +2,7 @@
 name: seats-java
 runtime: process
 build: |
-  mkdir lib
+  mkdir -p lib
   for jar in jetty9-server jetty9-http jetty9-io jetty9-util servlet-api; do cp /usr/share/java/$jar.jar lib; done
   javac -cp 'lib/*' Seats.java
 command: [java, -XX:+UseSerialGC, -Xmx512m, --add-opens=java.base/java.lang=ALL-UNNAMED, -cp, ".:lib/*", Seats]
