@@ -156,10 +156,10 @@ func (s *Sizer) Wait(state State) time.Duration {
 	if state.Ready > 0 {
 		wait = work / time.Duration(state.Ready)
 	}
-	// However slow forks are, one that has begun is worth the wait if there is no other instance.
+	// However slow forks are, those that have begun will share the queue.
 	capacity := s.Capacity(state)
-	if capacity == 0 && s.Missing == 0 {
-		capacity = min(state.Starting, state.Limit)
+	if s.Missing == 0 {
+		capacity = max(capacity, min(state.Ready+state.Starting, state.Limit))
 	}
 	if capacity > state.Ready {
 		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity)-s.Pace()))

@@ -45,3 +45,20 @@ func TestAForkOnAnImageThatIsStillArrivingIsNotTimedOrWaitedFor(t *testing.T) {
 		t.Errorf("a slow fork on half an image promises a wait of %v", wait)
 	}
 }
+
+func TestSlowForksThatHaveBegunShareTheQueue(t *testing.T) {
+	const service = 400 * time.Millisecond
+	s := Sizer{Automatic: true}
+	s.Started(service, service, true)
+	s.Served(service, true)
+	// Eight instances take sixteen requests in two turns, once they have started.
+	for ready := range 4 {
+		wait := s.Wait(State{Ready: ready, Starting: 8 - ready, Queued: 15, Limit: 8})
+		if want := tolerance + s.StartTime() + service; wait != want {
+			t.Errorf("with %d of 8 instances ready the wait is %v, want %v", ready, wait, want)
+		}
+	}
+	if wait := s.Wait(State{Ready: 2, Queued: 15, Limit: 8}); wait != 8*service {
+		t.Errorf("with no fork begun the wait is %v, want %v", wait, 8*service)
+	}
+}
