@@ -44,6 +44,7 @@ type Sizer struct {
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
 	stall   time.Duration // what page faults would add with all of the image missing
+	sample  time.Duration // what the newest instance's sample request took
 	start   time.Duration
 	served  int
 
@@ -64,11 +65,16 @@ func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 		}
 		return
 	}
-	if s.pace == 0 {
-		s.pace = took
+	// One stall of the machine says little about the next request. So a first that is
+	// far slower than the sample is believed only once the second bears it out.
+	if s.served == 0 {
+		s.pace = min(took, 4*cmp.Or(s.sample, took))
+	} else {
+		if s.served == 1 {
+			s.pace = max(s.pace, min(took, s.service))
+		}
+		s.pace += (min(took, 4*s.pace) - s.pace) / 16
 	}
-	// One stall of the machine says little about the next request.
-	s.pace += (min(took, 4*s.pace) - s.pace) / 16
 	s.served = min(s.served+1, 256)
 	if s.served > 1 {
 		took = min(took, 8*s.service)
@@ -79,7 +85,7 @@ func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 // Started records how long an instance took to become ready, and its sample
 // request to run. A clone that waited for pages says nothing of the next fork.
 func (s *Sizer) Started(took, sample time.Duration, wholeImage bool) {
-	s.awaiting, s.waited = false, 0
+	s.awaiting, s.waited, s.sample = false, 0, sample
 	if wholeImage {
 		s.start += (took - s.start) / 2
 	} else {

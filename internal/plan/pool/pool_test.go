@@ -62,3 +62,17 @@ func TestSlowForksThatHaveBegunShareTheQueue(t *testing.T) {
 		t.Errorf("with no fork begun the wait is %v, want %v", wait, 8*service)
 	}
 }
+
+func TestAFirstRequestFarSlowerThanTheSampleNeedsASecond(t *testing.T) {
+	const sample, slow = 5 * time.Millisecond, 400 * time.Millisecond
+	for second, believed := range map[time.Duration]bool{sample: false, slow: true} {
+		var s Sizer
+		s.Started(sample, sample, true)
+		if s.Served(slow, true); s.Pace() > 4*sample {
+			t.Errorf("one stall made the pace %v", s.Pace())
+		}
+		if s.Served(second, true); believed && s.Pace() != slow || !believed && s.Pace() > 4*sample {
+			t.Errorf("after requests of %v and %v the pace is %v", slow, second, s.Pace())
+		}
+	}
+}
