@@ -27,7 +27,11 @@ func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time
 		case route.Refuse:
 			return answer, worst
 		case route.Forward:
-			answer, trouble = f.forward(choice, request, due)
+			reply := f.forward(choice, request, due)
+			if reply.problem == overloaded && route.Misrouted(origin, reply.wait) {
+				tries--
+			}
+			answer, trouble = reply.answer, reply.problem
 		default:
 			_, service := f.pool.Outlook()
 			var err error
@@ -78,7 +82,7 @@ func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
 	return f.router.Choose(f.gateway.now(), route.Question{Origin: origin, Budget: time.Until(due), Wait: wait, Service: service})
 }
 
-func (f *Function) forward(to route.Choice, request []byte, due time.Time) (dispatch.Answer, *problem) {
+func (f *Function) forward(to route.Choice, request []byte, due time.Time) handBack {
 	spec := f.spec.Load()
 	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip}
 	if to.Remote {
@@ -103,7 +107,7 @@ func (f *Function) forward(to route.Choice, request []byte, due time.Time) (disp
 		f.router.Refused(f.gateway.now(), to.Node)
 	}
 	f.mu.Unlock()
-	return reply.answer, reply.problem
+	return reply
 }
 
 var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}

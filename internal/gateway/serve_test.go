@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -63,4 +64,55 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 			t.Errorf("the peer had %d calls, and usable is %v; want one call, and a peer that stayed alive", calls.Load(), peers.Usable("peer"))
 		}
 	})
+}
+
+// The only right is changing hands, and the planner is slow to hear of it.
+func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
+	for name, c := range map[string]struct {
+		vacantFor time.Duration
+		want      *problem
+	}{
+		"until it has one":  {time.Second, nil},
+		"past the deadline": {time.Hour, overloaded},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const deadline, planEvery = 5 * time.Second, 25 * time.Millisecond
+				began := time.Now()
+				var calls atomic.Int64
+				peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+					if calls.Add(1); time.Since(began) < c.vacantFor {
+						return handBack{wait: pool.Never, problem: overloaded}.encode()
+					}
+					return handBack{}.encode()
+				}})
+				peers := mesh.New(mesh.Config{Dial: func(context.Context, string) (net.Conn, error) {
+					here, there := net.Pipe()
+					go peer.Accept(there, "entry")
+					return here, nil
+				}})
+				defer time.Sleep(time.Second) // for the watchdogs to end
+				defer peer.Close()
+				defer peers.Close()
+
+				spec := manifest.New("checkout")
+				empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+				defer empty.Close()
+				f := New("entry", peers, func() {}, Options{}).Add(spec, empty, 0)
+				planning, stop := context.WithCancel(t.Context())
+				defer stop()
+				go func() {
+					for ; planning.Err() == nil; time.Sleep(planEvery) {
+						f.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
+					}
+				}()
+				synctest.Wait()
+
+				_, got := f.serve(nil, nil, route.Client, began.Add(deadline))
+				if took := time.Since(began); got != c.want || took > deadline || calls.Load() > 1+int64(took/planEvery) {
+					t.Errorf("the request ended as %+v after %v and %d offers; want %+v, and at most an offer a table", got, took, calls.Load(), c.want)
+				}
+			})
+		})
+	}
 }

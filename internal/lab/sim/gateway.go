@@ -40,7 +40,7 @@ type visit struct {
 	here   *deployment
 	origin route.Origin
 	worst  result
-	tries  uint8
+	tries  int8
 	ended  bool
 	due    time.Duration // for the answer to leave; the budget, until it arrives
 
@@ -160,6 +160,9 @@ func (v *visit) replied(r result, quote time.Duration) {
 	v.here.router.Replied(v.here.now, v.call.other.node.name, quote)
 	if r.refusal() {
 		v.here.router.Refused(v.here.now, v.call.other.node.name)
+		if route.Misrouted(v.origin, quote) {
+			v.tries--
+		}
 	}
 	v.call, v.callee = nil, nil
 	v.attempted(r)

@@ -100,6 +100,17 @@ type quote struct {
 	sentSince int
 	due       []time.Duration // of the outstanding requests, oldest first
 	window    window
+	// vacant says that the node had no instance to offer. It is listed by mistake,
+	// as when it drains, and what it refuses says nothing of the load.
+	vacant bool
+}
+
+// full reports whether the node should be offered no more for now.
+func (q *quote) full(now time.Duration) bool {
+	if len(q.due) == 0 && now > q.at+windowLasts {
+		q.window = window{}
+	}
+	return q.window.full(now, len(q.due))
 }
 
 // New returns a router with no table yet. usable says whether a node is
@@ -126,11 +137,17 @@ func (r *Router) SetTable(t *Table, connect func(node string)) {
 }
 
 // MaxForwards is how many nodes a request is offered to before it is refused.
+// See Misrouted for the offers that do not count.
 const MaxForwards = 3
 
 // ReplyMargin is how long, beyond the function's own limits, a node waits for a
 // peer that is alive. The promise allows a second, in which the error must leave too.
 const ReplyMargin = 750 * time.Millisecond
+
+// Misrouted reports whether a refusal that quoted this wait costs the request no
+// try. A client's request can wait for a better table, and the windows keep it
+// from going round meanwhile.
+func Misrouted(origin Origin, wait time.Duration) bool { return origin == Client && wait >= pool.Never }
 
 // StartBy is how much of its budget a request may spend in a queue. The rest is
 // for running it, and for the way back to the client.
@@ -154,13 +171,14 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	if q.Wait <= affordable {
 		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2-r.toll.at(now)
 	}
-	alone := true // no other node is answering
+	alone := true // no other node with an instance is answering
 	consider := func(c Choice, handicap time.Duration) {
 		if c.Node == "" {
 			return
 		}
-		alone = false
-		if q := r.quotes[c.Node]; q != nil && q.window.full(now, len(q.due)) {
+		known := r.quotes[c.Node]
+		alone = alone && known != nil && known.vacant
+		if known != nil && known.full(now) {
 			return
 		}
 		wait := r.estimate(now, c.Node, q.Service)
@@ -217,7 +235,11 @@ func (r *Router) Sent(node string) {
 func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
 	q := r.quotes[node]
 	r.toll.add(now, now-q.due[0]) // replies out of order leave the mean as it is
-	*q = quote{wait: min(wait, time.Second/4), at: now, due: q.due[1:], window: q.window}
+	vacant := wait >= pool.Never
+	if q.vacant && !vacant {
+		q.window = window{}
+	}
+	*q = quote{wait: min(wait, time.Second/4), at: now, due: q.due[1:], window: q.window, vacant: vacant}
 	q.window.replied(wait)
 }
 

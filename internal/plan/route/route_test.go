@@ -66,3 +66,54 @@ func TestANodeThatRefusesIsOfferedLittle(t *testing.T) {
 		t.Errorf("once its queue had gone it was offered only %d", sent)
 	}
 }
+
+// refuse has the peer turn one request down, quoting a wait.
+func refuse(r *Router, now, wait time.Duration) {
+	r.Sent("peer")
+	r.Replied(now, "peer", wait)
+	r.Refused(now, "peer")
+}
+
+// burst is how many of ten requests at once a node with no instance forwards.
+func burst(r *Router, now time.Duration) (sent int) {
+	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
+	for ; sent < 10 && r.Choose(now, q).Verdict == Forward; sent++ {
+		r.Sent("peer")
+	}
+	return sent
+}
+
+func TestAnOldRefusalDoesNotNarrowTheNextBurst(t *testing.T) {
+	r := onePeer()
+	refuse(r, 0, time.Second)
+	if sent := burst(r, 2*time.Second); sent != 10 {
+		t.Errorf("two seconds after a refusal the node was offered only %d", sent)
+	}
+
+	r = onePeer()
+	refuse(r, 0, time.Second)
+	if first, second := burst(r, pause), burst(r, 2*time.Second); first != 1 || second != 0 {
+		t.Errorf("a full node that owes a reply was offered %d and then %d, want 1 and 0", first, second)
+	}
+}
+
+func TestARefusalByANodeWithNoInstanceIsNoOverload(t *testing.T) {
+	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
+	for quoted, want := range map[time.Duration]Verdict{pool.Never: Park, 10 * time.Second: Refuse} {
+		r := onePeer()
+		refuse(r, 0, quoted)
+		if got := r.Choose(0, q).Verdict; got != want {
+			t.Errorf("after a refusal that quoted %v the verdict is %v, want %v", quoted, got, want)
+		}
+	}
+
+	r := onePeer()
+	refuse(r, 0, pool.Never)
+	if sent := burst(r, pause); sent != 1 {
+		t.Fatalf("a node with no instance was offered %d", sent)
+	}
+	r.Replied(2*pause, "peer", 100*time.Millisecond)
+	if sent := burst(r, 2*pause); sent != 10 {
+		t.Errorf("once it had an instance it was offered only %d", sent)
+	}
+}

@@ -7,6 +7,9 @@ const (
 	calmWait = 20 * time.Millisecond
 	// pause is the rest after a refusal once the window can shrink no further.
 	pause = 20 * time.Millisecond
+	// windowLasts is how long a window is kept once nothing is sent through it.
+	// Only replies widen it, and an old refusal must not narrow the next burst.
+	windowLasts = 500 * time.Millisecond
 )
 
 // A window limits the requests outstanding at a node that has refused one.
