@@ -70,7 +70,9 @@ func (p *Pool) fork(source Source) {
 		in.Mode, in.Parent = "local", p.node.Name
 	}
 	p.instances = append(p.instances, in)
-	p.starting++
+	if p.starting++; p.ready+p.starting == 1 {
+		p.firstAt = in.Started
+	}
 	go p.live(in, source.Function)
 }
 
@@ -137,7 +139,9 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	in.Ready = true
-	p.starting, p.ready = p.starting-1, p.ready+1
+	if p.starting, p.ready = p.starting-1, p.ready+1; p.ready == 1 {
+		p.firstAt = time.Now()
+	}
 	p.failure, p.backoff = "", 0
 	p.sizer.Started(took, sample, wholeAtBirth)
 	if !p.isCanary(in) {

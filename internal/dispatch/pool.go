@@ -94,6 +94,7 @@ type Pool struct {
 	ready     int
 	starting  int
 	queue     list.List // of *waiter
+	firstAt   time.Time // when a pool with no instance last began one, or had it ready
 	failure   string    // of the last fork, if it failed
 	backoff   time.Duration
 	forkAt    time.Time
@@ -208,7 +209,7 @@ func (p *Pool) state() pool.State {
 		s.Limit = p.allowed()
 	}
 	if first := p.queue.Front(); first != nil {
-		s.Oldest = time.Since(first.Value.(*waiter).since)
+		s.Oldest = min(time.Since(first.Value.(*waiter).since), time.Since(p.firstAt))
 	}
 	if p.split() && p.nextIdle() < 0 {
 		s.Idle = 0

@@ -48,7 +48,9 @@ func (d *deployment) fork() {
 		in.mode = "local"
 	}
 	d.freeRoom--
-	d.starting++
+	if d.starting++; d.ready+d.starting == 1 {
+		d.firstAt = d.now
+	}
 	d.instances = append(d.instances, in)
 	d.admitInstance(d.fn)
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceStarted, Instance: in.id, Mode: in.mode})
@@ -186,6 +188,9 @@ func (in *instance) admit(sample time.Duration) {
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceReady, Instance: in.id, Mode: in.mode, Took: took})
 	in.ready = true
 	d.starting, d.ready, d.backoff, d.forkedFor = d.starting-1, d.ready+1, 0, in.snapshot
+	if d.ready == 1 {
+		d.firstAt = d.now
+	}
 	d.sizer.Started(took, sample, in.wholeAtBirth)
 	if in.held = d.mustWait(in); in.held {
 		d.releasing = true

@@ -42,6 +42,7 @@ type deployment struct {
 	ready, starting int
 	releasing       bool // its instances may be of more than one snapshot
 	queue           []*visit
+	firstAt         time.Duration // when a pool with no instance last began one, or had it ready
 	sweepAt         time.Duration // no queued request's time is up before this
 	failure         string
 	backoff, forkAt time.Duration
@@ -94,7 +95,7 @@ func (d *deployment) state() pool.State {
 		s.Limit = d.allowed()
 	}
 	if len(d.queue) > 0 {
-		s.Oldest = d.now - d.queue[0].queuedAt
+		s.Oldest = d.now - max(d.queue[0].queuedAt, d.firstAt)
 	}
 	return s
 }

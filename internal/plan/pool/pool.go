@@ -30,7 +30,10 @@ const Never = time.Hour
 type State struct {
 	Ready, Idle, Starting int
 	Queued                int
-	Oldest                time.Duration // how long the first in the queue has waited
+	// Oldest is how long the first in the queue has waited. It starts again when a
+	// first instance is forked, and when that is ready: the time that requests were
+	// parked before says nothing of how fast they will now be served.
+	Oldest time.Duration
 	// Limit is the most instances that rights and room allow; 0 without an image.
 	Limit int
 }
