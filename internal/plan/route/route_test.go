@@ -86,13 +86,13 @@ func burst(r *Router, now time.Duration) (sent int) {
 func TestAnOldRefusalDoesNotNarrowTheNextBurst(t *testing.T) {
 	r := onePeer()
 	refuse(r, 0, time.Second)
-	if sent := burst(r, 2*time.Second); sent != 10 {
-		t.Errorf("two seconds after a refusal the node was offered only %d", sent)
+	if sent := burst(r, 10*time.Second); sent != 10 {
+		t.Errorf("ten seconds after a refusal the node was offered only %d", sent)
 	}
 
 	r = onePeer()
 	refuse(r, 0, time.Second)
-	if first, second := burst(r, pause), burst(r, 2*time.Second); first != 1 || second != 0 {
+	if first, second := burst(r, pause), burst(r, 10*time.Second); first != 1 || second != 0 {
 		t.Errorf("a full node that owes a reply was offered %d and then %d, want 1 and 0", first, second)
 	}
 }

@@ -9,7 +9,7 @@ const (
 	pause = 20 * time.Millisecond
 	// windowLasts is how long a window is kept once nothing is sent through it.
 	// Only replies widen it, and an old refusal must not narrow the next burst.
-	windowLasts = 500 * time.Millisecond
+	windowLasts = 5 * time.Second
 )
 
 // A window limits the requests outstanding at a node that has refused one.
