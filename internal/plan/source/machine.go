@@ -154,7 +154,7 @@ func (m *Machine) Heard(now time.Duration, id ConnID, news News) {
 	if c := m.hear(now, id); c != nil && c.role == Bulk && c.accepted {
 		c.stripe.pace.note(news)
 		if news.Chunks > 0 {
-			c.stripe.fed = m.awake
+			c.stripe.fed, c.stripe.emptyHanded = m.awake, false
 		}
 	}
 }

@@ -66,6 +66,9 @@ func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
 	}
 	m.forget(c)
 	for i, offer := range offers[:min(len(offers), len(m.stripes))] {
+		if s := m.stripes[i]; s.parent == c.node {
+			s.emptyHanded = offer == None
+		}
 		if offer == None {
 			continue
 		}

@@ -28,7 +28,10 @@ type stripe struct {
 
 	fed        time.Duration // when the stream began or last brought a chunk
 	progressed time.Duration // when missing last fell
-	offered    time.Duration // when a probe last found some of what is missing
+	offered    time.Duration // when a holder was last known, or taken, to have some of what is missing
+	// emptyHanded says that the parent has told a probe, since its last chunk, that
+	// it has nothing more. Until then it may be only slow.
+	emptyHanded bool
 }
 
 // An orphan remembers the loss of a parent until there is a new one.
@@ -123,7 +126,7 @@ func (m *Machine) adopt(c *conn) {
 		m.orphaned(&s.orphan, old, s.leaving)
 	}
 	m.rescued(&s.orphan, c)
-	s.stream, s.parent, s.fed = c, c.node, m.awake
+	s.stream, s.parent, s.fed, s.emptyHanded = c, c.node, m.awake, false
 	s.pace.restart(m.awake)
 }
 
@@ -133,7 +136,9 @@ func (m *Machine) failBulk(c *conn, cause Cause) {
 		s.freezes++
 	}
 	if c == s.stream {
-		s.stream = nil
+		if s.stream = nil; !s.emptyHanded {
+			s.offered = max(s.offered, c.heard)
+		}
 	} else {
 		s.dials = without(s.dials, c)
 	}
