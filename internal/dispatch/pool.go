@@ -116,7 +116,7 @@ func (p *Pool) Close() { p.cancel() }
 func (p *Pool) Dismiss(why string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.source, p.canary, p.sizer.Target = nil, nil, 0
+	p.source, p.canary, p.sizer.Target, p.sizer.Keep = nil, nil, 0, 0
 	for _, in := range p.instances {
 		if in.Ready {
 			p.retire(in, why)
@@ -130,6 +130,14 @@ func (p *Pool) SetTarget(instances int) {
 	defer p.mu.Unlock()
 	p.sizer.Target = instances
 	p.reconcile()
+}
+
+// SetKeep says how many ready instances must stay, whatever the target. It takes
+// effect with the next SetTarget or SetSource.
+func (p *Pool) SetKeep(instances int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sizer.Keep = instances
 }
 
 // SetSource says what the node has of the newest snapshot; nil is nothing that
@@ -204,9 +212,9 @@ func (p *Pool) allowed() int {
 }
 
 func (p *Pool) state() pool.State {
-	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len()}
+	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len(), Allowed: p.allowed()}
 	if p.source != nil {
-		s.Limit = p.allowed()
+		s.Limit = s.Allowed
 	}
 	if first := p.queue.Front(); first != nil {
 		s.Oldest = min(time.Since(first.Value.(*waiter).since), time.Since(p.firstAt))

@@ -13,14 +13,14 @@ func (p *Pool) SetRights(parcels []quota.Parcel) {
 	p.reconcile()
 }
 
-// BeginGift sets rights aside: unused ones, or with recall any, whose instances
-// then retire. The gift may go to the ledger once Covered.
+// BeginGift sets rights aside: unused ones, or with recall any that no held
+// total needs, whose instances then retire. The gift may go to the ledger once Covered.
 func (p *Pool) BeginGift(to map[string]int, recall bool) (quota.Gift, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	kept := max(len(p.instances), p.sizer.Target)
 	if recall {
-		kept = 0
+		kept = p.sizer.Kept(p.state())
 	}
 	gift, ok := p.purse.Give(to, kept)
 	p.reconcile()

@@ -55,6 +55,7 @@ func (l *loop) syncImages() {
 			from.CopyBytes = f.fit.CopyBytes
 		}
 		l.syncCanary(f, images, stored)
+		l.syncKeep(f)
 		f.pool.SetSource(f.snapshot, from)
 		if f.copy == plan.Stored && !f.preloaded {
 			f.preloaded = true // a first request should not wait for the disk

@@ -55,6 +55,7 @@ func (l *loop) observe() plan.Observation {
 // obey carries out as much of an order as the node's own resources allow.
 func (l *loop) obey(f *function, order plan.Order) {
 	f.outlook = order.Outlook
+	l.syncKeep(f)
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
 		l.fetch(f, fetch.Feed)
 	}
@@ -67,6 +68,16 @@ func (l *loop) obey(f *function, order plan.Order) {
 		l.markOrdered()
 	}
 	l.startGift(f, order.Give, order.Recall)
+}
+
+// syncKeep tells the pool what a held total needs of it. That is nothing once the
+// node is being replaced, since the planners no longer count on its instances.
+func (l *loop) syncKeep(f *function) {
+	keep := l.agent.Keep(l.now(), f.name)
+	if l.drainer.reached(replacing) {
+		keep = 0
+	}
+	f.pool.SetKeep(keep)
 }
 
 func (l *loop) fetch(f *function, feed source.Feed) {

@@ -99,7 +99,8 @@ func (a *Agent) SetFunctions(functions []*Function) { a.functions = functions }
 // Forget drops what was planned for a deleted function, so that the next one of
 // that name does not inherit its orders.
 func (a *Agent) Forget(function string) {
-	a.member.function(function).order = Order{}
+	f := a.member.function(function)
+	f.order, f.keeper = Order{}, keeper{}
 	if a.planner != nil {
 		delete(a.planner.states, function)
 	}
@@ -113,6 +114,13 @@ func (a *Agent) Hold(now time.Duration, hold Hold) { a.learn(now, []Hold{hold}) 
 
 // HoldOrder returns the Order of the newest hold known for the function.
 func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
+
+// Keep is how many of the function's ready instances the node must not end,
+// whatever its orders say. Ask with each order, and before each observation: a
+// scale request ends on the instances that are reported after it was heard of.
+func (a *Agent) Keep(now time.Duration, function string) int {
+	return a.member.keep(now, function)
+}
 
 // Wake says that something has changed that the planner should hear at once.
 func (a *Agent) Wake(now time.Duration) { a.member.wake(now) }

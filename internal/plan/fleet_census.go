@@ -82,6 +82,7 @@ func (c *census) decide(plans [][]SitePlan) {
 		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}
 	c.divideFloor(hold)
+	c.planKeeps(hold)
 	c.divideStaged()
 	c.planSpill(c.planCapacity())
 	c.planImports(hold)

@@ -21,7 +21,7 @@ func (c *census) divideFloor(hold Hold) {
 		}
 		return
 	}
-	total := min(max(hold.Instances, c.fn.Min), c.fn.Quota, c.outlook.FleetHeld)
+	total := min(c.fn.floor(hold), c.outlook.FleetHeld)
 	if total == 0 {
 		return
 	}

@@ -32,6 +32,7 @@ type memberFunction struct {
 	refusedUntil    time.Duration
 	order           Order // the last one
 	orderedAt       time.Duration
+	keeper          keeper
 }
 
 func (m *member) function(name string) *memberFunction {
@@ -73,6 +74,7 @@ func (m *member) report(now time.Duration, seen Observation) {
 			Entry:     f.entry.Observe(now, local.Entered),
 			Imported:  f.imported.Observe(now, local.FromOtherSites),
 			HoldOrder: m.HoldOrder(local.Function),
+			Keep:      m.promise(now, local.Function),
 		}
 		if now < f.refusedUntil {
 			r.Refusal = f.refusal
@@ -117,6 +119,10 @@ func (m *member) hearOrders(now time.Duration, from string, orders *Orders) {
 		if order.Instances != f.order.Instances || order.Fetch != nil {
 			m.stir(now)
 		}
+		if orders.HoldStamp != m.holds.stamp {
+			order.Keep = nil // the planner may be working to an older hold
+		}
+		m.keeperOf(order.Function).hear(now, order.Keep)
 		f.order, f.orderedAt = order, now
 		m.out.Orders = append(m.out.Orders, order)
 	}

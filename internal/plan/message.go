@@ -54,6 +54,7 @@ type NodeReport struct {
 	Refusal         string    // why it turned down the last fetch, if that was recent
 	ScaleOut        *ScaleOut // echoed, so that it outlives the planner
 	HoldOrder       int64     `cbor:",omitempty"` // of the newest hold that it has heard of
+	Keep            int       `cbor:",omitempty"` // ready instances that it will not end until it is told otherwise
 }
 
 // Local is what a node can see of a function by itself.
@@ -93,12 +94,15 @@ type Orders struct {
 type Order struct {
 	Function  string
 	Instances int
-	Fetch     *Fetch
-	Give      map[string]int // rights; sent once
-	Recall    bool           `cbor:",omitempty"` // instances are retired to free them, if need be
-	Routes    *route.Table
-	Outlook   Outlook
-	ScaleOut  *ScaleOut
+	// Keep is the node's part of the ready instances that make up the floor, or nil
+	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
+	Keep     *int `cbor:",omitempty"`
+	Fetch    *Fetch
+	Give     map[string]int // rights; sent once
+	Recall   bool           `cbor:",omitempty"` // instances are retired to free them, if need be
+	Routes   *route.Table
+	Outlook  Outlook
+	ScaleOut *ScaleOut
 }
 
 // A Fetch tells a node to get an image.
@@ -162,6 +166,9 @@ type SiteSummary struct {
 	Spendable         int // the rights that its serving nodes have, and the room left on the brisk ones
 	Sluggish          int // nodes that would do as much with an instance fewer
 
+	// Of Ready, those that rights and room allow, and those that are kept for the floor.
+	Lasting, Kept int `cbor:",omitempty"`
+
 	// As in Outlook, for the hold that the planner knows.
 	HoldOrder   int64 `cbor:",omitempty"`
 	Unconfirmed int   `cbor:",omitempty"`
@@ -184,7 +191,8 @@ type Plan struct {
 type SitePlan struct {
 	Function string
 	Outlook  Outlook
-	Prepare  int // instances to have images for, other sites' spill included
+	Prepare  int  // instances to have images for, other sites' spill included
+	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
 	Spill    []route.Site
 	// Level is how busy the site's instances may be before it spills; 0 if not known.
 	Level float64

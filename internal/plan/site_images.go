@@ -156,7 +156,7 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return "a scale request names the node"
 		case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):
 			return "other sites take the image through this node"
-		case n.Serving && (receiving == 0 || unhurried()):
+		case n.runs() && (receiving == 0 || unhurried()):
 			return "the node runs an older snapshot"
 		case n.Serving:
 			return ""

@@ -81,6 +81,7 @@ type surveyed struct {
 	room    int     // for this function
 	speed   float64 // of its instances, as a share of the site's mean
 	target  int
+	keep    *int
 	pending *Fetch
 	give    map[string]int
 	recall  bool
@@ -92,6 +93,13 @@ func (n *surveyed) complete() bool  { return n.current && n.Copy >= Stored }
 
 // equipped says that the node can fork, or will when its image is there.
 func (n *surveyed) equipped() bool { return n.Serving || n.receiving() }
+
+// lasting leaves out the instances of a node that drains, or whose rights are recalled.
+func (n *surveyed) lasting() int { return min(n.Ready, n.Limit) }
+func (n *surveyed) kept() int    { return min(n.lasting(), n.Keep) }
+
+// runs is also true of a node that can fork no more, but keeps clones for a floor.
+func (n *surveyed) runs() bool { return n.Serving || n.lasting() > 0 }
 
 func (n *surveyed) fast() bool { return n.Serving && !n.Slow }
 
@@ -182,12 +190,13 @@ func (s *survey) decide(orders []Orders) {
 	s.size()
 	s.spreadImage()
 	s.assignInstances()
+	s.assignKeeps()
 	s.moveRights()
 	s.trackScaleOut()
 	routes := s.routes()
 	for _, n := range s.members {
 		orders[n.index].Functions = append(orders[n.index].Functions, Order{
-			Function: s.fn.Name, Instances: n.target, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil,
+			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
 		})
 	}
@@ -204,10 +213,10 @@ func (s *survey) summary() SiteSummary {
 	}
 	for _, n := range s.members {
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
-		sum.Limit += n.Limit
+		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Unconfirmed += n.Ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Capacity += float64(n.Capacity) * n.worth()
-		sum.Outdated = sum.Outdated || n.Serving && !n.complete()
+		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
 		if n.equipped() {
 			sum.Useful += s.useful(n)
 		}
@@ -222,7 +231,7 @@ func (s *survey) summary() SiteSummary {
 		}
 	}
 	if s.now < s.doubtUntil {
-		sum.Ready, sum.Unconfirmed = 0, 0 // nobody may be told of instances that have died since
+		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
 	}
 	streams := s.streams()
 	idlest := func(n *surveyed) int { return streams[n.name] }

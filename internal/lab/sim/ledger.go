@@ -141,7 +141,7 @@ func (d *deployment) give(to map[string]int, recall bool) {
 	d.after(d.roundTrip(d.ledger.leader)+d.quorumTrip(d.ledger.leader), func() {
 		kept := max(len(d.instances), d.sizer.Target)
 		if recall {
-			kept = 0
+			kept = d.sizer.Kept(d.state())
 		}
 		gift, ok := d.purse.Give(to, kept)
 		if d.reconcile(); !ok {

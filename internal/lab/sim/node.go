@@ -189,6 +189,7 @@ func (n *node) syncImages() {
 				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode()}
 			}
 		}
+		d.syncKeep()
 		d.setSource(from)
 		if d.copy == plan.Stored && !d.preloaded {
 			d.preloaded = true
@@ -198,6 +199,8 @@ func (n *node) syncImages() {
 		d.dropRetired()
 	}
 }
+
+func (d *deployment) syncKeep() { d.sizer.Keep = d.agent.Keep(d.age(), d.fn.Name) }
 
 // paceImage holds back an image that arrives beside one that serves. A real node
 // fills it on half a core, and receiving it takes about as much again.
@@ -252,6 +255,7 @@ func (n *node) idleShare() float64 {
 // obey carries out as much of an order as the node's own resources allow.
 func (d *deployment) obey(order plan.Order) {
 	d.outlook = order.Outlook
+	d.syncKeep()
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == d.newest.id && d.copy != plan.Arriving && d.copy != plan.Whole {
 		refusal := errNoRoom
 		if d.freeRoom+len(d.instances) > 0 {

@@ -90,9 +90,9 @@ func (d *deployment) allowed() int {
 }
 
 func (d *deployment) state() pool.State {
-	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue)}
+	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue), Allowed: d.allowed()}
 	if d.source.snapshot != nil {
-		s.Limit = d.allowed()
+		s.Limit = s.Allowed
 	}
 	if len(d.queue) > 0 {
 		s.Oldest = d.now - max(d.queue[0].queuedAt, d.firstAt)

@@ -36,11 +36,14 @@ type State struct {
 	Oldest time.Duration
 	// Limit is the most instances that rights and room allow; 0 without an image.
 	Limit int
+	// Allowed is the same, image or not.
+	Allowed int
 }
 
 // A Sizer is told the planner's target and the timings, and answers the rest.
 type Sizer struct {
 	Target    int
+	Keep      int     // ready instances that a held total needs, though they are beyond Target
 	Automatic bool    // forks for its own queue, beyond Target
 	Missing   float64 // the share of the image that has not arrived
 
@@ -55,8 +58,8 @@ type Sizer struct {
 	awaiting             bool
 	awaitedSince, waited time.Duration
 
-	kept      int
-	keptUntil time.Duration
+	lingering   int
+	lingerUntil time.Duration
 }
 
 // Served records how long a request held its instance.
@@ -132,8 +135,18 @@ func (s *Sizer) timeStarting(now time.Duration, state State) {
 	s.awaiting, s.waited = awaiting, now-s.awaitedSince
 }
 
+// Kept is the ready instances that must stay for a held total.
+func (s *Sizer) Kept(state State) int { return min(s.Keep, state.Ready, state.Allowed) }
+
+// lastResort says that the node's clones would have been given up, as too slow,
+// but for a held total. They get only requests that have nowhere else to go.
+func (s *Sizer) lastResort(state State) bool { return state.Limit == 0 && s.Kept(state) > 0 }
+
 // Capacity is the instances that the node has, or can have before anyone minds.
 func (s *Sizer) Capacity(state State) int {
+	if s.lastResort(state) {
+		return 0
+	}
 	if s.Automatic && s.StartTime() < slowStart {
 		return max(state.Ready, state.Limit)
 	}
@@ -148,15 +161,18 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))
 		want = max(want, min(drain, state.Ready+state.Queued))
 	}
-	if want = min(want, state.Limit); want >= s.kept || now >= s.keptUntil {
-		s.kept, s.keptUntil = want, now+linger
+	if want = min(want, state.Limit); want >= s.lingering || now >= s.lingerUntil {
+		s.lingering, s.lingerUntil = want, now+linger
 	}
-	return min(s.kept, state.Limit)
+	return max(min(s.lingering, state.Limit), s.Kept(state))
 }
 
 // Wait is how long a request that came now would wait, for an instance and then
 // for its pages. A lazy clone thus gets only what would wait longer elsewhere.
 func (s *Sizer) Wait(state State) time.Duration {
+	if s.lastResort(state) {
+		return Never
+	}
 	if state.Idle > 0 {
 		return s.faults()
 	}

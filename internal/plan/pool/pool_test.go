@@ -76,3 +76,24 @@ func TestAFirstRequestFarSlowerThanTheSampleNeedsASecond(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowClonesStayAsALastResortWhileATotalIsHeld(t *testing.T) {
+	s, givenUp := Sizer{Automatic: true, Target: 4}, State{Ready: 4, Idle: 4, Allowed: 8}
+	if want := s.Want(0, givenUp); want != 0 {
+		t.Errorf("with no total held, %d clones stay", want)
+	}
+	s.Keep = 3
+	if want, capacity, wait := s.Want(0, givenUp), s.Capacity(givenUp), s.Wait(givenUp); want != 3 || capacity != 0 || wait != Never {
+		t.Errorf("%d clones stay, and offer a capacity of %d with a wait of %v", want, capacity, wait)
+	}
+}
+
+func TestKeepStartsNothingAndYieldsToRights(t *testing.T) {
+	s := Sizer{Keep: 6}
+	if want := s.Want(0, State{Ready: 2, Limit: 8, Allowed: 8}); want != 2 {
+		t.Errorf("a node with 2 instances wants %d", want)
+	}
+	if want := s.Want(0, State{Ready: 6, Limit: 4, Allowed: 4}); want != 4 {
+		t.Errorf("a node with 4 rights wants %d", want)
+	}
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// The schedules are those of TestRandomFaultSchedules, with one total held
+// throughout in place of their own requests. Releases are left out: on a full
+// node an old instance has to go before its successor can start.
+func TestHeldTotalsSurviveFaultSchedules(t *testing.T) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		workers.Go(func() error {
+			s, err := scenario.Parse("schedule.yaml", []byte(randomSchedule(seed)))
+			if err != nil {
+				return err
+			}
+			s.Events = slices.DeleteFunc(s.Events, func(e scenario.Event) bool { return e.Do == scenario.Scale || e.Do == scenario.Publish })
+			w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+			total := 1 + rand.New(rand.NewPCG(seed, 1)).IntN(s.Functions[0].Quota)
+			flaw := holdAndWatch(w, total)
+			if err := w.play(t.Context()); err != nil {
+				return err
+			}
+			if *flaw != "" {
+				t.Errorf("seed %d: %s", seed, *flaw)
+			}
+			return nil
+		})
+	}
+	if err := workers.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// holdAndWatch holds the first function at a total from early in the run. It
+// describes the first instance to be ended as unneeded although the total lacked it.
+func holdAndWatch(w *world, total int) (flaw *string) {
+	const (
+		every  = 5 * time.Millisecond
+		holdAt = scenario.ReleaseAt + 100*time.Millisecond
+		// No node can act on a death before the news has reached it, and none
+		// reaches a node while it is paused.
+		newsTakes = 2 * time.Second
+	)
+	flaw = new(string)
+	var request *scaleRequest
+	var before []*instance
+	var deaths []time.Duration
+	unawareAt := map[*node]time.Duration{} // of the hold
+	w.every(every, nil, func() bool {
+		if w.now < w.zero+holdAt {
+			return true
+		}
+		if request == nil {
+			request = &scaleRequest{fn: w.functions[0], instances: total}
+			w.scale(request, forGood)
+		}
+		var ready []*instance
+		for n := range w.nodes {
+			ready = append(ready, slices.DeleteFunc(slices.Clone(n.deployments[0].instances), func(in *instance) bool { return !in.inService() })...)
+		}
+		var unneeded *instance
+		for _, in := range before {
+			switch {
+			case in.inService() && !in.pool.dead:
+			case in.retiredFor != "no longer needed":
+				deaths = append(deaths, w.now)
+			case w.now > unawareAt[in.pool.node]+2*every: // it has had time to report
+				unneeded = in
+			}
+		}
+		for n := range w.nodes {
+			if unawareAt[n] == 0 || n.agent.HoldOrder(request.fn.Name) != request.hold(w.now).Order {
+				unawareAt[n] = w.now
+			}
+			if n.paused {
+				deaths = slices.Repeat([]time.Duration{w.now}, len(deaths))
+			}
+		}
+		deaths = slices.DeleteFunc(deaths, func(at time.Duration) bool { return w.now > at+newsTakes })
+		if before = ready; unneeded != nil && len(ready)+len(deaths) < total {
+			*flaw = fmt.Sprintf("at %v %s ended an instance, which left %d of %d", w.now-w.zero, unneeded.pool.name, len(ready), total)
+		}
+		return *flaw == ""
+	})
+	return flaw
+}
