@@ -117,6 +117,7 @@ func (l *loop) checkWatches() {
 	l.watches = slices.DeleteFunc(l.watches, func(w *watch) bool {
 		end, ended := w.Check(l.now(), l.function(w.request.Function).outlook)
 		if !ended {
+			l.agent.Renew(l.now(), w.Hold)
 			return false
 		}
 		result := catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: end.Ready, Reason: end.Failure, Took: time.Since(w.began)}

@@ -112,6 +112,16 @@ func (a *Agent) Forget(function string) {
 // Hold takes an explicit request, from a client or from the catalog.
 func (a *Agent) Hold(now time.Duration, hold Hold) { a.learn(now, []Hold{hold}) }
 
+// Renew keeps a hold from running out. Call it at every turn while its request is
+// open, or the planners would give up instances that somebody is still waiting for.
+func (a *Agent) Renew(now time.Duration, hold Hold) {
+	known := a.holds.byFunction[hold.Function]
+	if known.Order == hold.Order && hold.Instances > 0 && known.until < now+renewal/2 {
+		hold.Remaining, hold.Renewals = renewal, known.Renewals+1
+		a.Hold(now, hold)
+	}
+}
+
 // HoldOrder returns the Order of the newest hold known for the function.
 func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
 

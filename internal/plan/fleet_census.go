@@ -7,15 +7,16 @@ import (
 
 // fleetFunction is what the lead remembers of a function between steps.
 type fleetFunction struct {
-	snapshot     string
-	imports      map[string]*importing // by site
-	lastCopies   map[string]lastCopy   // by site
-	rebalanceAt  time.Duration
-	stranded     int // rights that no site reported at the last rebalancing
-	reach        rightsInReach
-	surplusSince time.Duration // zero while no more rights exist than the quota
-	floorTotal   int
-	floorMetAt   time.Duration // or when floorTotal was set
+	snapshot      string
+	imports       map[string]*importing // by site
+	lastCopies    map[string]lastCopy   // by site
+	rebalanceAt   time.Duration
+	stranded      int // rights that no site reported at the last rebalancing
+	reach         rightsInReach
+	surplusSince  time.Duration // zero while no more rights exist than the quota
+	floorTotal    int
+	floorMetAt    time.Duration // or when floorTotal was set
+	awaitingSince time.Duration // the floor has been short, with images on their way
 }
 
 // A census is one function in the whole fleet during one step.

@@ -3,14 +3,22 @@ package plan
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan/share"
 )
 
+// imagePatience is how long a floor waits for images that are on their way, before
+// the nodes that can fork now are asked to make it up. Copies on slow links take
+// less, but one behind a paced release can outlast a scale request.
+const imagePatience = 10 * time.Second
+
 // divideFloor shares out a hold or the minimum: first where there is demand,
 // then to the instances that are running, then evenly. Rights follow; if they
-// seem not to, the rest goes where they are.
+// seem not to, the rest goes where they are. If images are long in coming, it
+// goes where instances can start without one.
 func (c *census) divideFloor(hold Hold) {
+	overdue := c.imagesOverdue(hold)
 	if pins := hold.pinned(func(string) bool { return true }); pins != nil {
 		bySite := map[string]int{}
 		for node, count := range pins {
@@ -44,6 +52,8 @@ func (c *census) divideFloor(hold Hold) {
 	tiers := []func(*counted) (limit, weight int){
 		func(s *counted) (int, int) { return min(s.Want, usable(s)) * btoi(s.Useful > 0), s.Want },
 		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
+		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
+		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
 		func(s *counted) (int, int) { return s.Room, s.Room },
 	}
@@ -54,12 +64,22 @@ func (c *census) divideFloor(hold Hold) {
 			claims[i] = share.Claim{Floor: s.plan.Outlook.Floor, Cap: limit, Weight: float64(weight)}
 		}
 		for i, floor := range share.Divide(total, claims) {
-			sites[i].plan.Outlook.Floor = floor
+			sites[i].plan.Outlook.Floor, sites[i].plan.Overdue = floor, overdue
 			// A hold comes with a load, whose forecast would add nodes a moment
 			// later, when every uplink of the tree is taken. Let them join now.
 			sites[i].plan.Prepare = floor + floor*3/4
 		}
 	}
+}
+
+// imagesOverdue says that the floor has long been short, with images on their way.
+// A hold with a mode asks for just those images, so it waits for them.
+func (c *census) imagesOverdue(hold Hold) bool {
+	awaited := slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Arriving) > 0 })
+	if !awaited || c.outlook.FleetReady >= c.fn.floor(hold) || c.awaitingSince == 0 {
+		c.awaitingSince = c.now
+	}
+	return hold.Mode == "" && c.now > c.awaitingSince+imagePatience
 }
 
 // divideStaged readies the sites for a load that is known to be coming. Nobody

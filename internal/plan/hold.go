@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"hash/fnv"
 	"maps"
 	"slices"
@@ -16,7 +17,12 @@ type Hold struct {
 	Mode      string   // "lazy", "full", or "" for the planners' choice
 	Nodes     []string // if set, the instances are dealt over these
 	Remaining time.Duration
+	Renewals  int `cbor:",omitempty"` // of two holds with one Order, the one renewed more often counts
 }
+
+// renewal is the time that a hold is given, whenever it has less than half of
+// that left and its request is still open. Half is enough to reach every node.
+const renewal = 2 * time.Second
 
 // holds spreads explicit requests along with the periodic messages, so that
 // they need neither the catalog nor the node that took them. Ended holds stay,
@@ -35,7 +41,7 @@ type heldUntil struct {
 func (h *holds) learn(now time.Duration, offered []Hold) (news bool) {
 	for _, hold := range offered {
 		known, ok := h.byFunction[hold.Function]
-		if ok && known.Order >= hold.Order {
+		if ok && cmp.Or(cmp.Compare(known.Order, hold.Order), cmp.Compare(known.Renewals, hold.Renewals)) >= 0 {
 			continue
 		}
 		if ok {
@@ -51,14 +57,14 @@ func (h *holds) learn(now time.Duration, offered []Hold) (news bool) {
 func stampOf(hold Hold) uint64 {
 	name := fnv.New64a()
 	name.Write([]byte(hold.Function))
-	return (name.Sum64() | 1) * uint64(hold.Order)
+	return (name.Sum64() | 1) * (uint64(hold.Order) + uint64(hold.Renewals)<<40)
 }
 
 // current returns the function's hold, with no instances if it has ended.
 func (h *holds) current(now time.Duration, function string) Hold {
 	held := h.byFunction[function]
 	if held.Remaining = held.until - now; held.Remaining <= 0 {
-		return Hold{Function: function, Order: held.Order}
+		return Hold{Function: function, Order: held.Order, Renewals: held.Renewals}
 	}
 	return held.Hold
 }

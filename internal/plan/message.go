@@ -198,6 +198,8 @@ type SitePlan struct {
 	Level float64
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
+	// Overdue says that the floor should wait for them no longer.
+	Overdue bool `cbor:",omitempty"`
 
 	Snapshot string       // that Import and Doors are about
 	Import   [][]string   // for each stripe, whom to take it from

@@ -22,9 +22,9 @@ import (
 //	fleet sites=(4,4) quota=N holders=(a0,b0)   nodes are a0, a1... b0...
 //	load SITE rps=N [over=1s]                    ramp to that rate
 //	spill SITE rps=N                             what it gets from other sites
-//	hold N [mode=lazy] [via=NODE]
+//	hold N [mode=lazy] [via=NODE] [for=10s]
 //	run DURATION                                 prints what was placed and ended
-//	kill|revive|stale-heat|fill-slots|fill-room|slow-down NODE...
+//	kill|revive|stale-heat|fill-slots|fill-room|slow-down|slow-copy NODE...
 //	show
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -73,7 +73,7 @@ type toyNode struct {
 	local               Local
 	entered, spilled    float64
 	service             time.Duration
-	wholeAt             time.Duration
+	transfer, wholeAt   time.Duration
 	target, room, slots int
 	dead, staleHeat     bool
 }
@@ -96,7 +96,7 @@ func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 	}
 	w, fleet := &toyFleet{ramps: map[string]toyRamp{}, spills: map[string]float64{}}, NewFleet(siteOf)
 	for i, name := range names {
-		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond}
+		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond, transfer: toyTransfer}
 		n.SetFunctions([]*Function{fn})
 		n.local = Local{Function: fn.Name, Snapshot: fn.Snapshot}
 		if slices.Contains(holders, name) {
@@ -131,6 +131,7 @@ func (w *toyFleet) command(t *testing.T, d *datadriven.TestData) string {
 		hold, via := Hold{Function: "f", Order: int64(w.now), Remaining: 10 * time.Second}, w.nodes[0].self
 		fmt.Sscan(first, &hold.Instances)
 		d.MaybeScanArgs(t, "mode", &hold.Mode)
+		d.MaybeScanArgs(t, "for", &hold.Remaining)
 		d.MaybeScanArgs(t, "via", &via)
 		w.node(via).Hold(w.now, hold)
 	case "run":
@@ -159,6 +160,8 @@ func (n *toyNode) suffer(t *testing.T, fault string) {
 		n.slots = 0
 	case "slow-down":
 		n.service *= 4
+	case "slow-copy":
+		n.transfer = time.Minute
 	case "fill-room":
 		n.room = 0
 	default:
@@ -237,7 +240,7 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 		fmt.Fprintf(&w.history, "%6v %s refuses\n", elapsed, n.self)
 		n.Refuse(w.now, "f", "no room")
 	default:
-		l.Copy, n.wholeAt = Arriving, w.now+toyTransfer
+		l.Copy, n.wholeAt = Arriving, w.now+n.transfer
 		for _, lineage := range order.Fetch.Feed.Stripes {
 			l.Parents = append(l.Parents, lineage[0])
 		}

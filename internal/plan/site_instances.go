@@ -58,6 +58,10 @@ func (s *survey) assignInstances() {
 		if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
 			s.floorMetAt = s.now
 		}
+		if s.plan.Overdue {
+			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
+			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.room * btoi(n.Serving) })
+		}
 		stuck := s.now > max(s.floorMetAt, s.since)+2*rightsPatience
 		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
 			if s.starved() || stuck {

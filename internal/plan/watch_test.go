@@ -75,3 +75,28 @@ func TestScaleRequestWaitsOnlyForRightsThatLatelyWentOutOfReach(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldLastsUntilItsRequestHasEnded(t *testing.T) {
+	w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+		{Key: "sites", Vals: []string{"2", "2"}}, {Key: "holders", Vals: []string{"a0"}}, {Key: "quota", Vals: []string{"32"}},
+	}})
+	for _, n := range w.nodes {
+		n.transfer = 15 * time.Second
+	}
+	w.run(3 * time.Second)
+	asked, hold := w.node("b1"), Hold{Function: "f", Order: 1, Instances: 32, Remaining: 10 * time.Second}
+	asked.Hold(w.now, hold)
+	watch := Watch{Hold: hold, Quota: 32, Deadline: w.now + 28*time.Second}
+	var end Ending
+	for ended := false; !ended; w.run(time.Millisecond) {
+		asked.Renew(w.now, hold)
+		end, ended = watch.Check(w.now, asked.member.function("f").order.Outlook)
+	}
+	if end != (Ending{Ready: 32}) {
+		t.Errorf("the request ended as %+v", end)
+	}
+	w.run(renewal + 2*idlePeriod)
+	if ready := w.node("a0").local.Ready; ready > 0 {
+		t.Errorf("%d instances are still held", ready)
+	}
+}

@@ -91,6 +91,8 @@ func (n *node) checkWatches() {
 		end, ended := w.Check(n.age(), n.deployments[w.request.fn.index].outlook)
 		if ended {
 			w.request.end(end.Ready, end.Failure)
+		} else {
+			n.agent.Renew(n.age(), w.Hold)
 		}
 		return ended
 	})
