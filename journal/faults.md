@@ -107,7 +107,7 @@ wait, which was the bug. It now demands the exact wait, and an endless one if no
 
 Reading the changes to the voter's log, lowered quotas, recalled rights, the mesh's timeout and lazy clones that are given
 up found no broken promise. Giving up only stops forks and retires idle clones; pages are verified and awaited as before,
-and the fetch goes on. But a hold can dip below its total until that image is whole.
+and the fetch goes on. But a hold could dip below its total until that image was whole, which is [mended](holds.md).
 
 ## Results
 

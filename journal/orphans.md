@@ -58,14 +58,15 @@ needed. It costs one handshake for each stripe.
 - **The three seconds count from a holder's last offer too.** They used to count from the stripe's last chunk alone, so behind a very
   slow parent they were spent before it died. In scenario `slow` the image was lost 1.9 s after the death, and is now after 3.1 s.
   We found it when 52 of 208 orphans were killed on an overloaded machine, half a second before the others reached the other holder.
+  But nobody is asked for an offer until a stripe has waited 1 s (2.5 s on a parent in its own site), and a parent that died just before
+  left its orphans 1.0 s in that scenario. So a parent now counts as offering until its last sign of life, unless it has told a probe
+  that it has nothing. Without that exception, each level of a tree whose root has died would wait three seconds of its own.
 
 ## Limits
 
 - The spare covers only a stripe's next source, for 8 s. A second failure, or a search, pays all three round trips. And
   acceptance is not speed: on a long path the new connection still has its slow start to go through.
 - An only holder that is frozen or cut off for more than about 3 s costs the image. A later fetch starts from nothing.
-- Nobody is asked for an offer until a stripe has waited 1 s (2.5 s on a parent in its own site), so a slow holder's death can still
-  leave that much less than 3 s.
 - With 400 holders all behind a partition, the verdict takes 5.2 s (scenario `lost`).
 - A lazy link is replaced when it breaks or freezes, but not when it crawls. Bulk streams then resolve the faults.
 - Losing the last packet of a burst costs TCP at least 200 ms, which looks like a freeze. That costs a move, never an

@@ -55,7 +55,8 @@ With nothing missing, a request above the quota ends as soon as the quota is ful
 
 **A ninth run ended short.** Seed 5 on the shared machine lost 0.089% (6.4% before), but its request failed after 25 s with 49. It stood
 at 68 instances while two nodes with no image waited 9.6 s for one behind a throttled node. The scenario's 10 s hold ran out first, and
-the request stayed open to its deadline all the same. Not mended: hurrying those parents would probably bring the loss back.
+the request stayed open to its deadline all the same. Hurrying those parents would probably bring the loss back, so it is
+[mended otherwise](holds.md).
 
 ## The other scenarios
 

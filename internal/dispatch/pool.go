@@ -213,6 +213,7 @@ func (p *Pool) allowed() int {
 
 func (p *Pool) state() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len(), Allowed: p.allowed()}
+	s.Mixed = p.sizer.Keep > 0 && p.mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed
 	}

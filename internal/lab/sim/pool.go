@@ -90,7 +90,7 @@ func (d *deployment) allowed() int {
 }
 
 func (d *deployment) state() pool.State {
-	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue), Allowed: d.allowed()}
+	s := pool.State{Ready: d.ready, Idle: len(d.idle), Starting: d.starting, Queued: len(d.queue), Allowed: d.allowed(), Mixed: d.releasing}
 	if d.source.snapshot != nil {
 		s.Limit = s.Allowed
 	}

@@ -38,6 +38,8 @@ type State struct {
 	Limit int
 	// Allowed is the same, image or not.
 	Allowed int
+	// Mixed says that the instances are of several revisions. It matters only with a Keep.
+	Mixed bool
 }
 
 // A Sizer is told the planner's target and the timings, and answers the rest.
@@ -60,6 +62,7 @@ type Sizer struct {
 
 	lingering   int
 	lingerUntil time.Duration
+	wanted      int // by the last Want
 }
 
 // Served records how long a request held its instance.
@@ -135,8 +138,15 @@ func (s *Sizer) timeStarting(now time.Duration, state State) {
 	s.awaiting, s.waited = awaiting, now-s.awaitedSince
 }
 
-// Kept is the ready instances that must stay for a held total.
-func (s *Sizer) Kept(state State) int { return min(s.Keep, state.Ready, state.Allowed) }
+// Kept is the ready instances that must stay for a held total. A mix runs
+// more than is wanted of it, and would grow without end if those counted too.
+func (s *Sizer) Kept(state State) int {
+	kept := min(s.Keep, state.Ready, state.Allowed)
+	if state.Mixed {
+		return min(kept, s.wanted)
+	}
+	return kept
+}
 
 // lastResort says that the node's clones would have been given up, as too slow,
 // but for a held total. They get only requests that have nowhere else to go.
@@ -164,7 +174,8 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	if want = min(want, state.Limit); want >= s.lingering || now >= s.lingerUntil {
 		s.lingering, s.lingerUntil = want, now+linger
 	}
-	return max(min(s.lingering, state.Limit), s.Kept(state))
+	s.wanted = max(min(s.lingering, state.Limit), s.Kept(state))
+	return s.wanted
 }
 
 // Wait is how long a request that came now would wait, for an instance and then

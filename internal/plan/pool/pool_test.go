@@ -97,3 +97,13 @@ func TestKeepStartsNothingAndYieldsToRights(t *testing.T) {
 		t.Errorf("a node with 4 rights wants %d", want)
 	}
 }
+
+// A split rounds both of its shares up, and a release starts successors first.
+func TestKeepDoesNotGrowAMix(t *testing.T) {
+	s := Sizer{Target: 3, Keep: 8}
+	s.Want(0, State{Ready: 3, Limit: 8, Allowed: 8})
+	s.Target = 0
+	if want := s.Want(time.Second, State{Ready: 4, Limit: 8, Allowed: 8, Mixed: true}); want != 3 {
+		t.Errorf("a node that kept 3 instances wants %d", want)
+	}
+}
