@@ -21,6 +21,10 @@ requests. Now the command waits for the old instances to go, as `rollback` alway
 still returns at the publish. A wait that runs out is only a warning, since the publish stands. Tests of what holds at the
 moment of publishing pass `--wait 0`.
 
+## Instances went although `scale` held their total
+
+It happened twice, while other work shared the two cores. [holds.md](holds.md) has the causes and the fix.
+
 ## Not fixed
 
 - `TestImageEntersASiteOnce` failed in one run of eight: 1.56 images entered the site, where 1.25 are allowed, with five turns
@@ -28,6 +32,4 @@ moment of publishing pass `--wait 0`.
   fits [a stall taken for a freeze](stalls.md), but the run did not record why the children moved.
 - `TestBuyersWaitForASlowFirstInstance` failed in one run of two: 2 of 87 requests were refused as overload, with a deadline of
   5 s and a quota to spare. The cause is not known.
-- Twice, while other work shared the two cores, instances went although `scale` held their total. Once `tree` showed 10 of 12
-  just after it. Once a node ended all six of its own as no longer needed, and the total was back 1.4 s later.
 - `test/faults` took 15 of the 20 minutes that `make test` gives a package. Slower cores may need `TEST_FLAGS='-timeout 40m'`.
