@@ -47,10 +47,9 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
   request, which hid the planner's bug above.
 - At rest, rights gather on the nodes that hold the image. A site can be left with none, and then runs nothing while
   etcd is down.
-- `TestImageEntersASiteOnce`, which allows 1.25 images, has little margin on starved cores: a first stall of over 200 ms
-  cannot be told from a freeze in time. It gave up to 2.9 at first, and up to 1.24 in its last ten runs
-  ([stalls.md](stalls.md)). Excusing a stripe for each move made the test pass at 2.9, and so was taken back.
-  It has since failed with 1.56, and `TestBuyersWaitForASlowFirstInstance` has failed too ([two-cores.md](two-cores.md)).
+- `TestImageEntersASiteOnce` allows 1.25 images, and a first stall of over 200 ms cannot be told from a freeze in time. On
+  starved cores it gave up to 2.9 at first, and up to 1.02 in its last 27 runs on two ([stalls.md](stalls.md)). Excusing a
+  stripe for each move made the test pass at 2.9, and so was taken back.
 - The overload test demands 90% of capacity for ten seconds, so a machine that stalls for over a second fails it.
 - With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer

@@ -32,4 +32,6 @@ room for are now exempt.
 site's planner died in a row; for 1.3 s that site sent its excess to places that had filled up, and 0.85% was lost. A
 request whose weighted draws find only long waits now tries the listed sites evenly, which brought that seed to 0.11%.
 
+What is wrongly taken for overload on a starved machine is in [refusals.md](refusals.md).
+
 How the weights allow for slow nodes, and how a busy site gets its rights back, is in [uneven-nodes.md](uneven-nodes.md).

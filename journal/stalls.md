@@ -50,6 +50,28 @@ into a site to 0.94 (32 seeds; some copies were unfinished at the end).
 - **Going on to the next source after a failed trial,** and not back. Among five slow nodes the 90th percentile fell from 4.0 to 3.0 s,
   but a slow publisher's case went from 1.15 images into a site to 1.53.
 
+## The stalls were partly our own
+
+On two otherwise idle cores `TestImageEntersASiteOnce` still failed, each time that we looked because the site's door was taken
+for frozen. We expected to need more patience. But a timer inside the nodes fired up to 835 ms late, and Go's execution trace
+showed why.
+
+- **Receivers stored payloads into huge pages that did not exist yet.** On this virtual machine, with twelve nodes on two cores,
+  one such store took up to 570 ms. A goroutine keeps its processor while it faults, so two receivers stopped the whole node.
+  Arenas now grow by small pages. A blank still gets huge ones, which it makes beforehand in system calls.
+- **A bulk stream whose socket keeps up never blocks,** so Go runs it for 10 ms at a time. Both ends now give way after each chunk.
+
+| | Failed | Most images | Latest timer, ms |
+|---|---|---|---|
+| before | 12 of 26 | 1.64 | 835 (nine runs timed) |
+| giving way alone | 0 of 18 | 1.22 | 588 |
+| small pages alone | 0 of 22 | 1.14 | 328 |
+| **both** | 0 of 49 | 1.02 | 206 |
+
+No limit on silence changed, so a dead or frozen parent is noticed as soon as before. We found no cost. One hop of 600 MB on four
+cores (`BenchmarkSpread`, four stripes) took 1.22, 0.28 and 0.30 s before, and 0.44, 0.30 and 0.28 s after. `onsale-16` on 14 cores,
+seven seeds each in turn, lost a median of 0.003% before and 0.005% after, and at worst 13% (the first run of all) and 0.6%.
+
 ## Limits
 
 - For 4 s after a stall, a real freeze takes up to 950 ms to notice. A parent that a stripe has gone back to gets 400 ms, and the

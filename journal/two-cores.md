@@ -25,11 +25,34 @@ moment of publishing pass `--wait 0`.
 
 It happened twice, while other work shared the two cores. [holds.md](holds.md) has the causes and the fix.
 
-## Not fixed
+## Tests that failed now and then
 
-- `TestImageEntersASiteOnce` failed in one run of eight: 1.56 images entered the site, where 1.25 are allowed, with five turns
-  to another site. The node at the site's door was also its planner, and its neighbours lost sight of it several times. That
-  fits [a stall taken for a freeze](stalls.md), but the run did not record why the children moved.
-- `TestBuyersWaitForASlowFirstInstance` failed in one run of two: 2 of 87 requests were refused as overload, with a deadline of
-  5 s and a quota to spare. The cause is not known.
-- `test/faults` took 15 of the 20 minutes that `make test` gives a package. Slower cores may need `TEST_FLAGS='-timeout 40m'`.
+Each was repeated on two cores of its own, and no test was changed. *With stalls* means that one node after another was
+stopped at random, for up to 0.7 or 0.9 s.
+
+| Test | Cause | Failed before | After |
+|---|---|---|---|
+| `TestImageEntersASiteOnce` | [a node that took in an image ran nothing else](stalls.md#the-stalls-were-partly-our-own) | 12 of 26 | 0 of 27 |
+| `TestBuyersWaitForASlowFirstInstance`, with stalls | [refusals with time to spare](refusals.md) | 1 of 17 | 0 of 20 |
+| `TestRollingRestartLosesNoRequest`, a quota of one, with stalls | the same | 2 of 14 | 0 of 14 |
+| the same, with each move of the right held up for 3 s | the same | 8 of 8 | 0 of 8 |
+
+The second and third rows are too few runs to prove anything by themselves. Each cause was read from the state that the refusing
+node logged, and has a test of its own that failed before.
+
+`test/faults` takes 15 minutes on two cores, so `make test` now gives a package 45 where it gave 20.
+
+## The overload test needs some CPU
+
+`TestThreeTimesTheLoadThatTheQuotaCanServe` once got 76% of capacity where it demands 90%, with race-built nodes at a load
+average of 85 to 100. We timed every request in its instance. It sleeps for 200 ms there.
+
+| On two cores | Runs | Good answers | Instances were busy | A request held one for |
+|---|---|---|---|---|
+| 6 busy loops | 4 | 98-99% | 99.7% | 201-202 ms |
+| 12 busy loops | 3 | 96-98% | 99.7% | 203-208 ms |
+| 12 busy loops, race-built nodes | 2 | 86-89% | 98% | 220-228 ms |
+| 24 busy loops, race-built nodes | 2 | 69-71% | 88-95% | 269-271 ms |
+
+All eight instances served in every run, and at most two answers were late. The capacity itself shrinks, as processes wait to
+be woken, so nothing was changed. The test also fails where nodes are stopped: in six runs of eight, with stalls of up to 0.4 s.
