@@ -118,6 +118,8 @@ func (c *session) listen() {
 func (c *session) push() error {
 	chunks := c.stock.follow(c.hello.stripe, c.hello.stripes)
 	defer chunks.Close()
+	bulkRunners.Add(1)
+	defer bulkRunners.Add(-1)
 	for {
 		for i, ok := chunks.Next(); ok; i, ok = chunks.Next() {
 			c.mu.Lock()

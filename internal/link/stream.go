@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -21,7 +22,15 @@ const receiversPerFetch = 4
 // giveWay follows each bulk chunk, at both ends. A stream whose socket keeps up
 // never blocks, so Go would run it for 10 ms at a time, and eight in a row. Every
 // step of a request, a handshake or a beat would wait for a whole such round.
-func giveWay() { runtime.Gosched() }
+// With a processor to spare nothing waits, and giving way only wakes threads.
+func giveWay() {
+	if int(bulkRunners.Load()) >= cores.All() {
+		runtime.Gosched()
+	}
+}
+
+// bulkRunners counts the process's goroutines that send or take in bulk chunks.
+var bulkRunners atomic.Int32
 
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
 
@@ -162,6 +171,10 @@ func (s *stream) awaitAnswer() bool {
 func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 	buf := frameBuffers.Get().(*[snapshot.MaxSealedSize]byte)
 	defer frameBuffers.Put(buf)
+	if s.role == source.Bulk {
+		bulkRunners.Add(1)
+		defer bulkRunners.Add(-1)
+	}
 	for {
 		sealed, ok := s.nextChunk(buf[:])
 		if !ok {
