@@ -43,7 +43,8 @@ type instance struct {
 	process      runtime.Instance
 	whole        <-chan struct{}
 	lanes        int    // requests that it can have at once
-	busy         int    // those that it has
+	busy         int    // those that it has, and one more if that is lined up
+	slow         bool   // nothing is lined up behind what it is doing now
 	held         bool   // ready, but waiting for the rest of its revision
 	retired      string // why; it takes no further request
 }

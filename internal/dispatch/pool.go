@@ -93,6 +93,7 @@ type Pool struct {
 	lanes     int // of the instance that answered last
 	ready     int
 	starting  int
+	lined     int       // requests that wait at a busy instance
 	queue     list.List // of *waiter
 	firstAt   time.Time // when a pool with no instance last began one, or had it ready
 	failure   string    // of the last fork, if it failed
@@ -178,7 +179,7 @@ func (p *Pool) Status() Status {
 	defer p.mu.Unlock()
 	s := Status{
 		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
-		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len(),
+		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len() + p.lined,
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(),
@@ -212,7 +213,7 @@ func (p *Pool) allowed() int {
 }
 
 func (p *Pool) state() pool.State {
-	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len(), Allowed: p.allowed()}
+	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len() + p.lined, Allowed: p.allowed()}
 	s.Mixed = p.sizer.Keep > 0 && p.mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 )
@@ -46,18 +47,22 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	if err != nil {
 		return Answer{}, err
 	}
-	whole, began := poll.Closed(in.whole), time.Now()
-	response, err := in.process.Invoke(dst, request)
-	took := time.Since(began)
-	if !errors.Is(err, runtime.ErrNotStarted) {
+	whole := poll.Closed(in.whole)
+	response, took, err := in.invoke(dst, request)
+	occupied := errors.Is(err, runtime.ErrOccupied)
+	if !occupied && !errors.Is(err, runtime.ErrNotStarted) {
 		p.executed.Add(1)
 	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if err != nil {
+	switch in.slow = occupied; {
+	case occupied:
+		p.release(in)
+		return Answer{}, ErrRecheck
+	case err != nil:
 		p.retire(in, err.Error())
-	} else {
+	default:
 		p.sizer.Served(took/time.Duration(in.lanes), whole) // planning counts in whole instances
 		p.lanes = in.lanes
 	}
@@ -65,15 +70,26 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	return Answer{in.ID, in.Snapshot, response}, err
 }
 
+func (in *instance) invoke(dst, request []byte) (response []byte, took time.Duration, err error) {
+	if liner, ok := in.process.(runtime.Liner); ok {
+		return liner.InvokeInLine(dst, request, pool.LinePatience)
+	}
+	began := time.Now()
+	response, err = in.process.Invoke(dst, request)
+	return response, time.Since(began), err
+}
+
 // releaseWhenRested keeps an instance busy while it is being reborn, so that no
 // request waits for it while another is free. mu is held.
 func (p *Pool) releaseWhenRested(in *instance) {
 	if rester, ok := in.process.(runtime.Rester); ok && in.retired == "" {
 		if rested := rester.Resting(); rested != nil {
+			in.slow = true
 			go func() {
 				<-rested
 				p.mu.Lock()
 				defer p.mu.Unlock()
+				in.slow = false
 				p.release(in)
 			}()
 			return
@@ -151,7 +167,9 @@ func (p *Pool) grant(in *instance) {
 
 // release ends one of an instance's requests, with mu held.
 func (p *Pool) release(in *instance) {
-	in.busy--
+	if in.busy--; in.busy == in.lanes {
+		p.lined--
+	}
 	p.offer(in)
 }
 
@@ -161,7 +179,11 @@ func (p *Pool) offer(in *instance) {
 		for ; in.busy < in.lanes && p.queue.Len() > 0 && p.ready <= p.purse.Usable() && !p.split(); in.busy++ {
 			p.grant(in)
 		}
-		if in.busy == in.lanes {
+		if in.busy == in.lanes && p.mayLineUp(in) {
+			in.busy, p.lined = in.busy+1, p.lined+1
+			p.grant(in)
+		}
+		if in.busy >= in.lanes {
 			return
 		}
 		if !slices.Contains(p.idle, in) {
@@ -171,4 +193,11 @@ func (p *Pool) offer(in *instance) {
 		in.process.Kill()
 	}
 	p.reconcile()
+}
+
+// mayLineUp says whether a busy instance is to be given its next request now.
+func (p *Pool) mayLineUp(in *instance) bool {
+	_, able := in.process.(runtime.Liner)
+	return able && !in.slow && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
+		p.ready <= p.purse.Usable() && poll.Closed(in.whole) && !p.mixed()
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
@@ -60,6 +61,20 @@ type Rester interface {
 	// It is for the goroutine whose Invoke has just returned.
 	Resting() <-chan struct{}
 }
+
+// A Liner is an Instance of one lane that can be given its next request while it
+// runs one. It then goes on without waiting for the node, whose threads may be
+// kept from a core for longer than a request takes.
+type Liner interface {
+	// InvokeInLine is Invoke for two callers at a time, and also says how long the
+	// request had the instance. If it has not begun within patience, it returns
+	// ErrOccupied.
+	InvokeInLine(dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
+}
+
+// ErrOccupied means that the function never saw the request, and that the
+// instance is still in use.
+var ErrOccupied = errors.New("the instance is still busy with the request before")
 
 // Errors from Invoke wrap one of these. Only ErrNotStarted promises that the
 // function never saw the request.

@@ -178,6 +178,18 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	return s.wanted
 }
 
+// LinePatience is how long a request waits at one busy instance before it is
+// routed again.
+const LinePatience = 40 * time.Millisecond
+
+// LinesUp reports whether busy instances should be handed their next requests.
+// That ties a request to an instance that may turn out slow. So it is done only
+// when there is one waiting for each, and a late hand-over would cost a short
+// request much of its time.
+func (s *Sizer) LinesUp(ready, queued int) bool {
+	return queued >= ready && s.Pace() <= LinePatience/2
+}
+
 // Wait is how long a request that came now would wait, for an instance and then
 // for its pages. A lazy clone thus gets only what would wait longer elsewhere.
 func (s *Sizer) Wait(state State) time.Duration {

@@ -75,7 +75,7 @@ func (in *instance) supervise() {
 	in.turn.Lock()
 	defer in.turn.Unlock()
 	in.stopWatching()
-	in.socket.Close()
+	in.closeSockets()
 }
 
 func (in *instance) Kill()                 { in.kill(errKilled) }
@@ -91,6 +91,11 @@ func (in *instance) end() {
 func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	in.turn.Lock()
 	response, worn, err := in.exchange(time.Now().Add(in.fn.Timeout), in.fn.MaxMessageBytes(), wire.Invoke, request)
+	return in.conclude(dst, response, worn, err, in.turn.Unlock)
+}
+
+// conclude appends a request's response, and ends its turn.
+func (in *instance) conclude(dst, response []byte, worn bool, err error, endTurn func()) ([]byte, error) {
 	if err == nil && in.imageLost() {
 		in.kill(errImageLost)
 		response, worn, err = nil, false, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
@@ -98,7 +103,7 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	dst = append(dst, response...)
 	if !worn {
 		in.rebirth.Store(nil)
-		in.turn.Unlock()
+		endTurn()
 		return dst, err
 	}
 	// The caller has its answer now, and the next request waits for the turn.
@@ -106,7 +111,7 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	in.rebirth.Store(&reborn)
 	go func() {
 		defer close(reborn)
-		defer in.turn.Unlock()
+		defer endTurn()
 		_ = in.beginLife() // a failure kills the process, and Gone tells of it
 	}()
 	return dst, nil
@@ -125,24 +130,37 @@ func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.
 // result is valid for as long as the caller holds the turn. Any error kills the
 // process, and wraps one of package runtime's errors.
 func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) (result []byte, worn bool, err error) {
+	if err := in.send(deadline, order, payload, files...); err != nil {
+		return nil, false, err
+	}
+	return in.listen(deadline, limit, order, true)
+}
+
+func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, files ...*os.File) error {
 	if in.imageLost() {
 		in.kill(errImageLost)
 	}
 	if in.ctx.Err() != nil {
-		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
+		return fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
 	}
 	if order == wire.Capture && in.serves {
-		return nil, false, in.fail(runtime.ErrNotStarted, errors.New("it may know secrets, so it cannot become a snapshot"))
+		return in.fail(runtime.ErrNotStarted, errors.New("it may know secrets, so it cannot become a snapshot"))
 	}
-	defer in.sql.End()                  // the guest runs only inside an exchange, so no transaction outlasts one
 	_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does Send
 	if err := in.conn.Send(order, payload, files...); err != nil {
-		return nil, false, in.fail(runtime.ErrNotStarted, err)
+		return in.fail(runtime.ErrNotStarted, err)
 	}
+	return nil
+}
+
+// listen serves the worker until it has carried out an order, which came either
+// on the socket or from the tray.
+func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, onSocket bool) (result []byte, worn bool, err error) {
+	defer in.sql.End() // the guest's calls are served only here, so no transaction outlasts an order
 	for heard := false; ; heard = true {
 		kind, report, err := in.conn.Receive(limit)
 		switch {
-		case errors.Is(err, syscall.ECONNRESET) && !heard:
+		case errors.Is(err, syscall.ECONNRESET) && onSocket && !heard:
 			// The kernel says this only of a peer that left our bytes unread.
 			return nil, false, in.fail(runtime.ErrNotStarted, err)
 		case err != nil:

@@ -30,6 +30,7 @@ type process struct {
 	pid    int
 	socket *socket
 	conn   *wire.Conn
+	line   line
 	output *output.Writer
 
 	ctx  context.Context // ends when the process is killed or dies
@@ -77,21 +78,32 @@ func (p *process) start() (*exec.Cmd, error) {
 		ours.Close()
 		return nil, err
 	}
+	if p.line.tray, err = newTray(); err != nil {
+		conn.Close()
+		return nil, err
+	}
 	cmd := exec.CommandContext(p.ctx, "/proc/self/exe")
 	cmd.Args = []string{wire.WorkerName}
 	cmd.Env = workerEnv
 	cmd.Stderr = p.output
-	cmd.ExtraFiles = []*os.File{theirs}
+	cmd.ExtraFiles = []*os.File{theirs, p.line.tray.reader}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	lastingThreads() <- func() { started <- cmd.Start() }
 	if err := <-started; err != nil {
 		conn.Close()
+		p.line.tray.close()
 		return nil, err
 	}
 	p.pid, p.socket = cmd.Process.Pid, conn
 	p.conn = wire.NewConn(p.socket)
 	return cmd, nil
+}
+
+// closeSockets is for a process that is gone, and that nobody is talking to.
+func (p *process) closeSockets() {
+	p.socket.Close()
+	p.line.tray.close()
 }
 
 // lastingThreads runs functions on threads that live as long as the node.

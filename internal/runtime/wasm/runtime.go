@@ -96,7 +96,7 @@ func (r *wasmRuntime) keepOneWaiting() {
 			case r.waiting <- p:
 				delay = refillDelay
 			case <-p.gone:
-				p.socket.Close()
+				p.closeSockets()
 			}
 		} else if r.ctx.Err() == nil {
 			r.log.Warn("cannot start a waiting process", "error", err)

@@ -95,6 +95,9 @@ func (c *Conn) Receive(limit int) (Kind, []byte, error) {
 	return kind, payload, err
 }
 
+// Buffered reports whether Receive has bytes in hand that the socket no longer shows.
+func (c *Conn) Buffered() bool { return len(c.unread) > 0 }
+
 func (c *Conn) next(size int) ([]byte, error) {
 	if len(c.unread) < size {
 		buffer := c.in

@@ -15,6 +15,13 @@ const WorkerName = "forktree-worker"
 // WorkerFD is the worker's end of the socket pair.
 const WorkerFD = 3
 
+// TrayFD is a datagram socket, on which the node may leave a request of at most
+// TrayBytes while another runs. The worker takes it as its next Invoke.
+const (
+	TrayFD    = 4
+	TrayBytes = 32 << 10
+)
+
 // A Kind says what a frame holds.
 type Kind uint8
 

@@ -31,7 +31,8 @@ func RunIfAsked() {
 		return
 	}
 	runtime.LockOSThread() // the guest needs the main thread's large stack, and its timer slack
-	w := &worker{conn: wire.NewConn(blockingSocket(wire.WorkerFD))}
+	w := &worker{}
+	w.conn = wire.NewConn(&w.socket)
 	err := w.prepare()
 	for err == nil {
 		err = w.obeyNext()
@@ -42,7 +43,12 @@ func RunIfAsked() {
 	unix.Exit(1)
 }
 
+const maxOrderBytes = math.MaxInt32
+
 type worker struct {
+	socket blockingSocket
+	tray   [wire.TrayBytes]byte
+	worn   bool // it takes nothing from the tray before its next order
 	conn   *wire.Conn
 	engine *wasmtime.Engine
 	linker *wasmtime.Linker
@@ -85,7 +91,7 @@ func (w *worker) prepare() (err error) {
 }
 
 func (w *worker) obeyNext() error {
-	kind, payload, err := w.conn.Receive(math.MaxInt32)
+	kind, payload, err := w.nextOrder()
 	if err != nil {
 		return err
 	}
@@ -114,6 +120,7 @@ func (w *worker) obeyNext() error {
 	if err != nil {
 		return err
 	}
+	w.worn = report == wire.DoneAndWorn
 	return w.conn.Send(report, result)
 }
 
@@ -149,29 +156,6 @@ func (w *worker) invoke(request []byte) ([]byte, error) {
 		return nil, errors.New(handleExport + " returned without calling respond")
 	}
 	return w.response, nil
-}
-
-// A blockingSocket waits in the kernel, so a request wakes the very thread
-// that will run it.
-type blockingSocket int
-
-func (s blockingSocket) Read(data, control []byte) (n, controlBytes int, err error) {
-	// A thread that waits in recvmsg is also woken when the node reads an answer.
-	// An error here costs only that.
-	_, _ = unix.Ppoll([]unix.PollFd{{Fd: int32(s), Events: unix.POLLIN}}, nil, nil)
-	for {
-		if n, controlBytes, _, _, err = unix.Recvmsg(int(s), data, control, 0); err != unix.EINTR {
-			return n, controlBytes, err
-		}
-	}
-}
-
-func (s blockingSocket) Write(data, control []byte) (n int, err error) {
-	for {
-		if n, err = unix.SendmsgN(int(s), data, control, nil, unix.MSG_NOSIGNAL); err != unix.EINTR {
-			return n, err
-		}
-	}
 }
 
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,

@@ -1,0 +1,170 @@
+package wasm
+
+import (
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+// A line orders an instance's requests: one has the turn, and one more may
+// follow it. The follower is put in the tray once the worker is sure to get the
+// other first. Answers then come in the order in which the turn is passed on.
+type line struct {
+	tray tray
+
+	mu     sync.Mutex
+	taken  bool      // some request has the turn
+	sent   bool      // and the worker has that request, or will get it before any other
+	next   *follower // nil if nobody waits
+	latest *follower // whatever is in the tray is this one's
+}
+
+type follower struct {
+	request []byte
+	called  chan struct{} // closed when it has the turn
+	offered bool          // it went into the tray, and was not taken back
+}
+
+func (in *instance) InvokeInLine(dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
+	f, first := in.line.join(request)
+	switch {
+	case first:
+		in.turn.Lock()
+	case f == nil || !in.line.await(f, patience):
+		return dst, 0, runtime.ErrOccupied
+	}
+	began := time.Now()
+	deadline, limit := began.Add(in.fn.Timeout), in.fn.MaxMessageBytes()
+	var response []byte
+	var worn bool
+	var err error
+	if f != nil && f.offered {
+		response, worn, err = in.collect(f, deadline, limit)
+	} else {
+		response, worn, err = in.invoke(deadline, limit, request)
+	}
+	if worn || err != nil {
+		in.line.halt()
+	}
+	dst, err = in.conclude(dst, response, worn, err, in.passTurn)
+	return dst, time.Since(began), err
+}
+
+func (in *instance) invoke(deadline time.Time, limit int, request []byte) (response []byte, worn bool, err error) {
+	if err := in.send(deadline, wire.Invoke, request); err != nil {
+		return nil, false, err
+	}
+	in.line.noteSent()
+	return in.listen(deadline, limit, wire.Invoke, true)
+}
+
+// collect awaits the answer to a request that went into the tray.
+func (in *instance) collect(f *follower, deadline time.Time, limit int) (response []byte, worn bool, err error) {
+	if in.ctx.Err() != nil {
+		// If the request before failed, what is left to read may be its answer.
+		err = &death{runtime.ErrCrashed, in.causeOfDeath()}
+	} else {
+		_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does listen
+		response, worn, err = in.listen(deadline, limit, wire.Invoke, false)
+	}
+	if err != nil && in.line.withdraw(f) {
+		err = &death{runtime.ErrNotStarted, in.causeOfDeath()}
+	}
+	return response, worn, err
+}
+
+func (in *instance) passTurn() {
+	if !in.line.callNext() {
+		in.turn.Unlock()
+	}
+}
+
+// join returns neither if the line is full.
+func (l *line) join(request []byte) (f *follower, first bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case !l.taken:
+		l.taken = true
+		return nil, true
+	case l.next != nil:
+		return nil, false
+	}
+	l.next = &follower{request: request, called: make(chan struct{})}
+	l.offerLocked()
+	return l.next, false
+}
+
+// noteSent is for the request that has the turn.
+func (l *line) noteSent() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sent = true
+	l.offerLocked()
+}
+
+func (l *line) offerLocked() {
+	if f := l.next; f != nil && l.sent && !f.offered && l.tray.put(f.request) {
+		f.offered, l.latest = true, f
+	}
+}
+
+// await reports false if the follower has left the line without having started.
+// A worker takes it only after sending the answer before, so if it is too late
+// to leave, the turn is about to come.
+func (l *line) await(f *follower, patience time.Duration) bool {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-f.called:
+		return true
+	case <-timer.C:
+	}
+	l.mu.Lock()
+	left := l.next == f && l.withdrawLocked(f)
+	if left {
+		l.next = nil
+	}
+	l.mu.Unlock()
+	if !left {
+		<-f.called
+	}
+	return !left
+}
+
+// withdraw reports whether it is now certain that the worker does not have f.
+func (l *line) withdraw(f *follower) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.withdrawLocked(f)
+}
+
+func (l *line) withdrawLocked(f *follower) bool {
+	if f.offered && l.latest == f && l.tray.takeBack() {
+		f.offered = false
+	}
+	return !f.offered
+}
+
+// halt empties the tray of a worker that is dead, or is about to be reborn.
+func (l *line) halt() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.sent = false; l.next != nil {
+		l.withdrawLocked(l.next)
+	}
+}
+
+// callNext gives the turn to the follower, if there is one.
+func (l *line) callNext() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := l.next
+	l.next, l.taken, l.sent = nil, f != nil, f != nil && f.offered
+	if f != nil {
+		close(f.called)
+	}
+	return f != nil
+}

@@ -1,0 +1,162 @@
+package wasm_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
+)
+
+// A witness is a server that guests call, and so the judge of what has run.
+type witness struct {
+	*httptest.Server
+	calls   sync.Map // by path
+	entered chan struct{}
+	leave   chan struct{} // a call to /wait lasts until this is closed
+}
+
+func newWitness(t *testing.T, s *subject) *witness {
+	w := &witness{entered: make(chan struct{}, 1), leave: make(chan struct{})}
+	w.Server = httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		if _, again := w.calls.LoadOrStore(r.URL.Path, true); again {
+			t.Errorf("%s ran twice", r.URL.Path)
+		}
+		if r.URL.Path == "/wait" {
+			w.entered <- struct{}{}
+			select {
+			case <-w.leave:
+			case <-r.Context().Done():
+			}
+		}
+		fmt.Fprint(out, r.URL.Path)
+	}))
+	t.Cleanup(w.Close)
+	s.fn.AllowHosts = []string{w.Listener.Addr().String()}
+	return w
+}
+
+func (w *witness) uri(path string) string { return "/fetch?url=" + w.URL + path }
+
+func (w *witness) saw(path string) bool { _, ok := w.calls.Load(path); return ok }
+
+func inLine(clone runtime.Instance, uri string, body []byte, patience time.Duration) (string, error) {
+	answer, _, err := clone.(runtime.Liner).InvokeInLine(nil, abi.AppendRequest(nil, "POST", uri, "test", nil, body), patience)
+	if err != nil {
+		return "", err
+	}
+	response, err := abi.ParseResponse(answer)
+	return string(response.Body), err
+}
+
+func startInLine(clone runtime.Instance, uri string) <-chan error {
+	outcome := make(chan error, 1)
+	go func() {
+		_, err := inLine(clone, uri, nil, patience)
+		outcome <- err
+	}()
+	return outcome
+}
+
+func TestFollowerLeavesASlowRequestWithoutRunning(t *testing.T) {
+	s := unruly(t)
+	w := newWitness(t, &s)
+	clone := s.clone(t)
+	slow := startInLine(clone, w.uri("/wait"))
+	<-w.entered
+	if _, err := inLine(clone, w.uri("/left"), nil, time.Millisecond); !errors.Is(err, runtime.ErrOccupied) {
+		t.Fatalf("the follower got %v", err)
+	}
+	close(w.leave)
+	if err := <-slow; err != nil {
+		t.Fatal(err)
+	}
+	if got, err := inLine(clone, w.uri("/next"), nil, patience); got != "/next" || w.saw("/left") {
+		t.Fatalf("the next request got %q and %v; the one that left ran: %v", got, err, w.saw("/left"))
+	}
+}
+
+func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
+	s := unruly(t)
+	w := newWitness(t, &s)
+	clone := s.clone(t)
+	first := startInLine(clone, w.uri("/wait"))
+	<-w.entered
+	follower := startInLine(clone, w.uri("/follower"))
+	time.Sleep(20 * time.Millisecond) // either order must give the same outcome
+	clone.Kill()
+	if a, b := <-first, <-follower; !errors.Is(a, runtime.ErrCrashed) || !errors.Is(b, runtime.ErrNotStarted) {
+		t.Fatalf("the first got %v, and its follower %v", a, b)
+	}
+}
+
+// Two callers mix requests that fit the tray, that do not, that call out and that
+// wear the instance out, with little patience, while it is frozen and then killed.
+func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
+	s := unruly(t)
+	w := newWitness(t, &s)
+	var ids, answered, left atomic.Int64
+	var unrun sync.Map
+	call := func(clone runtime.Instance, random *rand.Rand) error {
+		path := fmt.Sprint("/r", ids.Add(1))
+		uri, want, body := path, "POST test "+path+"\n", ""
+		switch draw := random.IntN(100); {
+		case draw < 40:
+			uri, want = w.uri(path), path
+		case draw < 50:
+			body = strings.Repeat(path, random.IntN(20_000))
+		case draw < 52:
+			uri, want = "/garbage?kb=40000", ""
+		}
+		got, err := inLine(clone, uri, []byte(body), time.Duration(random.IntN(3000))*time.Microsecond)
+		switch {
+		case err == nil && got != want+body:
+			t.Errorf("%s was answered with %.60q", uri, got)
+		case err == nil:
+			answered.Add(1)
+		case errors.Is(err, runtime.ErrOccupied):
+			left.Add(1)
+			unrun.Store(path, err)
+			return nil
+		case errors.Is(err, runtime.ErrNotStarted):
+			unrun.Store(path, err)
+		}
+		return err
+	}
+	for round := range uint64(20) {
+		clone := s.clone(t)
+		var callers sync.WaitGroup
+		for caller := range uint64(2) {
+			callers.Go(func() {
+				for random := rand.New(rand.NewPCG(round, caller)); call(clone, random) == nil; {
+				}
+			})
+		}
+		for range 2 {
+			goal := answered.Load() + 50
+			eventually(t, "more are answered", func() bool { return answered.Load() > goal })
+			syscall.Kill(clone.PID(), syscall.SIGSTOP)
+			time.Sleep(5 * time.Millisecond)
+			syscall.Kill(clone.PID(), syscall.SIGCONT)
+		}
+		time.Sleep(time.Duration(round) * 200 * time.Microsecond)
+		syscall.Kill(clone.PID(), syscall.SIGKILL)
+		callers.Wait()
+	}
+	unrun.Range(func(path, err any) bool {
+		if w.saw(path.(string)) {
+			t.Errorf("%s ran, though it ended with %q", path, err)
+		}
+		return true
+	})
+	t.Logf("%d were answered, and %d left the line", answered.Load(), left.Load())
+}
