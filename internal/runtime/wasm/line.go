@@ -19,6 +19,10 @@ type line struct {
 	sent   bool      // and the worker has that request, or will get it before any other
 	next   *follower // nil if nobody waits
 	latest *follower // whatever is in the tray is this one's
+
+	// reaching means that the worker may have seen a request that was then taken
+	// back, and so may yet read the tray before it looks at the socket again.
+	reaching bool
 }
 
 type follower struct {
@@ -97,11 +101,12 @@ func (l *line) join(request []byte) (f *follower, first bool) {
 	return l.next, false
 }
 
-// noteSent is for the request that has the turn.
+// noteSent is for the request that has the turn. A worker that is reaching would
+// run a follower first, so it gets none until it has answered this request.
 func (l *line) noteSent() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.sent = true
+	l.sent, l.reaching = !l.reaching, false
 	l.offerLocked()
 }
 
@@ -143,7 +148,7 @@ func (l *line) withdraw(f *follower) bool {
 
 func (l *line) withdrawLocked(f *follower) bool {
 	if f.offered && l.latest == f && l.tray.takeBack() {
-		f.offered = false
+		f.offered, l.reaching = false, true
 	}
 	return !f.offered
 }

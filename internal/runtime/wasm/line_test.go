@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	goruntime "runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -159,4 +160,39 @@ func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 		return true
 	})
 	t.Logf("%d were answered, and %d left the line", answered.Load(), left.Load())
+}
+
+// A worker may stop between seeing a request in the tray and taking it. Meanwhile
+// that one leaves, a second goes to the socket, and a third follows it.
+func TestAnswersKeepTheirOrderWhereverAWorkerStops(t *testing.T) {
+	s := unruly(t)
+	var clones sync.WaitGroup
+	for range 4 {
+		clone := s.clone(t)
+		var over atomic.Bool
+		for caller := range 3 {
+			clones.Go(func() {
+				for i := 0; !over.Load(); i++ {
+					path := fmt.Sprint("/", caller, "-", i)
+					switch got, err := inLine(clone, path, nil, rand.N(200*time.Microsecond)); {
+					case errors.Is(err, runtime.ErrOccupied):
+						goruntime.Gosched()
+					case got != "POST test "+path+"\n":
+						t.Errorf("%s was answered with %q and %v", path, got, err)
+						return
+					}
+				}
+			})
+		}
+		clones.Go(func() {
+			defer over.Store(true)
+			for end := time.Now().Add(3 * time.Second); time.Now().Before(end) && !t.Failed(); {
+				syscall.Kill(clone.PID(), syscall.SIGSTOP)
+				time.Sleep(300 * time.Microsecond)
+				syscall.Kill(clone.PID(), syscall.SIGCONT)
+				time.Sleep(rand.N(300 * time.Microsecond))
+			}
+		})
+	}
+	clones.Wait()
 }

@@ -18,7 +18,13 @@ func newTray() (tray, error) {
 	if err != nil {
 		return tray{}, os.NewSyscallError("socketpair", err)
 	}
-	return tray{os.NewFile(uintptr(fds[0]), "tray"), os.NewFile(uintptr(fds[1]), "tray")}, nil
+	t := tray{os.NewFile(uintptr(fds[0]), "tray"), os.NewFile(uintptr(fds[1]), "tray")}
+	// Even one of a pair can send to any address, which would be a way out of the sandbox.
+	if err := unix.Shutdown(fds[1], unix.SHUT_WR); err != nil {
+		t.close()
+		return tray{}, os.NewSyscallError("shutdown", err)
+	}
+	return t, nil
 }
 
 // put reports false if the request is too large, or the tray is not empty.
