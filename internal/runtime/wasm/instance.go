@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -133,7 +134,7 @@ func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, pay
 	if err := in.send(deadline, order, payload, files...); err != nil {
 		return nil, false, err
 	}
-	return in.listen(deadline, limit, order, true)
+	return in.listen(deadline, limit, order, wire.Ticket{})
 }
 
 func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, files ...*os.File) error {
@@ -153,19 +154,29 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 	return nil
 }
 
-// listen serves the worker until it has carried out an order, which came either
-// on the socket or from the tray.
-func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, onSocket bool) (result []byte, worn bool, err error) {
+// listen serves the worker until it has carried out an order, or the request in
+// the tray that has this ticket.
+func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) (result []byte, worn bool, err error) {
 	defer in.sql.End() // the guest's calls are served only here, so no transaction outlasts an order
+	if order == wire.Invoke {
+		limit += len(ticket)
+	}
 	for heard := false; ; heard = true {
 		kind, report, err := in.conn.Receive(limit)
 		switch {
-		case errors.Is(err, syscall.ECONNRESET) && onSocket && !heard:
+		case errors.Is(err, syscall.ECONNRESET) && ticket == wire.Ticket{} && !heard:
 			// The kernel says this only of a peer that left our bytes unread.
 			return nil, false, in.fail(runtime.ErrNotStarted, err)
 		case err != nil:
 		case kind == wire.Done || kind == wire.DoneAndWorn:
-			return report, kind == wire.DoneAndWorn, nil
+			mine := true
+			if order == wire.Invoke {
+				report, mine = bytes.CutSuffix(report, ticket[:])
+			}
+			if mine {
+				return report, kind == wire.DoneAndWorn, nil
+			}
+			err = errors.New("it answered out of turn")
 		case kind == wire.Failed:
 			err = failure(report[:min(len(report), output.MaxLineBytes)])
 		case kind == wire.Fetch && len(report) >= timeoutBytes:

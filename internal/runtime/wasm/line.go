@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"encoding/binary"
 	"sync"
 	"time"
 
@@ -18,6 +19,7 @@ type line struct {
 	taken  bool      // some request has the turn
 	sent   bool      // and the worker has that request, or will get it before any other
 	next   *follower // nil if nobody waits
+	joined uint64    // followers so far, which numbers their tickets
 	latest *follower // whatever is in the tray is this one's
 
 	// reaching means that the worker may have seen a request that was then taken
@@ -27,6 +29,7 @@ type line struct {
 
 type follower struct {
 	request []byte
+	ticket  wire.Ticket
 	called  chan struct{} // closed when it has the turn
 	offered bool          // it went into the tray, and was not taken back
 }
@@ -61,17 +64,16 @@ func (in *instance) invoke(deadline time.Time, limit int, request []byte) (respo
 		return nil, false, err
 	}
 	in.line.noteSent()
-	return in.listen(deadline, limit, wire.Invoke, true)
+	return in.listen(deadline, limit, wire.Invoke, wire.Ticket{})
 }
 
 // collect awaits the answer to a request that went into the tray.
 func (in *instance) collect(f *follower, deadline time.Time, limit int) (response []byte, worn bool, err error) {
-	if in.ctx.Err() != nil {
-		// If the request before failed, what is left to read may be its answer.
+	if in.ctx.Err() != nil { // what is left to read may be the last request's
 		err = &death{runtime.ErrCrashed, in.causeOfDeath()}
 	} else {
 		_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does listen
-		response, worn, err = in.listen(deadline, limit, wire.Invoke, false)
+		response, worn, err = in.listen(deadline, limit, wire.Invoke, f.ticket)
 	}
 	if err != nil && in.line.withdraw(f) {
 		err = &death{runtime.ErrNotStarted, in.causeOfDeath()}
@@ -97,6 +99,8 @@ func (l *line) join(request []byte) (f *follower, first bool) {
 		return nil, false
 	}
 	l.next = &follower{request: request, called: make(chan struct{})}
+	l.joined++
+	binary.LittleEndian.PutUint64(l.next.ticket[:], l.joined)
 	l.offerLocked()
 	return l.next, false
 }
@@ -111,7 +115,7 @@ func (l *line) noteSent() {
 }
 
 func (l *line) offerLocked() {
-	if f := l.next; f != nil && l.sent && !f.offered && l.tray.put(f.request) {
+	if f := l.next; f != nil && l.sent && !f.offered && l.tray.put(f.ticket, f.request) {
 		f.offered, l.latest = true, f
 	}
 }

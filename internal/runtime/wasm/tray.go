@@ -28,12 +28,12 @@ func newTray() (tray, error) {
 }
 
 // put reports false if the request is too large, or the tray is not empty.
-func (t tray) put(request []byte) bool {
-	if len(request) == 0 || len(request) > wire.TrayBytes || t.read(unix.MSG_PEEK) != unix.EAGAIN {
+func (t tray) put(ticket wire.Ticket, request []byte) bool {
+	if len(ticket)+len(request) > wire.TrayBytes || t.read(unix.MSG_PEEK) != unix.EAGAIN {
 		return false
 	}
 	return use(t.writer, func(fd int) error {
-		_, err := unix.SendmsgN(fd, request, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+		_, err := unix.SendmsgBuffers(fd, [][]byte{ticket[:], request}, nil, nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 		return err
 	}) == nil
 }

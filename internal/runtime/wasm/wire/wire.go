@@ -15,12 +15,16 @@ const WorkerName = "forktree-worker"
 // WorkerFD is the worker's end of the socket pair.
 const WorkerFD = 3
 
-// TrayFD is a datagram socket, on which the node may leave a request of at most
-// TrayBytes while another runs. The worker takes it as its next Invoke.
+// TrayFD is a datagram socket, on which the node may leave a ticket and a request,
+// at most TrayBytes in all, while another runs. The worker takes it as its next Invoke.
 const (
 	TrayFD    = 4
 	TrayBytes = 32 << 10
 )
+
+// A Ticket names a request in the tray. One that came as an order has the zero
+// Ticket. Each response ends with its request's, so none can be taken for another's.
+type Ticket [8]byte
 
 // A Kind says what a frame holds.
 type Kind uint8
@@ -32,7 +36,7 @@ const (
 	Boot                    // the module, for its data; runs the cold start
 	Capture                 // Done holds the State
 	Restore                 // Life; starts an instance from the snapshot, in place of any before it
-	Invoke                  // a request; Done holds the response
+	Invoke                  // a request; Done holds the response and a Ticket
 	Refresh                 // the hook's input; in place of Boot, for a memory file that holds a snapshot
 )
 

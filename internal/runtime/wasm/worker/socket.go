@@ -9,6 +9,7 @@ import (
 // nextOrder waits for an order, or for a request in the tray. The node fills
 // the tray only after it has sent the order that comes first.
 func (w *worker) nextOrder() (wire.Kind, []byte, error) {
+	w.ticket = wire.Ticket{}
 	for !w.worn && !w.socket.readable && !w.conn.Buffered() {
 		fds := []unix.PollFd{{Fd: wire.WorkerFD, Events: unix.POLLIN}, {Fd: wire.TrayFD, Events: unix.POLLIN}}
 		_, err := unix.Ppoll(fds, nil, nil)
@@ -19,7 +20,7 @@ func (w *worker) nextOrder() (wire.Kind, []byte, error) {
 		if err == nil && fds[0].Revents == 0 {
 			var n int
 			if n, _, _, _, err = unix.Recvmsg(wire.TrayFD, w.tray[:], nil, unix.MSG_DONTWAIT); err == nil {
-				return wire.Invoke, w.tray[:n], nil
+				return wire.Invoke, w.tray[copy(w.ticket[:], w.tray[:]):n], nil
 			}
 		}
 		if err != nil && err != unix.EINTR && err != unix.EAGAIN { // the node may have taken it back

@@ -48,7 +48,8 @@ const maxOrderBytes = math.MaxInt32
 type worker struct {
 	socket blockingSocket
 	tray   [wire.TrayBytes]byte
-	worn   bool // it takes nothing from the tray before its next order
+	ticket wire.Ticket // of the present order
+	worn   bool        // it takes nothing from the tray before its next order
 	conn   *wire.Conn
 	engine *wasmtime.Engine
 	linker *wasmtime.Linker
@@ -155,6 +156,7 @@ func (w *worker) invoke(request []byte) ([]byte, error) {
 	if len(w.response) == 0 {
 		return nil, errors.New(handleExport + " returned without calling respond")
 	}
+	w.response = append(w.response, w.ticket[:]...)
 	return w.response, nil
 }
 
