@@ -11,9 +11,13 @@ import (
 // Start lists the node of each instance that runs before the traffic begins,
 // for one function after another; publishers holds each function's own.
 func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
-	l := layout{nodes: s.Fleet.Nodes(), room: s.Fleet.InstancesPerNode, used: map[string]int{}}
+	l := layout{nodes: s.Fleet.Nodes(), room: s.Fleet.InstancesPerNode, used: map[string]int{}, tooFull: map[string]bool{}}
+	heapMB := map[string]int{} // of the functions that a node starts with
 	starts := make([][]string, len(s.Functions))
 	for i, f := range s.Functions {
+		for node, held := range heapMB {
+			l.tooFull[node] = s.Fleet.NodeMemoryMB > 0 && imagePerHeap*float64(held+f.HeapMB) > float64(s.Fleet.NodeMemoryMB)
+		}
 		switch {
 		case p.Prestarted:
 			starts[i] = l.place(p.peak(s, i), s.SiteShares(i), nil)
@@ -26,9 +30,15 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 		default:
 			starts[i] = l.place(f.Start.Instances, nil, publishers[i])
 		}
+		for _, node := range slices.Compact(slices.Sorted(slices.Values(starts[i]))) {
+			heapMB[node] += f.HeapMB
+		}
 	}
 	return starts
 }
+
+// imagePerHeap allows for the code, the runtime's own memory and one instance's.
+const imagePerHeap = 1.1
 
 // Announced is the total of a function's scheduled window, or 0 if it has none.
 func (p Policy) Announced(s *scenario.Scenario, function int) int {
@@ -53,6 +63,8 @@ type layout struct {
 	nodes []scenario.Node
 	room  int
 	used  map[string]int // by all functions
+
+	tooFull map[string]bool // no memory is left there for this function's image
 }
 
 // place puts the first instances on the nodes named. With shares, the rest go
@@ -69,7 +81,7 @@ func (l layout) place(count int, shares []float64, first []string) []string {
 	}
 	for len(placed) < count {
 		free := slices.DeleteFunc(slices.Clone(l.nodes), func(n scenario.Node) bool {
-			return l.used[n.Name] >= l.room || len(first) > 0 && n.Name != first[0]
+			return l.used[n.Name] >= l.room || l.tooFull[n.Name] || len(first) > 0 && n.Name != first[0]
 		})
 		if len(first) > 0 {
 			first = first[1:]
