@@ -68,13 +68,14 @@ func (l *loop) syncImages() {
 
 func (l *loop) storedSource(f *function) *dispatch.Source {
 	manifest := f.record.Snapshot
-	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Load: func() error {
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Eager: true, Load: func() error {
 		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
 	}}
 }
 
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
 	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
+	from.Eager = status.Eager || status.FromDisk // a stored copy loads in a moment
 	switch {
 	case status.FromDisk:
 	case status.Lazy:

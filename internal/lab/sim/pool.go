@@ -53,6 +53,7 @@ type forkSource struct {
 	snapshot      *snapshot
 	whole, onDisk bool
 	missing       float64
+	eager         bool
 	mode          string
 }
 
@@ -65,7 +66,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
-	d.sizer.Missing = d.source.missing
+	d.sizer.Missing, d.sizer.Eager = d.source.missing, d.source.eager
 	d.reconcile()
 }
 

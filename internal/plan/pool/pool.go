@@ -21,6 +21,9 @@ const (
 	firstGuess = 5 * time.Millisecond
 	// firstStall stands in for a request's page faults until one has been timed.
 	firstStall = 50 * time.Millisecond
+	// usefulSpeed is what one lazy clone must reach before more are started. Slower
+	// ones answer next to nothing, and their faults take CPU from the copy.
+	usefulSpeed = 0.3
 )
 
 // Never is the wait on a node that has no instance and cannot start one.
@@ -48,6 +51,7 @@ type Sizer struct {
 	Keep      int     // ready instances that a held total needs, though they are beyond Target
 	Automatic bool    // forks for its own queue, beyond Target
 	Missing   float64 // the share of the image that has not arrived
+	Eager     bool    // lazy clones are wanted however slow they are
 
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
@@ -166,6 +170,9 @@ func (s *Sizer) Capacity(state State) int {
 // Want is how many instances the node should have, starting ones included.
 func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
+	if !s.Eager && s.Speed() < usefulSpeed {
+		state.Limit = min(state.Limit, max(1, state.Ready+state.Starting))
+	}
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
 		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))

@@ -107,3 +107,22 @@ func TestKeepDoesNotGrowAMix(t *testing.T) {
 		t.Errorf("a node that kept 3 instances wants %d", want)
 	}
 }
+
+func TestOneLazyCloneScoutsUntilItIsFastEnough(t *testing.T) {
+	s := Sizer{Target: 8, Missing: 0.8}
+	if got := s.Want(0, State{Limit: 8}); got != 1 {
+		t.Errorf("with most of the image missing it wants %d", got)
+	}
+	if got := s.Want(0, State{Ready: 3, Limit: 8}); got != 3 {
+		t.Errorf("of three that already run it wants %d", got)
+	}
+	if eager := (Sizer{Target: 8, Missing: 0.8, Eager: true}); eager.Want(0, State{Limit: 8}) != 8 {
+		t.Error("clones that were asked for as lazy ones are held back")
+	}
+	for range 10 {
+		s.Served(2*firstGuess, false)
+	}
+	if got := s.Want(0, State{Ready: 1, Limit: 8}); got != 8 {
+		t.Errorf("at half speed it wants %d", got)
+	}
+}
