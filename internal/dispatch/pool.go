@@ -64,7 +64,7 @@ type Source struct {
 	// CopyBytes is how much of the image each instance may come to copy.
 	CopyBytes int64
 	Missing   float64 // the share of it that is not in memory
-	Eager     bool    // see pool.Sizer
+	Thrifty   bool    // see pool.Thrifty
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
 	Load func() error
@@ -155,7 +155,7 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
-		p.sizer.Missing, p.sizer.Eager = p.source.Missing, p.source.Eager
+		p.sizer.Missing, p.sizer.Thrifty = p.source.Missing, p.source.Thrifty
 	}
 	p.reconcile()
 }

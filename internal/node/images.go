@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -46,6 +47,7 @@ func (l *loop) syncImages() {
 		var from *dispatch.Source
 		if status := f.holding.update(f.snapshot, images, stored); status.Startable {
 			from = memorySource(f.record.Spec, status)
+			from.Thrifty = !status.FromDisk && pool.Thrifty(status.Eager, l.cpu.idleShare())
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}
@@ -68,14 +70,13 @@ func (l *loop) syncImages() {
 
 func (l *loop) storedSource(f *function) *dispatch.Source {
 	manifest := f.record.Snapshot
-	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Eager: true, Load: func() error {
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Load: func() error {
 		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
 	}}
 }
 
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
 	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
-	from.Eager = status.Eager || status.FromDisk // a stored copy loads in a moment
 	switch {
 	case status.FromDisk:
 	case status.Lazy:

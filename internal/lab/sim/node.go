@@ -179,14 +179,15 @@ func (n *node) syncImages() {
 		var from forkSource
 		d.copy = plan.None
 		if n.stores(d.newest) {
-			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, missing: 1, eager: true}
+			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, missing: 1}
 		}
 		if img := n.image(d.newest); img != nil {
 			if d.copy = max(d.copy, plan.Arriving); img.whole {
 				d.copy = plan.Whole
 			}
 			if img.startable() {
-				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode(), eager: img.feed.Eager || img.fromDisk}
+				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode()}
+				from.thrifty = !img.fromDisk && pool.Thrifty(img.feed.Eager, n.idleShare())
 			}
 		}
 		d.syncKeep()

@@ -53,7 +53,7 @@ type forkSource struct {
 	snapshot      *snapshot
 	whole, onDisk bool
 	missing       float64
-	eager         bool
+	thrifty       bool
 	mode          string
 }
 
@@ -66,7 +66,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
-	d.sizer.Missing, d.sizer.Eager = d.source.missing, d.source.eager
+	d.sizer.Missing, d.sizer.Thrifty = d.source.missing, d.source.thrifty
 	d.reconcile()
 }
 
