@@ -23,7 +23,6 @@ type ImageStatus struct {
 	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough for now
 	Whole       bool
 	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
-	Eager       bool // lazy clones are wanted however slow their faults are
 	LazyPending bool // the answer to a first request for a lazy link is still out
 	FromDisk    bool // it is or was loaded from the node's own stored copy
 	Idle        bool // it could be evicted
@@ -44,7 +43,7 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s := ImageStatus{
 			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
-			Lazy: e.lazy, Eager: e.feed.Eager, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(),
+			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(),
 			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent,
 		}
 		s.Have = s.Held.Count()

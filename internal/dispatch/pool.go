@@ -64,7 +64,6 @@ type Source struct {
 	// CopyBytes is how much of the image each instance may come to copy.
 	CopyBytes int64
 	Missing   float64 // the share of it that is not in memory
-	Thrifty   bool    // see pool.Thrifty
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and does not block.
 	Load func() error
@@ -155,7 +154,7 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
-		p.sizer.Missing, p.sizer.Thrifty = p.source.Missing, p.source.Thrifty
+		p.sizer.Missing = p.source.Missing
 	}
 	p.reconcile()
 }

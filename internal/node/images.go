@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -47,7 +46,6 @@ func (l *loop) syncImages() {
 		var from *dispatch.Source
 		if status := f.holding.update(f.snapshot, images, stored); status.Startable {
 			from = memorySource(f.record.Spec, status)
-			from.Thrifty = !status.FromDisk && pool.Thrifty(status.Eager, l.cpu.idleShare())
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}

@@ -187,7 +187,6 @@ func (n *node) syncImages() {
 			}
 			if img.startable() {
 				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode()}
-				from.thrifty = !img.fromDisk && pool.Thrifty(img.feed.Eager, n.idleShare())
 			}
 		}
 		d.syncKeep()

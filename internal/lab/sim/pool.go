@@ -53,7 +53,6 @@ type forkSource struct {
 	snapshot      *snapshot
 	whole, onDisk bool
 	missing       float64
-	thrifty       bool
 	mode          string
 }
 
@@ -66,7 +65,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
-	d.sizer.Missing, d.sizer.Thrifty = d.source.missing, d.source.thrifty
+	d.sizer.Missing = d.source.missing
 	d.reconcile()
 }
 

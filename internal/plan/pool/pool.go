@@ -21,8 +21,6 @@ const (
 	firstGuess = 5 * time.Millisecond
 	// firstStall stands in for a request's page faults until one has been timed.
 	firstStall = 50 * time.Millisecond
-	// usefulSpeed is what one lazy clone must reach before a thrifty node starts more.
-	usefulSpeed = 0.3
 )
 
 // Never is the wait on a node that has no instance and cannot start one.
@@ -50,7 +48,6 @@ type Sizer struct {
 	Keep      int     // ready instances that a held total needs, though they are beyond Target
 	Automatic bool    // forks for its own queue, beyond Target
 	Missing   float64 // the share of the image that has not arrived
-	Thrifty   bool    // slow lazy clones are not worth their CPU; see the function
 
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
@@ -67,10 +64,6 @@ type Sizer struct {
 	lingerUntil time.Duration
 	wanted      int // by the last Want
 }
-
-// Thrifty says whether a node should start only one slow lazy clone. Such clones
-// answer little, and on a busy machine their faults take CPU from the copy.
-func Thrifty(eager bool, idleCPU float64) bool { return !eager && idleCPU < 0.3 }
 
 // Served records how long a request held its instance.
 func (s *Sizer) Served(took time.Duration, wholeImage bool) {
@@ -173,9 +166,6 @@ func (s *Sizer) Capacity(state State) int {
 // Want is how many instances the node should have, starting ones included.
 func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
-	if s.Thrifty && s.Speed() < usefulSpeed {
-		state.Limit = min(state.Limit, max(1, state.Ready+state.Starting))
-	}
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
 		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))

@@ -107,24 +107,3 @@ func TestKeepDoesNotGrowAMix(t *testing.T) {
 		t.Errorf("a node that kept 3 instances wants %d", want)
 	}
 }
-
-func TestOnABusyMachineOneLazyCloneScoutsUntilItIsFastEnough(t *testing.T) {
-	s := Sizer{Target: 8, Missing: 0.8, Thrifty: Thrifty(false, 0.1)}
-	if got := s.Want(0, State{Limit: 8}); got != 1 {
-		t.Errorf("with most of the image missing it wants %d", got)
-	}
-	if got := s.Want(0, State{Ready: 3, Limit: 8}); got != 3 {
-		t.Errorf("of three that already run it wants %d", got)
-	}
-	for why, thrifty := range map[string]bool{"they were asked for": Thrifty(true, 0.1), "the machine is idle": Thrifty(false, 0.9)} {
-		if free := (Sizer{Target: 8, Missing: 0.8, Thrifty: thrifty}); free.Want(0, State{Limit: 8}) != 8 {
-			t.Error("lazy clones are held back though", why)
-		}
-	}
-	for range 10 {
-		s.Served(2*firstGuess, false)
-	}
-	if got := s.Want(0, State{Ready: 1, Limit: 8}); got != 8 {
-		t.Errorf("at half speed it wants %d", got)
-	}
-}
