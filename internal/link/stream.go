@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -24,7 +23,7 @@ const receiversPerFetch = 4
 // step of a request, a handshake or a beat would wait for a whole such round.
 // With a processor to spare nothing waits, and giving way only wakes threads.
 func giveWay() {
-	if int(bulkRunners.Load()) >= cores.All() {
+	if int(bulkRunners.Load()) >= runtime.GOMAXPROCS(0) {
 		runtime.Gosched()
 	}
 }
