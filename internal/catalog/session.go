@@ -27,8 +27,8 @@ const (
 	// electionPause lets an election finish before a leaderless server is left.
 	electionPause = 300 * time.Millisecond
 	// Patience doubles with each session that fails young, so that a fleet does
-	// not bury slow servers under reconnections. A session keeps what it began
-	// with, so a node that started before the voters has maxPatience.
+	// not bury slow servers under reconnections. It shrinks again while probes
+	// are quick, or a node that started before the voters would keep maxPatience.
 	minPatience = time.Second
 	maxPatience = 4 * time.Second
 	// A session that has lasted this long shows that the servers are well.
@@ -41,11 +41,11 @@ const (
 // etcd's own client is not used: it retries by itself, and stays with a server
 // that has gone silent.
 type session struct {
-	conn     *grpc.ClientConn
-	kv       clientv3.KV
-	patience time.Duration // the longest wait for one answer
-	life     context.Context
-	end      context.CancelCauseFunc
+	conn    *grpc.ClientConn
+	kv      clientv3.KV
+	waitFor atomic.Int64 // see patience
+	life    context.Context
+	end     context.CancelCauseFunc
 	// term ends when a new leader is noticed. Requests then start again, since
 	// etcd says nothing of those that it had passed on to the old one.
 	term atomic.Pointer[context.Context]
@@ -144,7 +144,8 @@ var errWorked = errors.New("lost the connection")
 
 // runSession returns why the session ended.
 func (c *Catalog) runSession(turn int, patience time.Duration) error {
-	s := &session{patience: patience}
+	s := &session{}
+	s.waitFor.Store(int64(patience))
 	s.life, s.end = context.WithCancelCause(clientv3.WithRequireLeader(c.life))
 	defer s.end(nil)
 	endTerm := s.beginTerm()
@@ -176,6 +177,14 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.life))
 }
 
+// patience is the longest wait for one answer.
+func (s *session) patience() time.Duration { return time.Duration(s.waitFor.Load()) }
+
+// shrink returns the patience that follows a probe. It stays well above what a slow server takes.
+func shrink(patience, took time.Duration) time.Duration {
+	return max(minPatience, min(patience, max(patience*7/8, 8*took)))
+}
+
 func (s *session) beginTerm() (end func()) {
 	term, end := context.WithCancel(s.life)
 	s.term.Store(&term)
@@ -191,7 +200,8 @@ func (s *session) probe(term uint64, endTerm func()) error {
 			return nil
 		case <-time.After(wait):
 		}
-		ctx, cancel := context.WithTimeout(s.life, s.patience)
+		began := time.Now()
+		ctx, cancel := context.WithTimeout(s.life, s.patience())
 		response, err := s.kv.Get(ctx, root, clientv3.WithSerializable(), clientv3.WithCountOnly())
 		cancel()
 		if errors.Is(err, rpctypes.ErrNoLeader) && wait == probeInterval {
@@ -201,6 +211,7 @@ func (s *session) probe(term uint64, endTerm func()) error {
 		if err != nil {
 			return err
 		}
+		s.waitFor.Store(int64(shrink(s.patience(), time.Since(began))))
 		if wait = probeInterval; response.Header.RaftTerm != term {
 			endOld := endTerm
 			term, endTerm = response.Header.RaftTerm, s.beginTerm()
@@ -212,7 +223,7 @@ func (s *session) probe(term uint64, endTerm func()) error {
 // commit sends a transaction once. One that gets no answer ends the session:
 // the server may hear its leader and yet be unable to reach it.
 func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
-	timer := time.AfterFunc(2*s.patience, func() { s.end(errors.New("a request got no answer")) })
+	timer := time.AfterFunc(2*s.patience(), func() { s.end(errors.New("a request got no answer")) })
 	defer timer.Stop()
 	attempt, cancel := context.WithCancel(*s.term.Load())
 	defer cancel()
