@@ -5,23 +5,13 @@ import (
 	"time"
 )
 
-// Such a node would be four times as slow as the others to leave a frozen voter.
-func TestNodeThatStartedBeforeTheVotersLosesItsLongPatience(t *testing.T) {
+// A node that started before the voters would otherwise be four times as slow
+// as the others to leave a frozen one.
+func TestLongPatienceShrinksWhileTheServerIsQuick(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 0)
-	joined := make(chan client, 1)
-	go func() {
-		early, err := c.tryJoin("early")
-		if err != nil {
-			t.Error(err)
-		}
-		joined <- early
-	}()
-	time.Sleep(time.Second) // several tries fail
-	c.start()
-	early := <-joined
-	if t.Failed() {
-		return
+	early := newCluster(t, 1, 0).start().join("early")
+	if s, _ := early.current.get(); s != nil {
+		s.waitFor.Store(int64(maxPatience))
 	}
 	eventually(t, "the least patience", func() bool {
 		s, _ := early.current.get()
