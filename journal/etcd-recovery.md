@@ -70,7 +70,8 @@ voters. `go test -run - -bench . -benchtime 1x ./internal/catalog`; three runs e
 | ... cut off | 1.9-2.2 |
 | ... frozen | 2.6-4.7 |
 
-A client probes its server twice a second and waits 1 s. At first a write that had gone to a dead leader waited for its
+A client probes its server twice a second and waits 1 s. One that had trouble connecting waits up to 4 s, and used to keep
+that for as long as the connection lasted; now it shrinks back within some seconds of quick answers. At first a write that had gone to a dead leader waited for its
 own timeout: 2.4 s after a kill, 2.8-3.3 s after a cut and 2.1-3.2 s after a freeze. Resending when the term changes
 helped with cuts; with kills and freezes these few runs show no clear gain. Heartbeats of 50 ms failed over no faster
 than those of 100 ms.

@@ -99,5 +99,7 @@ A late start now makes a run invalid.
   One stalled connection does not explain it. With a voter frozen on one machine, its clients had an answer from another after 1.4 s,
   or 4.0 to 4.4 s if they had started before the voters (seven clients, one run). The search did find that a node never left a voter
   that hears its leader but cannot reach it, if every caller gave up within 2 s. That is mended, but cannot be the cause either: it
-  would have struck all of that voter's clients, and their watches would still have brought the record.
+  would have struck all of that voter's clients, and their watches would still have brought the record. The provider does warn that
+  a first packet to a silent peer can take seconds in fleets of this size, and a node tries each voter for 1 s, then 2, then 4.
+  That would fit, but we could not test it.
 - **800 machines** could not be had.

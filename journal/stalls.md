@@ -59,7 +59,8 @@ showed why.
 - **Receivers stored payloads into huge pages that did not exist yet.** On this virtual machine, with twelve nodes on two cores,
   one such store took up to 570 ms. A goroutine keeps its processor while it faults, so two receivers stopped the whole node.
   Arenas now grow by small pages. A blank still gets huge ones, which it makes beforehand in system calls.
-- **A bulk stream whose socket keeps up never blocks,** so Go runs it for 10 ms at a time. Both ends now give way after each chunk.
+- **A bulk stream whose socket keeps up never blocks,** so Go runs it for 10 ms at a time. Both ends now give way after each chunk,
+  if such streams could fill the node's processors. Doing it always [slowed a burst's copies](next-request.md) on 32 cores.
 
 | | Failed | Most images | Latest timer, ms |
 |---|---|---|---|
