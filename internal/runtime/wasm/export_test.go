@@ -5,8 +5,11 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -34,4 +37,12 @@ func WarmAndVisit(r runtime.Runtime, fn manifest.Function, module []byte, visit 
 	}
 	contents, err := w.contents()
 	return contents, w, err
+}
+
+// SlipIntoTray gives the worker a request that the node does not know of, as a
+// fault of order would. taken reports when the worker has it.
+func SlipIntoTray(in runtime.Instance, request []byte) (taken func() bool) {
+	tray := in.(*instance).line.tray
+	tray.put(wire.Ticket{1}, request)
+	return func() bool { return tray.read(unix.MSG_PEEK) == unix.EAGAIN }
 }

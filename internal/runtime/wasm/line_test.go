@@ -16,6 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
 )
 
 // A witness is a server that guests call, and so the judge of what has run.
@@ -98,6 +99,15 @@ func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
 	if a, b := <-first, <-follower; !errors.Is(a, runtime.ErrCrashed) || !errors.Is(b, runtime.ErrNotStarted) {
 		t.Fatalf("the first got %v, and its follower %v", a, b)
 	}
+}
+
+func TestAnswerOutOfTurnIsNeverPassedOn(t *testing.T) {
+	clone := unruly(t).clone(t)
+	eventually(t, "the worker has the stray request", wasm.SlipIntoTray(clone, abi.AppendRequest(nil, "GET", "/stray", "test", nil, nil)))
+	if got, err := inLine(clone, "/mine", nil, patience); !errors.Is(err, runtime.ErrCrashed) {
+		t.Fatalf("got %q and %v", got, err)
+	}
+	awaitGone(t, clone)
 }
 
 // Two callers mix requests that fit the tray, that do not, that call out and that
