@@ -14,6 +14,14 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 	l := layout{nodes: s.Fleet.Nodes(), room: s.Fleet.InstancesPerNode, used: map[string]int{}, tooFull: map[string]bool{}}
 	heapMB := map[string]int{} // of the functions that a node starts with
 	starts := make([][]string, len(s.Functions))
+	pinned := func(f scenario.Function) bool { return f.Start.Where == scenario.Publishers && !p.Prestarted }
+	for i, f := range s.Functions {
+		if pinned(f) { // it has no choice of nodes, so the others make way
+			for _, node := range publishers[i] {
+				heapMB[node] += f.HeapMB
+			}
+		}
+	}
 	for i, f := range s.Functions {
 		for node, held := range heapMB {
 			l.tooFull[node] = s.Fleet.NodeMemoryMB > 0 && imagePerHeap*float64(held+f.HeapMB) > float64(s.Fleet.NodeMemoryMB)
@@ -21,12 +29,13 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 		switch {
 		case p.Prestarted:
 			starts[i] = l.place(p.peak(s, i), s.SiteShares(i), nil)
-		case f.Start.Where == scenario.Publishers:
+		case pinned(f):
 			for n := range f.Start.Instances {
 				node := publishers[i][n%len(publishers[i])]
 				l.used[node]++
 				starts[i] = append(starts[i], node)
 			}
+			continue
 		default:
 			starts[i] = l.place(f.Start.Instances, nil, publishers[i])
 		}

@@ -21,4 +21,8 @@ func TestStartLeavesOutNodesWhoseMemoryIsTaken(t *testing.T) {
 	if len(starts[1]) != 3 || slices.Contains(starts[1], "s0-n1") {
 		t.Errorf("the second function starts on %v", starts[1])
 	}
+	slices.Reverse(s.Functions)
+	if starts = (Policy{}).Start(s, [][]string{{"s0-n0", "s0-n2"}, {"s0-n1"}}); slices.Contains(starts[0], "s0-n1") {
+		t.Errorf("the first function starts on %v, and leaves the second's publisher no memory", starts[0])
+	}
 }
