@@ -33,6 +33,8 @@ const (
 	readyPeriod = 10 * time.Millisecond
 	// settleTime lets the server notice that the node's connections have closed.
 	settleTime = 100 * time.Millisecond
+	// captureTries allows for criu.ErrNothingLazy, which strikes one in some hundreds.
+	captureTries = 4
 )
 
 // A warmup turns a function into a snapshot's contents.
@@ -61,7 +63,14 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 		return snapshot.Contents{}, nil, fmt.Errorf("creating an in-memory file: %w", err)
 	}
 	w := &warmup{runtime: r, fn: fn, progress: progress, memory: os.NewFile(uintptr(fd), "memory")}
-	if err = w.capture(ctx, artifact); err == nil {
+	err = w.capture(ctx, artifact)
+	for tries := 1; tries < captureTries && errors.Is(err, criu.ErrNothingLazy); tries++ {
+		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)
+		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
+			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
+		}
+	}
+	if err == nil {
 		err = w.tryClone(ctx)
 	}
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)

@@ -35,6 +35,11 @@ type Checkpoint struct {
 	Files     []string // regular files that are open or mapped
 }
 
+// ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
+// if one of its threads has stopped on a page boundary. Such a checkpoint would
+// be copied whole into every clone, with the areas that a clone must not inherit.
+var ErrNothingLazy = errors.New("CRIU marked none of its pages as lazy; deploy again")
+
 // Dump saves the server, and leaves it stopped. It writes the pages that a pager
 // can supply to memory, and all else to the jail's folder Images. With share,
 // clones will map most of the first process's pages and not copy them.
@@ -144,6 +149,9 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	})
 	if info, err := pages.Stat(); err != nil || uint64(info.Size()) != offset {
 		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use 3.17")
+	}
+	if len(lazy) == 0 {
+		return nil, ErrNothingLazy
 	}
 	s.allBytes += int64(offset)
 	for _, area := range wiped {
