@@ -148,4 +148,10 @@ rolling restart with a quota of one refused 76 of 885 requests, while the node t
 detector and a like load, the overload test once served 76% of capacity where it needs 90%. Neither is fixed.
 
 The check was repeated on d3856bf, with that fix: 639,130 requests and 222 faults in both runtimes, and no violation. The timer
-did not fire for any request that it judged, so it shows that nothing broke, and not that the fix works.
+did not fire for any request that it judged, so it shows that nothing broke, and not that the fix works. A test now fires it.
+
+The check was then written afresh, with standing queues, large bodies, held totals and voters that are sent a whole database. Four
+planted faults were all caught. On a8c164c it found one violation in 2,071,985 requests: nothing sold for 3.8 s when a voter froze while
+the quota fell from 20 to 2. The last right seems to have gone to a node that waited 4 s for that voter. That wait now shrinks to 1 s,
+which shortens the gap and does not close it, so [the promises](../docs/promises.md#not-promised) now name it. One drain ran to its 30 s limit,
+we do not know why. On 5c8ecd2 there was no violation in 1,041,792 requests.

@@ -92,3 +92,13 @@ warden instead adds up its processes five times a second, with `RLIMIT_DATA` as 
 
 This machine withholds `CAP_SYS_RESOURCE`, so CRIU may not read the limits of a server that runs as another user. The
 shim does without: the checkpoint gets the limits that the warden set, and loses any that the server changed.
+
+## One snapshot in some hundreds was not lazy
+
+A test once found that a lazy Java clone needed every chunk. We blamed its collector, but a full collection left some 5% untouched.
+Then we blamed a server that died after its checkpoint, and guarded against that; the guard never fired. The saved checkpoint of a third
+failure showed that CRIU had marked no page as lazy, and that the main thread's stack pointer lay exactly on a page boundary.
+
+It cost more than laziness. We wipe the areas that a process keeps from its children, such as the vDSO's random state, only among lazy
+pages. Such a snapshot would have given them to every clone; we did not see that happen. A deploy now warms the server up again, and
+fails after four tries. In 550 deploys it did so twice, and none failed. No test forces the case.
