@@ -52,6 +52,9 @@ It pays wherever holders are the limit. The burst is bound by the copies' CPU, a
   Since the argument had been wrong once, each answer also carries its request's ticket, and a mismatch kills the instance.
 - The same reader found that a datagram socket can write to any other, which led out of the sandbox. The worker's end cannot write now.
 
+A request that is not lined up costs about what it did: 244 to 274 µs of CPU against 264 to 290 at 1,100 a second, and 172 to 198
+against 157 to 187 back to back (`test/cost`, a function that does nothing, three runs each in turn with 5811d12).
+
 Only WebAssembly instances have a tray. The simulator has neither the wait nor the cure.
 
 ## Wrong guess: lazy clones were the rest
