@@ -212,9 +212,13 @@ func (s *survey) summary() SiteSummary {
 		sum.Service, sum.CalmService = s.service, s.calmService
 	}
 	for _, n := range s.members {
-		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+n.Ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
+		ready := n.Ready
+		if s.pins != nil { // a request that names nodes is not met by instances elsewhere
+			ready = min(ready, s.pins[n.name])
+		}
+		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
-		sum.Unconfirmed += n.Ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
+		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
 		if n.equipped() {
