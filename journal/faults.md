@@ -154,4 +154,4 @@ The check was then written afresh, with standing queues, large bodies, held tota
 planted faults were all caught. On a8c164c it found one violation in 2,071,985 requests: nothing sold for 3.8 s when a voter froze while
 the quota fell from 20 to 2. The last right seems to have gone to a node that waited 4 s for that voter. That wait now shrinks to 1 s,
 which shortens the gap and does not close it, so [the promises](../docs/promises.md#not-promised) now name it. One drain ran to its 30 s limit,
-we do not know why. On 5c8ecd2 there was no violation in 1,041,792 requests.
+we do not know why. On 5c8ecd2 there was no violation in 1,041,792 requests, nor on ea81363 in 1,160,876.

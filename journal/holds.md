@@ -48,7 +48,13 @@ while the client still waited. Two things changed:
   hardly sooner ready.
 
 Simulated, with 100 Mbit/s links during a release (`internal/lab/sim/testdata/slow-release.yaml`, five seeds), a request for 40 failed with 3
-after 28 s. It is now ready after 10.2 to 10.4 s. The real `chaos-16` was not run again.
+after 28 s. It is now ready after 10.2 to 10.4 s. The real `chaos-16` has since filled its quota of 72 in three runs of three.
+
+## A request that names nodes
+
+`TestPromisesHoldWhileNodesDie` once failed on a busy machine. One node's queue had made it fork the whole quota of six, and a request
+for six over four nodes was called ready on that total. The node was then killed, with every right. Such a request now counts on each
+node only the instances that it puts there.
 
 ## Limits
 

@@ -23,3 +23,17 @@ func TestHoldIsDealtOverItsNodesInTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldThatNamesNodesIsNotMetByInstancesElsewhere(t *testing.T) {
+	hold := Hold{Instances: 4, Nodes: []string{"a", "b"}}
+	s := &survey{
+		planner: &planner{Agent: &Agent{policy: DefaultPolicy()}}, siteFunction: &siteFunction{}, fn: &Function{Quota: 4},
+		hold: hold, pins: hold.pinned(func(string) bool { return true }),
+	}
+	for name, ready := range map[string]int{"a": 4, "b": 0} {
+		s.members = append(s.members, &surveyed{nodeState: &nodeState{name: name}, NodeReport: &NodeReport{Local: Local{Ready: ready}}})
+	}
+	if got := s.summary().Ready; got != 2 {
+		t.Errorf("with all four on one of its two nodes, %d count as ready", got)
+	}
+}
