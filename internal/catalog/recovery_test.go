@@ -269,18 +269,7 @@ func TestVoterFarBehindCatchesUp(t *testing.T) {
 	first := behind.checkpoint()
 	heal := c.cut(behind.config.Name, false)
 	writer := c.join("writer", leader.config.Addr)
-	var writers sync.WaitGroup
-	for range 110 {
-		writers.Go(func() {
-			for range 100 {
-				if _, err := writer.commit(patient(t), nil, []clientv3.Op{put("filler", make([]byte, 1000))}, nil); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
-	writers.Wait()
+	writer.outrunTheLog(t, make([]byte, 1000))
 	want := writer.publish(t, 1).Generation
 	heal()
 	eventually(t, "the voter to catch up", func() bool { return behind.checkpoint() != first })
@@ -301,18 +290,7 @@ func TestVoterKilledAsItCatchesUpHasASoundDisk(t *testing.T) {
 	own := behind.database()
 	heal := c.cut(behind.config.Name, false)
 	writer := c.join("writer", leader.config.Addr)
-	var writers sync.WaitGroup
-	for range 110 { // more entries in all than etcd keeps
-		writers.Go(func() {
-			for range 100 {
-				if _, err := writer.commit(patient(t), nil, []clientv3.Op{put("filler", true)}, nil); err != nil {
-					t.Error(err)
-					return
-				}
-			}
-		})
-	}
-	writers.Wait()
+	writer.outrunTheLog(t, true)
 	want := writer.publish(t, 1).Generation
 	heal()
 	eventually(t, "a leader's database", func() bool { return !os.SameFile(own, behind.database()) })
@@ -329,4 +307,21 @@ func (p *process) database() os.FileInfo {
 	info, err := os.Stat(paths[0])
 	must(p.t, err)
 	return info
+}
+
+// outrunTheLog writes more entries than etcd keeps, so that a voter which missed
+// them can only be sent a whole database.
+func (c client) outrunTheLog(t *testing.T, value any) {
+	var writers sync.WaitGroup
+	for range 110 {
+		writers.Go(func() {
+			for range 100 {
+				if _, err := c.commit(patient(t), nil, []clientv3.Op{put("filler", value)}, nil); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	writers.Wait()
 }

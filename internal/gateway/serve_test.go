@@ -28,14 +28,8 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 			<-t.Context().Done()
 			return nil
 		}})
-		peers := mesh.New(mesh.Config{Dial: func(context.Context, string) (net.Conn, error) {
-			here, there := net.Pipe()
-			go peer.Accept(there, "entry")
-			return here, nil
-		}})
-		defer time.Sleep(time.Second) // for the watchdogs to end
-		defer peer.Close()
-		defer peers.Close()
+		peers, hangUp := linkTo(peer)
+		defer hangUp()
 
 		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
@@ -86,14 +80,8 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 					}
 					return handBack{}.encode()
 				}})
-				peers := mesh.New(mesh.Config{Dial: func(context.Context, string) (net.Conn, error) {
-					here, there := net.Pipe()
-					go peer.Accept(there, "entry")
-					return here, nil
-				}})
-				defer time.Sleep(time.Second) // for the watchdogs to end
-				defer peer.Close()
-				defer peers.Close()
+				peers, hangUp := linkTo(peer)
+				defer hangUp()
 
 				spec := manifest.New("checkout")
 				empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
@@ -114,5 +102,19 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// linkTo returns an entry node's mesh, whose every dial reaches peer. hangUp closes both.
+func linkTo(peer *mesh.Mesh) (peers *mesh.Mesh, hangUp func()) {
+	peers = mesh.New(mesh.Config{Dial: func(context.Context, string) (net.Conn, error) {
+		here, there := net.Pipe()
+		go peer.Accept(there, "entry")
+		return here, nil
+	}})
+	return peers, func() {
+		peers.Close()
+		peer.Close()
+		time.Sleep(time.Second) // for the watchdogs to end
 	}
 }
