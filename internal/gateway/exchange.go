@@ -194,7 +194,8 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 		out = appendField(out, "Connection", "close")
 	}
 	hasBody := r.Status != http.StatusNoContent && r.Status != http.StatusNotModified
-	if hasBody {
+	// Servers leave the body out of an answer to HEAD, which must not be taken for an empty one.
+	if hasBody && (len(r.Body) > 0 || !x.head) {
 		out = appendField(out, "Content-Length", strconv.Itoa(len(r.Body)))
 		if !typed && len(r.Body) > 0 {
 			out = appendField(out, "Content-Type", http.DetectContentType(r.Body))

@@ -95,14 +95,20 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if size > spec.MaxBodyBytes {
 		return dispatch.Answer{}, tooLarge
 	}
+	var held int64 // of largeBodyBudget
 	if size > smallBody {
 		if !g.largeBodies.TryAcquire(size) {
 			return dispatch.Answer{}, overloaded
 		}
-		defer g.largeBodies.Release(size)
+		held = size
+		defer func() { g.largeBodies.Release(held) }()
 	}
 	if trouble := x.encode(uri, host, id, size); trouble != nil {
 		return dispatch.Answer{}, trouble
+	}
+	if used := int64(len(x.encoded)); used < held { // it came in chunks, and its size is known only now
+		g.largeBodies.Release(held - used)
+		held = used
 	}
 
 	f.count(&f.entered)

@@ -6,11 +6,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
@@ -103,6 +105,44 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Proxies send in chunks what they were not told the length of, however short it is.
+func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answer := make(chan struct{})
+		peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+			<-answer
+			return handBack{answer: dispatch.Answer{Response: abi.AppendResponse(nil, http.StatusOK, nil, nil)}}.encode()
+		}})
+		peers, hangUp := linkTo(peer)
+		defer hangUp()
+
+		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
+		spec.MaxBodyBytes = largeBodyBudget / 4
+		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
+		defer empty.Close()
+		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
+		synctest.Wait()
+
+		buyers := make([]*recording, 8)
+		for i := range buyers {
+			buyers[i] = &recording{sent: strings.NewReader(
+				"POST /function/checkout HTTP/1.1\r\nHost: shop\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n")}
+			x := newExchange(buyers[i], &g.draining)
+			x.readHeader()
+			go g.Handle(x)
+			synctest.Wait()
+		}
+		close(answer)
+		synctest.Wait()
+		for _, buyer := range buyers {
+			caller{in: bufio.NewReader(&buyer.received)}.expect(t, http.MethodPost, http.StatusOK, "")
+		}
+		if !g.largeBodies.TryAcquire(largeBodyBudget) {
+			t.Error("the requests have ended, and still hold some of the room")
+		}
+	})
 }
 
 // linkTo returns an entry node's mesh, whose every dial reaches peer. hangUp closes both.

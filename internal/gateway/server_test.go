@@ -172,6 +172,20 @@ func TestALargeBodyIsNotCopied(t *testing.T) {
 	}
 }
 
+// Servers answer HEAD without the body, so its length is not known here.
+func TestAnAnswerToHeadStatesNoLengthButTheBodys(t *testing.T) {
+	for body, want := range map[string]int64{"": -1, "seats": 5} {
+		s := serve(t, func(x *Exchange) { x.answer(abi.Response{Status: http.StatusOK, Body: []byte(body)}, testID) })
+		c := call(t, s, "HEAD / HTTP/1.1\r\nHost: shop\r\n\r\n"+get)
+		if got := c.expect(t, http.MethodHead, http.StatusOK, "").ContentLength; got != want {
+			t.Errorf("with the body %q, HEAD got a length of %d; want %d", body, got, want)
+		}
+		if got := c.expect(t, http.MethodGet, http.StatusOK, body).ContentLength; got != int64(len(body)) {
+			t.Errorf("with the body %q, GET got a length of %d", body, got)
+		}
+	}
+}
+
 func TestABodyCutShortIsNotServed(t *testing.T) {
 	s := serve(t, echo)
 	for _, raw := range []string{"Content-Length: 2\r\n\r\nx", "Content-Length: 500000\r\n\r\nx", "Transfer-Encoding: chunked\r\n\r\n1\r\nx\r\n"} {
