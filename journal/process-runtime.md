@@ -101,4 +101,4 @@ failure showed that CRIU had marked no page as lazy, and that the main thread's 
 
 It cost more than laziness. We wipe the areas that a process keeps from its children, such as the vDSO's random state, only among lazy
 pages. Such a snapshot would have given them to every clone; we did not see that happen. A deploy now warms the server up again, and
-fails after four tries. In 550 deploys it did so twice, and none failed. No test forces the case.
+fails after four tries. In 550 deploys it did so twice, and none failed. Two tests force the case, with a thread parked on a page boundary.
