@@ -38,7 +38,10 @@ type cache struct {
 type section struct {
 	prefix   string
 	revision int64
-	records  map[string]*mvccpb.KeyValue
+	// changedAt is the revision of the last change. Every watch of the range gets as
+	// far as that, which cannot be said of a revision at which it was merely read.
+	changedAt int64
+	records   map[string]*mvccpb.KeyValue
 }
 
 // A table holds one kind of record, decoded, by name.
@@ -74,9 +77,11 @@ func (c *cache) replace(s *section, revision int64, records []*mvccpb.KeyValue) 
 			c.set(s, string(record.Key), record)
 		}
 		delete(gone, string(record.Key))
+		s.changedAt = max(s.changedAt, record.ModRevision)
 	}
 	for key := range gone {
 		c.set(s, key, nil)
+		s.changedAt = revision // or earlier; a read does not say when a key went
 	}
 	if s == &c.fleet && s.revision == 0 {
 		close(c.loaded)
@@ -95,7 +100,7 @@ func (c *cache) apply(s *section, events []*mvccpb.Event) {
 		if record.ModRevision <= known {
 			continue
 		}
-		s.revision = record.ModRevision
+		s.revision, s.changedAt = record.ModRevision, record.ModRevision
 		if event.Type == mvccpb.DELETE {
 			record = nil
 		}

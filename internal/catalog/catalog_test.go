@@ -258,3 +258,18 @@ func TestLateRegistrationDoesNotUndoARemoval(t *testing.T) {
 		t.Fatal("the first try's conditions hold again")
 	}
 }
+
+// A restart reads the fleet's records at a revision that changed none of them, and
+// so no other node's watch is told of.
+func TestOthersCanCatchUpWithANodeThatHasRestarted(t *testing.T) {
+	t.Parallel()
+	cluster := newCluster(t, 1, 0, "a", "b").start()
+	a, b := cluster.join("a"), cluster.join("b")
+	a.publish(t, 5)
+	b.stop()
+	b = cluster.join("b")
+	if got, want := b.FleetRevision(), a.FleetRevision(); got != want {
+		t.Fatalf("nodes that know the same records are at revisions %d and %d", got, want)
+	}
+	must(t, a.AwaitFleet(patient(t), b.FleetRevision()))
+}

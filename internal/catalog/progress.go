@@ -2,10 +2,11 @@ package catalog
 
 import "context"
 
-// FleetRevision says how far View has followed all but the ledger.
+// FleetRevision is the revision of the last change that View shows, the ledger aside.
 func (c *Catalog) FleetRevision() int64 {
-	revision, _ := c.cache.revision(&c.cache.fleet)
-	return revision
+	c.cache.mu.Lock()
+	defer c.cache.mu.Unlock()
+	return c.cache.fleet.changedAt
 }
 
 // AwaitFleet returns once View has reached another node's FleetRevision.
