@@ -62,8 +62,8 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		c.outlook.FleetReady += s.Ready
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights
-		service.add(s.Ready, s.Service)
-		calmService.add(s.Ready, s.CalmService)
+		service.add(s.Ready+s.Elsewhere, s.Service)
+		calmService.add(s.Ready+s.Elsewhere, s.CalmService)
 	}
 	c.outlook.Service, c.calmService = service.mean(), calmService.mean()
 	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted)

@@ -169,6 +169,8 @@ type SiteSummary struct {
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.
 	Lasting, Kept int `cbor:",omitempty"`
 
+	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
+	Elsewhere int `cbor:",omitempty"`
 	// As in Outlook, for the hold that the planner knows.
 	HoldOrder   int64 `cbor:",omitempty"`
 	Unconfirmed int   `cbor:",omitempty"`

@@ -215,6 +215,7 @@ func (s *survey) summary() SiteSummary {
 		ready := n.Ready
 		if s.pins != nil { // a request that names nodes is not met by instances elsewhere
 			ready = min(ready, s.pins[n.name])
+			sum.Elsewhere += n.Ready - ready
 		}
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
