@@ -156,6 +156,9 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 	if err := identity.CheckName(config.Name); err != nil {
 		return config, usagef("%w; give the node a --name", err)
 	}
+	if config.Site == "" { // to the planners, no name means no site at all
+		return config, usagef("--site cannot be empty; name the site that the node stands in")
+	}
 	if config.Token, err = joinToken(o.tokenFile); err != nil {
 		return config, err
 	}
