@@ -89,42 +89,6 @@ func (in *instance) end() {
 	<-in.gone
 }
 
-func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
-	in.turn.Lock()
-	response, worn, err := in.exchange(time.Now().Add(in.fn.Timeout), in.fn.MaxMessageBytes(), wire.Invoke, request)
-	return in.conclude(dst, response, worn, err, in.turn.Unlock)
-}
-
-// conclude appends a request's response, and ends its turn.
-func (in *instance) conclude(dst, response []byte, worn bool, err error, endTurn func()) ([]byte, error) {
-	if err == nil && in.imageLost() {
-		in.kill(errImageLost)
-		response, worn, err = nil, false, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
-	}
-	dst = append(dst, response...)
-	if !worn {
-		in.rebirth.Store(nil)
-		endTurn()
-		return dst, err
-	}
-	// The caller has its answer now, and the next request waits for the turn.
-	reborn := make(chan struct{})
-	in.rebirth.Store(&reborn)
-	go func() {
-		defer close(reborn)
-		defer endTurn()
-		_ = in.beginLife() // a failure kills the process, and Gone tells of it
-	}()
-	return dst, nil
-}
-
-func (in *instance) Resting() <-chan struct{} {
-	if reborn := in.rebirth.Load(); reborn != nil {
-		return *reborn
-	}
-	return nil
-}
-
 func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.image.Lost()) }
 
 // exchange gives one order, and serves the worker until it is carried out. The

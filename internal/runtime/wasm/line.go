@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -32,59 +31,6 @@ type follower struct {
 	ticket  wire.Ticket
 	called  chan struct{} // closed when it has the turn
 	offered bool          // it went into the tray, and was not taken back
-}
-
-func (in *instance) InvokeInLine(dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
-	f, first := in.line.join(request)
-	switch {
-	case first:
-		in.turn.Lock()
-	case f == nil || !in.line.await(f, patience):
-		return dst, 0, runtime.ErrOccupied
-	}
-	began := time.Now()
-	deadline, limit := began.Add(in.fn.Timeout), in.fn.MaxMessageBytes()
-	var response []byte
-	var worn bool
-	var err error
-	if f != nil && f.offered {
-		response, worn, err = in.collect(f, deadline, limit)
-	} else {
-		response, worn, err = in.invoke(deadline, limit, request)
-	}
-	if worn || err != nil {
-		in.line.halt()
-	}
-	dst, err = in.conclude(dst, response, worn, err, in.passTurn)
-	return dst, time.Since(began), err
-}
-
-func (in *instance) invoke(deadline time.Time, limit int, request []byte) (response []byte, worn bool, err error) {
-	if err := in.send(deadline, wire.Invoke, request); err != nil {
-		return nil, false, err
-	}
-	in.line.noteSent()
-	return in.listen(deadline, limit, wire.Invoke, wire.Ticket{})
-}
-
-// collect awaits the answer to a request that went into the tray.
-func (in *instance) collect(f *follower, deadline time.Time, limit int) (response []byte, worn bool, err error) {
-	if in.ctx.Err() != nil { // what is left to read may be the last request's
-		err = &death{runtime.ErrCrashed, in.causeOfDeath()}
-	} else {
-		_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does listen
-		response, worn, err = in.listen(deadline, limit, wire.Invoke, f.ticket)
-	}
-	if err != nil && in.line.withdraw(f) {
-		err = &death{runtime.ErrNotStarted, in.causeOfDeath()}
-	}
-	return response, worn, err
-}
-
-func (in *instance) passTurn() {
-	if !in.line.callNext() {
-		in.turn.Unlock()
-	}
 }
 
 // join returns neither if the line is full.

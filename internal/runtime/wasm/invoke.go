@@ -1,0 +1,102 @@
+package wasm
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+)
+
+// Invoke waits out a rebirth, which has a limit of its own.
+func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
+	response, _, err := in.InvokeInLine(dst, request, math.MaxInt64)
+	return response, err
+}
+
+// InvokeInLine implements runtime.Liner. Every request takes this way.
+func (in *instance) InvokeInLine(dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
+	f, first := in.line.join(request)
+	switch {
+	case first:
+		in.turn.Lock()
+	case f == nil || !in.line.await(f, patience):
+		return dst, 0, runtime.ErrOccupied
+	}
+	began := time.Now()
+	deadline, limit := began.Add(in.fn.Timeout), in.fn.MaxMessageBytes()
+	var response []byte
+	var worn bool
+	var err error
+	if f != nil && f.offered {
+		response, worn, err = in.collect(f, deadline, limit)
+	} else {
+		response, worn, err = in.deliver(deadline, limit, request)
+	}
+	if worn || err != nil {
+		in.line.halt()
+	}
+	dst, err = in.conclude(dst, response, worn, err)
+	return dst, time.Since(began), err
+}
+
+// deliver sends a request over the socket, and awaits its answer.
+func (in *instance) deliver(deadline time.Time, limit int, request []byte) (response []byte, worn bool, err error) {
+	if err := in.send(deadline, wire.Invoke, request); err != nil {
+		return nil, false, err
+	}
+	in.line.noteSent()
+	return in.listen(deadline, limit, wire.Invoke, wire.Ticket{})
+}
+
+// collect awaits the answer to a request that went into the tray.
+func (in *instance) collect(f *follower, deadline time.Time, limit int) (response []byte, worn bool, err error) {
+	if in.ctx.Err() != nil { // what is left to read may be the last request's
+		err = &death{runtime.ErrCrashed, in.causeOfDeath()}
+	} else {
+		_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does listen
+		response, worn, err = in.listen(deadline, limit, wire.Invoke, f.ticket)
+	}
+	if err != nil && in.line.withdraw(f) {
+		err = &death{runtime.ErrNotStarted, in.causeOfDeath()}
+	}
+	return response, worn, err
+}
+
+// conclude appends a request's response, and ends its turn.
+func (in *instance) conclude(dst, response []byte, worn bool, err error) ([]byte, error) {
+	if err == nil && in.imageLost() {
+		in.kill(errImageLost)
+		response, worn, err = nil, false, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
+	}
+	dst = append(dst, response...)
+	if !worn {
+		in.rebirth.Store(nil)
+		in.passTurn()
+		return dst, err
+	}
+	// The caller has its answer now, and the next request waits for the turn.
+	reborn := make(chan struct{})
+	in.rebirth.Store(&reborn)
+	go func() {
+		defer close(reborn)
+		defer in.passTurn()
+		_ = in.beginLife() // a failure kills the process, and Gone tells of it
+	}()
+	return dst, nil
+}
+
+// Resting implements runtime.Rester.
+func (in *instance) Resting() <-chan struct{} {
+	if reborn := in.rebirth.Load(); reborn != nil {
+		return *reborn
+	}
+	return nil
+}
+
+func (in *instance) passTurn() {
+	if !in.line.callNext() {
+		in.turn.Unlock()
+	}
+}
