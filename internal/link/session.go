@@ -118,8 +118,8 @@ func (c *session) listen() {
 func (c *session) push() error {
 	chunks := c.stock.follow(c.hello.stripe, c.hello.stripes)
 	defer chunks.Close()
-	bulkRunners.Add(1)
-	defer bulkRunners.Add(-1)
+	runner := startBulkRunner()
+	defer runner.stop()
 	for {
 		for i, ok := chunks.Next(); ok; i, ok = chunks.Next() {
 			c.mu.Lock()
@@ -131,7 +131,7 @@ func (c *session) push() error {
 			if err := c.send(i); err != nil {
 				return err
 			}
-			giveWay()
+			runner.giveWay()
 		}
 		if err := c.rest(chunks.More()); err != nil {
 			return err

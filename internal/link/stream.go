@@ -18,19 +18,6 @@ import (
 // goroutine is one more for a request to queue behind.
 const receiversPerFetch = 4
 
-// giveWay follows each bulk chunk, at both ends. A stream whose socket keeps up
-// never blocks, so Go would run it for 10 ms at a time, and eight in a row. Every
-// step of a request, a handshake or a beat would wait for a whole such round.
-// With a processor to spare nothing waits, and giving way only wakes threads.
-func giveWay() {
-	if int(bulkRunners.Load()) >= runtime.GOMAXPROCS(0) {
-		runtime.Gosched()
-	}
-}
-
-// bulkRunners counts the process's goroutines that send or take in bulk chunks.
-var bulkRunners atomic.Int32
-
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
 
 // A stream is the child's end of one connection, in any role.
@@ -170,9 +157,10 @@ func (s *stream) awaitAnswer() bool {
 func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 	buf := frameBuffers.Get().(*[snapshot.MaxSealedSize]byte)
 	defer frameBuffers.Put(buf)
+	var runner bulkRunner
 	if s.role == source.Bulk {
-		bulkRunners.Add(1)
-		defer bulkRunners.Add(-1)
+		runner = startBulkRunner()
+		defer runner.stop()
 	}
 	for {
 		sealed, ok := s.nextChunk(buf[:])
@@ -196,7 +184,7 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 			added(c.Index)
 		}
 		if s.role == source.Bulk {
-			giveWay()
+			runner.giveWay()
 		}
 	}
 }
