@@ -2,9 +2,11 @@ package image
 
 import (
 	"fmt"
+	"os"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -36,8 +38,8 @@ func (s Size) Union(other Size) Size {
 // zeros. It is not safe for concurrent use.
 type Blank struct {
 	size    Size
-	fd      int    // of the in-memory file; -1 once it has gone to an image
-	memory  []byte // the file's shared mapping, on a huge page's boundary
+	file    *os.File // nil once it has gone to an image
+	memory  []byte   // the file's shared mapping, on a huge page's boundary
 	arena   []byte
 	touched Size
 }
@@ -49,10 +51,10 @@ func NewBlank(size Size) (_ *Blank, err error) {
 	}
 	b := &Blank{size: size}
 	mapped := (max(size.Memory, 1) + hugePageSize - 1) / hugePageSize * hugePageSize
-	if b.fd, err = newMemoryFile("forktree-memory", mapped); err != nil {
+	if b.file, err = memfile.New("forktree-memory", mapped); err != nil {
 		return nil, err
 	}
-	if b.memory, err = mapShared(b.fd, mapped); err == nil {
+	if b.memory, err = mapShared(b.file, mapped); err == nil {
 		b.arena, err = newArena(size.Arena)
 	}
 	if err != nil {
@@ -107,12 +109,12 @@ func populate(mapping []byte) error {
 
 // takeRegion turns the blank's file into a dense region of the given size.
 func (b *Blank) takeRegion(size int64) (*region, error) {
-	r, fd := &region{mem: b.memory, uffd: -1}, b.fd
-	b.memory, b.fd = nil, -1
-	defer unix.Close(fd)
-	err := unix.Ftruncate(fd, size)
+	r, file := &region{mem: b.memory}, b.file
+	b.memory, b.file = nil, nil
+	defer file.Close()
+	err := file.Truncate(size)
 	if err == nil {
-		r.file, err = sealAndReopen(fd)
+		err = r.seal(file)
 	}
 	if err != nil {
 		r.close()
@@ -136,8 +138,8 @@ func (b *Blank) takeArena(size int64) []byte {
 func (b *Blank) Close() {
 	unmap(b.memory)
 	unmap(b.arena)
-	if b.fd >= 0 {
-		unix.Close(b.fd)
+	if b.file != nil {
+		b.file.Close()
 	}
-	*b = Blank{fd: -1}
+	*b = Blank{}
 }

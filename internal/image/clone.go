@@ -1,7 +1,6 @@
 package image
 
 import (
-	"encoding/binary"
 	"fmt"
 	"os"
 	"slices"
@@ -9,6 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/uffd"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -23,15 +24,20 @@ const (
 
 // Guard returns what a mapping that is made from now on needs.
 func (img *Image) Guard() Guard {
-	select {
-	case <-img.whole:
+	switch {
+	case poll.Closed(img.whole):
 		return GuardNone
-	default:
-	}
-	if img.dense {
+	case img.dense:
 		return GuardAll
 	}
 	return GuardHoles
+}
+
+func (g Guard) catches() uffd.Catch {
+	if g == GuardHoles {
+		return uffd.Missing
+	}
+	return uffd.Missing | uffd.Minor
 }
 
 // MapPrivate runs in a clone. It maps an image's memory copy-on-write at addr,
@@ -44,7 +50,7 @@ func (img *Image) Guard() Guard {
 //
 // A system call that is handed an untouched page may fail with EFAULT instead of
 // waiting, so touch or copy the bytes first.
-func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (uffd *os.File, err error) {
+func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (faults *os.File, err error) {
 	size = roundToPages(size)
 	const flags = unix.MAP_PRIVATE | unix.MAP_FIXED | unix.MAP_NORESERVE
 	_, _, errno := unix.Syscall6(unix.SYS_MMAP, addr, uintptr(size), unix.PROT_READ|unix.PROT_WRITE, flags, memory.Fd(), 0)
@@ -57,7 +63,7 @@ func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (uffd *o
 	// A core dump would read the holes. Failing to say so is harmless, as the
 	// kernel then skips them for being registered.
 	unix.Syscall(unix.SYS_MADVISE, addr, uintptr(size), unix.MADV_DONTDUMP)
-	fd, err := register(addr, size, guard)
+	fd, err := uffd.Open(uint64(addr), uint64(size), guard.catches())
 	if err != nil {
 		// Unregistered, a stray touch would put zeros into the shared image.
 		unix.Syscall(unix.SYS_MPROTECT, addr, uintptr(size), unix.PROT_NONE)
@@ -68,27 +74,27 @@ func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (uffd *o
 
 // A watch serves the faults of one mapping in one clone.
 type watch struct {
-	img  *Image
-	uffd *os.File
-	raw  syscall.RawConn
-	base uintptr
+	img    *Image
+	faults *os.File // the userfaultfd
+	raw    syscall.RawConn
+	base   uint64
 
 	revealed snapshot.Bitmap // of a dense image; the image's mutex guards it
 }
 
 // Watch runs in the node. It serves the faults of a mapping that a clone made
 // at base with MapPrivate, until stop is called. It works on a duplicate of
-// uffd, so the caller still has to close that, and may do so at once.
-func (img *Image) Watch(uffd *os.File, base uintptr) (stop func(), err error) {
+// faults, so the caller still has to close that, and may do so at once.
+func (img *Image) Watch(faults *os.File, base uintptr) (stop func(), err error) {
 	if err := img.Err(); err != nil {
 		return nil, err
 	}
-	w := &watch{img: img, base: base, revealed: snapshot.NewBitmap(img.manifest.Chunks())}
-	if w.uffd, err = duplicateForPolling(uffd); err != nil {
+	w := &watch{img: img, base: uint64(base), revealed: snapshot.NewBitmap(img.manifest.Chunks())}
+	if w.faults, err = duplicateForPolling(faults); err != nil {
 		return nil, fmt.Errorf("taking over a clone's userfaultfd: %w", err)
 	}
-	if w.raw, err = w.uffd.SyscallConn(); err != nil {
-		w.uffd.Close()
+	if w.raw, err = w.faults.SyscallConn(); err != nil {
+		w.faults.Close()
 		return nil, err
 	}
 	go w.serve()
@@ -113,15 +119,15 @@ func (w *watch) serve() {
 		defer close(stopped)
 		go w.liftOnceWhole(stopped)
 	}
-	var buf [16 * uffdMessageSize]byte
+	var buf [16 * uffd.MessageBytes]byte
 	for {
-		n, err := w.uffd.Read(buf[:])
+		n, err := w.faults.Read(buf[:])
 		if err != nil {
 			return
 		}
-		for message := range slices.Chunk(buf[:n], uffdMessageSize) {
-			if len(message) == uffdMessageSize && message[0] == uffdEventPageFault {
-				w.fault(uintptr(binary.NativeEndian.Uint64(message[uffdAddressOffset:])))
+		for m := range slices.Chunk(uffd.Message(buf[:n]), uffd.MessageBytes) {
+			if len(m) == uffd.MessageBytes && m.Event() == uffd.Fault {
+				w.fault(m.Address())
 			}
 		}
 	}
@@ -129,9 +135,9 @@ func (w *watch) serve() {
 
 // fault has the clone woken once the chunk at addr is in the shared file. The
 // clone then retries, and finds the page there.
-func (w *watch) fault(addr uintptr) {
+func (w *watch) fault(addr uint64) {
 	img := w.img
-	offset := uint64(addr - w.base)
+	offset := addr - w.base
 	if offset >= uint64(roundToPages(img.manifest.MemoryBytes)) {
 		return // the descriptor came from a clone, and is not trusted
 	}
@@ -155,12 +161,12 @@ func (w *watch) wake(i int) {
 	_, offset, size := w.img.manifest.Extent(i)
 	// Both calls fail only when the clone is gone.
 	_ = w.raw.Control(func(fd uintptr) {
-		_ = wakeRange(int(fd), w.base+uintptr(offset), int(roundToPages(int64(size))))
+		_ = uffd.FD(fd).Wake(w.base+uint64(offset), uint64(roundToPages(int64(size))))
 	})
 }
 
 func (w *watch) stop() {
-	w.uffd.Close()
+	w.faults.Close()
 	w.img.mu.Lock()
 	defer w.img.mu.Unlock()
 	for i, sleepers := range w.img.sleepers {

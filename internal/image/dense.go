@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/uffd"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -20,19 +21,19 @@ func (w *watch) reveal(i int) {
 	first, end := w.claimRun(i)
 	_, from, _ := w.img.manifest.Extent(first)
 	_, last, size := w.img.manifest.Extent(end - 1)
-	start, stop := w.base+uintptr(from), w.base+uintptr(roundToPages(last+int64(size)))
+	start, stop := w.base+uint64(from), w.base+uint64(roundToPages(last+int64(size)))
 	// These calls fail for good only when the clone is gone.
 	_ = w.raw.Control(func(fd uintptr) {
 		for at := start; at < stop; {
-			mapped, err := mapExisting(int(fd), at, int(stop-at))
+			mapped, err := uffd.FD(fd).MapExisting(at, stop-at, uffd.DontWake)
 			if errors.Is(err, unix.EEXIST) {
-				mapped = unix.Getpagesize()
+				mapped = uint64(unix.Getpagesize())
 			} else if err != nil && mapped == 0 {
 				break
 			}
-			at += uintptr(mapped)
+			at += mapped
 		}
-		_ = wakeRange(int(fd), start, int(stop-start))
+		_ = uffd.FD(fd).Wake(start, stop-start)
 	})
 }
 
@@ -61,8 +62,10 @@ func (w *watch) liftOnceWhole(stopped <-chan struct{}) {
 	select {
 	case <-w.img.whole:
 		_ = w.raw.Control(func(fd uintptr) {
-			// If this fails, faults go on being served.
-			_ = unregister(int(fd), w.base, int(roundToPages(w.img.manifest.MemoryBytes)))
+			size := uint64(roundToPages(w.img.manifest.MemoryBytes))
+			// If these fail, faults go on being served.
+			_ = uffd.FD(fd).Unregister(w.base, size)
+			_ = uffd.FD(fd).Wake(w.base, size)
 		})
 	case <-stopped:
 	}

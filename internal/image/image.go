@@ -1,6 +1,6 @@
 // Package image keeps a node's one copy of a snapshot in memory, which all its
-// clones map privately while it is still arriving. Only it and package pager
-// know userfaultfd.
+// clones map privately while it is still arriving. It serves the page faults of
+// WebAssembly clones itself; package pager serves those of ordinary processes.
 //
 // The rule that everything here serves: a clone can reach only verified bytes.
 // One that touches any other page waits, and if the page never comes it goes on

@@ -9,32 +9,34 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/image/uffd"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A region is one in-memory file, and the only way to write to it.
 type region struct {
-	file *os.File // read-only, for clones
-	mem  []byte   // the node's shared mapping, in whole pages
-	uffd int      // registered on mem; -1 if the image is dense or no clone can be lazy
+	file   *os.File // read-only, for clones
+	mem    []byte   // the node's shared mapping, in whole pages
+	filler *uffd.FD // registered on mem; nil if the image is dense or no clone can be lazy
 }
 
 // newRegion returns a region that is all holes.
-func newRegion(name string, size int64, useUffd bool) (_ *region, err error) {
-	fd, err := newMemoryFile(name, size)
+func newRegion(name string, size int64, useUffd bool) (*region, error) {
+	file, err := memfile.New(name, size)
 	if err != nil {
 		return nil, err
 	}
-	defer unix.Close(fd)
-	r := &region{uffd: -1}
+	defer file.Close()
+	r := &region{}
 	if size > 0 {
-		r.mem, err = mapShared(fd, roundToPages(size))
+		r.mem, err = mapShared(file, roundToPages(size))
 	}
 	if err == nil && size > 0 && useUffd {
-		r.uffd, err = register(uintptr(unsafe.Pointer(&r.mem[0])), int64(len(r.mem)), GuardHoles)
+		err = r.openFiller()
 	}
 	if err == nil {
-		r.file, err = sealAndReopen(fd)
+		err = r.seal(file)
 	}
 	if err != nil {
 		r.close()
@@ -43,26 +45,20 @@ func newRegion(name string, size int64, useUffd bool) (_ *region, err error) {
 	return r, nil
 }
 
-func newMemoryFile(name string, size int64) (int, error) {
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err != nil {
-		return -1, fmt.Errorf("creating an in-memory file: %w", err)
+func (r *region) openFiller() error {
+	fd, err := uffd.Open(addressOf(r.mem), uint64(len(r.mem)), uffd.Missing)
+	if err == nil {
+		r.filler = &fd
 	}
-	if err := unix.Ftruncate(fd, size); err != nil {
-		unix.Close(fd)
-		return -1, fmt.Errorf("sizing an in-memory file: %w", err)
-	}
-	return fd, nil
+	return err
 }
 
-// sealAndReopen returns a read-only descriptor. From here on only the mappings
-// that exist can write, even if a clone reopens its descriptor for writing.
-func sealAndReopen(fd int) (*os.File, error) {
-	const seals = unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | unix.F_SEAL_FUTURE_WRITE | unix.F_SEAL_SEAL
-	if _, err := unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, seals); err != nil {
-		return nil, fmt.Errorf("sealing an in-memory file: %w", err)
+// seal leaves mem as the only way to write to the file.
+func (r *region) seal(file *os.File) (err error) {
+	if err = memfile.Seal(file); err == nil {
+		r.file, err = memfile.Reopen(file)
 	}
-	return os.Open(fmt.Sprintf("/proc/self/fd/%d", fd))
+	return err
 }
 
 var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
@@ -74,7 +70,7 @@ var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte)
 // rest as zeros without a fault. UFFDIO_COPY creates only the pages it is
 // given, and tells us if one is there already.
 func (r *region) fill(offset int64, c snapshot.Chunk) error {
-	if r.uffd < 0 {
+	if r.filler == nil {
 		return c.CopyTo(r.mem[offset:])
 	}
 	scratch := scratches.Get().(*[snapshot.ChunkSize]byte)
@@ -86,17 +82,29 @@ func (r *region) fill(offset int64, c snapshot.Chunk) error {
 	if padded := roundToPages(int64(len(data))); padded != int64(len(data)) {
 		data = append(make([]byte, 0, padded), data...)[:padded]
 	}
-	err = copyPages(r.uffd, r.mem[offset:], data)
+	err = r.copyPages(offset, data)
 	if errors.Is(err, unix.EEXIST) {
 		return ErrPoisoned
 	}
 	return err
 }
 
+// copyPages creates whole pages. It fails with EEXIST on one that exists.
+func (r *region) copyPages(offset int64, data []byte) error {
+	for at := addressOf(r.mem[offset:]); len(data) > 0; {
+		done, err := r.filler.Copy(at, data, uffd.DontWake)
+		if err != unix.EAGAIN && err != unix.EINTR {
+			return err
+		}
+		at, data = at+done, data[done:] // cut short; the next call says why, or carries on
+	}
+	return nil
+}
+
 func (r *region) close() {
 	unmap(r.mem)
-	if r.uffd >= 0 {
-		unix.Close(r.uffd)
+	if r.filler != nil {
+		r.filler.Close()
 	}
 	if r.file != nil {
 		r.file.Close()
@@ -104,7 +112,7 @@ func (r *region) close() {
 }
 
 // mapShared maps a file for writing, on a huge page's boundary.
-func mapShared(fd int, size int64) ([]byte, error) {
+func mapShared(file *os.File, size int64) ([]byte, error) {
 	const nothing = unix.MAP_PRIVATE | unix.MAP_ANONYMOUS | unix.MAP_NORESERVE
 	room, err := unix.MmapPtr(-1, 0, nil, uintptr(size+hugePageSize), unix.PROT_NONE, nothing)
 	if err != nil {
@@ -112,7 +120,7 @@ func mapShared(fd int, size int64) ([]byte, error) {
 	}
 	all, skip := unsafe.Slice((*byte)(room), size+hugePageSize), int64(-uintptr(room)%hugePageSize)
 	mem := all[skip:][:size:size]
-	if _, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&mem[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
+	if _, err := unix.MmapPtr(int(file.Fd()), 0, unsafe.Pointer(&mem[0]), uintptr(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED); err != nil {
 		unmap(all)
 		return nil, fmt.Errorf("mapping an in-memory file: %w", err)
 	}
@@ -127,4 +135,11 @@ func unmap(mapping []byte) {
 	if len(mapping) > 0 {
 		_ = unix.MunmapPtr(unsafe.Pointer(&mapping[0]), uintptr(len(mapping))) // fails only on bad arguments
 	}
+}
+
+func addressOf(mapping []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&mapping[0]))) }
+
+func roundToPages(size int64) int64 {
+	page := int64(unix.Getpagesize())
+	return (size + page - 1) / page * page
 }

@@ -14,6 +14,8 @@ import (
 	"github.com/landlock-lsm/go-landlock/landlock"
 	landlocksys "github.com/landlock-lsm/go-landlock/landlock/syscall"
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/image/uffd"
 )
 
 // HasLandlock reports whether the kernel offers Landlock. Without it Confine
@@ -80,7 +82,6 @@ var allowed = []string{
 }
 
 func allowedWithArguments() []seccomp.NameWithConditions {
-	const uffdioAPI, uffdioRegister = 0xc018aa3f, 0xc020aa00
 	when := func(name string, argument uint32, is seccomp.Operation, value int) seccomp.NameWithConditions {
 		return seccomp.NameWithConditions{Name: name, Conditions: []seccomp.Condition{{Argument: argument, Operation: is, Value: uint64(value)}}}
 	}
@@ -93,7 +94,7 @@ func allowedWithArguments() []seccomp.NameWithConditions {
 		when("fcntl", 1, seccomp.Equal, unix.F_GETFL),
 		when("fcntl", 1, seccomp.Equal, unix.F_SETFL),
 		// A clone may ask for its faults to be reported, but not fill pages.
-		when("ioctl", 1, seccomp.Equal, uffdioAPI),
-		when("ioctl", 1, seccomp.Equal, uffdioRegister),
+		when("ioctl", 1, seccomp.Equal, uffd.IoctlAPI),
+		when("ioctl", 1, seccomp.Equal, uffd.IoctlRegister),
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/uffd"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -76,10 +77,10 @@ func (p *Pager) Anchor() *os.File { return p.anchor }
 // Serve takes over a process's userfaultfd, which must report forks, remaps,
 // removals and unmaps. Registered pages outside the extents are zeros by right.
 // Even after an error the descriptor stays open until Close.
-func (p *Pager) Serve(uffd int, extents Extents) error {
-	unix.CloseOnExec(uffd)
-	_ = unix.SetNonblock(uffd, true) // fails only for a bad descriptor, as the anchoring then does
-	s := &space{pager: p, fd: uffd, file: os.NewFile(uintptr(uffd), "userfaultfd"), extents: extents}
+func (p *Pager) Serve(fd int, extents Extents) error {
+	unix.CloseOnExec(fd)
+	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
+	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), extents: extents}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
@@ -91,7 +92,7 @@ func (p *Pager) Serve(uffd int, extents Extents) error {
 		return err
 	}
 	p.spaces = slices.DeleteFunc(p.spaces, func(old *space) bool {
-		return old != s && ended(uintptr(old.fd)) && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
+		return old != s && uffd.FD(old.fd).Ended() && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
 	})
 	p.running.Go(func() {
 		if err := s.serve(); errors.Is(err, os.ErrDeadlineExceeded) {

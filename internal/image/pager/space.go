@@ -9,6 +9,9 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/image/uffd"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A space is one process's memory. One goroutine reads its events and fills its
@@ -29,13 +32,13 @@ func (s *space) serve() (err error) {
 	if s.raw, err = s.file.SyscallConn(); err != nil {
 		return err
 	}
-	buf := make([]byte, 32*messageSize)
+	buf := make([]byte, 32*uffd.MessageBytes)
 	for {
 		n, err := s.read(buf)
 		if err != nil {
 			return err
 		}
-		for m := range slices.Chunk(buf[:n], messageSize) {
+		for m := range slices.Chunk(buf[:n], uffd.MessageBytes) {
 			err = errors.Join(err, s.note(m))
 		}
 		for err == nil && len(s.faults) > 0 {
@@ -65,18 +68,18 @@ func (s *space) read(buf []byte) (n int, err error) {
 	return n, cmp.Or(waitErr, err)
 }
 
-func (s *space) note(m message) error {
-	switch m.event() {
-	case eventFault:
-		if page := m.arg(1) &^ (pageSize - 1); !slices.Contains(s.faults, page) {
+func (s *space) note(m uffd.Message) error {
+	switch m.Event() {
+	case uffd.Fault:
+		if page := m.Address() &^ (pageSize - 1); !slices.Contains(s.faults, page) {
 			s.faults = append(s.faults, page)
 		}
-	case eventRemove, eventUnmap:
-		s.extents = s.extents.Without(m.arg(0), m.arg(1))
-	case eventRemap:
-		s.extents = s.extents.moved(m.arg(0), m.arg(1), m.arg(2))
-	case eventFork:
-		return s.pager.Serve(m.childFD(), s.extents)
+	case uffd.Remove, uffd.Unmap:
+		s.extents = s.extents.Without(m.Gone())
+	case uffd.Remap:
+		s.extents = s.extents.moved(m.Moved())
+	case uffd.Fork:
+		return s.pager.Serve(m.Child(), s.extents)
 	}
 	return nil
 }
@@ -88,7 +91,7 @@ func (s *space) resolve(page uint64) (settled bool, err error) {
 	if gap {
 		return s.place(page, run, withZeros)
 	}
-	if run.Shared && s.pager.whole() {
+	if run.Shared && poll.Closed(s.pager.source.Whole()) {
 		run, _ = s.extents.around(page, sharedWindow)
 		return s.place(page, run, withMappedPages)
 	}
@@ -112,23 +115,14 @@ func (s *space) resolve(page uint64) (settled bool, err error) {
 	return settled, cmp.Or(lendErr, err)
 }
 
-func (p *Pager) whole() bool {
-	select {
-	case <-p.source.Whole():
-		return true
-	default:
-		return false
-	}
-}
-
 // place tries ever smaller parts of the run. Some of its pages may be there
 // already, or lie in another mapping.
 func (s *space) place(page uint64, run Extent, fill filler) (settled bool, err error) {
 	controlErr := s.raw.Control(func(fd uintptr) {
-		var errno unix.Errno
+		var errno error
 		for _, part := range [...][2]uint64{{run.Start, run.End}, {page, run.End}, {page, page + pageSize}} {
 			var done uint64
-			if done, errno = fill(fd, part[0], part[1]-part[0]); part[0]+done > page {
+			if done, errno = fill(uffd.FD(fd), part[0], part[1]-part[0]); part[0]+done > page {
 				settled = true
 				return
 			}
@@ -136,7 +130,7 @@ func (s *space) place(page uint64, run Extent, fill filler) (settled bool, err e
 		switch errno {
 		case unix.EAGAIN:
 		case unix.EEXIST, unix.ENOENT, unix.ESRCH: // filled meanwhile, unmapped, or gone
-			wake(fd, page)
+			_ = uffd.FD(fd).Wake(page, pageSize) // fails only when the process is gone
 			settled = true
 		default:
 			err = fmt.Errorf("filling a page: %w", errno)

@@ -17,9 +17,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -58,11 +58,11 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	if err := fn.Validate(); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	fd, err := unix.MemfdCreate("forktree-warmup", unix.MFD_CLOEXEC)
+	memory, err := memfile.New("forktree-warmup", 0)
 	if err != nil {
-		return snapshot.Contents{}, nil, fmt.Errorf("creating an in-memory file: %w", err)
+		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, fn: fn, progress: progress, memory: os.NewFile(uintptr(fd), "memory")}
+	w := &warmup{runtime: r, fn: fn, progress: progress, memory: memory}
 	err = w.capture(ctx, artifact)
 	for tries := 1; tries < captureTries && errors.Is(err, criu.ErrNothingLazy); tries++ {
 		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)

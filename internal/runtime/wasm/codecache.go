@@ -2,10 +2,11 @@ package wasm
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"os"
 	"slices"
 	"sync"
+
+	"github.com/forktree/forktree/internal/image/memfile"
 )
 
 // cachedModules is small because each holds tens of megabytes of memory.
@@ -33,12 +34,12 @@ func (c *codeCache) open(module []byte, compile func() ([]byte, error)) (*os.Fil
 	if err != nil {
 		return nil, err
 	}
-	file, err := newMemoryFile("forktree-code")
+	file, err := memfile.New("forktree-code", 0)
 	if err != nil {
 		return nil, err
 	}
 	if _, err = file.Write(code); err == nil {
-		err = seal(file)
+		err = memfile.Seal(file)
 	}
 	if err != nil {
 		file.Close()
@@ -51,7 +52,7 @@ func (c *codeCache) open(module []byte, compile func() ([]byte, error)) (*os.Fil
 		c.entries = slices.Delete(c.entries, 0, 1)
 	}
 	c.entries = append(c.entries, cachedCode{sum, file})
-	return reopen(file)
+	return memfile.Reopen(file)
 }
 
 func (c *codeCache) find(sum [sha256.Size]byte) *os.File {
@@ -59,7 +60,7 @@ func (c *codeCache) find(sum [sha256.Size]byte) *os.File {
 	defer c.mu.Unlock()
 	for _, entry := range c.entries {
 		if entry.module == sum {
-			file, _ := reopen(entry.file) // a failure is a miss
+			file, _ := memfile.Reopen(entry.file) // a failure is a miss
 			return file
 		}
 	}
@@ -73,8 +74,4 @@ func (c *codeCache) clear() {
 		entry.file.Close()
 	}
 	c.entries = nil
-}
-
-func reopen(file *os.File) (*os.File, error) {
-	return os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -49,7 +50,7 @@ func (w *warmup) copyImage(img *image.Image) (err error) {
 	if w.code, err = copyToMemory("forktree-code", img.CodeFile(), m.CodeBytes); err != nil {
 		return err
 	}
-	if err := seal(w.code); err != nil {
+	if err := memfile.Seal(w.code); err != nil {
 		return err
 	}
 	if w.memory, err = copyToMemory("forktree-warmup", img.MemoryFile(), m.MemoryBytes); err != nil {
@@ -62,7 +63,7 @@ func (w *warmup) copyImage(img *image.Image) (err error) {
 }
 
 func copyToMemory(name string, from *os.File, size int64) (*os.File, error) {
-	file, err := newMemoryFile(name)
+	file, err := memfile.New(name, 0)
 	if err == nil {
 		_, err = io.CopyN(file, io.NewSectionReader(from, 0, size), size)
 	}

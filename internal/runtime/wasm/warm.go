@@ -10,9 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -124,10 +123,7 @@ func (w *warmup) coldStart(in *instance) error {
 }
 
 func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
-	if w.memory, err = newMemoryFile("forktree-warmup"); err != nil {
-		return err
-	}
-	if err := w.memory.Truncate(w.fn.MemoryLimitBytes); err != nil { // pages cost nothing until they are touched
+	if w.memory, err = memfile.New("forktree-warmup", w.fn.MemoryLimitBytes); err != nil {
 		return err
 	}
 	in.turn.Lock()
@@ -154,7 +150,7 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {
 		return err
 	}
-	return seal(w.memory)
+	return memfile.Seal(w.memory)
 }
 
 func (w *warmup) sample(in *instance, deadline time.Time) error {
@@ -200,20 +196,4 @@ func (w *warmup) contents() (snapshot.Contents, error) {
 		State:   state,
 		Hot:     w.hot,
 	}, err
-}
-
-func newMemoryFile(name string) (*os.File, error) {
-	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
-	if err != nil {
-		return nil, os.NewSyscallError("memfd_create", err)
-	}
-	return os.NewFile(uintptr(fd), name), nil
-}
-
-// seal makes a memory file unchangeable, once no live process maps it for
-// writing. F_SEAL_WRITE would check that too, but fails at random while the
-// kernel still holds a dead process's pages.
-func seal(file *os.File) error {
-	_, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, unix.F_SEAL_FUTURE_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW)
-	return os.NewSyscallError("sealing a memory file", err)
 }

@@ -1,0 +1,40 @@
+// Package memfile makes files that exist only in memory. Images and warm-ups are
+// kept in them, since a process that is handed one can map it without a copy.
+package memfile
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// New returns a file of zeros, whose pages cost nothing until they are touched.
+// The name is only a label, which shows in /proc.
+func New(name string, size int64) (*os.File, error) {
+	fd, err := unix.MemfdCreate(name, unix.MFD_CLOEXEC|unix.MFD_ALLOW_SEALING)
+	if err != nil {
+		return nil, fmt.Errorf("creating an in-memory file: %w", err)
+	}
+	if err := unix.Ftruncate(fd, size); err != nil {
+		unix.Close(fd)
+		return nil, fmt.Errorf("sizing an in-memory file: %w", err)
+	}
+	return os.NewFile(uintptr(fd), name), nil
+}
+
+// Seal fixes a file's size, and lets only the mappings that exist write to it, even
+// if someone reopens it. F_SEAL_WRITE would insist that there are none, but fails
+// at random while the kernel still holds a dead process's pages.
+func Seal(file *os.File) error {
+	const seals = unix.F_SEAL_SHRINK | unix.F_SEAL_GROW | unix.F_SEAL_FUTURE_WRITE | unix.F_SEAL_SEAL
+	if _, err := unix.FcntlInt(file.Fd(), unix.F_ADD_SEALS, seals); err != nil {
+		return fmt.Errorf("sealing an in-memory file: %w", err)
+	}
+	return nil
+}
+
+// Reopen returns a read-only descriptor of the same file.
+func Reopen(file *os.File) (*os.File, error) {
+	return os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
+}
