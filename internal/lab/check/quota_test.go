@@ -1,10 +1,14 @@
 package check
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 	"pgregory.net/rapid"
+
+	"github.com/forktree/forktree/internal/lab/report"
 )
 
 // TestQuotaAgreesWithPorcupine holds the sweep to a search through every order
@@ -50,5 +54,15 @@ func TestCensusFigures(t *testing.T) {
 		if got := c.Peak(at(window.from), at(window.to)); got != window.peak {
 			t.Errorf("the peak in %v is %d", window, got)
 		}
+	}
+}
+
+// A process may be gone by the end of the scan that finds its snapshot. It was
+// then last seen alive in the scan before, or never.
+func TestFleetingProcessesDoNotLowerTheCount(t *testing.T) {
+	c := Census{alive("aa", 1, 5), {FirstSeen: at(2)}, alive("aa", 4, 3)}
+	want := []report.InstanceSample{{At: time.Second, Count: 1}, {At: 5 * time.Second, Count: 0}}
+	if got := c.OverTime(at(0)); !slices.Equal(got, want) {
+		t.Errorf("the count goes %v, want %v", got, want)
 	}
 }

@@ -25,9 +25,8 @@ func (v Verdict) AddTo(o *report.Observations) {
 // when the checker first saw it to when it last did.
 func (c Census) OverTime(zero time.Time) []report.InstanceSample {
 	change := map[time.Duration]int{}
-	for _, p := range c {
-		change[p.FirstSeen.Sub(zero)]++
-		change[p.LastSeen.Sub(zero)]--
+	for _, s := range c.steps() {
+		change[s.at.Sub(zero)] += s.change
 	}
 	var samples []report.InstanceSample
 	count := 0
