@@ -132,14 +132,15 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 	return f
 }
 
-// capacity finds the first of ten steps in a row that are each 99% good.
+// capacity finds the first of ten steps in a row that are each 99% good. A step
+// with no buyer passes, since thin traffic has many, but ten such show nothing.
 func capacity(steps []Counts) *float64 {
 	const inARow = 10
 	run := 0
 	for i, step := range steps {
 		if 100*step[Good] < 99*step.Offered() {
 			run = 0
-		} else if run++; run == inARow {
+		} else if run++; run >= inARow && sum(steps[i+1-inARow : i+1])[Good] > 0 {
 			seconds := float64(i+1-inARow) / float64(stepsPerSecond)
 			return &seconds
 		}

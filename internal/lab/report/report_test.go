@@ -311,3 +311,15 @@ func BenchmarkAdd(b *testing.B) {
 		tally.Add(0, i&31, 2*time.Second+time.Duration(i%1e7)*1000, time.Duration(3e6+i&0xffff*200), Good)
 	}
 }
+
+func TestASpellWithoutBuyersIsNotCapacity(t *testing.T) {
+	idle, refused, good := Counts{}, Counts{Refused: 5}, Counts{Good: 5}
+	steps := slices.Concat(slices.Repeat([]Counts{idle}, 20), slices.Repeat([]Counts{refused}, 10), slices.Repeat([]Counts{idle}, 20))
+	if at := capacity(steps); at != nil {
+		t.Errorf("a fleet that answered nobody had capacity at %v s", *at)
+	}
+	thin := slices.Concat(steps[:30], slices.Repeat([]Counts{good, idle}, 5))
+	if at := capacity(thin); at == nil || *at != 3 {
+		t.Errorf("with a buyer in every other step, capacity should come at 3 s: %v", at)
+	}
+}
