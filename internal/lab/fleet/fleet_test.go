@@ -107,6 +107,21 @@ func TestMergeRefusesAnotherRun(t *testing.T) {
 	}
 }
 
+func TestMergeRefusesTwoPolicies(t *testing.T) {
+	s, summaries := quietRun(t)
+	summaries[1].Policy = "cold"
+	if _, err := Merge(s, summaries, nil); err == nil {
+		t.Error("a run with two policies was reported under one")
+	}
+}
+
+func TestMergeRefusesAFaultOnNoNode(t *testing.T) {
+	s, summaries := quietRun(t)
+	if _, err := Merge(s, summaries, []OperatorFault{{Do: "kill", Nodes: []string{"s0-n0", "edge1"}}}); err == nil {
+		t.Error("the report lists a fault that can have hit nothing")
+	}
+}
+
 func TestFloorIsTheSlowerOfLinkAndMemory(t *testing.T) {
 	for want, probe := range map[string]Probe{
 		"floor_s=4.00": {Near: Path{Mbit: 1000}, TouchedFillMB: 600},

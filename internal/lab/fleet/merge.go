@@ -58,6 +58,13 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	if at < 0 {
 		return nil, errors.New("the summary of the machine that conducted is missing")
 	}
+	for _, f := range faults {
+		for _, name := range f.Nodes {
+			if !slices.ContainsFunc(s.Fleet.Nodes(), func(n scenario.Node) bool { return n.Name == name }) {
+				return nil, fmt.Errorf("a fault names %q; use the scenario's names for nodes, such as s0-n0, and not their hosts'", name)
+			}
+		}
+	}
 	m := &merger{scenario: s, summaries: summaries, conductor: &summaries[at]}
 	m.seen = report.Observations{Policy: m.conductor.Policy, Testbed: report.ManyMachines, Hardware: m.hardware()}
 	tally, err := m.tally()
@@ -111,6 +118,9 @@ func (m *merger) tally() (*report.Tally, error) {
 	for _, one := range m.summaries {
 		if !one.Start.Equal(m.conductor.Start) {
 			return nil, fmt.Errorf("the summary of %q is of another run, which started at %v", one.Node, one.Start)
+		}
+		if one.Policy != m.conductor.Policy {
+			return nil, fmt.Errorf("%q ran the policy %s, and the conductor %s; give every machine the same", one.Node, one.Policy, m.conductor.Policy)
 		}
 		if one.Load == nil || one.Load.Tally == nil {
 			continue
