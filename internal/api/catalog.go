@@ -78,7 +78,7 @@ func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, 
 		select {
 		case <-view.Stale():
 		case <-ctx.Done():
-			return nil, errorf(connect.CodeNotFound, "no function is named %q; `forktree status` lists them, and `forktree deploy` adds one", function)
+			return nil, errorf(connect.CodeNotFound, "no function is named %q; `forktree list` shows those that are, and `forktree deploy` adds one", function)
 		}
 	}
 }

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -157,13 +159,17 @@ func findGateway(ctx context.Context, cluster *client.Client, node string) (stri
 func send(ctx context.Context, functionURL string, request manifest.Request, wait time.Duration) (*http.Response, []byte, error) {
 	transport := &http.Transport{ResponseHeaderTimeout: 5 * time.Minute, DisableKeepAlives: true}
 	for giveUp := time.Now().Add(wait); ; time.Sleep(250 * time.Millisecond) {
-		outgoing, err := http.NewRequestWithContext(ctx, request.Method, functionURL+request.Path, strings.NewReader(request.Body))
+		var connected atomic.Bool
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
+		outgoing, err := http.NewRequestWithContext(traced, request.Method, functionURL+request.Path, strings.NewReader(request.Body))
 		if err != nil {
 			return nil, nil, usageError{err}
 		}
 		outgoing.Header = request.Header
 		response, err := transport.RoundTrip(outgoing)
-		if err != nil {
+		if err != nil && !connected.Load() {
+			return nil, nil, fmt.Errorf("no connection to %s, so the request was not sent: %w", functionURL, err)
+		} else if err != nil {
 			return nil, nil, fmt.Errorf("no answer from %s, and the function may have run: %w", functionURL, err)
 		}
 		body, err := io.ReadAll(response.Body)

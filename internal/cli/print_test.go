@@ -2,6 +2,9 @@ package cli
 
 import (
 	"os"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 )
@@ -51,4 +54,16 @@ func Example_why() {
 	//     room     +2.00  +1.00
 	//     age      -0.50  +0.00
 	//     = score  +1.50  +1.00
+}
+
+func Example_explanation() {
+	at := timestamppb.New(time.Date(2030, 3, 1, 10, 0, 0, 0, time.Local))
+	printExplanation(os.Stdout, &apiv1.ExplainResponse{Events: []*apiv1.Event{{
+		Time: at, Kind: "placed", Function: "checkout", Node: "c", Mode: "lazy",
+		Why: &apiv1.Why{Planner: "a", Need: "demand is rising", Mode: "the parent is near"},
+	}}}, 0)
+	// Output:
+	// 10:00:00.000  checkout goes to c as a lazy fork, chosen by a
+	//   need:     demand is rising
+	//   mode:     the parent is near
 }

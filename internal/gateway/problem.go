@@ -16,7 +16,7 @@ type problem struct {
 }
 
 var (
-	notFound        = &problem{"not_found", http.StatusNotFound, false, "Functions are served at /function/<name>/<path>."}
+	notFound        = &problem{"not_found", http.StatusNotFound, false, "Functions are served at /function/NAME/PATH."}
 	unknownFunction = &problem{"unknown_function", http.StatusNotFound, false, "No function of that name is deployed."}
 	tooLarge        = &problem{"request_too_large", http.StatusRequestEntityTooLarge, false, "The body is larger than the function's manifest allows."}
 	tooManyHeaders  = &problem{"too_many_headers", http.StatusRequestHeaderFieldsTooLarge, false, "The request has too many header fields, or too long a header."}

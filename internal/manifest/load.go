@@ -25,7 +25,7 @@ func Load(dir string) (Function, error) {
 	path := filepath.Join(dir, FileName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Function{}, fmt.Errorf("%s does not exist; create it with at least the line \"name: my-function\"", path)
+		return Function{}, fmt.Errorf("%s does not exist; create it with at least the line \"name: my-function\", or start with `forktree new`", path)
 	}
 	if err != nil {
 		return Function{}, err

@@ -31,7 +31,8 @@ func simCommand() *cobra.Command {
 		Use:   "sim SCENARIO.yaml",
 		Short: "Run a scenario on a simulated fleet, and check the promises",
 		Long: `Plays the scenario with forktree's own decision code on modelled nodes and links.
-The same seed always gives the same report.
+The same seed always gives the same report. Storing a snapshot is only a delay
+here, so published_twice is not checked.
 
 The output folder gets report.json, report.html and costs.yaml, which holds what
 was assumed of the hardware; change a copy and pass it to --costs. The last line
