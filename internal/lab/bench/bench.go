@@ -10,10 +10,8 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -172,12 +170,7 @@ func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
 	for _, n := range r.cluster.Nodes {
 		job.Gateways[n.Name] = n.GatewayURL()
 	}
-	cmd := exec.CommandContext(ctx, r.Binary, "lab", "load")
-	cmd.Stderr = os.Stderr
-	// Where the kernel shares CPU between sessions (autogroup), a session of its
-	// own keeps the fleet's hundreds of threads from starving the generator's
-	// one. It needs no signal from the terminal, since it ends with its input.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd := load.Command(ctx, r.Binary)
 	generator, err := load.Launch(cmd, job)
 	if err != nil {
 		return nil, err

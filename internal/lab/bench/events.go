@@ -25,7 +25,7 @@ func (r *run) fireEvents(ctx context.Context) {
 			return
 		}
 		if e.Do.IsFault() {
-			r.strike(ctx, e, r.Scenario.Rand(fmt.Sprint("event ", i)))
+			r.strike(ctx, e, r.Scenario.EventRand(i))
 			continue
 		}
 		r.logEvent(e, e.Function, nil, "")
@@ -53,7 +53,7 @@ func (r *run) logEvent(e scenario.Event, target string, hit []string, note strin
 	r.console.say("  %5.1f s  >> %s %s %s", at.Seconds(), e.Do, target, names)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.seen.Events = append(r.seen.Events, report.Event{AtS: seconds(at), ForS: e.For.Seconds(), Do: string(e.Do), Target: target, Hit: hit, Note: note})
+	r.seen.Events = append(r.seen.Events, report.Event{AtS: report.Seconds(at), ForS: e.For.Seconds(), Do: string(e.Do), Target: target, Hit: hit, Note: note})
 }
 
 // scale asks as `forktree scale` does, knowing nothing of which nodes are well.
@@ -61,7 +61,7 @@ func (r *run) scale(ctx context.Context, e scenario.Event) {
 	began := time.Now()
 	result, err := r.cluster.Client().Scale(ctx, &apiv1.ScaleRequest{Function: e.Function, Instances: int32(e.Instances), Hold: durationpb.New(scenario.ScaleHold)})
 	outcome := report.ScaleOut{
-		Function: e.Function, Wanted: e.Instances, TookS: seconds(time.Since(began)),
+		Function: e.Function, Wanted: e.Instances, TookS: report.Seconds(time.Since(began)),
 		Ready: int(result.GetReady()), Outcome: result.GetOutcome(), Reason: result.GetReason(),
 	}
 	if err != nil {

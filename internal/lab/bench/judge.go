@@ -19,9 +19,6 @@ type judge struct {
 	*check.Checker
 	functions []scenario.Function
 	finish    func() check.History // may be called again
-
-	mu     sync.Mutex
-	faults []check.Fault
 }
 
 func startJudge(s *scenario.Scenario, nodes []*local.Node) *judge {
@@ -32,32 +29,14 @@ func startJudge(s *scenario.Scenario, nodes []*local.Node) *judge {
 	for _, f := range s.Functions {
 		config.Functions = append(config.Functions, check.Function{Name: f.Name, Quota: f.Quota})
 	}
-	j := &judge{Checker: check.Start(config), functions: s.Functions}
-	j.finish = sync.OnceValue(func() check.History {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		for _, f := range j.faults {
-			j.Fault(f)
-		}
-		return j.Finish()
-	})
-	return j
+	checker := check.Start(config)
+	return &judge{Checker: checker, functions: s.Functions, finish: sync.OnceValue(checker.Finish)}
 }
 
 // struck is called just before a fault hits, and over when it has ended.
 func (j *judge) struck(e scenario.Event, nodes ...string) (over func()) {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	i := len(j.faults)
-	j.faults = append(j.faults, check.Fault{Kind: check.FaultKind(e.Do), Nodes: nodes, Began: time.Now(), DiskDamaged: damagesDisk(e)})
-	return func() {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.faults[i].Ended = time.Now()
-	}
+	return j.Struck(check.Fault{Kind: check.FaultKind(e.Do), Nodes: nodes, Began: time.Now(), DiskDamaged: e.DamagesDisk()})
 }
-
-func damagesDisk(e scenario.Event) bool { return e.Disk != "" && e.Disk != scenario.DiskKept }
 
 // read asks a node what is published, and returns nil if it does not say.
 func (j *judge) read(ctx context.Context, n *local.Node, mayBeOld bool) map[string]*apiv1.Function {

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/report"
@@ -17,11 +16,8 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 		r.note("%d attempts ended as %s", summary.Errors[cause], cause)
 	}
 	o := r.seen
+	o.Network, o.CPUPct = r.network(s), s.cpuPct
 	verdict.AddTo(&o)
-	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
-	o.Network = r.network(s)
-	o.Network.PeakLinks = verdict.PeakLinks
-	o.CPUPct = s.cpuPct
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range r.Scenario.Functions {
 		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])
@@ -81,26 +77,14 @@ func (r *run) observeFunction(name string, s *samples, census check.Census) repo
 func (r *run) tree(roots map[string]*apiv1.Image, events []report.LoggedEvent, census check.Census) []report.Holder {
 	var tree []report.Holder
 	for _, n := range r.cluster.Nodes {
-		holder, holds := report.Holder{Node: n.Name, Site: n.Site}, roots[n.Name] != nil
-		for _, e := range events {
-			at := e.Time.Sub(r.zero)
-			if roots[n.Name] != nil || e.LoggedBy != n.Name || at >= r.Scenario.Score.To {
-				continue
-			}
-			if e.Kind == event.FetchStarted {
-				holder.Parent, holder.Mode, holder.StartS, holds = e.Parent, e.Mode, seconds(at), true
-			} else if e.Kind == event.FetchDone && holds {
-				holder.Parent, holder.Mode, holder.WholeS = e.Parent, e.Mode, seconds(at)
-				break
-			}
+		holder := &report.Holder{Node: n.Name, Site: n.Site}
+		if roots[n.Name] == nil {
+			holder = report.FirstCopy(n.Name, n.Site, events, r.zero, r.Scenario.Score.To)
 		}
-		if holder.Parent == n.Name || holder.Parent == "" { // loaded from its own disk
-			holder.Parent, holder.Mode = "", ""
-		}
-		own := slices.DeleteFunc(slices.Clone(census), func(p check.Process) bool { return p.Node != n.Name })
-		holder.Instances = own.Peak(r.zero, r.zero.Add(r.Scenario.Duration()))
-		if holds {
-			tree = append(tree, holder)
+		if holder != nil {
+			own := slices.DeleteFunc(slices.Clone(census), func(p check.Process) bool { return p.Node != n.Name })
+			holder.Instances = own.Peak(r.zero, r.zero.Add(r.Scenario.Duration()))
+			tree = append(tree, *holder)
 		}
 	}
 	return tree

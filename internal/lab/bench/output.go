@@ -46,7 +46,7 @@ func (r *run) keepEvents() {
 		out.Encode(struct {
 			AtS float64 `json:"at_s"`
 			report.LoggedEvent
-		}{seconds(e.Time.Sub(zero)), e})
+		}{report.Seconds(e.Time.Sub(zero)), e})
 	}
 	if err := os.WriteFile(filepath.Join(r.Out, eventsFile), lines.Bytes(), 0o644); err != nil {
 		r.console.say("keeping the events: %v", err)
@@ -70,6 +70,3 @@ func (r *run) profile(ctx context.Context) {
 	const timeToWrite = time.Second
 	poll.Sleep(ctx, timeToWrite)
 }
-
-// seconds rounds to a tenth of a millisecond, for files that people read.
-func seconds(d time.Duration) float64 { return float64(d.Microseconds()/100) / 1e4 }

@@ -80,7 +80,7 @@ func (r *run) sampleLinks(ctx context.Context, s *samples) {
 			micros := (now - then).Microseconds()
 			return float64(8 * in / micros), float64(8 * out / micros)
 		}
-		sample := report.LinkSample{AtS: seconds(now)}
+		sample := report.LinkSample{AtS: report.Seconds(now)}
 		sample.SiteInMbit, sample.SiteOutMbit = busiest(before.Sites, after.Sites)
 		_, sample.NodeOutMbit = busiest(before.Nodes, after.Nodes)
 		s.links = append(s.links, sample)

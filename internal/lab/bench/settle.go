@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -23,13 +24,13 @@ func (r *run) settle(ctx context.Context) {
 			break
 		}
 		if !poll.Sleep(limited, watchPeriod) {
-			r.note("the fleet had not settled after %v: %s", scenario.Settle, unsettled)
+			r.note("%s after %v: %s", report.NotSettled, scenario.Settle, unsettled)
 			break
 		}
 	}
 	for _, n := range r.cluster.Nodes {
 		if !n.Running() && !r.isDown(n.Name) {
-			r.note("%s exited by itself; its log ends: %s", n.Name, n.LogTail(2))
+			r.note("%s %s; its log ends: %s", n.Name, report.ExitedByItself, n.LogTail(2))
 		}
 	}
 }
@@ -62,7 +63,7 @@ func (r *run) unsettled(ctx context.Context) string {
 		}
 	}
 	for name, f := range newest {
-		if slices.ContainsFunc(r.Scenario.Events, damagesDisk) && !r.judge.StoredTwice(f.Snapshot) {
+		if slices.ContainsFunc(r.Scenario.Events, scenario.Event.DamagesDisk) && !r.judge.StoredTwice(f.Snapshot) {
 			return fmt.Sprintf("the snapshot of %s was not stored twice again", name)
 		}
 	}

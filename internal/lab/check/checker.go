@@ -127,9 +127,22 @@ func (c *Checker) Read(r Read) {
 	})
 }
 
-// Fault records one fault, once: when it has ended or is known never to.
-func (c *Checker) Fault(f Fault) {
-	c.record(func(h *History) { h.Faults = append(h.Faults, f) })
+// Struck records a fault that has just hit, or is about to. Call over if it ends.
+func (c *Checker) Struck(f Fault) (over func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := len(c.history.Faults)
+	c.history.Faults = append(c.history.Faults, f)
+	return func() { c.record(func(h *History) { h.Faults[i].Ended = time.Now() }) }
+}
+
+// Down reports whether a node has been killed or paused, and that is not over.
+func (c *Checker) Down(node string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.ContainsFunc(c.history.Faults, func(f Fault) bool {
+		return (f.Kind == Kill || f.Kind == Pause) && f.Ended.IsZero() && slices.Contains(f.Nodes, node)
+	})
 }
 
 // ScaleOut records an explicit request when it has returned or was given up on.
@@ -215,7 +228,7 @@ func (c *Checker) Finish() History {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	h := c.history
-	h.Ended = time.Now()
+	h.Ended, h.Faults = time.Now(), slices.Clone(h.Faults) // one may still be ended
 	c.processes.finish(&h)
 	c.disks.finish(&h)
 	c.traffic.finish(&h)

@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/report"
 )
 
-// AddTo enters the promises and their violations in what a report is made from.
+// AddTo enters the verdict in what a report is made from.
 func (v Verdict) AddTo(o *report.Observations) {
 	o.InvalidBecause = append(o.InvalidBecause, v.Unchecked...)
 	o.Promises = report.Promises{
@@ -16,6 +16,8 @@ func (v Verdict) AddTo(o *report.Observations) {
 		OneResponse: v.Counts[OneResponse], ScaleOutEnds: v.Counts[ScaleOutEnds],
 		Quota: v.Counts[Quota], LinkSlots: v.Counts[LinkSlots],
 	}
+	o.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: v.Automatic.Count, Failed: v.Automatic.Failed, LongestS: report.Seconds(v.Automatic.Longest)}
+	o.Network.PeakLinks = v.PeakLinks
 	for _, violation := range v.Violations {
 		o.Violations = append(o.Violations, violation.String())
 	}

@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
@@ -61,7 +62,7 @@ func (m *machine) readFleetClock(ctx context.Context) {
 			break
 		}
 	}
-	if m.summary.ClockS = seconds(m.clock.offset); err != nil {
+	if m.summary.ClockS = report.Seconds(m.clock.offset); err != nil {
 		m.Log.Warn("the fleet's clock could not be read, so the run will be invalid", "err", err)
 		m.summary.ClockError = err.Error()
 	}

@@ -161,5 +161,5 @@ func (m *machine) publish(ctx context.Context, e scenario.Event) {
 }
 
 func scaleOutReport(s check.ScaleOut) report.ScaleOut {
-	return report.ScaleOut{Function: s.Function, Wanted: s.Wanted, Ready: s.Ready, Outcome: s.Outcome, Reason: s.Reason, TookS: seconds(s.Ended.Sub(s.Began))}
+	return report.ScaleOut{Function: s.Function, Wanted: s.Wanted, Ready: s.Ready, Outcome: s.Outcome, Reason: s.Reason, TookS: report.Seconds(s.Ended.Sub(s.Began))}
 }

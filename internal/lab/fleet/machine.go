@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -24,6 +23,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -80,7 +80,6 @@ type machine struct {
 	mu       sync.Mutex // guards the rest
 	summary  Summary
 	lives    []*life
-	faults   []check.Fault
 	versions map[string]int // the newest data version of each function
 }
 
@@ -195,7 +194,7 @@ func (m *machine) prepare(ctx context.Context) error {
 			m.summary.Start = response.ScaleOut.Deadline.AsTime()
 			m.zero = time.Now().Add(m.summary.Start.Sub(m.steady(time.Now())))
 			if m.Load != nil { // one that offers none may come back from a loss of power
-				m.summary.LateS = seconds(max(0, time.Since(m.zero)))
+				m.summary.LateS = report.Seconds(max(0, time.Since(m.zero)))
 			}
 			m.Log.Info("the run starts", "in", time.Until(m.zero).Round(time.Millisecond), "at", m.summary.Start)
 			return nil
@@ -302,9 +301,7 @@ func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	if m.Home {
 		job.Home = m.summary.Node
 	}
-	cmd := exec.CommandContext(ctx, m.Binary, "lab", "load")
-	cmd.Stderr = os.Stderr
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	cmd := load.Command(ctx, m.Binary)
 	generator, err := load.Launch(cmd, job)
 	if err != nil {
 		return nil, err
@@ -349,5 +346,3 @@ func (m *machine) note(format string, args ...any) {
 	m.Log.Warn(note)
 	m.update(func(s *Summary) { s.Notes = append(s.Notes, cmp.Or(s.Node, "a machine with no node")+": "+note) })
 }
-
-func seconds(d time.Duration) float64 { return float64(d.Milliseconds()) / 1000 }

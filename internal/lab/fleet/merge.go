@@ -74,9 +74,9 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	m.checkCoverage()
 	m.describeMachines()
 	m.events(faults)
-	verdict := m.judge(faults)
 	m.seen.Network = m.network()
-	m.seen.Network.PeakLinks = verdict.PeakLinks
+	verdict := m.judge(faults)
+	verdict.AddTo(&m.seen)
 	m.seen.Functions = map[string]report.FunctionObservations{}
 	for _, f := range s.Functions {
 		m.seen.Functions[f.Name] = m.function(f.Name, verdict.Instances[f.Name])
@@ -215,7 +215,7 @@ func (m *merger) events(faults []OperatorFault) {
 	}
 	for _, f := range faults {
 		m.seen.Events = append(m.seen.Events, report.Event{
-			AtS: seconds(f.From), ForS: seconds(max(0, f.To-f.From)), Do: f.Do, Hit: f.Nodes, Note: "by the operator",
+			AtS: report.Seconds(f.From), ForS: report.Seconds(max(0, f.To-f.From)), Do: f.Do, Hit: f.Nodes, Note: "by the operator",
 		})
 	}
 	for _, s := range m.conductor.History.ScaleOuts {
@@ -247,11 +247,7 @@ func (m *merger) judge(faults []OperatorFault) check.Verdict {
 			histories = append(histories, earlier)
 		}
 	}
-	verdict := check.Judge(histories...)
-
-	verdict.AddTo(&m.seen)
-	m.seen.AutomaticScaleOuts = report.AutomaticScaleOuts{Count: verdict.Automatic.Count, Failed: verdict.Automatic.Failed, LongestS: seconds(verdict.Automatic.Longest)}
-	return verdict
+	return check.Judge(histories...)
 }
 
 func (m *merger) network() (network report.Network) {

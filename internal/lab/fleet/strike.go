@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/fault"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
@@ -23,7 +24,7 @@ import (
 const lookPatience = 200 * time.Millisecond
 
 func unsupported(e scenario.Event) bool {
-	return e.Do == scenario.SlowLink || e.Disk != "" && e.Disk != scenario.DiskKept ||
+	return e.Do == scenario.SlowLink || e.DamagesDisk() ||
 		e.Target == scenario.AnyInstance || e.Target == scenario.Publisher ||
 		e.Do == scenario.Partition && dependsOnState(e.Target)
 }
@@ -76,16 +77,8 @@ func (m *machine) hit(e scenario.Event) (mend func() error, err error) {
 
 // struck records that an event hit this machine's node.
 func (m *machine) struck(index int, e scenario.Event, began time.Time) (over func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.summary.Hits = append(m.summary.Hits, Hit{Event: index, AtS: seconds(began.Sub(m.zero))})
-	i := len(m.faults)
-	m.faults = append(m.faults, check.Fault{Kind: check.FaultKind(e.Do), Nodes: []string{m.summary.Node}, Began: began})
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.faults[i].Ended = time.Now()
-	}
+	m.update(func(s *Summary) { s.Hits = append(s.Hits, Hit{Event: index, AtS: report.Seconds(began.Sub(m.zero))}) })
+	return m.checker.Struck(check.Fault{Kind: check.FaultKind(e.Do), Nodes: []string{m.summary.Node}, Began: began})
 }
 
 // isVictim returns when the event is due.
@@ -114,7 +107,7 @@ func (m *machine) drawVictims(index int, e scenario.Event) []fault.Victim {
 	for _, n := range m.Layout.Nodes {
 		all.Nodes = append(all.Nodes, fault.Node{Name: n.Name, Site: n.Site})
 	}
-	victims, _ := fault.Choose(all, e.Target, e.Count, m.Scenario.Rand(fmt.Sprint("event ", index)))
+	victims, _ := fault.Choose(all, e.Target, e.Count, m.Scenario.EventRand(index))
 	return victims
 }
 

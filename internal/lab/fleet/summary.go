@@ -121,9 +121,6 @@ func (m *machine) summarize(finish func() check.History) {
 	for function, n := range m.executions() {
 		m.checker.Executions(function, n)
 	}
-	for _, f := range m.faults {
-		m.checker.Fault(f)
-	}
 	s.History = finish()
 	m.steadyHistory(&s.History)
 	s.Launched, s.SawAll = m.steady(s.Launched), m.steady(s.SawAll)
@@ -174,30 +171,17 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 			snapshots[r.Snapshot] = true
 		}
 	}
-	root := slices.Contains(m.summary.Roots, function)
-	if root {
-		f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
-	}
-	var scored []report.LoggedEvent
+	var own []report.LoggedEvent
 	for _, e := range events {
-		at := e.Time.Sub(m.summary.Start)
-		if e.Function != function && !snapshots[e.Snapshot] || at >= m.Scenario.Score.To {
-			continue
-		}
-		if m.Scenario.Score.Contains(at) {
-			scored = append(scored, report.LoggedEvent{LoggedBy: self.Name, Event: e})
-		}
-		switch {
-		case root || f.Holder != nil && f.Holder.WholeS > 0:
-		case e.Kind == event.FetchStarted:
-			f.Holder = &report.Holder{Node: self.Name, Site: self.Site, Parent: e.Parent, Mode: e.Mode, StartS: seconds(at)}
-		case e.Kind == event.FetchDone && f.Holder != nil:
-			f.Holder.Parent, f.Holder.Mode, f.Holder.WholeS = e.Parent, e.Mode, seconds(at)
+		if e.Function == function || snapshots[e.Snapshot] {
+			own = append(own, report.LoggedEvent{LoggedBy: self.Name, Event: e})
 		}
 	}
-	if h := f.Holder; h != nil && (h.Parent == self.Name || h.Parent == "") { // loaded from its own disk
-		h.Parent, h.Mode = "", ""
+	f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
+	if !slices.Contains(m.summary.Roots, function) {
+		f.Holder = report.FirstCopy(self.Name, self.Site, own, m.summary.Start, m.Scenario.Score.To)
 	}
+	scored := slices.DeleteFunc(own, func(e report.LoggedEvent) bool { return !m.Scenario.Score.Contains(e.Time.Sub(m.summary.Start)) })
 	f.Forks, f.Orphans = report.CountForks(scored), report.CountOrphans(scored)
 	return f
 }

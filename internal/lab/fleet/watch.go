@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/labnode"
+	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
@@ -48,7 +49,7 @@ func (m *machine) watch(ctx context.Context) {
 }
 
 func sampleOf(at time.Duration, busyPct float64, status *apiv1.NodeStatusResponse) Sample {
-	s := Sample{AtS: seconds(at), CPUPct: int(busyPct), Instances: len(status.GetInstances()), Children: int(status.GetDepot().GetChildren())}
+	s := Sample{AtS: report.Seconds(at), CPUPct: int(busyPct), Instances: len(status.GetInstances()), Children: int(status.GetDepot().GetChildren())}
 	s.Silent, s.Planner = status == nil, status.GetPlanner()
 	for _, instance := range status.GetInstances() {
 		if instance.Ready {
@@ -207,9 +208,8 @@ func (m *machine) read(ctx context.Context, mayBeOld bool) {
 }
 
 func (m *machine) lastLook(ctx context.Context) {
-	down := slices.ContainsFunc(m.faults, func(f check.Fault) bool { return f.Ended.IsZero() && (f.Kind == check.Kill || f.Kind == check.Pause) })
 	switch {
-	case down:
+	case m.checker.Down(m.summary.Node):
 		return
 	case !m.process.running():
 		m.note("the node exited by itself")

@@ -3,25 +3,19 @@ package labcli
 import (
 	"errors"
 	"fmt"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/forktree/forktree/internal/cli"
 	"github.com/forktree/forktree/internal/lab/bench"
-	"github.com/forktree/forktree/internal/lab/policy"
-	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
 type benchFlags struct {
-	policy, out string
-	runtime     string
-	seed        uint64
-	profile     []float64
+	runFlags
+	runtime string
+	profile []float64
 }
 
 func benchCommand() *cobra.Command {
@@ -42,36 +36,21 @@ Policies:
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], flags) },
 	}
-	cmd.Flags().StringVar(&flags.policy, "policy", policy.Default, "how to meet the load")
+	flags.register(cmd, "")
 	cmd.Flags().StringVar(&flags.runtime, "runtime", manifest.RuntimeWasm, "wasm, or process for the checkout in Node.js, which needs root and CRIU")
-	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
-	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED)")
 	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
 	return cmd
 }
 
-func policyList() string {
-	var lines []string
-	for _, p := range policy.All() {
-		lines = append(lines, fmt.Sprintf("  %-14s %s", p.Name, p.Summary))
-	}
-	return strings.Join(lines, "\n")
-}
-
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
-	o := bench.Options{Out: flags.out, Runtime: flags.runtime, Progress: cmd.ErrOrStderr()}
+	o := bench.Options{Runtime: flags.runtime, Progress: cmd.ErrOrStderr()}
 	if o.Runtime != manifest.RuntimeWasm && o.Runtime != manifest.RuntimeProcess {
 		return fmt.Errorf("--runtime takes %s or %s", manifest.RuntimeWasm, manifest.RuntimeProcess)
 	}
-	if o.Scenario, err = scenario.Load(path); err != nil {
+	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err
 	}
-	if cmd.Flags().Changed("seed") {
-		o.Scenario.Seed = flags.seed
-	}
-	if o.Policy, err = policy.Named(flags.policy); err != nil {
-		return err
-	}
+	o.Out = flags.out
 	if p := flags.profile; len(p) == 2 && 0 <= p[0] && p[0] < p[1] && p[1] <= o.Scenario.Duration().Seconds() {
 		o.Profile = scenario.Window{From: time.Duration(p[0] * float64(time.Second)), To: time.Duration(p[1] * float64(time.Second))}
 	} else if p != nil {
@@ -80,28 +59,10 @@ func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
 	if o.Checkout, err = bench.FindCheckout(path); err != nil {
 		return err
 	}
-	if o.Out == "" {
-		o.Out = filepath.Join("out", fmt.Sprintf("%s-%s-%d", filepath.Base(o.Scenario.Name), o.Policy.Name, o.Scenario.Seed))
-	}
 
 	result, err := bench.Run(cmd.Context(), o)
 	if err != nil {
 		return err
 	}
 	return summarize(cmd, result, o.Out)
-}
-
-func summarize(cmd *cobra.Command, result *report.Report, out string) error {
-	if err := printIfJSON(cmd, result); err != nil {
-		return err
-	}
-	w := forPeople(cmd)
-	fmt.Fprintf(w, "\nreport: %s\n", filepath.Join(out, "report.html"))
-	if err := result.WriteSummary(w); err != nil {
-		return err
-	}
-	if result.Err() != nil {
-		return cli.Exit(1) // the summary has said why, and its last line must stay last
-	}
-	return nil
 }

@@ -15,14 +15,13 @@ import (
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
-	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/lab/sim"
 )
 
 type simFlags struct {
-	policy, out, costs, like string
-	seed                     uint64
-	trace                    bool
+	runFlags
+	costs, like string
+	trace       bool
 }
 
 func simCommand() *cobra.Command {
@@ -45,9 +44,7 @@ Policies:
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return runSim(cmd, args[0], flags) },
 	}
-	cmd.Flags().StringVar(&flags.policy, "policy", policy.Default, "how to meet the load")
-	cmd.Flags().Uint64Var(&flags.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
-	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED-sim)")
+	flags.register(cmd, "-sim")
 	cmd.Flags().StringVar(&flags.costs, "costs", "fleet", "fleet (a machine for each node), one-machine (as in bench), or a YAML file")
 	cmd.Flags().StringVar(&flags.like, "like", "", "share this machine's cores, as many as the bench run of this report.json had to itself")
 	cmd.Flags().BoolVar(&flags.trace, "trace", false, "also write events.jsonl, and trace.csv with each site's state every 100 ms")
@@ -56,20 +53,11 @@ Policies:
 
 func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	var o sim.Options
-	if o.Scenario, err = scenario.Load(path); err != nil {
-		return err
-	}
-	if cmd.Flags().Changed("seed") {
-		o.Scenario.Seed = flags.seed
-	}
-	if o.Policy, err = policy.Named(flags.policy); err != nil {
+	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err
 	}
 	if o.Costs, err = loadCosts(flags); err != nil {
 		return err
-	}
-	if flags.out == "" {
-		flags.out = filepath.Join("out", fmt.Sprintf("%s-%s-%d-sim", filepath.Base(o.Scenario.Name), o.Policy.Name, o.Scenario.Seed))
 	}
 	if err := o.Costs.Write(filepath.Join(flags.out, "costs.yaml")); err != nil {
 		return err

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"syscall"
 	"time"
 )
 
@@ -72,8 +74,19 @@ type Process struct {
 	stdout *json.Decoder
 }
 
+// Command runs the generator of a forktree binary, until ctx ends at the latest.
+func Command(ctx context.Context, binary string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, binary, "lab", "load")
+	cmd.Stderr = os.Stderr
+	// Where the kernel shares CPU between sessions (autogroup), a session of its
+	// own keeps the fleet's hundreds of threads from starving the generator's
+	// one. It needs no signal from the terminal, since it ends with its input.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return cmd
+}
+
 // Launch starts cmd, which must call Main, gives it the job, and returns once
-// its connections are open. Use exec.CommandContext to bound its life.
+// its connections are open.
 func Launch(cmd *exec.Cmd, job Job) (*Process, error) {
 	stdin, err := cmd.StdinPipe()
 	if err != nil {

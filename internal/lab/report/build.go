@@ -13,6 +13,14 @@ import (
 // percentile, before the run is invalid.
 const MaxLag = 25 * time.Millisecond
 
+// Parts of reasons and notes by which a soak tells them apart.
+const (
+	HitNothing     = "hit nothing"
+	GeneratorFell  = "the load generator fell"
+	ExitedByItself = "exited by itself"
+	NotSettled     = "the fleet had not settled"
+)
+
 // Observations are what a test bed saw of the fleet, beside the buyers' tally.
 type Observations struct {
 	Policy   string
@@ -84,11 +92,11 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 func invalidBecause(o Observations, lag time.Duration) []string {
 	reasons := append([]string{}, o.InvalidBecause...)
 	if lag > MaxLag {
-		reasons = append(reasons, fmt.Sprintf("the load generator fell %.0f ms behind at p99, and may fall %v", millis(lag), MaxLag))
+		reasons = append(reasons, fmt.Sprintf("%s %.0f ms behind at p99, and may fall %v", GeneratorFell, millis(lag), MaxLag))
 	}
 	for _, e := range o.Events {
 		if scenario.Action(e.Do).IsFault() && len(e.Hit) == 0 {
-			reasons = append(reasons, fmt.Sprintf("%s of %s at %.4g s hit nothing", e.Do, e.Target, e.AtS))
+			reasons = append(reasons, fmt.Sprintf("%s of %s at %.4g s %s", e.Do, e.Target, e.AtS, HitNothing))
 		}
 	}
 	return reasons
@@ -188,5 +196,8 @@ func buildTimeline(tally *FunctionTally, slice, end time.Duration, samples []Ins
 	}
 	return line
 }
+
+// Seconds rounds down to a tenth of a millisecond, for files that people read.
+func Seconds(d time.Duration) float64 { return float64(d.Microseconds()/100) / 1e4 }
 
 func millis(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

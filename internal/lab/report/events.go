@@ -1,11 +1,36 @@
 package report
 
-import "github.com/forktree/forktree/internal/event"
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+)
 
 // A LoggedEvent is an event and the node that logged it.
 type LoggedEvent struct {
 	LoggedBy string `json:"logged_by"`
 	event.Event
+}
+
+// FirstCopy tells how a node first got an image, from one function's events in
+// order of time. It is nil if the node began to fetch none before end. Times count from zero.
+func FirstCopy(node, site string, events []LoggedEvent, zero time.Time, end time.Duration) (h *Holder) {
+	for _, e := range events {
+		at := e.Time.Sub(zero)
+		if e.LoggedBy != node || at >= end {
+			continue
+		}
+		if e.Kind == event.FetchStarted {
+			h = &Holder{Node: node, Site: site, Parent: e.Parent, Mode: e.Mode, StartS: Seconds(at)}
+		} else if e.Kind == event.FetchDone && h != nil {
+			h.Parent, h.Mode, h.WholeS = e.Parent, e.Mode, Seconds(at)
+			break
+		}
+	}
+	if h != nil && (h.Parent == node || h.Parent == "") { // loaded from its own disk
+		h.Parent, h.Mode = "", ""
+	}
+	return h
 }
 
 // CountForks counts new instances by how they got their memory.

@@ -84,14 +84,17 @@ func FleetVoters(nodes []Node) (voters []int) {
 	return []int{last}
 }
 
-// Rand returns the random source for one purpose, such as the targets of one
-// event. Sources for different purposes are independent, so adding a draw in
+// Rand returns the random source for one purpose, such as a function's
+// keys. Sources for different purposes are independent, so adding a draw in
 // one place never shifts the draws of another.
 func (s *Scenario) Rand(purpose string) *rand.Rand {
 	h := fnv.New64a()
 	h.Write([]byte(purpose))
 	return rand.New(rand.NewPCG(mix(s.Seed), mix(h.Sum64())))
 }
+
+// EventRand draws the victims of the event at an index, alike on every test bed.
+func (s *Scenario) EventRand(index int) *rand.Rand { return s.Rand("event " + strconv.Itoa(index)) }
 
 // mix is the SplitMix64 step. It keeps neighbouring seeds from giving
 // neighbouring generator states.

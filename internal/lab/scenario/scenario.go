@@ -105,6 +105,9 @@ type Event struct {
 	Instances int           // Scale: the total
 }
 
+// DamagesDisk reports whether a killed node finds its data changed.
+func (e Event) DamagesDisk() bool { return e.Disk != "" && e.Disk != DiskKept }
+
 // An Action is what an event does.
 type Action string
 

@@ -32,9 +32,6 @@ func (w *world) note(format string, args ...any) {
 	w.seen.Notes = append(w.seen.Notes, fmt.Sprintf(format, args...))
 }
 
-// rounded gives seconds to a tenth of a millisecond, for files that people read.
-func rounded(d time.Duration) float64 { return float64(d.Microseconds()/100) / 1e4 }
-
 func (w *world) countTransfer(from, to *machine, s *snapshot, bytes float64) {
 	if from.sentBytes += bytes; w.now < w.zero {
 		return
@@ -104,7 +101,7 @@ func (w *world) sampleLinks() {
 		r.sampled = r.small + r.bulk
 		return float64(int(bytes * 8 / 1e6 / report.Step.Seconds()))
 	}
-	sample := report.LinkSample{AtS: rounded(w.now - w.zero)}
+	sample := report.LinkSample{AtS: report.Seconds(w.now - w.zero)}
 	for _, s := range w.sites {
 		sample.SiteInMbit, sample.SiteOutMbit = max(sample.SiteInMbit, mbit(&s.in)), max(sample.SiteOutMbit, mbit(&s.out))
 	}
@@ -171,9 +168,9 @@ func (w *world) tree(f *function) []report.Holder {
 			live[i]--
 		case settled[i]:
 		case e.Kind == event.FetchStarted:
-			h.Parent, h.Mode, h.StartS, holds[i] = e.Parent, e.Mode, rounded(at), true
+			h.Parent, h.Mode, h.StartS, holds[i] = e.Parent, e.Mode, report.Seconds(at), true
 		case e.Kind == event.FetchDone:
-			h.Parent, h.Mode, h.WholeS, settled[i] = e.Parent, e.Mode, rounded(at), true
+			h.Parent, h.Mode, h.WholeS, settled[i] = e.Parent, e.Mode, report.Seconds(at), true
 		}
 	}
 	var tree []report.Holder

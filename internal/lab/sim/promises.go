@@ -86,7 +86,7 @@ func (n *node) followScaleOut(e event.Event) {
 	}
 	a := n.automatics[at]
 	n.automatics = slices.Delete(n.automatics, at, at+1)
-	totals.LongestS = max(totals.LongestS, rounded(n.now-a.began))
+	totals.LongestS = max(totals.LongestS, report.Seconds(n.now-a.began))
 	if e.Kind == event.ScaleOutReady {
 		n.judgeReady(n.functions[n.Scenario.FunctionIndex(e.Function)], a.began, e.Ready)
 	} else if totals.Failed++; e.Reason == "" {

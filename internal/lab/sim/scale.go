@@ -104,7 +104,7 @@ func (w *world) scaleEvent(e scenario.Event) {
 	w.unfinished++
 	w.scale(&scaleRequest{fn: f, instances: e.Instances, done: func(ready int, failure string) {
 		w.unfinished--
-		result := report.ScaleOut{Function: f.Name, Wanted: e.Instances, Ready: ready, Outcome: "ready", TookS: rounded(w.now - began), Reason: failure}
+		result := report.ScaleOut{Function: f.Name, Wanted: e.Instances, Ready: ready, Outcome: "ready", TookS: report.Seconds(w.now - began), Reason: failure}
 		if failure != "" {
 			result.Outcome = "failed"
 		} else if w.judgeReady(f, began, ready); ready < e.Instances {

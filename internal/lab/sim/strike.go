@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/forktree/forktree/internal/lab/fault"
@@ -13,7 +12,7 @@ import (
 // fire carries out the scenario's event at an index.
 func (w *world) fire(index int) {
 	e := w.Scenario.Events[index]
-	done := report.Event{AtS: rounded(e.At), ForS: e.For.Seconds(), Do: string(e.Do), Target: e.Function}
+	done := report.Event{AtS: report.Seconds(e.At), ForS: e.For.Seconds(), Do: string(e.Do), Target: e.Function}
 	switch e.Do {
 	case scenario.Scale:
 		w.scaleEvent(e)
@@ -39,7 +38,7 @@ func (w *world) fire(index int) {
 func (w *world) chooseVictims(index int, e scenario.Event) (victims []fault.Victim, note string) {
 	fleet := w.describe()
 	if !w.Costs.FleetRun || e.Target != scenario.BusiestParent {
-		return fault.Choose(fleet, e.Target, e.Count, w.Scenario.Rand(fmt.Sprint("event ", index)))
+		return fault.Choose(fleet, e.Target, e.Count, w.Scenario.EventRand(index))
 	}
 	for _, s := range w.sites {
 		parents := slices.DeleteFunc(slices.Clone(fleet.Nodes), func(n fault.Node) bool { return n.Site != s.name || n.Children == 0 })
@@ -113,7 +112,7 @@ func (n *node) hitNode(e scenario.Event) (mend func()) {
 	}
 	n.kill()
 	return func() {
-		if e.Disk != "" && e.Disk != scenario.DiskKept && len(n.stored) > 0 {
+		if e.DamagesDisk() && len(n.stored) > 0 {
 			n.stored = nil
 			for _, f := range n.functions {
 				n.repair(f)

@@ -114,7 +114,7 @@ func (w *world) writeEvents(to io.Writer) error {
 			LoggedBy string  `json:"logged_by"`
 			event.Event
 			Time *time.Time `json:"time,omitempty"` // hides the event's own, which is not set
-		}{AtS: rounded(e.at - w.zero), LoggedBy: e.by.name, Event: e.Event}); err != nil {
+		}{AtS: report.Seconds(e.at - w.zero), LoggedBy: e.by.name, Event: e.Event}); err != nil {
 			return err
 		}
 	}

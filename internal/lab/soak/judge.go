@@ -38,12 +38,12 @@ func Judge(r *report.Report) Result {
 		}
 	}
 	for _, reason := range r.InvalidBecause {
-		if !strings.HasSuffix(reason, "hit nothing") && !strings.HasPrefix(reason, "the load generator fell") {
+		if !strings.HasSuffix(reason, report.HitNothing) && !strings.HasPrefix(reason, report.GeneratorFell) {
 			result.Failures = append(result.Failures, reason)
 		}
 	}
 	for _, note := range r.Notes {
-		if strings.Contains(note, "exited by itself") || strings.HasPrefix(note, "the fleet had not settled") {
+		if strings.Contains(note, report.ExitedByItself) || strings.HasPrefix(note, report.NotSettled) {
 			result.Failures = append(result.Failures, note)
 		}
 	}

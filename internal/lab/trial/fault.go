@@ -12,24 +12,7 @@ import (
 
 // Struck tells the checker of a fault that is about to hit. Call over when it has ended.
 func (tr *Trial) Struck(kind check.FaultKind, nodes ...string) (over func()) {
-	tr.mu.Lock()
-	defer tr.mu.Unlock()
-	i := len(tr.faults)
-	tr.faults = append(tr.faults, check.Fault{Kind: kind, Nodes: nodes, Began: time.Now()})
-	return func() {
-		tr.mu.Lock()
-		defer tr.mu.Unlock()
-		tr.faults[i].Ended = time.Now()
-	}
-}
-
-// down reports whether a node is killed or paused.
-func (tr *Trial) down(node string) bool {
-	tr.mu.Lock()
-	defer tr.mu.Unlock()
-	return slices.ContainsFunc(tr.faults, func(f check.Fault) bool {
-		return (f.Kind == check.Kill || f.Kind == check.Pause) && f.Ended.IsZero() && slices.Contains(f.Nodes, node)
-	})
+	return tr.checker.Struck(check.Fault{Kind: kind, Nodes: nodes, Began: time.Now()})
 }
 
 // Kill crashes the nodes together. restart returns once they are ready again.

@@ -72,7 +72,6 @@ type Trial struct {
 
 	mu       sync.Mutex // guards the rest
 	versions map[string]uint64
-	faults   []check.Fault
 	loads    []*Load
 }
 
@@ -218,9 +217,6 @@ func (tr *Trial) judge() check.Verdict {
 		l.Stop()
 	}
 	tr.watcher.finish()
-	for _, f := range tr.faults {
-		tr.checker.Fault(f)
-	}
 	if tr.Links != nil {
 		for node, links := range tr.Links.Counters().PeakLazyLinks {
 			tr.checker.PeakLinks(node, links, "the link model")
@@ -231,7 +227,7 @@ func (tr *Trial) judge() check.Verdict {
 		tr.t.Errorf("the checker's verdict:\n%v", verdict)
 	}
 	for _, n := range tr.Nodes {
-		if !n.Running() && !tr.down(n.Name) {
+		if !n.Running() && !tr.checker.Down(n.Name) {
 			tr.t.Errorf("%s exited by itself", n.Name)
 		}
 	}

@@ -104,7 +104,7 @@ func (w *watcher) finish() {
 	w.stop()
 	tr := w.trial
 	for _, n := range tr.Nodes {
-		if !tr.down(n.Name) {
+		if !tr.checker.Down(n.Name) {
 			w.ask(context.Background(), n.Name)
 		}
 	}
@@ -153,7 +153,7 @@ func (tr *Trial) Status(node string) *apiv1.NodeStatusResponse {
 func (tr *Trial) Instances(function string, nodes ...string) (instances []*apiv1.Instance) {
 	tr.t.Helper()
 	for _, n := range tr.Nodes {
-		if slices.Contains(nodes, n.Name) || len(nodes) == 0 && !tr.down(n.Name) {
+		if slices.Contains(nodes, n.Name) || len(nodes) == 0 && !tr.checker.Down(n.Name) {
 			instances = append(instances, tr.Status(n.Name).Instances...)
 		}
 	}

@@ -1,0 +1,66 @@
+package labcli
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forktree/forktree/internal/cli"
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+)
+
+// runFlags are those that bench and sim share.
+type runFlags struct {
+	policy, out string
+	seed        uint64
+	outSuffix   string // of the default folder
+}
+
+func (f *runFlags) register(cmd *cobra.Command, outSuffix string) {
+	f.outSuffix = outSuffix
+	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
+	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
+	cmd.Flags().StringVar(&f.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED"+outSuffix+")")
+}
+
+// resolve reads the scenario, and fills in the default of out.
+func (f *runFlags) resolve(cmd *cobra.Command, path string) (s *scenario.Scenario, p policy.Policy, err error) {
+	if s, err = scenario.Load(path); err != nil {
+		return nil, p, err
+	}
+	if cmd.Flags().Changed("seed") {
+		s.Seed = f.seed
+	}
+	if f.out == "" {
+		f.out = filepath.Join("out", fmt.Sprintf("%s-%s-%d%s", filepath.Base(s.Name), f.policy, s.Seed, f.outSuffix))
+	}
+	p, err = policy.Named(f.policy)
+	return s, p, err
+}
+
+func policyList() string {
+	var lines []string
+	for _, p := range policy.All() {
+		lines = append(lines, fmt.Sprintf("  %-14s %s", p.Name, p.Summary))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func summarize(cmd *cobra.Command, result *report.Report, out string) error {
+	if err := printIfJSON(cmd, result); err != nil {
+		return err
+	}
+	w := forPeople(cmd)
+	fmt.Fprintf(w, "\nreport: %s\n", filepath.Join(out, "report.html"))
+	if err := result.WriteSummary(w); err != nil {
+		return err
+	}
+	if result.Err() != nil {
+		return cli.Exit(1) // the summary has said why, and its last line must stay last
+	}
+	return nil
+}
