@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -23,8 +22,7 @@ type css = chromedp.CSS
 // The buyer clicks while the only gateway that the page knows is down.
 func TestBoxOfficePageOutlastsItsNode(t *testing.T) {
 	t.Parallel()
-	browser, err := exec.LookPath("chromium")
-	testenv.Need(t, err == nil, "chromium")
+	browser := testenv.Tool(t, "chromium")
 	db, sh := startDatabase(t, nil), newShell(t)
 	db.exec(`INSERT INTO orders (key, buyer, seats, cents) VALUES ('early', 'Bo', '', 0);
 		UPDATE seats SET sold_to = 1001 WHERE rank <> 'D' AND (ascii(rank) * 5 + place / 2) % 7 < 2`)

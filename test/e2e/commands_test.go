@@ -70,11 +70,10 @@ func testInvoke(sh *shell) {
 }
 
 func testCurl(t *testing.T, gateways []string, snapshot string) {
-	_, err := exec.LookPath("curl")
-	testenv.Need(t, err == nil, "curl")
+	curl := testenv.Tool(t, "curl")
 	for _, gateway := range gateways {
 		// curl retries a 429, as its Retry-After asks.
-		out, err := exec.Command("curl", "--noproxy", "*", "-sSi", "--retry", "20", gateway+"/function/checkout/?key=7").CombinedOutput()
+		out, err := exec.Command(curl, "--noproxy", "*", "-sSi", "--retry", "20", gateway+"/function/checkout/?key=7").CombinedOutput()
 		if err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
