@@ -1,6 +1,6 @@
 # The heat score
 
-**Problem.** The brief asks for a score of topology and free resources, and no formula has been published. The reports
+**Problem.** A destination needs a score of topology and free resources, and no formula has been published. The reports
 that it is made from are always a little old, and sometimes seconds old.
 
 **Topology is decided first, by the lead:** which sites take the load, by round trip from the demand, and which site
@@ -31,7 +31,7 @@ Scores within 0.05 are taken in random order. Lazy parents are rated from the sa
 | `varied/three-functions-16`, the last to spike | 0 lost, p99 25 ms (36) | 0 (0.24%) lost, p99 43 ms (175) |
 | `slots-24`, `varied/uneven-16`; `burst-16` at 3c1a7ce | no difference | |
 
-**On a fleet of like, idle nodes heat is worth nothing,** and that describes every acceptance scenario. It pays when
+**On a fleet of like, idle nodes heat is worth nothing,** and that describes every main scenario. It pays when
 nodes differ, and mostly through memory and room.
 
 **Refusal does more than freshness.** We expected stale heat to be the danger. But a node refuses in a millisecond, and

@@ -6,7 +6,7 @@ was short. Two-core nodes that received the image and passed it on stood at 90 t
 to two cores idle and sent a single image between them. The tree knew only links.
 
 **Test bed:** 40 rented machines in two sites 30 ms apart, each site with four four-core holders and sixteen two-core nodes.
-The load for each node is the brief's (`scenarios/fleet/onsale-40.yaml`). Every run is listed. `cold` lost 13.0% here, and
+The load for each node is that of the full on-sale (`scenarios/fleet/onsale-40.yaml`). Every run is listed. `cold` lost 13.0% here, and
 `staged` nothing.
 
 | Variant | Lost, % | Late answers | p99, ms | A copy takes, s |

@@ -1,0 +1,60 @@
+# The journal
+
+Each page has a problem, the options with their measured numbers, and the wrong guesses. A figure is that of the commit
+and the test bed that its page names; [docs/performance.md](../docs/performance.md) has the present ones.
+
+## The design
+
+Read these first, in this order.
+
+- [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
+- [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
+- [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
+- [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
+- [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
+- [heat](heat.md): the score that chooses a destination
+- [routing](routing.md): where a request goes when its own node is full
+- [garbage](garbage.md): a clone never collects, and is reborn instead
+- [chunks](chunks.md): their size, codec, hash and proofs
+
+## Keeping the promises
+
+- [publishing](publishing.md): two stored copies, and their repair
+- [orphans](orphans.md): when to leave a parent, and when to give up
+- [etcd-recovery](etcd-recovery.md): a voter never trusts its own disk
+- [holds](holds.md): keeping a held total through changes of planner
+- [large-bodies](large-bodies.md): a full connection must not fail every call on it
+- [draining](draining.md): others start before a node stops
+- [deleting](deleting.md): removing a function without breaking its quota
+- [identity](identity.md): mutual TLS from one token, with no issuer
+
+## What measuring changed
+
+- [real-machines](real-machines.md): what broke at each size of fleet
+- [touched-memory](touched-memory.md): a reserve of touched memory for the next image
+- [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
+- [stalls](stalls.md): busy parents that looked dead
+- [uneven-nodes](uneven-nodes.md): moving rights at a full quota
+- [next-request](next-request.md): handing an instance its next request early
+- [request-path](request-path.md): most of a request's cost was waking threads
+- [rollout](rollout.md): a release under load
+- [refusals](refusals.md): requests refused with time to spare
+- [two-cores](two-cores.md): the README on a small machine
+
+## Beyond the main job
+
+- [revisions](revisions.md): splits, rollbacks and known on-sales
+- [refresh](refresh.md): changing prices without moving the heap
+- [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
+- [pools](pools.md): database connections belong to the node
+- [secrets](secrets.md): asked for at each use, and never before a snapshot
+
+## How we know
+
+- [checker](checker.md): judging the promises without trusting the nodes
+- [faults](faults.md): the fault tests, and the bugs that they found
+- [simulator](simulator.md): what it models, and how far it is off
+- [rivals](rivals.md): giving each its best honest shot
+- [link-model](link-model.md): a network for one machine
+- [load-generator](load-generator.md): load that costs little and is never sent twice
+- [baseline](baseline.md): the untuned version that later ones are measured against
