@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A cache mirrors the two ranges of keys that a node watches. A View is built
@@ -140,10 +142,7 @@ func (c *cache) set(s *section, key string, record *mvccpb.KeyValue) {
 	if old := c.built.Swap(nil); old != nil {
 		close(old.stale)
 	}
-	select {
-	case c.changed <- struct{}{}:
-	default:
-	}
+	poll.Nudge(c.changed)
 }
 
 func (c *cache) setScaleOut(id string, record *mvccpb.KeyValue) error {

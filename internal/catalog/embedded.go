@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog/voter"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -76,9 +77,7 @@ func (c *Catalog) discover(ctx context.Context, join []string) (map[string]strin
 			c.log.Warn("no address to join answers; still trying", "err", err)
 		}
 		longest := time.Duration(min(1+turn/len(join), 20)) * 50 * time.Millisecond
-		select {
-		case <-time.After(rand.N(longest)):
-		case <-ctx.Done():
+		if !poll.Sleep(ctx, rand.N(longest)) {
 			return nil, fmt.Errorf("no address to join answers (%v): %w", err, ctx.Err())
 		}
 	}

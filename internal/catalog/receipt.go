@@ -6,6 +6,8 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A write that must not happen twice leaves a receipt in its own transaction.
@@ -33,10 +35,7 @@ func (c *Catalog) updateOnce(ctx context.Context, keys []string, decide decision
 // wroteReceipt asks for old receipts to be dropped, now and then.
 func (c *Catalog) wroteReceipt() {
 	if c.receipts.Add(1)%(receiptsKept/2) == 1 {
-		select {
-		case c.manyReceipts <- struct{}{}:
-		default:
-		}
+		poll.Nudge(c.manyReceipts)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forktree/forktree/internal/catalog/voter"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 const (
@@ -132,10 +133,7 @@ func (c *Catalog) stayConnected() {
 		}
 		// A lone voter counts on hearing from running nodes soon after it starts.
 		longest := time.Duration(min(failures, 5*servers)) * 40 * time.Millisecond
-		select {
-		case <-time.After(longest/2 + rand.N(longest/2)):
-		case <-c.Done():
-		}
+		poll.Sleep(c.life, longest/2+rand.N(longest/2))
 	}
 }
 
@@ -195,10 +193,8 @@ func (s *session) beginTerm() (end func()) {
 // for no quorum, so that its cost to the leader does not grow with the fleet.
 func (s *session) probe(term uint64, endTerm func()) error {
 	for wait := probeInterval; ; {
-		select {
-		case <-s.life.Done():
+		if !poll.Sleep(s.life, wait) {
 			return nil
-		case <-time.After(wait):
 		}
 		began := time.Now()
 		ctx, cancel := context.WithTimeout(s.life, s.patience())

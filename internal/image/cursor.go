@@ -1,6 +1,10 @@
 package image
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/poll"
+)
 
 // A chunkLog lists chunks in the order in which something happened to them. A
 // chunk appears at most once, which bounds it. The image's mutex guards it.
@@ -13,10 +17,7 @@ func (l *chunkLog) append(i int) {
 	l.chunks = append(l.chunks, i)
 	for _, c := range l.cursors {
 		if i%c.stripes == c.stripe {
-			select {
-			case c.more <- struct{}{}:
-			default:
-			}
+			poll.Nudge(c.more)
 		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -104,10 +105,7 @@ func (c *session) listen() {
 		c.mu.Lock()
 		if t == frameWant && !c.skip.Has(i) {
 			c.wanted = append(c.wanted, i)
-			select {
-			case c.asked <- struct{}{}:
-			default:
-			}
+			poll.Nudge(c.asked)
 		}
 		c.skip.Set(i)
 		c.mu.Unlock()

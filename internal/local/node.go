@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A Node is one node of a local cluster, running or not. Its methods are safe
@@ -107,10 +108,8 @@ func (n *Node) WaitReady(ctx context.Context) error {
 		if !n.Running() {
 			return fmt.Errorf("node %s exited; its log ends:\n%s", n.Name, n.LogTail(15))
 		}
-		select {
-		case <-ctx.Done():
+		if !poll.Sleep(ctx, 25*time.Millisecond) {
 			return fmt.Errorf("node %s did not become ready: %w; its log ends:\n%s", n.Name, ctx.Err(), n.LogTail(15))
-		case <-time.After(25 * time.Millisecond):
 		}
 	}
 }

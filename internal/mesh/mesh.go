@@ -13,6 +13,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // Protocol is the mesh's name on the peer port.
@@ -218,9 +220,4 @@ func (m *Mesh) watchdog() {
 	}
 }
 
-func (m *Mesh) wakeWatchdog() {
-	select {
-	case m.watch <- struct{}{}:
-	default:
-	}
-}
+func (m *Mesh) wakeWatchdog() { poll.Nudge(m.watch) }

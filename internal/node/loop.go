@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // inboxSize holds several rounds of messages from a few hundred sites. Beyond
@@ -66,15 +67,8 @@ func newLoop(n *node) *loop {
 func (l *loop) now() time.Duration { return time.Since(l.born) }
 
 // wake asks for a report at once, and changed for one soon. Neither blocks.
-func (l *loop) wake()    { signal(l.urgent) }
-func (l *loop) changed() { signal(l.notable) }
-
-func signal(c chan struct{}) {
-	select {
-	case c <- struct{}{}:
-	default:
-	}
-}
+func (l *loop) wake()    { poll.Nudge(l.urgent) }
+func (l *loop) changed() { poll.Nudge(l.notable) }
 
 // deliver takes a note from the mesh.
 func (l *loop) deliver(from string, payload []byte) {

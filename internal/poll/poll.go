@@ -1,5 +1,5 @@
-// Package poll has the two halves of a loop that looks again and again: a look
-// that does not wait, and a wait that a context can cut short.
+// Package poll has the small parts of a loop that looks again and again: a look
+// that does not wait, a wait that a context can cut short, and a call to look now.
 package poll
 
 import (
@@ -25,5 +25,14 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 		return ctx.Err() == nil
 	case <-ctx.Done():
 		return false
+	}
+}
+
+// Nudge wakes whoever receives from c, which must have room for one value. It never
+// blocks, and any number of nudges between two looks count as one.
+func Nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }

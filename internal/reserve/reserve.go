@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 const (
@@ -53,7 +54,7 @@ func (r *Reserve) Keep(size image.Size) {
 	defer r.mu.Unlock()
 	if size != r.target && !r.broken {
 		r.target, r.short = size, false
-		r.signal()
+		poll.Nudge(r.changed)
 	}
 }
 
@@ -70,7 +71,7 @@ func (r *Reserve) Take(size image.Size) *image.Blank {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.blank, r.held, r.takenAt = nil, 0, time.Now()
-	r.signal()
+	poll.Nudge(r.changed)
 	return b
 }
 
@@ -82,13 +83,6 @@ func (r *Reserve) Bytes() (held, missing int64) {
 		return r.held, 0
 	}
 	return r.held, max(0, r.target.Bytes()-r.held)
-}
-
-func (r *Reserve) signal() {
-	select {
-	case r.changed <- struct{}{}:
-	default:
-	}
 }
 
 func (r *Reserve) run(ctx context.Context) {

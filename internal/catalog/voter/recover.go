@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // Raft is safe as long as a member never forgets an entry that it acknowledged
@@ -54,7 +56,7 @@ func (v *Voter) recoverAndStart(force bool) error {
 			nextLog = waited + 15*time.Second
 			v.config.Log.Warn("this voter cannot start yet", "err", err)
 		}
-		v.sleep(min(20*time.Millisecond+waited/10, time.Second))
+		poll.Sleep(v.life, min(20*time.Millisecond+waited/10, time.Second))
 	}
 	return v.life.Err()
 }

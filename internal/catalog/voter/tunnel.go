@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/rawio"
 )
 
@@ -46,7 +47,7 @@ func (v *Voter) runTunnel(listener net.Listener, name string) {
 	for v.life.Err() == nil {
 		local, err := listener.Accept()
 		if err != nil {
-			v.sleep(20 * time.Millisecond)
+			poll.Sleep(v.life, 20*time.Millisecond)
 			continue
 		}
 		go func() {

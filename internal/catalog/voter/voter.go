@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -138,14 +139,7 @@ func (v *Voter) supervise() {
 		if time.Since(started) > time.Minute {
 			crashes = 0
 		}
-		v.sleep(time.Duration(min(crashes, 10)) * 500 * time.Millisecond)
-	}
-}
-
-func (v *Voter) sleep(d time.Duration) {
-	select {
-	case <-time.After(d):
-	case <-v.life.Done():
+		poll.Sleep(v.life, time.Duration(min(crashes, 10))*500*time.Millisecond)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/worker"
 	"github.com/forktree/forktree/internal/sandbox"
@@ -101,10 +102,7 @@ func (r *wasmRuntime) keepOneWaiting() {
 		} else if r.ctx.Err() == nil {
 			r.log.Warn("cannot start a waiting process", "error", err)
 		}
-		select {
-		case <-time.After(delay):
-		case <-r.ctx.Done():
-		}
+		poll.Sleep(r.ctx, delay)
 	}
 }
 
