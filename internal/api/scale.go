@@ -68,7 +68,7 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 	}
 	return catalog.ScaleOut{
 		ID: cmp.Or(request.Id, rand.Text()), Function: request.Function,
-		Instances: int(request.Instances), Mode: cmp.Or(request.Mode, "auto"), Nodes: request.Nodes,
+		Instances: int(request.Instances), Mode: cmp.Or(request.Mode, apiv1.ModeAuto), Nodes: request.Nodes,
 		Created: now, Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
 	}, nil
 }

@@ -23,6 +23,9 @@ const (
 	maxDeployBytes  = 256 << 20 // a function's code and manifest
 	maxRequestBytes = 1 << 20
 	maxAnswerBytes  = 32 << 20 // from another node
+
+	// The calls that a node has under way at once.
+	maxDeploys, maxScaleOuts = 8, 256
 )
 
 // Config connects the API to its node. Only Dashboard may be left out.
@@ -55,7 +58,7 @@ type Server struct {
 
 // NewServer returns a server that runs nothing until its handlers are called.
 func NewServer(config Config) *Server {
-	return &Server{config: config, started: time.Now(), deploys: make(turnstile, 8), scales: make(turnstile, 256)}
+	return &Server{config: config, started: time.Now(), deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts)}
 }
 
 // Control is the handler for the control port. Nothing on it works without the token.

@@ -29,14 +29,3 @@ func (v *View) Member(name string) (Member, bool) {
 	}
 	return v.Members[i], true
 }
-
-// Rights returns how many instances of a function this node may run.
-func (v *View) Rights(function string) int {
-	total := 0
-	for _, parcel := range v.Parcels {
-		if parcel.Function == function {
-			total += parcel.Count
-		}
-	}
-	return total
-}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -174,7 +175,7 @@ func send(ctx context.Context, functionURL string, request manifest.Request, wai
 		}
 		body, err := io.ReadAll(response.Body)
 		response.Body.Close()
-		refused := response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Forktree-Instance") == ""
+		refused := response.StatusCode == http.StatusTooManyRequests && response.Header.Get(gateway.InstanceHeader) == ""
 		if err != nil || !refused || time.Now().After(giveUp) {
 			return response, body, err
 		}

@@ -26,7 +26,7 @@ fails if the total was not reached. Above the quota it fills the quota.`,
 		Args: cobra.ExactArgs(2),
 	}
 	var request apiv1.ScaleRequest
-	cmd.Flags().StringVar(&request.Mode, "mode", "auto", "how to fork to other nodes: auto, lazy or full")
+	cmd.Flags().StringVar(&request.Mode, "mode", apiv1.ModeAuto, "how to fork to other nodes: auto, lazy or full")
 	hold := cmd.Flags().Duration("hold", apiv1.DefaultHold, "how long the total stays a minimum")
 	cmd.Flags().StringSliceVar(&request.Nodes, "nodes", nil, "put one instance on each of these nodes")
 	cmd.Flags().StringVar(&request.Id, "id", "", "name the request; asking again under the same id gives the same result")

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/event"
 )
 
 func treeCommand() *cobra.Command {
@@ -154,7 +155,7 @@ func (h *holder) describeInstances() string {
 		}
 	}
 	var parts []string
-	for _, kind := range []string{"full", "lazy", "local", "starting"} {
+	for _, kind := range []string{event.ModeFull, event.ModeLazy, event.ModeLocal, "starting"} {
 		if kinds[kind] > 0 {
 			parts = append(parts, fmt.Sprintf("%d %s", kinds[kind], kind))
 		}

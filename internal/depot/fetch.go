@@ -43,7 +43,7 @@ func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
 		d.config.Changed()
 	}
 	if changed && askedLazy && unsupported != nil {
-		d.config.Event(event.Event{Kind: event.Refused, Snapshot: id.String(), Mode: "lazy", Reason: unsupported.Error()})
+		d.config.Event(event.Event{Kind: event.Refused, Snapshot: id.String(), Mode: event.ModeLazy, Reason: unsupported.Error()})
 	}
 	return err
 }
@@ -254,9 +254,9 @@ func (d *Depot) lose(e *entry, reason error, unwanted bool) {
 
 func mode(lazy bool) string {
 	if lazy {
-		return "lazy"
+		return event.ModeLazy
 	}
-	return "full"
+	return event.ModeFull
 }
 
 // topSender returns the peer whose count has grown the most, if any has.

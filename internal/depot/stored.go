@@ -195,10 +195,6 @@ func (d *Depot) lockCopy(ctx context.Context, id snapshot.ID) (unlock func(), er
 // was verified since the node started, and not found bad since.
 func (d *Depot) Stored() []snapshot.ID { return d.listCopies(true) }
 
-// Unverified lists the copies from before a restart that are still being read.
-// Each will soon be in Stored, or in neither list.
-func (d *Depot) Unverified() []snapshot.ID { return d.listCopies(false) }
-
 // Files lists every snapshot that has a file, good or bad.
 func (d *Depot) Files() ([]snapshot.ID, error) { return d.store.List() }
 

@@ -68,7 +68,7 @@ func (p *Pool) fork(source Source) {
 	}}
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
-		in.Mode, in.Parent = "local", p.node.Name
+		in.Mode, in.Parent = event.ModeLocal, p.node.Name
 	}
 	p.instances = append(p.instances, in)
 	if p.starting++; p.ready+p.starting == 1 {

@@ -28,6 +28,13 @@ const (
 	CopyRepaired Kind = "copy-repaired" // a stored copy was rebuilt
 )
 
+// The modes of a fork, as events, instances and scale requests name them.
+const (
+	ModeLocal = "local" // from an image that the node already had
+	ModeLazy  = "lazy"  // it starts while the image arrives, and fetches what it touches
+	ModeFull  = "full"  // it starts once the image has arrived
+)
+
 // An Event is one thing that happened. Each kind fills only the fields that
 // its comment names, beside Function or Snapshot.
 type Event struct {

@@ -12,6 +12,8 @@ import (
 // Both messages between gateways are a byte, a duration of eight bytes, short
 // strings that each follow their length, and then a message of package abi.
 
+const fixedHeaderBytes = 1 + 8
+
 // A handOver is a request on its way to another node.
 type handOver struct {
 	origin   route.Origin
@@ -43,7 +45,7 @@ func parseHandOver(b []byte) (handOver, bool) {
 
 func (h handBack) encode() []byte {
 	a := h.answer
-	dst := make([]byte, 0, 11+len(a.Instance)+len(a.Snapshot)+len(a.Response))
+	dst := make([]byte, 0, fixedHeaderBytes+1+len(a.Instance)+1+len(a.Snapshot)+len(a.Response))
 	return append(appendHeader(dst, byte(slices.Index(peerProblems, h.problem)), h.wait, a.Instance, a.Snapshot), a.Response...)
 }
 
@@ -66,10 +68,10 @@ func appendHeader(dst []byte, tag byte, d time.Duration, names ...string) []byte
 }
 
 func parseHeader(b []byte, names ...*string) (tag byte, d time.Duration, rest []byte, ok bool) {
-	if len(b) < 9 {
+	if len(b) < fixedHeaderBytes {
 		return 0, 0, nil, false
 	}
-	tag, d, rest = b[0], time.Duration(binary.LittleEndian.Uint64(b[1:])), b[9:]
+	tag, d, rest = b[0], time.Duration(binary.LittleEndian.Uint64(b[1:])), b[fixedHeaderBytes:]
 	for _, name := range names {
 		if len(rest) == 0 || len(rest) <= int(rest[0]) {
 			return 0, 0, nil, false

@@ -21,6 +21,9 @@ const (
 
 	ownHeaders      = "Forktree-"
 	requestIDHeader = "Forktree-Request-Id"
+	snapshotHeader  = "Forktree-Snapshot"
+	// InstanceHeader is on every answer of a function's, and on none of the platform's own.
+	InstanceHeader = "Forktree-Instance"
 )
 
 // Handle serves /function/<name>/<path>, the functions' own host names, and the
@@ -55,8 +58,8 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		if response, err := abi.ParseResponse(answer.Response); err == nil {
 			f.answered.Add(1)
 			x.answer(response, id,
-				abi.Field{Name: "Forktree-Instance", Value: answer.Instance},
-				abi.Field{Name: "Forktree-Snapshot", Value: answer.Snapshot})
+				abi.Field{Name: InstanceHeader, Value: answer.Instance},
+				abi.Field{Name: snapshotHeader, Value: answer.Snapshot})
 			return
 		}
 		trouble = badResponse

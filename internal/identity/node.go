@@ -29,7 +29,6 @@ func CheckName(node string) error {
 
 // Credentials prove a node's name to its peers, and check theirs.
 type Credentials struct {
-	node        string
 	authority   ed25519.PublicKey
 	certificate tls.Certificate
 }
@@ -49,11 +48,8 @@ func New(joinToken, node string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Credentials{node: node, authority: authority.Public().(ed25519.PublicKey), certificate: certificate}, nil
+	return &Credentials{authority: authority.Public().(ed25519.PublicKey), certificate: certificate}, nil
 }
-
-// Node returns the name that the credentials prove.
-func (c *Credentials) Node() string { return c.node }
 
 // ServerTLS returns a configuration that admits only this cluster's nodes.
 func (c *Credentials) ServerTLS() *tls.Config {

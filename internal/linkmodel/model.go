@@ -119,17 +119,6 @@ func (m *Model) Close() error {
 	return unix.Munmap(m.mapping)
 }
 
-// RTT returns the round trip between two nodes on an idle network, or 0 if
-// either is unknown.
-func (m *Model) RTT(a, b string) time.Duration {
-	i, knownA := m.nodeByName[a]
-	j, knownB := m.nodeByName[b]
-	if !knownA || !knownB {
-		return 0
-	}
-	return m.desc.RTT[m.siteOf[i]][m.siteOf[j]]
-}
-
 func describe(spec Spec) description {
 	desc := description{Spec: spec}
 	for _, n := range spec.Nodes {

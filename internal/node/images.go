@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
@@ -78,10 +79,10 @@ func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.So
 	switch {
 	case status.FromDisk:
 	case status.Lazy:
-		from.Mode, from.Parent = "lazy", status.LazyParent
+		from.Mode, from.Parent = event.ModeLazy, status.LazyParent
 	case len(status.Parents) > 0:
 		// Each stripe has a tree of its own; the first stands for them all.
-		from.Mode, from.Parent = "full", cmp.Or(status.Parents...)
+		from.Mode, from.Parent = event.ModeFull, cmp.Or(status.Parents...)
 	}
 	return from
 }

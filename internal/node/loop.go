@@ -18,6 +18,9 @@ import (
 // it messages are dropped, which planning is built to survive.
 const inboxSize = 1024
 
+// ordersPatience is the longest that a starting node waits for a planner.
+const ordersPatience = 2 * time.Second
+
 // A loop owns the node's agent. Other goroutines reach it only through the
 // channels and atomics at the top.
 type loop struct {
@@ -102,7 +105,7 @@ func (l *loop) awaitOrders(ctx context.Context) {
 	}
 	select {
 	case <-l.ordered:
-	case <-time.After(2 * time.Second):
+	case <-time.After(ordersPatience):
 	case <-ctx.Done():
 	}
 }

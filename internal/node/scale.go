@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan"
 )
@@ -72,7 +73,7 @@ func holdOf(request catalog.ScaleOut) plan.Hold {
 		Function: request.Function, Order: request.Created.UnixNano(), Instances: request.Instances, Nodes: request.Nodes,
 		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(), scaleLimit),
 	}
-	if request.Mode != "auto" {
+	if request.Mode != apiv1.ModeAuto {
 		hold.Mode = request.Mode
 	}
 	return hold

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
@@ -83,7 +84,7 @@ func staff(busy float64) float64 { return busy/0.96 + 0.25*math.Sqrt(busy) }
 func chooseMode(f ModeFacts) (lazy bool, why string) {
 	switch {
 	case f.Asked != "":
-		return f.Asked == "lazy", "the scale request asked for it"
+		return f.Asked == event.ModeLazy, "the scale request asked for it"
 	case f.Serving:
 		return false, "the node serves from the older snapshot meanwhile"
 	case !f.NearParent:

@@ -57,7 +57,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 			}
 		}
 		feed.Lazy, why.Mode = s.lazyParents(j.surveyed, holders, feed.Stripes[0], links)
-		feed.Eager = s.hold.Mode == "lazy" || s.policy.EagerLazy
+		feed.Eager = s.hold.Mode == event.ModeLazy || s.policy.EagerLazy
 		if s.policy.Amend != nil {
 			feed = s.policy.Amend(j.name, feed, s.fn.Publishers)
 		}
@@ -123,12 +123,12 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 }
 
 func (s *survey) logPlacement(node string, feed source.Feed, why *event.Why) {
-	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: "full", Why: why}
+	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: event.ModeFull, Why: why}
 	for _, lineage := range feed.Stripes {
 		why.Parents = append(why.Parents, lineage[0])
 	}
 	if len(feed.Lazy) > 0 {
-		e.Mode, e.Parent, why.LazyParent = "lazy", feed.Lazy[0], feed.Lazy[0]
+		e.Mode, e.Parent, why.LazyParent = event.ModeLazy, feed.Lazy[0], feed.Lazy[0]
 	} else if len(why.Parents) > 0 {
 		e.Parent = why.Parents[0]
 	}

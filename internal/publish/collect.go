@@ -18,22 +18,30 @@ import (
 // copies before; and it removes only what was still unpublished at the fence.
 func (p *Publisher) collect(ctx context.Context) error {
 	unwanted := p.shelf.unwanted(referred(maps.Values(p.config.Catalog.View().Functions)), p.timing.grace)
-	if len(unwanted) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
-	defer cancel()
-	return p.shelf.remove(ctx, unwanted, func() ([]snapshot.ID, error) {
-		functions, err := p.config.Catalog.FenceCopies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		still := p.shelf.unwanted(referred(slices.Values(functions)), p.timing.grace)
+	return p.removeFenced(ctx, unwanted, func(inUse map[snapshot.ID]bool) []snapshot.ID {
+		still := p.shelf.unwanted(inUse, p.timing.grace)
 		doomed := slices.DeleteFunc(still, func(id snapshot.ID) bool { return !slices.Contains(unwanted, id) })
 		for _, id := range doomed {
 			p.config.Log.Info("removing an unused stored copy", "snapshot", id.Short())
 		}
-		return doomed, nil
+		return doomed
+	})
+}
+
+// removeFenced raises the fence, and removes the candidates that pick chooses once
+// it knows which snapshots were in use there.
+func (p *Publisher) removeFenced(ctx context.Context, candidates []snapshot.ID, pick func(inUse map[snapshot.ID]bool) []snapshot.ID) error {
+	if len(candidates) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
+	defer cancel()
+	return p.shelf.remove(ctx, candidates, func() ([]snapshot.ID, error) {
+		functions, err := p.config.Catalog.FenceCopies(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return pick(referred(slices.Values(functions))), nil
 	})
 }
 

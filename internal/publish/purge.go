@@ -22,18 +22,8 @@ func (p *Publisher) purge(ctx context.Context) error {
 	}
 	inUse := referred(maps.Values(view.Functions))
 	files = slices.DeleteFunc(files, func(id snapshot.ID) bool { return inUse[id] || !wasDeleted(view, id) })
-	if len(files) == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
-	defer cancel()
-	return p.shelf.remove(ctx, files, func() ([]snapshot.ID, error) {
-		functions, err := p.config.Catalog.FenceCopies(ctx)
-		if err != nil {
-			return nil, err
-		}
-		inUse := referred(slices.Values(functions))
-		return slices.DeleteFunc(slices.Clone(files), func(id snapshot.ID) bool { return inUse[id] }), nil
+	return p.removeFenced(ctx, files, func(inUse map[snapshot.ID]bool) []snapshot.ID {
+		return slices.DeleteFunc(slices.Clone(files), func(id snapshot.ID) bool { return inUse[id] })
 	})
 }
 

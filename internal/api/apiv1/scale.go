@@ -6,6 +6,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/forktree/forktree/internal/event"
 )
 
 // The values of ScaleOut.Outcome once a request has ended.
@@ -20,6 +22,9 @@ const (
 	maxScaleTime = 25 * time.Second
 	ScaleGrace   = 4 * time.Second
 )
+
+// ModeAuto leaves the mode of each fork to the planners.
+const ModeAuto = "auto"
 
 // DefaultHold is how long a total stays a minimum if the request does not say.
 const DefaultHold = 10 * time.Minute
@@ -37,7 +42,7 @@ func (r *ScaleRequest) Validate() error {
 	switch {
 	case r.Instances < 0:
 		return errors.New("the total cannot be negative")
-	case !slices.Contains([]string{"", "auto", "lazy", "full"}, r.Mode):
+	case !slices.Contains([]string{"", ModeAuto, event.ModeLazy, event.ModeFull}, r.Mode):
 		return fmt.Errorf("the mode must be auto, lazy or full, not %q", r.Mode)
 	case r.Hold.AsDuration() < 0:
 		return errors.New("the hold cannot be negative")

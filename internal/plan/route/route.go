@@ -231,6 +231,9 @@ func (r *Router) Sent(node string) {
 	q.due = append(q.due, r.due)
 }
 
+// maxQuote lets the quote of a node with no instance drain, so that it is tried again.
+const maxQuote = 250 * time.Millisecond
+
 // Replied records the end of a forwarded request, with the wait the node quoted.
 func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
 	q := r.quotes[node]
@@ -239,7 +242,7 @@ func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
 	if q.vacant && !vacant {
 		q.window = window{}
 	}
-	*q = quote{wait: min(wait, time.Second/4), at: now, due: q.due[1:], window: q.window, vacant: vacant}
+	*q = quote{wait: min(wait, maxQuote), at: now, due: q.due[1:], window: q.window, vacant: vacant}
 	q.window.replied(wait)
 }
 
