@@ -60,6 +60,7 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	case occupied:
 		p.release(in)
 		return Answer{}, ErrRecheck
+	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
 	case err != nil:
 		p.retire(in, err.Error())
 	default:

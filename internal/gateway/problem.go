@@ -25,7 +25,7 @@ var (
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	draining        = &problem{"draining", http.StatusServiceUnavailable, false, "The node is out of service. Send requests to another."}
 	instanceFailed  = &problem{"instance_failed", http.StatusBadGateway, true, "The instance died while it had the request."}
-	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is not well formed."}
+	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is missing, too large or not well formed."}
 	nodeLost        = &problem{"node_lost", http.StatusBadGateway, true, "The node that had the request stopped answering."}
 	timedOut        = &problem{"function_timeout", http.StatusGatewayTimeout, true, "The function ran past its timeout and was killed."}
 )

@@ -68,6 +68,8 @@ func problemOf(err error) *problem {
 		return overloaded
 	case errors.Is(err, runtime.ErrTimeout):
 		return timedOut
+	case errors.Is(err, runtime.ErrBadResponse):
+		return badResponse
 	}
 	return instanceFailed
 }

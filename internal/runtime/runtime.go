@@ -41,8 +41,9 @@ type CloneSpec struct {
 // function has lanes, and is killed as soon as its image is lost.
 type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
-	// to dst. It gives up after the function's timeout. After any error the
-	// instance must not be used again, and is to be killed if it is not dying.
+	// to dst. It gives up after the function's timeout. After any error but
+	// ErrBadResponse the instance must not be used again, and is to be killed if
+	// it is not dying.
 	Invoke(dst, request []byte) ([]byte, error)
 
 	// Kill ends the process without waiting. It may be called at any time.
@@ -82,4 +83,6 @@ var (
 	ErrNotStarted = errors.New("the instance was gone before it got the request")
 	ErrTimeout    = errors.New("the function ran past its timeout")
 	ErrCrashed    = errors.New("the instance died while it had the request")
+	// ErrBadResponse costs one request: the instance has shown that it still serves.
+	ErrBadResponse = errors.New("the function gave no response that can be passed on")
 )

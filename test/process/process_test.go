@@ -4,6 +4,8 @@ package process_test
 
 import (
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -147,4 +149,38 @@ func run(t *testing.T, cluster *local.Cluster, args ...string) string {
 		t.Fatalf("%v: %v: %s", args, err, said)
 	}
 	return string(said)
+}
+
+// Node.js hangs up on CONNECT, which anybody can send.
+func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
+	fn, artifact := processtest.Example(t, "checkout-node")
+	fn.Quota = 1 // so one of the gateways hands its requests over
+	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
+	clustertest.Deploy(t, cluster, fn, artifact)
+	if result := scale(t, cluster, fn.Name, 1); result.Outcome != apiv1.OutcomeReady {
+		t.Fatal(result)
+	}
+	instances := map[string]bool{}
+	for _, gateway := range cluster.Gateways() {
+		url := gateway + "/function/" + fn.Name + "/"
+		noteInstance := func() {
+			response, _ := clustertest.Get(t, url)
+			instances[response.Header.Get("Forktree-Instance")] = true
+		}
+		noteInstance()
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodConnect, url, nil)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(response.Body)
+		response.Body.Close()
+		if !strings.Contains(string(body), `"code":"bad_response"`) || !strings.Contains(string(body), `"may_have_run":true`) {
+			t.Errorf("CONNECT got %s: %s", response.Status, body)
+		}
+		noteInstance()
+	}
+	if len(instances) != 1 {
+		t.Errorf("the requests around it were answered by %v", instances)
+	}
 }

@@ -34,6 +34,13 @@ const (
 // hopByHop are the header fields that speak of one connection, not of the message.
 var hopByHop = []string{"Connection", "Content-Length", "Expect", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
 
+// parsersRefusals are what a server says of a request that it could not read. Some
+// then close the connection without notice, and the next request would be lost on it.
+var parsersRefusals = []int{
+	http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusRequestURITooLong,
+	http.StatusRequestHeaderFieldsTooLarge, http.StatusNotImplemented, http.StatusHTTPVersionNotSupported,
+}
+
 // A client speaks HTTP/1.1 to one server. Unlike package http's, it never sends
 // a request twice, and it knows whether one was sent at all.
 type client struct {
@@ -53,7 +60,12 @@ type connection struct {
 	lastUsed time.Time
 }
 
-// do takes and returns messages in package abi's format.
+// unanswered is why a request that was sent got no response that can be passed on.
+// It does not tell whether the server lives.
+type unanswered struct{ error }
+
+// do takes and returns messages in package abi's format. Its error is unanswered, or
+// one of package runtime's.
 func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
 	asked, err := abi.ParseRequest(request)
 	if err != nil || !fitsOnLines(asked) {
@@ -74,7 +86,7 @@ func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, runtime.ErrTimeout
 	case err != nil:
-		return nil, fmt.Errorf("%w: %v", runtime.ErrCrashed, err)
+		return nil, unanswered{err}
 	}
 	return dst, nil
 }
@@ -125,7 +137,7 @@ func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int
 	for _, name := range hopByHop {
 		delete(response.Header, name)
 	}
-	reusable = !response.Close && conn.reader.Buffered() == 0
+	reusable = !response.Close && conn.reader.Buffered() == 0 && !slices.Contains(parsersRefusals, response.StatusCode)
 	return abi.AppendResponse(dst, response.StatusCode, response.Header, conn.buffer.Bytes()), reusable, nil
 }
 

@@ -37,6 +37,30 @@ func TestClientOutlivesAClosedConnection(t *testing.T) {
 	}
 }
 
+// Node.js answers a request that it cannot parse, and only then closes, unannounced.
+func TestConnectionIsNotUsedAgainAfterTheServerCouldNotReadARequest(t *testing.T) {
+	var remotes []string
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Remote", r.RemoteAddr); r.Method == "FOO" {
+			w.WriteHeader(http.StatusBadRequest)
+		}
+	}))
+	defer server.Close()
+	c := client{maxBodyBytes: 100, dial: func(time.Time) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) }}
+	defer c.hangUp()
+	for _, method := range []string{"FOO", "GET"} {
+		raw, err := c.do(nil, abi.AppendRequest(nil, method, "/", "", nil, nil), time.Time{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, _ := abi.ParseResponse(raw)
+		remotes = append(remotes, abi.HTTPHeader(got.Header).Get("Remote"))
+	}
+	if remotes[0] == remotes[1] {
+		t.Errorf("both requests came from %s", remotes[0])
+	}
+}
+
 func FuzzReadResponse(f *testing.F) {
 	f.Add([]byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"))
 	f.Add([]byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 404 No\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"))

@@ -123,3 +123,28 @@ func TestCloneTakesRequestsAtOnceUntilTheirTimeout(t *testing.T) {
 	}
 	<-in.Gone()
 }
+
+func TestServerThatHangsUpOnOneRequestKeepsItsOthers(t *testing.T) {
+	s := warmUnruly(t, `import threading; begun, done = threading.Event(), threading.Event()`)
+	in := s.clone(s.whole())
+	other := make(chan error)
+	go func() {
+		_, err := in.Invoke(nil, python(`begun.set(); done.wait()`))
+		other <- err
+	}()
+	_, err := in.Invoke(nil, python(`begun.wait(); request.connection.shutdown(socket.SHUT_RDWR)`))
+	if !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("the request that was hung up on got %v", err)
+	}
+	if _, err := in.Invoke(nil, python(`done.set()`)); err != nil {
+		t.Errorf("the next request got %v", err)
+	}
+	if err := <-other; err != nil {
+		t.Errorf("the request beside it got %v", err)
+	}
+
+	if _, err := in.Invoke(nil, python(`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("a request that ended the server got %v", err)
+	}
+	<-in.Gone()
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"sync/atomic"
@@ -109,7 +110,16 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	if in.worn.Load() { // its other requests may finish before the caller kills it
 		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
 	}
-	response, err := in.client.do(dst, request, time.Now().Add(in.fn.Timeout))
+	deadline := time.Now().Add(in.fn.Timeout)
+	response, err := in.client.do(dst, request, deadline)
+	if why, ok := errors.AsType[unanswered](err); ok {
+		// Anybody can make some servers hang up, which must not cost their other requests.
+		if in.ready(deadline) && in.cell.Err() == nil {
+			fmt.Fprintln(in.output, "forktree: a request failed:", why)
+			return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
+		}
+		err = fmt.Errorf("%w: %v", runtime.ErrCrashed, why)
+	}
 	if err != nil {
 		in.cell.Kill(err)
 		if cause := in.cell.Err(); cause != err {
@@ -117,6 +127,13 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 		}
 	}
 	return response, err
+}
+
+// ready reports whether the server answers at the manifest's ready path.
+func (in *instance) ready(deadline time.Time) bool {
+	response, _ := in.client.do(nil, abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil), deadline)
+	answer, err := abi.ParseResponse(response)
+	return err == nil && answer.Status <= 299
 }
 
 // watch kills a clone whose image is lost, and notices when it outgrows budget.

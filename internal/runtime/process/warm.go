@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"os"
 	"slices"
 	"sync"
@@ -18,7 +17,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -157,10 +155,8 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
 	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
-	probe := abi.AppendRequest(nil, http.MethodGet, w.fn.Ready, w.fn.Name, nil, nil)
 	for ; err == nil; err = parent.cell.Err() {
-		response, _ := parent.client.do(nil, probe, time.Time{})
-		if answer, err := abi.ParseResponse(response); err == nil && answer.Status <= 299 {
+		if parent.ready(time.Time{}) {
 			return parent, pid, nil
 		}
 		time.Sleep(readyPeriod)
