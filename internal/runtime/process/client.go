@@ -29,6 +29,8 @@ const (
 	// so that none does so just as a request is sent.
 	maxIdle        = time.Second
 	maxHeaderBytes = 64 << 10
+	// smallBody fits in a socket's buffers, so writing it does not wait for the server.
+	smallBody = 32 << 10
 )
 
 // hopByHop are the header fields that speak of one connection, not of the message.
@@ -77,8 +79,17 @@ func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
 	}
 	_ = conn.SetDeadline(deadline) // a closed connection fails the write too
 	// A server may answer, and close, before it has read all of a body.
-	_, writeErr := conn.Write(appendRequest(conn.buffer.AvailableBuffer(), asked))
+	var writeErr error
+	var endWrite func() error
+	if len(asked.Body) <= smallBody {
+		_, writeErr = conn.Write(appendRequest(conn.buffer.AvailableBuffer(), asked))
+	} else {
+		endWrite = conn.writeMeanwhile(appendRequest(nil, asked))
+	}
 	dst, reusable, err := conn.readResponse(dst, asked.Method, c.maxBodyBytes)
+	if endWrite != nil {
+		writeErr = endWrite()
+	}
 	if err != nil || writeErr != nil || !reusable || !c.keep(conn) {
 		conn.Close()
 	}
@@ -89,6 +100,20 @@ func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
 		return nil, unanswered{err}
 	}
 	return dst, nil
+}
+
+// writeMeanwhile lets the caller read, since a server that answers as it reads would
+// otherwise stop both. end gives up on whatever is not written by then.
+func (conn *connection) writeMeanwhile(request []byte) (end func() error) {
+	written := make(chan error)
+	go func() {
+		_, err := conn.Write(request)
+		written <- err
+	}()
+	return func() error {
+		_ = conn.SetWriteDeadline(time.Now()) // on a closed connection the write has failed already
+		return <-written
+	}
 }
 
 func fitsOnLines(r abi.Request) bool {

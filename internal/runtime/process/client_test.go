@@ -61,6 +61,22 @@ func TestConnectionIsNotUsedAgainAfterTheServerCouldNotReadARequest(t *testing.T
 	}
 }
 
+// The body is larger than the sockets' buffers, so neither end can finish writing first.
+func TestServerMayAnswerWhileItStillReads(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		http.NewResponseController(w).EnableFullDuplex()
+		io.Copy(w, r.Body)
+	}))
+	defer server.Close()
+	body := bytes.Repeat([]byte("seat"), 16<<20)
+	c := client{maxBodyBytes: int64(len(body)), dial: func(time.Time) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) }}
+	defer c.hangUp()
+	raw, err := c.do(nil, abi.AppendRequest(nil, "POST", "/", "", nil, body), time.Now().Add(time.Minute))
+	if got, _ := abi.ParseResponse(raw); err != nil || !bytes.Equal(got.Body, body) {
+		t.Errorf("%d of %d bytes came back: %v", len(got.Body), len(body), err)
+	}
+}
+
 func FuzzReadResponse(f *testing.F) {
 	f.Add([]byte("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok"))
 	f.Add([]byte("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 404 No\r\nTransfer-Encoding: chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
