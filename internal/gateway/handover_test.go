@@ -34,3 +34,12 @@ func TestSplitURI(t *testing.T) {
 		}
 	}
 }
+
+// Servers in the manner of CGI read an underscore in a field's name as a hyphen.
+func TestThePlatformsFieldsCannotBeForgedWithUnderscores(t *testing.T) {
+	for name, want := range map[string]bool{"Forktree-Seed": false, "forktree_seed": false, "Forktree": true, "Forktrees-Seen": true} {
+		if got := passesThrough(name); got != want {
+			t.Errorf("%s passes through: %v", name, got)
+		}
+	}
+}

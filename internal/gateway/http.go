@@ -19,7 +19,7 @@ const (
 	smallBody       = 16 << 10
 	largeBodyBudget = 256 << 20
 
-	ownHeaders      = "Forktree-"
+	ownHeaders      = "Forktree" // the first word of their names
 	requestIDHeader = "Forktree-Request-Id"
 	snapshotHeader  = "Forktree-Snapshot"
 	// InstanceHeader is on every answer of a function's, and on none of the platform's own.
@@ -168,5 +168,7 @@ func passesThrough(name string) bool {
 			return false
 		}
 	}
-	return !strings.EqualFold(name[:min(len(name), len(ownHeaders))], ownHeaders)
+	// Servers in the manner of CGI read an underscore as a hyphen.
+	at := len(ownHeaders)
+	return len(name) <= at || name[at] != '-' && name[at] != '_' || !strings.EqualFold(name[:at], ownHeaders)
 }
