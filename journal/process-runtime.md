@@ -93,6 +93,15 @@ warden instead adds up its processes five times a second, with `RLIMIT_DATA` as 
 This machine withholds `CAP_SYS_RESOURCE`, so CRIU may not read the limits of a server that runs as another user. The
 shim does without: the checkpoint gets the limits that the warden set, and loses any that the server changed.
 
+## Anybody could end an instance
+
+Any failed request used to end its instance, as it does under WebAssembly. We sent 25 odd requests to each of the five examples.
+Two ended the Node.js server's instance, and with it whatever else it had in hand. Node.js hangs up on `CONNECT`. It also closes,
+without notice, a connection on which it has refused a request that it could not parse, and the next request was lost on that.
+
+Refusing `CONNECT` would have mended one case of a kind. Instead the node asks a server that has hung up for its `ready` path, and ends it only
+if that fails too. A connection is not used again after a status such as 400.
+
 ## One snapshot in some hundreds was not lazy
 
 A test once found that a lazy Java clone needed every chunk. We blamed its collector, but a full collection left some 5% untouched.
