@@ -288,6 +288,9 @@ func trySeed(t *testing.T, seed uint64, met map[string]bool) {
 // first line names. They are kept whole, so that the generator may change.
 func TestSchedulesThatOnceFailed(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/failed/*.yaml")
+	if len(paths) == 0 {
+		t.Fatal("no schedule was found")
+	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
