@@ -1,8 +1,6 @@
 package node
 
 import (
-	"slices"
-
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -68,13 +66,7 @@ func (l *loop) dismiss(f *function) {
 	l.agent.Forget(f.name)
 	l.databases.Forget(f.name)
 	l.output.Forget(f.name)
-	l.watches = slices.DeleteFunc(l.watches, func(w *watch) bool {
-		if w.request.Function != f.name {
-			return false
-		}
-		l.endWatch(w, catalog.ScaleResult{Outcome: catalog.OutcomeFailed, Reason: wasDeleted})
-		return true
-	})
+	l.scaleOuts.fail(f.name, wasDeleted)
 }
 
 // clearDeleted frees deleted functions' images, and burns their rights. It is

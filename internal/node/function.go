@@ -77,7 +77,7 @@ func (l *loop) syncCatalog() {
 	l.functions.Store(&functions)
 	l.syncPlanned()
 	l.syncImages()
-	l.syncScaleOuts(view)
+	l.scaleOuts.sync(view)
 }
 
 // syncPlanned tells the agent what to plan for.

@@ -41,7 +41,7 @@ type loop struct {
 	shared      *dispatch.Node
 	cpu         cpuMeter
 	markOrdered func()
-	watches     []*watch
+	scaleOuts   *scaleOuts
 	deleted     map[string]*function
 }
 
@@ -121,6 +121,7 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.shared = shared
 	l.syncMembers(l.catalog.View())
 	l.agent = plan.NewAgent(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
 }
@@ -157,7 +158,7 @@ func (l *loop) run() {
 			l.agent.Tick(now, l.observe)
 		}
 		l.act(l.agent.Take())
-		l.checkWatches()
+		l.scaleOuts.check()
 		timer.Reset(l.agent.Due() - l.now())
 	}
 }
@@ -182,7 +183,7 @@ func (l *loop) act(actions plan.Actions) {
 	}
 	if now := (roles{l.agent.Planner(), l.agent.Leads()}); now != *l.roles.Load() {
 		l.roles.Store(&now)
-		l.syncScaleOuts(l.catalog.View())
+		l.scaleOuts.sync(l.catalog.View())
 		l.Log.Info("planning", "planner", now.planner, "leads", now.leads)
 	}
 }

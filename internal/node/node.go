@@ -1,5 +1,9 @@
 // Package node joins the parts of one forktree server. It decides nothing: one
 // loop shows package plan what the parts see, and passes its orders back.
+//
+// Run builds the parts, and serve opens their ports. The loop (loop.go) follows the
+// catalog (function.go), reports and obeys (planning.go), and tells each function's
+// pool what it may fork from (images.go). No request passes through it.
 package node
 
 import (

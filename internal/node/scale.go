@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -19,7 +20,17 @@ const (
 	maxWatches    = 1024
 )
 
-// A watch is an explicit scale-out request that this node will see to its end.
+// scaleOuts sees explicit scale-out requests to their end. It belongs to the loop.
+type scaleOuts struct {
+	catalog  *catalog.Catalog
+	agent    *plan.Agent
+	log      *slog.Logger
+	now      func() time.Duration        // the agent's clock
+	function func(name string) *function // nil unless it is deployed
+	watches  []*watch
+}
+
+// A watch is one request that is still open.
 type watch struct {
 	plan.Watch
 	request catalog.ScaleOut
@@ -33,7 +44,10 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	l := n.loop
 	var w *watch
 	err := catalog.ErrClosed
-	l.do(func() { w, err = l.takeRequest(request) })
+	l.do(func() {
+		l.syncCatalog()
+		w, err = l.scaleOuts.take(request)
+	})
 	if err != nil {
 		return catalog.ScaleResult{}, err
 	}
@@ -45,27 +59,27 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	}
 }
 
-func (l *loop) takeRequest(request catalog.ScaleOut) (*watch, error) {
-	l.syncCatalog()
-	if l.function(request.Function) == nil {
+// take starts a client's request, or joins the one that has its ID.
+func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
+	if s.function(request.Function) == nil {
 		return nil, fmt.Errorf("function %q: %w", request.Function, catalog.ErrNotFound)
 	}
-	if len(l.watches) >= maxWatches {
-		return nil, fmt.Errorf("%d scale requests are open; wait for some to end", len(l.watches))
+	if len(s.watches) >= maxWatches {
+		return nil, fmt.Errorf("%d scale requests are open; wait for some to end", len(s.watches))
 	}
-	if recorded, ok := l.catalog.View().ScaleOuts[request.ID]; ok {
+	if recorded, ok := s.catalog.View().ScaleOuts[request.ID]; ok {
 		request = recorded
 	} else {
 		// Created orders the function's holds, so it must pass the last one
 		// even if this node's clock is behind.
-		request.Created = time.Unix(0, max(time.Now().UnixNano(), l.agent.HoldOrder(request.Function)+1))
+		request.Created = time.Unix(0, max(time.Now().UnixNano(), s.agent.HoldOrder(request.Function)+1))
 	}
-	if w := l.watching(request.ID); w != nil {
+	if w := s.watching(request.ID); w != nil {
 		return w, nil
 	}
-	l.agent.Hold(l.now(), holdOf(request))
-	go l.record(request, nil)
-	return l.watch(request), nil
+	s.agent.Hold(s.now(), holdOf(request))
+	go s.record(request, nil)
+	return s.watch(request), nil
 }
 
 func holdOf(request catalog.ScaleOut) plan.Hold {
@@ -79,73 +93,85 @@ func holdOf(request catalog.ScaleOut) plan.Hold {
 	return hold
 }
 
-func (l *loop) watching(id string) *watch {
-	if at := slices.IndexFunc(l.watches, func(w *watch) bool { return w.request.ID == id }); at >= 0 {
-		return l.watches[at]
+func (s *scaleOuts) watching(id string) *watch {
+	if at := slices.IndexFunc(s.watches, func(w *watch) bool { return w.request.ID == id }); at >= 0 {
+		return s.watches[at]
 	}
 	return nil
 }
 
-func (l *loop) watch(request catalog.ScaleOut) *watch {
+func (s *scaleOuts) watch(request catalog.ScaleOut) *watch {
 	w := &watch{request: request, began: time.Now(), ended: make(chan struct{}), Watch: plan.Watch{
-		Hold: holdOf(request), Quota: l.function(request.Function).record.Spec.Quota,
-		Deadline: l.now() + min(request.TimeLeft(), scaleLimit),
+		Hold: holdOf(request), Quota: s.function(request.Function).record.Spec.Quota,
+		Deadline: s.now() + min(request.TimeLeft(), scaleLimit),
 	}}
 	if request.Result != nil {
 		w.result = *request.Result
 		close(w.ended)
 		return w
 	}
-	l.watches = append(l.watches, w)
+	s.watches = append(s.watches, w)
 	return w
 }
 
-// syncScaleOuts learns the recorded holds. The lead also watches every request
+// sync learns the recorded holds. The lead also watches every request
 // that has no result yet, in case the node that took it dies.
-func (l *loop) syncScaleOuts(view *catalog.View) {
+func (s *scaleOuts) sync(view *catalog.View) {
 	for _, request := range view.ScaleOuts {
-		if l.function(request.Function) == nil {
+		if s.function(request.Function) == nil {
 			continue
 		}
-		l.agent.Hold(l.now(), holdOf(request))
-		if request.Result == nil && l.agent.Leads() && l.watching(request.ID) == nil && len(l.watches) < maxWatches {
-			l.watch(request)
+		s.agent.Hold(s.now(), holdOf(request))
+		if request.Result == nil && s.agent.Leads() && s.watching(request.ID) == nil && len(s.watches) < maxWatches {
+			s.watch(request)
 		}
 	}
 }
 
-func (l *loop) checkWatches() {
-	l.watches = slices.DeleteFunc(l.watches, func(w *watch) bool {
-		end, ended := w.Check(l.now(), l.function(w.request.Function).outlook)
+// check ends the requests that have ended, and keeps the others' holds alive.
+func (s *scaleOuts) check() {
+	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool {
+		ending, ended := w.Check(s.now(), s.function(w.request.Function).outlook)
 		if !ended {
-			l.agent.Renew(l.now(), w.Hold)
+			s.agent.Renew(s.now(), w.Hold)
 			return false
 		}
-		result := catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: end.Ready, Reason: end.Failure, Took: time.Since(w.began)}
-		if end.Failure != "" {
+		result := catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: ending.Ready, Reason: ending.Failure, Took: time.Since(w.began)}
+		if ending.Failure != "" {
 			result.Outcome = catalog.OutcomeFailed
 		}
-		l.endWatch(w, result)
+		s.end(w, result)
 		return true
 	})
 }
 
-// endWatch answers whoever waits, and only then troubles the catalog.
-func (l *loop) endWatch(w *watch, result catalog.ScaleResult) {
+// fail ends all of a function's requests.
+func (s *scaleOuts) fail(function, reason string) {
+	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool {
+		if w.request.Function != function {
+			return false
+		}
+		s.end(w, catalog.ScaleResult{Outcome: catalog.OutcomeFailed, Reason: reason})
+		return true
+	})
+}
+
+// end answers whoever waits, and only then troubles the catalog.
+func (s *scaleOuts) end(w *watch, result catalog.ScaleResult) {
 	w.result = result
 	close(w.ended)
-	go l.record(w.request, &w.result)
+	go s.record(w.request, &w.result)
 }
 
 // record writes a request, and its result if it has one, to the catalog.
-func (l *loop) record(request catalog.ScaleOut, result *catalog.ScaleResult) {
+func (s *scaleOuts) record(request catalog.ScaleOut, result *catalog.ScaleResult) {
 	ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
 	defer cancel()
-	err := l.catalog.PutScaleOut(ctx, request)
+	err := s.catalog.PutScaleOut(ctx, request)
 	if err == nil && result != nil {
-		_, err = l.catalog.SettleScaleOut(ctx, request.ID, *result)
+		_, err = s.catalog.SettleScaleOut(ctx, request.ID, *result)
 	}
 	if err != nil {
-		l.Log.Warn("could not record a scale-out", "id", request.ID, "err", err)
+		s.log.Warn("could not record a scale-out", "id", request.ID, "err", err)
 	}
 }
