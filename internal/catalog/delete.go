@@ -20,7 +20,7 @@ import (
 // quota of the next function of that name.
 type Tombstone struct {
 	Minted    int
-	Snapshots []snapshot.ID // that it had; their stored copies can go
+	Snapshots []snapshot.ID // that it had, and its patches; their stored copies can go
 }
 
 // ErrRightsLeft refuses a new function whose quota the instances of a deleted
@@ -45,6 +45,11 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 		remains := Function{Deleted: true, Spec: manifest.Function{Name: name}, Generation: f.Generation, Minted: f.Minted, Deletions: f.Deletions + 1}
 		for _, p := range f.History() {
 			remains.Previous = append(remains.Previous, Publication{Snapshot: p.Snapshot, Generation: p.Generation})
+		}
+		for _, revision := range f.Revisions() {
+			if patch, ok := revision.PatchManifest(); ok {
+				remains.Previous = append(remains.Previous, Publication{Snapshot: patch.ID()})
+			}
 		}
 		writes := []clientv3.Op{putFunction(key, remains)}
 		if release, held := releaseOf(c.View(), name, id); held {

@@ -3,11 +3,13 @@ package catalog
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/calendar"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // kept words a function's revisions, and where a rollback would go.
@@ -58,5 +60,20 @@ func TestRevisions(t *testing.T) {
 	f := a.View().Functions["f"]
 	if f.Snapshot.ID() != first || f.Stored[0] != "c" || f.Spec.Quota != 7 || a.View().Rights("f") != 7 || len(f.Windows) != 1 {
 		t.Errorf("the rollback left %+v", f)
+	}
+}
+
+// A patch holds some of the function's data, so it must not outlast the rest.
+func TestTombstoneNamesThePatchesToo(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	base, next, patch := a.publish(t, 1).Snapshot.ID(), newSnapshot(), newSnapshot()
+	_, err := a.PublishSince(ctx, 0, spec(1), next, twoNodes, Rollout{Base: base, Patch: &Patch{Base: base, Manifest: patch.Marshal()}})
+	must(t, err)
+	must(t, a.Delete(ctx, "f"))
+	for _, id := range []snapshot.ID{base, next.ID(), patch.ID()} {
+		if named := a.View().Deleted["f"].Snapshots; !slices.Contains(named, id) {
+			t.Errorf("%v is not among %v", id, named)
+		}
 	}
 }
