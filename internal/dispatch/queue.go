@@ -99,21 +99,21 @@ func (p *Pool) releaseWhenRested(in *instance) {
 	p.release(in)
 }
 
-// Parked reports whether requests wait here with no instance to wait for.
+// Parked reports whether requests wait here with no instance to count on.
 func (p *Pool) Parked() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.parked()
+	return p.queue.Len() > 0 && p.state().Parked()
 }
-
-func (p *Pool) parked() bool { return p.ready+p.starting == 0 && p.queue.Len() > 0 }
 
 // Recheck sends parked requests back to be routed again.
 func (p *Pool) Recheck() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.parked() {
-		p.grant(nil)
+	if p.state().Parked() {
+		for p.queue.Len() > 0 {
+			p.grant(nil)
+		}
 	}
 }
 

@@ -14,10 +14,14 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
 	"github.com/forktree/forktree/internal/plan/pool"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // The peer answers pings, so only the call's own timer can end the request. The
@@ -143,6 +147,47 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 			t.Error("the requests have ended, and still hold some of the room")
 		}
 	})
+}
+
+// A node that has never forked expects it to take no time. This fork gets no
+// further than its image.
+func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
+	for name, peerServes := range map[string]bool{"if there is one": true, "and waits if there is none": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const deadline, planEvery = 250 * time.Millisecond, 25 * time.Millisecond
+				peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(string, []byte) []byte { return handBack{}.encode() }}))
+				defer hangUp()
+
+				spec := manifest.New("checkout")
+				slow := dispatch.New(&dispatch.Node{
+					Room: dispatch.NewRoom(1), Automatic: true, Changed: func() {}, Log: func(event.Event) {},
+					Acquire: func(snapshot.ID) (*image.Image, func(), bool) { <-t.Context().Done(); return nil, nil, false },
+				}, spec.Name)
+				defer slow.Close()
+				slow.SetSource(snapshot.ID{}, &dispatch.Source{Function: spec, Whole: true})
+				slow.SetRights([]quota.Parcel{{Count: 1}})
+				f := New("entry", peers, func() {}, Options{}).Add(spec, slow, 0)
+				table := &route.Table{}
+				if peerServes {
+					table.Peers = []route.Peer{{Node: "peer", Weight: 1}}
+				}
+				planning, stop := context.WithCancel(t.Context())
+				defer stop()
+				go func() {
+					for time.Sleep(planEvery); planning.Err() == nil; time.Sleep(planEvery) {
+						f.SetRoutes(table)
+					}
+				}()
+
+				began := time.Now()
+				_, got := f.serve(nil, nil, route.Client, began.Add(deadline))
+				if took := time.Since(began); peerServes && got != nil || !peerServes && took < deadline*3/4 {
+					t.Errorf("the request ended as %+v after %v", got, took)
+				}
+			})
+		})
+	}
 }
 
 // linkTo returns an entry node's mesh, whose every dial reaches peer. hangUp closes both.

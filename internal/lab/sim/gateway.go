@@ -79,7 +79,7 @@ func (d *deployment) count(counter *uint64) {
 
 func (d *deployment) setRoutes(table *route.Table) {
 	d.router.SetTable(table, d.connect)
-	if d.parked() && d.choose(route.Client, d.now+d.Scenario.Deadline).Verdict == route.Forward {
+	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline).Verdict == route.Forward {
 		d.recheck()
 	}
 }

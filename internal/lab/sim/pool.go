@@ -185,8 +185,6 @@ func (d *deployment) run() {
 	}
 }
 
-func (d *deployment) parked() bool { return d.ready+d.starting == 0 && len(d.queue) > 0 }
-
 // recheck sends parked requests back to be routed again.
 func (d *deployment) recheck() {
 	parked := d.queue

@@ -42,6 +42,16 @@ type State struct {
 	Mixed bool
 }
 
+// firstForkPatience is how long requests count on a node's first instance. A node
+// that has never forked cannot know that it will be slow.
+const firstForkPatience = 3 * tolerance
+
+// Parked reports whether the queue has no instance to count on, so that its
+// requests are better off on any other node that can take them.
+func (s State) Parked() bool {
+	return s.Queued > 0 && s.Ready == 0 && (s.Starting == 0 || s.Oldest > firstForkPatience)
+}
+
 // A Sizer is told the planner's target and the timings, and answers the rest.
 type Sizer struct {
 	Target    int
