@@ -37,6 +37,7 @@ Read these first, in this order.
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
 - [request-path](request-path.md): most of a request's cost was waking threads
+- [waves](waves.md): nodes that share cores take turns to copy
 - [rollout](rollout.md): a release under load
 - [refusals](refusals.md): requests refused with time to spare
 - [two-cores](two-cores.md): the README on a small machine

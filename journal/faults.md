@@ -157,4 +157,5 @@ which shortens the gap and does not close it, so [the promises](../docs/promises
 we do not know why. On 5c8ecd2 there was no violation in 1,041,792 requests, nor on ea81363 in 1,160,876.
 
 On 9d64c5d, beside a whole test run, there was one in 1,112,433. With the process runtime, two of a site's three nodes began to drain just as
-the load began, and the third refused one request as overload, after 274 ms. A drain should lose none. The cause is not known, and it is not fixed.
+the load began, and the third refused one request as overload, after 274 ms. A drain should lose none. It had waited for that node's
+first instance: see [refusals.md](refusals.md#a-slow-first-fork).

@@ -71,4 +71,4 @@ busy machine (a8c164c).
 
 It took about a twentieth off the cost and nothing off the loss, so it was removed. The `full-only` run had been luck: **the loss follows
 the number of copies ordered**, about 6% with six and 11% with ten, where four would do. The planner extends a ramp by a second, and this
-one ends after half. On one machine every needless copy slows the needed ones. Pausing them once demand levels off is what we would try next.
+one ends after half. On one machine every needless copy slows the needed ones. So there they now go in [waves](waves.md).

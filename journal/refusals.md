@@ -41,6 +41,16 @@ In `scenarios/varied` no cost rose by more than 0.006. No loss rose by more than
 Every old window that we caught came from a peer with no instance, which the other rule ends. So we took the time that costs
 nothing. Commit b267d51 still has 0.5 s.
 
+## A slow first fork
+
+An outside check saw one request refused after 274 ms, while those sent before and after it were answered in 20 by the next node. Its own
+node had no instance, and the first, restored by CRIU on a busy machine, took half a second. Parked requests were routed again with each
+table, but only until a fork had begun. Then they were tied to it. That is our reading of the record, which does not show the queue; a
+test of that state is refused in the same way (`TestRequestLeavesASlowFirstForkForAPeer`).
+
+Now a queue counts as parked again once it has waited 36 ms for a first instance. Its requests move only if another node is the
+better choice. A timer on each request was not built: routing again can also refuse, and a lone node would have given up early.
+
 ## Limits
 
 - If a listed peer never gets an instance, a request is refused near its deadline and not at once.

@@ -41,7 +41,7 @@ func (l *loop) observe() plan.Observation {
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
-			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
+			Cores: float64(cores.All()), Neighbours: l.Neighbours, IdleCPU: l.cpu.idleShare(),
 			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
 		}
 		if stats.LazyUnsupported != nil {

@@ -20,6 +20,7 @@ import (
 // to turn a change of behaviour into a diff.
 //
 //	fleet sites=(4,4) quota=N holders=(a0,b0)   nodes are a0, a1... b0...
+//	      [shared-cores=N]                       all on one machine
 //	load SITE rps=N [over=1s]                    ramp to that rate
 //	spill SITE rps=N                             what it gets from other sites
 //	hold N [mode=lazy] [via=NODE] [for=10s]
@@ -52,6 +53,7 @@ type toyFleet struct {
 	ramps   map[string]toyRamp
 	spills  map[string]float64
 	history strings.Builder
+	cores   float64 // that all the nodes share; 0 if each has its own
 }
 
 type toyLetter struct {
@@ -95,6 +97,7 @@ func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 		}
 	}
 	w, fleet := &toyFleet{ramps: map[string]toyRamp{}, spills: map[string]float64{}}, NewFleet(siteOf)
+	d.MaybeScanArgs(t, "shared-cores", &w.cores)
 	for i, name := range names {
 		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond, transfer: toyTransfer}
 		n.SetFunctions([]*Function{fn})
@@ -210,6 +213,9 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 			seen := Observation{Functions: []Local{*l}}
 			if !n.staleHeat {
 				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: 4 << 30}
+				if w.cores > 0 {
+					seen.Heat.Cores, seen.Heat.Neighbours = w.cores, len(w.nodes)-1
+				}
 			}
 			return seen
 		})

@@ -102,9 +102,12 @@ func (s *survey) nextDoors() []string {
 	valid := len(s.where(func(n *surveyed) bool { return n.eligible() && slices.Contains(s.doors, n.name) }))
 	if s.now >= s.doorsUntil || valid < len(s.doors) || len(s.doors) == 0 {
 		s.doors, s.doorsUntil = nil, s.now+doorsLast
-		ratings := s.rank()
-		for _, r := range ratings[:min(few, len(ratings))] {
-			s.doors = append(s.doors, r.Node)
+		roomInWave := s.waveSize() // a door that the lead uses waits for no wave
+		for _, r := range s.rank() {
+			shares := s.nodes[r.Node].sharesCores()
+			if len(s.doors) < few && (!shares || roomInWave > 0) {
+				s.doors, roomInWave = append(s.doors, r.Node), roomInWave-btoi(shares)
+			}
 		}
 	}
 	return s.doors
@@ -141,7 +144,7 @@ func (s *survey) spreadImage() {
 
 func (s *survey) chooseJoiners(importing bool) []joiner {
 	covered, holders := s.covered(), len(s.where((*surveyed).equipped))
-	receiving := len(s.where((*surveyed).receiving))
+	receiving, roomInWave := len(s.where((*surveyed).receiving)), s.roomInWave()
 	unhurried := func() bool {
 		slowed := s.calmService > 0 && float64(s.service) > slowedBy*float64(s.calmService)
 		return !slowed && receiving < (len(s.members)+waves-1)/waves
@@ -164,6 +167,8 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return ""
 		case s.hold.Mode != "" && holders < s.plan.Outlook.Floor:
 			return "a scale request with a mode is spread as widely as it can be"
+		case n.sharesCores() && roomInWave <= 0:
+			return ""
 		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
 			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
 		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
@@ -190,6 +195,9 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 		}
 		joiners = append(joiners, joiner{n, need, ratings[i:min(i+few, len(ratings))]})
 		receiving++
+		if n.sharesCores() {
+			roomInWave, s.waveAt = roomInWave-1, s.now
+		}
 		if !n.Serving {
 			covered, holders = covered+s.counted(n), holders+1
 		}

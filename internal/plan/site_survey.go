@@ -34,6 +34,7 @@ type siteFunction struct {
 	quietAt     time.Duration // when requests last came slower than sustainedRate
 
 	ordered       map[string]*ordered // fetches that their nodes have not confirmed
+	waveAt        time.Duration       // when a node that shares cores was last told to fetch
 	doors         []string
 	doorsUntil    time.Duration
 	starvedSince  time.Duration

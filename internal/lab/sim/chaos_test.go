@@ -176,13 +176,13 @@ func justLogged(w *world, kind event.Kind) bool {
 // flaws runs a schedule, and lists the promises that were broken and the ways in
 // which the fleet had not recovered by the end. It adds the situations that
 // arose to met.
-func flaws(t *testing.T, s *scenario.Scenario, met map[string]bool) (found []string) {
+func flaws(t *testing.T, s *scenario.Scenario, costs Costs, met map[string]bool) (found []string) {
 	defer func() {
 		if p := recover(); p != nil {
 			found = append(found, fmt.Sprintf("panic: %v\n%s", p, debug.Stack()))
 		}
 	}()
-	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: costs})
 	w.every(report.Step, nil, func() bool {
 		for name, holds := range situations {
 			met[name] = met[name] || w.now > w.zero && holds(w)
@@ -252,7 +252,7 @@ func TestRandomFaultSchedules(t *testing.T) {
 	for i := range met {
 		met[i] = map[string]bool{}
 		workers.Go(func() error {
-			trySeed(t, *firstSeed+uint64(i), met[i])
+			trySeed(t, *firstSeed+uint64(i), FleetCosts(), met[i])
 			return nil
 		})
 	}
@@ -265,14 +265,27 @@ func TestRandomFaultSchedules(t *testing.T) {
 	}
 }
 
-func trySeed(t *testing.T, seed uint64, met map[string]bool) {
+// Nodes that share cores copy images in waves, which a fault must not stop for good.
+func TestRandomFaultSchedulesOnOneMachine(t *testing.T) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range *seeds / 3 {
+		workers.Go(func() error {
+			trySeed(t, *firstSeed+i, OneMachineCosts(), map[string]bool{})
+			return nil
+		})
+	}
+	workers.Wait()
+}
+
+func trySeed(t *testing.T, seed uint64, costs Costs, met map[string]bool) {
 	name, text := fmt.Sprintf("schedule-%d.yaml", seed), []byte(randomSchedule(seed))
 	s, err := scenario.Parse(name, text)
 	if err != nil {
 		t.Errorf("%v\n%s", err, text)
 		return
 	}
-	found := flaws(t, s, met)
+	found := flaws(t, s, costs, met)
 	if len(found) == 0 {
 		return
 	}
@@ -294,7 +307,7 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			for _, flaw := range flaws(t, load(t, path), map[string]bool{}) {
+			for _, flaw := range flaws(t, load(t, path), FleetCosts(), map[string]bool{}) {
 				t.Error(flaw)
 			}
 		})

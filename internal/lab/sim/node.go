@@ -239,6 +239,9 @@ func (n *node) observe() plan.Observation {
 			Cores: n.machine.cores.count, IdleCPU: n.idleShare(),
 			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(),
 		}
+		if n.Costs.SharedCores {
+			seen.Heat.Neighbours = len(n.world.machines) - 1
+		}
 	}
 	return seen
 }

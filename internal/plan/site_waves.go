@@ -1,0 +1,39 @@
+package plan
+
+import (
+	"math"
+	"time"
+)
+
+// Where each node has a machine to itself, one more copy brings its own cores and
+// slows no other. Where nodes share a machine, copies that start together all end
+// late, and starve the requests meanwhile. So there they go a few at a time.
+const (
+	// coresPerCopy leaves as much again as a copy takes, at both its ends, to the requests.
+	coresPerCopy = 8
+	// waveLasts is how long copies can hold up others. Any that take longer are
+	// waiting for a link and not for a core, or are stuck.
+	waveLasts = time.Second
+)
+
+func (n *nodeState) sharesCores() bool { return n.heat.Neighbours > 0 }
+
+// waveSize is the copies that the site's part of its shared machines can take at once.
+func (s *survey) waveSize() int {
+	cores := 0.0
+	for _, n := range s.members {
+		if n.sharesCores() {
+			cores += n.heat.Cores / float64(1+n.heat.Neighbours)
+		}
+	}
+	return max(1, int(math.Round(cores/coresPerCopy)))
+}
+
+// roomInWave is how many more of the nodes that share cores may start a copy now.
+func (s *survey) roomInWave() int {
+	receiving := s.total(func(n *surveyed) int { return btoi(n.sharesCores() && n.receiving()) })
+	if s.now > s.waveAt+waveLasts {
+		return max(s.waveSize(), receiving)
+	}
+	return s.waveSize() - receiving
+}

@@ -1,0 +1,43 @@
+# Copies on shared cores take turns
+
+**Problem.** With real processes on one machine `crowded-24` lost 10 to 14%, and on `burst-16` the rival `doubling` lost less than we
+did. The tree assumes that each receiver brings its own cores, so it starts every copy at once. Fourteen copies on one machine then all
+take 1.65 s, where one takes 0.5, and the holders are starved meanwhile. Nothing is gained until the end.
+
+**Test bed:** real processes on one quiet 32-vCPU EPYC, variants in turn, three seeds each. Every run is shown. The two tables are from
+different machines.
+
+| Lost, % | `crowded-24` | `burst-16` |
+|---|---|---|
+| all at once | 15.7, 15.0, 13.6 | 11.2, 14.1, 11.0 |
+| no forecast, and no room kept spare | | 11.1, 13.5, 12.6 |
+| no copy for the forecast while requests are slowed | 10.2, 16.1, 14.5 | |
+| two at a time in each site | **5.3, 6.7, 6.9** | 8.8, 10.3, 9.0 |
+| the same, without lazy forks | 4.4, 7.8, 5.7 | |
+| one at a time in each site | | **7.4, 9.8, 7.5** |
+
+We had blamed needless copies, and meant to pause them once demand levelled off. That was the wrong guess. With turns just as many are
+made, and half as much is lost. It is the order that matters: the first copies end early, and serve while the rest follow.
+
+Both bold cells are four copies on 32 cores. Hence the rule, of one copy for every eight of a site's share of the cores. Two things remained.
+The lead's doors, the nodes through which other sites draw, were given the image out of turn. And where the link is the limit, turns only delay.
+
+| Lost, % | `burst-16` | `slow-links-16` |
+|---|---|---|
+| all at once | | 1.6, 1.3, 1.7 |
+| turns, and more after a second in any case | 5.7, 7.2, 6.5 | **1.4, 1.7, 1.4** |
+| and only one wave of doors | **5.2, 5.0, 5.6** | |
+| and more after 150 ms if half the machine is idle | 5.2, 5.1, 5.7 | 1.4, 1.7, 1.3 (with all doors) |
+
+Watching the machine gained nothing, so it was left out. Fewer doors lose less but reach full capacity later: 1.4 to 1.5 s against 1.0
+to 1.4. Lost checkouts decided.
+
+## Who shares
+
+A node is told, by `--neighbours`, which `forktree up` sets. Comparing the kernels' boot ids would need no flag. But virtual machines that
+are resumed from one snapshot can have the same id, and a fleet of those would copy to one node at a time.
+
+**Nodes with a machine each are not affected, so this gains nothing for a fleet of them.** It helps where containers share a host, and
+it brings runs on one machine nearer to what separate machines do. The rival policies take turns too.
+
+A scale request that names nodes or a mode takes no turns, since it asks for just those copies.
