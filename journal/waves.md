@@ -41,3 +41,9 @@ are resumed from one snapshot can have the same id, and a fleet of those would c
 it brings runs on one machine nearer to what separate machines do. The rival policies take turns too.
 
 A scale request that names nodes or a mode takes no turns, since it asks for just those copies.
+
+## What it uncovered
+
+Random fault schedules now run on shared cores too, and one in a thousand ended a scale request at 41 of 42. A site's only holder had
+nine rights and room for eight. The planner took that for a lack of rights, and so gave the image to no node that had none; and rights move
+only to nodes with the image. Starting every copy at once had hidden it. Full holders with rights to spare now count as a lack of room.

@@ -123,7 +123,10 @@ type joiner struct {
 // spreadImage orders the image to as many more nodes as the site needs.
 func (s *survey) spreadImage() {
 	usable := s.total(func(n *surveyed) int { return min(n.Rights, n.room) * btoi(n.equipped()) })
-	if usable >= max(s.plan.Outlook.Floor, s.want) {
+	// Holders that are full, with rights to spare, lack room. A new one could be given those.
+	cramped := s.total(func(n *surveyed) int { return (n.Rights - n.room) * btoi(n.equipped()) }) > 0 &&
+		!slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.equipped() && n.Rights < n.room })
+	if usable >= max(s.plan.Outlook.Floor, s.want) || cramped {
 		s.starvedSince = 0
 	} else if s.starvedSince == 0 {
 		s.starvedSince = s.now

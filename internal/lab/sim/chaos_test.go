@@ -307,8 +307,10 @@ func TestSchedulesThatOnceFailed(t *testing.T) {
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
-			for _, flaw := range flaws(t, load(t, path), FleetCosts(), map[string]bool{}) {
-				t.Error(flaw)
+			for _, costs := range []Costs{FleetCosts(), OneMachineCosts()} {
+				for _, flaw := range flaws(t, load(t, path), costs, map[string]bool{}) {
+					t.Errorf("with shared cores %v: %s", costs.SharedCores, flaw)
+				}
 			}
 		})
 	}
