@@ -5,6 +5,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
 	"slices"
@@ -22,7 +23,7 @@ func (l *loop) observe() plan.Observation {
 		seen.Functions = append(seen.Functions, plan.Local{
 			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Live: status.Live,
-			Rights: status.Rights, Limit: status.Limit, Capacity: status.Capacity,
+			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
 			Service: status.Service, StartTime: status.StartTime,
 			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,
 		})
@@ -67,7 +68,9 @@ func (l *loop) obey(f *function, order plan.Order) {
 	if len(order.Routes.Peers)+len(order.Routes.Sites) > 0 {
 		l.markOrdered()
 	}
-	l.startGift(f, order.Give, order.Recall)
+	if len(order.Give) > 0 {
+		l.startGift(f, quota.RetainingGift(order.Give, f.pool.Status().Rights, order.Retain), order.Recall)
+	}
 }
 
 // syncKeep tells the pool what a held total needs of it. That is nothing once the

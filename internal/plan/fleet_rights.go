@@ -40,23 +40,19 @@ func (c *census) moveRights() {
 	if c.now < c.rebalanceAt {
 		return
 	}
+	surplus := c.surplus()
 	byName := make(map[string]*counted, len(c.counted))
 	accounts := make([]quota.Account, len(c.counted))
 	for i, s := range c.counted {
 		byName[s.name], accounts[i] = s, c.account(s)
+		if surplus > 0 {
+			accounts[i].Held -= s.Leaving // the rights that are left must be ones that can be used
+		}
 	}
 	var leaving []quota.Move
-	// Reports lag behind the ledger, so just after a burn too few seem stranded.
-	stranded := max(0, c.fn.Minted-c.outlook.FleetHeld)
-	if c.fn.Minted <= c.fn.Quota {
-		c.surplusSince = 0
-	} else if c.surplusSince == 0 {
-		c.surplusSince = c.now
-	}
-	if surplus := quota.Surplus(c.fn.Minted, c.fn.Quota, max(stranded, c.stranded)); surplus > 0 && c.now >= c.surplusSince+missedWithin {
+	if surplus > 0 {
 		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
 	}
-	c.stranded = stranded
 	moves := quota.Rebalance(accounts, leaving)
 	if c.policy.Automatic && leaving == nil {
 		for _, move := range c.recall(moves) {
@@ -71,6 +67,9 @@ func (c *census) moveRights() {
 		// Deal to several nodes, so that one death strands little.
 		recipients = recipients[:min(len(recipients), max(1, quota.MaxRecipients/len(moves)))]
 		from := byName[move.From]
+		if surplus > 0 {
+			from.plan.Retain = quota.Left(from.name, from.Rights-from.Leaving, moves)
+		}
 		for i, node := range recipients {
 			if count := (move.Count + len(recipients) - 1 - i) / len(recipients); count > 0 {
 				from.plan.Give = append(from.plan.Give, quota.Move{To: node, Count: count})
@@ -81,6 +80,26 @@ func (c *census) moveRights() {
 	if len(moves) > 0 {
 		c.rebalanceAt = c.now + rebalanceEvery + 2*fleetPeriod
 	}
+}
+
+// surplus is how many rights to destroy now, beyond any that are already set aside.
+func (c *census) surplus() int {
+	// Reports lag behind the ledger, so just after a burn too few seem stranded.
+	before := c.stranded
+	c.stranded = max(0, c.fn.Minted-c.outlook.FleetHeld)
+	if c.fn.Minted <= c.fn.Quota {
+		c.surplusSince = 0
+	} else if c.surplusSince == 0 {
+		c.surplusSince = c.now
+	}
+	if c.now < c.surplusSince+missedWithin {
+		return 0
+	}
+	minted := c.fn.Minted
+	for _, s := range c.counted {
+		minted -= s.Leaving
+	}
+	return quota.Surplus(minted, c.fn.Quota, max(before, c.stranded))
 }
 
 func (c *census) account(s *counted) quota.Account {

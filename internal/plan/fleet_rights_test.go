@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,6 +31,35 @@ func TestLoweredQuotaIsLeftToTheNodesThatAnswer(t *testing.T) {
 		}
 		if left != lowered {
 			t.Errorf("with %s frozen, the others were left %d rights: %s", victim, left, w.show())
+		}
+	}
+}
+
+func toyFleetOf(t *testing.T, sites, holders string, quota int) *toyFleet {
+	return newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+		{Key: "sites", Vals: strings.Fields(sites)}, {Key: "holders", Vals: strings.Fields(holders)}, {Key: "quota", Vals: []string{strconv.Itoa(quota)}},
+	}})
+}
+
+// When a voter freezes, each node waits for the ledger for a time of its own.
+// Orders are repeated meanwhile, and one may arrive just as the last has been done.
+func TestSomeInstanceRunsThroughoutTheLoweringOfAQuota(t *testing.T) {
+	for _, lowered := range []int{1, 2} {
+		for lag := 300 * time.Millisecond; lag < 1200*time.Millisecond; lag += 20 * time.Millisecond {
+			w := toyFleetOf(t, "2 2", "a0 a1 b0 b1", 20)
+			w.ramps["a"], w.ramps["b"] = toyRamp{from: 200, to: 200}, toyRamp{from: 200, to: 200}
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				n.ledgerLag = 2 * time.Second
+			}
+			w.node("a0").ledgerLag, w.node("a1").ledgerLag = lag, lag
+			fn := w.node("a0").functions[0]
+			fn.Quota = lowered
+			for began := w.now; fn.Minted > lowered; w.run(10 * time.Millisecond) {
+				if w.now > began+10*time.Second || !slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready > 0 }) {
+					t.Fatalf("%v after the quota fell to %d, with site a's gifts taking %v:\n%s", w.now-began, lowered, lag, w.show())
+				}
+			}
 		}
 	}
 }

@@ -70,6 +70,7 @@ type Local struct {
 	Ready    int // instances
 	Live     int // with those starting and those on their way out
 	Rights   int
+	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
 	Limit    int // instances that usable rights and room allow
 	Capacity int // instances that it has or can have at once
 	// Ceiling is the most instances that it has memory for, where each needs its
@@ -100,6 +101,7 @@ type Order struct {
 	Fetch    *Fetch
 	Give     map[string]int // rights; sent once
 	Recall   bool           `cbor:",omitempty"` // instances are retired to free them, if need be
+	Retain   int            `cbor:",omitempty"` // rights that Give must leave the node
 	Routes   *route.Table
 	Outlook  Outlook
 	ScaleOut *ScaleOut
@@ -159,6 +161,7 @@ type SiteSummary struct {
 	// Instances.
 	Want, Ready, Live int
 	Rights, Room      int
+	Leaving           int     `cbor:",omitempty"` // rights that are set aside for gifts
 	Limit             int     // what its nodes can run now; rights that are on their way out do not count
 	Useful            int     // rights that nodes with the image, or getting it, could spend at once
 	Covered           float64 // what the planner counts on those nodes to run
@@ -208,6 +211,7 @@ type SitePlan struct {
 	Doors    []string     // nodes that other sites will take it from
 	Give     []quota.Move // rights for other sites' nodes; sent once
 	Recall   bool         `cbor:",omitempty"` // they may be taken from running instances
+	Retain   int          `cbor:",omitempty"` // rights that Give must leave the site
 }
 
 // A Probe asks whether a node is there, or is its answer.

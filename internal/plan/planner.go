@@ -107,7 +107,7 @@ func (p *planner) hearPlan(now time.Duration, from string, plan *Plan) {
 			p.within(now, sitePeriod)
 		}
 		if len(sp.Give) > 0 {
-			f.leaving, f.recalled = sp.Give, sp.Recall
+			f.leaving, f.recalled, f.retained = sp.Give, sp.Recall, sp.Retain
 		}
 		f.plan = sp
 	}

@@ -78,6 +78,11 @@ type toyNode struct {
 	transfer, wholeAt   time.Duration
 	target, room, slots int
 	dead, staleHeat     bool
+
+	// A gift is set aside at once, and reaches the ledger after ledgerLag.
+	gift              map[string]int
+	leaving           int
+	ledgerLag, giftAt time.Duration
 }
 
 func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
@@ -204,7 +209,9 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	if l.Copy == Arriving && w.now >= n.wholeAt {
 		l.Copy, l.Parents = Whole, nil
 	}
-	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights, n.room)
+	w.commit(n)
+	l.Leaving = n.leaving
+	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights-n.leaving, n.room)
 	l.Capacity = l.Limit * btoi(l.Serving)
 	l.Ready = min(n.target, l.Capacity)
 	l.Live, l.Service = l.Ready, n.service*time.Duration(btoi(l.Ready > 0))
@@ -251,15 +258,35 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 			l.Parents = append(l.Parents, lineage[0])
 		}
 	}
+	if n.leaving > 0 {
+		return
+	}
+	give := quota.RetainingGift(order.Give, l.Rights, order.Retain)
+	n.gift, n.giftAt = map[string]int{}, w.now+n.ledgerLag
 	for _, to := range w.nodes {
-		if count := min(order.Give[to.self], l.Rights-l.Live*btoi(!order.Recall)); count > 0 {
-			l.Rights, to.local.Rights = l.Rights-count, to.local.Rights+count
+		if count := min(give[to.self], l.Rights-n.leaving-l.Live*btoi(!order.Recall)); count > 0 {
+			n.gift[to.self], n.leaving = count, n.leaving+count
 		}
 	}
-	if count := min(order.Give[quota.Nobody], l.Rights); count > 0 {
-		l.Rights -= count
-		n.functions[0].Minted -= count
+	if count := min(give[quota.Nobody], l.Rights-n.leaving); count > 0 {
+		n.gift[quota.Nobody], n.leaving = count, n.leaving+count
 	}
+	w.commit(n)
+}
+
+// commit ends a gift that is due. The ledger refuses one that would destroy too much.
+func (w *toyFleet) commit(n *toyNode) {
+	if n.leaving == 0 || w.now < n.giftAt {
+		return
+	}
+	if fn := n.functions[0]; fn.Minted-n.gift[quota.Nobody] >= fn.Quota {
+		for _, to := range w.nodes {
+			to.local.Rights += n.gift[to.self]
+		}
+		n.local.Rights -= n.leaving
+		fn.Minted -= n.gift[quota.Nobody]
+	}
+	n.leaving = 0
 }
 
 // show prints each node as instances/rights, with * if it has the image.

@@ -39,10 +39,15 @@ func (s *survey) moveRights() {
 	rights := s.total(func(n *surveyed) int { return n.Rights })
 	mayRecall := s.policy.Automatic && s.pins == nil && rights > s.plan.Outlook.Floor
 	short := mayRecall && s.want > rights
+	destroying := slices.ContainsFunc(s.leaving, func(m quota.Move) bool { return m.To == quota.Nobody })
+	usable := func(n *surveyed) int { return n.Rights - n.Leaving }
 	accounts := make([]quota.Account, len(s.members))
 	byName := make(map[string]*surveyed, len(s.members))
 	for i, n := range s.members {
 		a := quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
+		if destroying {
+			a.Held = usable(n)
+		}
 		if n.equipped() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
@@ -57,13 +62,16 @@ func (s *survey) moveRights() {
 		}
 		accounts[i], byName[n.name] = a, n
 	}
-	moves := quota.Rebalance(accounts, s.leaving)
+	moves := quota.Rebalance(accounts, quota.Retaining(s.leaving, s.total(usable), s.retained))
 	for _, move := range moves {
 		n := byName[move.From]
 		if n.give == nil {
 			n.give = map[string]int{}
 		}
 		n.give[move.To] += move.Count
+		if destroying {
+			n.retain = quota.Left(n.name, usable(n), moves)
+		}
 	}
 	s.leaving, s.recalled, s.rebalanceAt = nil, false, s.now+4*sitePeriod
 	if len(moves) > 0 {

@@ -25,6 +25,7 @@ type siteFunction struct {
 	plan     SitePlan
 	leaving  []quota.Move // rights that the lead has asked for
 	recalled bool         // they may be taken from running instances
+	retained int          // rights that must stay
 
 	// calmService is the service time before images began to move. They slow
 	// requests down, which must not be taken as a reason to move more of them.
@@ -86,6 +87,7 @@ type surveyed struct {
 	pending *Fetch
 	give    map[string]int
 	recall  bool
+	retain  int
 }
 
 // receiving and complete describe the newest snapshot.
@@ -197,7 +199,7 @@ func (s *survey) decide(orders []Orders) {
 	routes := s.routes()
 	for _, n := range s.members {
 		orders[n.index].Functions = append(orders[n.index].Functions, Order{
-			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil,
+			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
 		})
 	}
@@ -220,6 +222,7 @@ func (s *survey) summary() SiteSummary {
 		}
 		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
+		sum.Leaving += n.Leaving
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.runs() && !n.complete()

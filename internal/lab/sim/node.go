@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -220,7 +221,7 @@ func (n *node) observe() plan.Observation {
 		seen.Functions[i] = plan.Local{
 			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Live: len(d.instances),
-			Rights: d.purse.Held(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
+			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites,
 		}
@@ -274,8 +275,8 @@ func (d *deployment) obey(order plan.Order) {
 	d.reconcile()
 	d.setRoutes(order.Routes)
 	d.open = d.open || len(order.Routes.Peers)+len(order.Routes.Sites) > 0
-	if len(order.Give) > 0 && !d.giving {
-		d.give(order.Give, order.Recall)
+	if to := quota.RetainingGift(order.Give, d.purse.Held(), order.Retain); len(to) > 0 && !d.giving {
+		d.give(to, order.Recall)
 	}
 }
 
