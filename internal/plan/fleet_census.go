@@ -87,7 +87,7 @@ func (c *census) decide(plans [][]SitePlan) {
 	c.divideStaged()
 	c.planSpill(c.planCapacity())
 	c.planImports(hold)
-	c.moveRights()
+	c.moveRights(hold)
 	for _, s := range c.counted {
 		plans[s.index] = append(plans[s.index], s.plan)
 	}

@@ -36,7 +36,7 @@ func (r *rightsInReach) fellLately(now time.Duration, held, minted int) bool {
 	return held < r.most
 }
 
-func (c *census) moveRights() {
+func (c *census) moveRights(hold Hold) {
 	if c.now < c.rebalanceAt {
 		return
 	}
@@ -45,8 +45,11 @@ func (c *census) moveRights() {
 	accounts := make([]quota.Account, len(c.counted))
 	for i, s := range c.counted {
 		byName[s.name], accounts[i] = s, c.account(s)
-		if surplus > 0 {
-			accounts[i].Held -= s.Leaving // the rights that are left must be ones that can be used
+		a := &accounts[i]
+		if a.Most = c.most(s, hold, surplus > 0); surplus > 0 {
+			a.Held -= s.Leaving // the rights that are left must be ones that can be used
+		} else if a.Exceeds() {
+			s.plan.Recall, s.plan.Retain = true, a.Most
 		}
 	}
 	var leaving []quota.Move

@@ -167,6 +167,8 @@ type SiteSummary struct {
 	Covered           float64 // what the planner counts on those nodes to run
 	Capacity          float64
 	Spendable         int // the rights that its serving nodes have, and the room left on the brisk ones
+	Users             int // nodes that have room, and have the image or are getting it
+	LargestRoom       int // of any one node
 	Sluggish          int // nodes that would do as much with an instance fewer
 
 	// Of Ready, those that rights and room allow, and those that are kept for the floor.

@@ -174,6 +174,8 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return ""
 		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
 			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
+		case holders == 1 && s.needsSecondHolder():
+			return "one node would run the whole quota, and stop the function by dying"
 		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
 			return "the site's holders would have little room left for local forks"
 		case s.now > s.forwardsSince+copyPaysAfter && s.forwardsAll(n) && unhurried():

@@ -44,7 +44,7 @@ func (s *survey) moveRights() {
 	accounts := make([]quota.Account, len(s.members))
 	byName := make(map[string]*surveyed, len(s.members))
 	for i, n := range s.members {
-		a := quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room}
+		a := quota.Account{Name: n.name, Held: n.Rights, Used: n.Live, Room: n.room, Most: s.most(n, destroying)}
 		if destroying {
 			a.Held = usable(n)
 		}
@@ -59,6 +59,9 @@ func (s *survey) moveRights() {
 		case short && s.sluggish(n):
 			// Its last right stays, unless a brisk node or another site wants it.
 			a.Used, a.First, n.recall = n.Live-1, min(n.Live, n.Rights), true
+		}
+		if a.Exceeds() && !destroying {
+			n.recall, n.retain = true, a.Most
 		}
 		accounts[i], byName[n.name] = a, n
 	}

@@ -234,6 +234,7 @@ func (s *survey) summary() SiteSummary {
 		} else if n.Serving {
 			sum.Spendable += min(n.Rights, n.room)
 		}
+		sum.Users, sum.LargestRoom = sum.Users+btoi(n.usesRights()), max(sum.LargestRoom, n.room)
 		sum.Sluggish += btoi(s.sluggish(n))
 		if n.Capacity > 0 {
 			sum.Serving = append(sum.Serving, n.name)

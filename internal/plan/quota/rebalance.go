@@ -16,7 +16,11 @@ type Account struct {
 	Needed int // for the demand that is forecast
 	Useful int // room on nodes that have the image, or soon will
 	Room   int
+	Most   int // that it may have, even of those in use; 0 for no limit
 }
+
+// Exceeds says that the account's instances use more rights than it may have.
+func (a Account) Exceeds() bool { return a.Most > 0 && min(a.Used, a.Held) > a.Most }
 
 // A Move asks one account to give rights to another.
 type Move struct {
@@ -101,6 +105,7 @@ func goalsFor(total int, accounts []Account) []int {
 	for _, tier := range tiers {
 		for at, i := range order {
 			limit, weight := tier(accounts[i])
+			limit = min(limit, cmp.Or(accounts[i].Most, limit))
 			claims[at] = share.Claim{Floor: goals[i], Cap: limit, Weight: weight}
 		}
 		for at, goal := range share.Divide(total, claims) {
