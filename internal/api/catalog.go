@@ -23,7 +23,7 @@ const (
 
 // Functions implements FleetService.
 func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
-	return &apiv1.FunctionsResponse{Functions: describeFunctions(s.config.Catalog.View())}, nil
+	return &apiv1.FunctionsResponse{Functions: describeFunctions(s.config.Catalog.View()), Stopping: s.stopping.Load()}, nil
 }
 
 // Members implements FleetService.

@@ -52,6 +52,10 @@ func (s *Server) operate(ctx context.Context, name string, within time.Duration,
 	return nil
 }
 
+// AnnounceStop tells clients to take their next calls to another node. Otherwise
+// overlapping ones would keep AwaitCalls waiting, and the last would be cut off.
+func (s *Server) AnnounceStop() { s.stopping.Store(true) }
+
 // AwaitCalls waits for the deploys and scale requests that are under way here.
 func (s *Server) AwaitCalls(ctx context.Context) {
 	for len(s.deploys)+len(s.scales) > 0 && ctx.Err() == nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -54,6 +55,8 @@ type Server struct {
 	scales  turnstile
 	sweeper sweeper
 	digest  digest
+
+	stopping atomic.Bool
 }
 
 // NewServer returns a server that runs nothing until its handlers are called.

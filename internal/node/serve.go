@@ -92,6 +92,7 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server) {
 	defer cancel()
 	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
 	defer cancel()
+	control.AnnounceStop()
 	n.drainer.leave(draining)
 	control.AwaitCalls(draining)
 	front.Drain(closing)

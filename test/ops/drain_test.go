@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/linkmodel"
@@ -156,6 +157,33 @@ func TestStoppingNodeFinishesALongRequest(t *testing.T) {
 		t.Errorf("%d: %s", status, body)
 	}
 	must(t, <-stopped)
+}
+
+// Commands go to the first node that answers. If a stopping node took them, each
+// would keep it up a little longer, and the last would be cut off at its limit.
+func TestCommandsPassOverAStoppingNode(t *testing.T) {
+	t.Parallel()
+	cluster := startEcho(t, local.Config{Sites: []int{4}, Args: []string{"--drain-delay=1h", "--drain-timeout=1h"}}, "s0-n0")
+	node := cluster.Node("s0-n3") // it is no voter
+	awaitReadyz := func(want int) {
+		clustertest.Eventually(t, func() error {
+			if got, body := fetch(t, http.DefaultClient, node.GatewayURL()+"/readyz"); got != want {
+				return fmt.Errorf("%d: %s", got, body)
+			}
+			return nil
+		})
+	}
+	awaitReadyz(http.StatusOK) // as a balancer would, so that it stays for its delay
+	must(t, syscall.Kill(node.PID(), syscall.SIGTERM))
+	awaitReadyz(http.StatusServiceUnavailable)
+
+	members, err := cluster.Client(node.Name).Members(t.Context())
+	if must(t, err); members.AnsweredBy == node.Name {
+		t.Error("a command went to the stopping node")
+	}
+	_, err = client.New(cluster.APIToken(), node.ControlURL()).Members(t.Context())
+	must(t, err) // it will do for a client that knows no other
+	must(t, node.Kill())
 }
 
 func TestLastNodeInServiceIsNotDrained(t *testing.T) {

@@ -961,8 +961,10 @@ func (*FunctionsRequest) Descriptor() ([]byte, []int) {
 }
 
 type FunctionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Functions     []*Function            `protobuf:"bytes,1,rep,name=functions,proto3" json:"functions,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Functions []*Function            `protobuf:"bytes,1,rep,name=functions,proto3" json:"functions,omitempty"`
+	// The node that gave this answer has been told to stop. Prefer another.
+	Stopping      bool `protobuf:"varint,2,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1002,6 +1004,13 @@ func (x *FunctionsResponse) GetFunctions() []*Function {
 		return x.Functions
 	}
 	return nil
+}
+
+func (x *FunctionsResponse) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 type Member struct {
@@ -1516,9 +1525,10 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x12.forktree.v1.EventR\x06events\x121\n" +
 	"\binstance\x18\x02 \x01(\v2\x15.forktree.v1.InstanceR\binstance\x12:\n" +
 	"\vunreachable\x18\x03 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"\x12\n" +
-	"\x10FunctionsRequest\"H\n" +
+	"\x10FunctionsRequest\"d\n" +
 	"\x11FunctionsResponse\x123\n" +
-	"\tfunctions\x18\x01 \x03(\v2\x15.forktree.v1.FunctionR\tfunctions\"\xa3\x01\n" +
+	"\tfunctions\x18\x01 \x03(\v2\x15.forktree.v1.FunctionR\tfunctions\x12\x1a\n" +
+	"\bstopping\x18\x02 \x01(\bR\bstopping\"\xa3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1b\n" +

@@ -27,33 +27,45 @@ const (
 )
 
 // pick returns the first node to answer a ping. Unless they are slow or dead,
-// nodes early in the list win.
+// nodes early in the list win. One that is stopping is the last resort.
 func (c *Client) pick(ctx context.Context) (*Node, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
-		node *Node
-		err  error
+		node     *Node
+		stopping bool
+		err      error
 	}
 	replies := make(chan reply, len(c.nodes))
 	failure := errors.New("no address is known")
+	var lastResort *Node
 	for asked, failed := 0, 0; failed < len(c.nodes); {
 		if asked < len(c.nodes) {
 			node := c.nodes[asked]
 			asked++
-			go func() { replies <- reply{node, node.ping(ctx, patience)} }()
+			go func() {
+				stopping, err := node.ping(ctx, patience)
+				replies <- reply{node, stopping, err}
+			}()
 		}
 		select {
 		case r := <-replies:
-			if r.err == nil || connect.CodeOf(r.err) == connect.CodeUnauthenticated {
+			switch {
+			case r.stopping:
+				lastResort = r.node
+			case r.err == nil || connect.CodeOf(r.err) == connect.CodeUnauthenticated:
 				return r.node, r.err
+			default:
+				failure = fmt.Errorf("%s: %w", r.node.URL, r.err)
 			}
-			failure = fmt.Errorf("%s: %w", r.node.URL, r.err)
 			failed++
 		case <-time.After(stagger):
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", ErrUnreachable, ctx.Err())
 		}
+	}
+	if lastResort != nil {
+		return lastResort, nil
 	}
 	return nil, fmt.Errorf("%w (%v)", ErrUnreachable, failure)
 }
@@ -66,7 +78,7 @@ func watched[T any](ctx context.Context, node *Node, patience time.Duration, cal
 	go func() {
 		defer abandon()
 		for poll.Sleep(callCtx, pingPeriod) {
-			if node.ping(callCtx, patience) != nil {
+			if _, err := node.ping(callCtx, patience); err != nil {
 				return
 			}
 		}

@@ -36,11 +36,11 @@ func NewNode(url, apiToken string) *Node {
 }
 
 // ping makes the cheapest call there is.
-func (n *Node) ping(ctx context.Context, patience time.Duration) error {
+func (n *Node) ping(ctx context.Context, patience time.Duration) (stopping bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	_, err := n.Functions(ctx, &apiv1.FunctionsRequest{})
-	return err
+	response, err := n.Functions(ctx, &apiv1.FunctionsRequest{})
+	return response.GetStopping(), err
 }
 
 // A bearer adds the token to requests.
