@@ -13,7 +13,7 @@ type fleetFunction struct {
 	rebalanceAt   time.Duration
 	stranded      int // rights that no site reported at the last rebalancing
 	reach         rightsInReach
-	surplusSince  time.Duration // zero while no more rights exist than the quota
+	surplusSince  time.Duration // or since some was last ordered destroyed; zero without a surplus
 	floorTotal    int
 	floorMetAt    time.Duration // or when floorTotal was set
 	awaitingSince time.Duration // the floor has been short, with images on their way

@@ -55,9 +55,12 @@ func (c *census) moveRights(hold Hold) {
 	var leaving []quota.Move
 	if surplus > 0 {
 		leaving = []quota.Move{{To: quota.Nobody, Count: surplus}}
+		// A node asks whether the ledger is up before it sets rights aside. Another
+		// round before that shows could choose its rights as the ones to be left.
+		c.surplusSince = c.now
 	}
 	moves := quota.Rebalance(accounts, leaving)
-	if c.policy.Automatic && leaving == nil {
+	if c.policy.Automatic && c.fn.Minted <= c.fn.Quota {
 		for _, move := range c.recall(moves) {
 			moves, byName[move.From].plan.Recall = append(moves, move), true
 		}

@@ -41,25 +41,33 @@ func toyFleetOf(t *testing.T, sites, holders string, quota int) *toyFleet {
 	}})
 }
 
-// When a voter freezes, each node waits for the ledger for a time of its own.
-// Orders are repeated meanwhile, and one may arrive just as the last has been done.
+// When a voter freezes, each node waits for the ledger for a time of its own. An
+// order may then be repeated just as it has been done, or be changed before it has begun.
 func TestSomeInstanceRunsThroughoutTheLoweringOfAQuota(t *testing.T) {
 	for _, lowered := range []int{1, 2} {
-		for lag := 300 * time.Millisecond; lag < 1200*time.Millisecond; lag += 20 * time.Millisecond {
-			w := toyFleetOf(t, "2 2", "a0 a1 b0 b1", 20)
-			w.ramps["a"], w.ramps["b"] = toyRamp{from: 200, to: 200}, toyRamp{from: 200, to: 200}
-			w.run(time.Second)
-			for _, n := range w.nodes {
-				n.ledgerLag = 2 * time.Second
-			}
-			w.node("a0").ledgerLag, w.node("a1").ledgerLag = lag, lag
-			fn := w.node("a0").functions[0]
-			fn.Quota = lowered
-			for began := w.now; fn.Minted > lowered; w.run(10 * time.Millisecond) {
-				if w.now > began+10*time.Second || !slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready > 0 }) {
-					t.Fatalf("%v after the quota fell to %d, with site a's gifts taking %v:\n%s", w.now-began, lowered, lag, w.show())
-				}
-			}
+		for lag := 300 * time.Millisecond; lag < 2*time.Second; lag += 40 * time.Millisecond {
+			lowerWhileTheLedgerLags(t, lowered, lag, 0)
+		}
+		lowerWhileTheLedgerLags(t, lowered, 0, 500*time.Millisecond)
+	}
+}
+
+// Site a's gifts take ledgerLag. Those of site b begin after pingLag, and take longer.
+func lowerWhileTheLedgerLags(t *testing.T, lowered int, ledgerLag, pingLag time.Duration) {
+	w := toyFleetOf(t, "2 2", "a0 a1 b0 b1", 20)
+	w.ramps["a"], w.ramps["b"] = toyRamp{from: 200, to: 200}, toyRamp{from: 200, to: 200}
+	w.run(time.Second)
+	for _, n := range w.nodes {
+		if n.ledgerLag = ledgerLag; n.site == "b" {
+			n.pingLag, n.ledgerLag = pingLag, 3*time.Second
+		}
+	}
+	fn := w.node("a0").functions[0]
+	fn.Quota = lowered
+	for began := w.now; fn.Minted > lowered; w.run(10 * time.Millisecond) {
+		if w.now > began+15*time.Second || !slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready > 0 }) {
+			t.Errorf("%v after the quota fell to %d, with lags of %v and %v:\n%s", w.now-began, lowered, ledgerLag, pingLag, w.show())
+			return
 		}
 	}
 }

@@ -79,10 +79,12 @@ type toyNode struct {
 	target, room, slots int
 	dead, staleHeat     bool
 
-	// A gift is set aside at once, and reaches the ledger after ledgerLag.
-	gift              map[string]int
-	leaving           int
-	ledgerLag, giftAt time.Duration
+	// A gift is set aside after pingLag, and reaches the ledger ledgerLag later.
+	pingLag, ledgerLag time.Duration
+	giving             *Order
+	setAsideAt         time.Duration
+	gift               map[string]int
+	leaving            int
 }
 
 func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
@@ -209,7 +211,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	if l.Copy == Arriving && w.now >= n.wholeAt {
 		l.Copy, l.Parents = Whole, nil
 	}
-	w.commit(n)
+	w.give(n)
 	l.Leaving = n.leaving
 	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights-n.leaving, n.room)
 	l.Capacity = l.Limit * btoi(l.Serving)
@@ -258,35 +260,38 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 			l.Parents = append(l.Parents, lineage[0])
 		}
 	}
-	if n.leaving > 0 {
-		return
+	if n.giving == nil && len(order.Give) > 0 {
+		order.Give = quota.RetainingGift(order.Give, l.Rights, order.Retain)
+		n.giving, n.setAsideAt = &order, w.now+n.pingLag
+		w.give(n)
 	}
-	give := quota.RetainingGift(order.Give, l.Rights, order.Retain)
-	n.gift, n.giftAt = map[string]int{}, w.now+n.ledgerLag
-	for _, to := range w.nodes {
-		if count := min(give[to.self], l.Rights-n.leaving-l.Live*btoi(!order.Recall)); count > 0 {
-			n.gift[to.self], n.leaving = count, n.leaving+count
-		}
-	}
-	if count := min(give[quota.Nobody], l.Rights-n.leaving); count > 0 {
-		n.gift[quota.Nobody], n.leaving = count, n.leaving+count
-	}
-	w.commit(n)
 }
 
-// commit ends a gift that is due. The ledger refuses one that would destroy too much.
-func (w *toyFleet) commit(n *toyNode) {
-	if n.leaving == 0 || w.now < n.giftAt {
+// give takes the steps of a gift that are due. The ledger refuses one that would destroy too much.
+func (w *toyFleet) give(n *toyNode) {
+	l, order := &n.local, n.giving
+	if order == nil || w.now < n.setAsideAt {
 		return
 	}
-	if fn := n.functions[0]; fn.Minted-n.gift[quota.Nobody] >= fn.Quota {
+	if n.gift == nil {
+		n.gift = map[string]int{}
+		for _, to := range w.nodes {
+			n.gift[to.self] = max(0, min(order.Give[to.self], l.Rights-n.leaving-l.Live*btoi(!order.Recall)))
+			n.leaving += n.gift[to.self]
+		}
+		n.gift[quota.Nobody] = min(order.Give[quota.Nobody], l.Rights-n.leaving)
+		n.leaving += n.gift[quota.Nobody]
+	}
+	if n.leaving > 0 && w.now < n.setAsideAt+n.ledgerLag {
+		return
+	}
+	if fn, destroyed := n.functions[0], n.gift[quota.Nobody]; destroyed <= fn.Minted-fn.Quota {
 		for _, to := range w.nodes {
 			to.local.Rights += n.gift[to.self]
 		}
-		n.local.Rights -= n.leaving
-		fn.Minted -= n.gift[quota.Nobody]
+		l.Rights, fn.Minted = l.Rights-n.leaving, fn.Minted-destroyed
 	}
-	n.leaving = 0
+	n.giving, n.gift, n.leaving = nil, nil, 0
 }
 
 // show prints each node as instances/rights, with * if it has the image.
