@@ -39,6 +39,16 @@ Sites are 60 ms apart, on modelled links of 1 Gbit/s.
 
 The load was far below the fleet's room. Draining in the middle of a spike was not measured.
 
+## A stop that took 30 seconds
+
+Among an outside checker's runs, one node took 30.0 s from SIGTERM to its exit; the next longest took 14.8 s. We took it for a stuck
+drain, but its log says that the drain ended after 5.0 s, and no log of any run shows one that was cut short. The node was the first in the
+client's list, so it went on being given deploys and scale requests, and it waits for those. They overlapped until its time was up. The last
+deploy ended 0.1 s before that, and a slower one would have been cut off.
+
+A node now says in its answer to a client's ping that it is stopping, and the client takes it only if no other answers
+(`TestCommandsPassOverAStoppingNode`). Refusing the calls was not built: a deploy is never repeated, so it would just fail.
+
 ## What the hooks cost
 
 Draining, metrics, host names and tracing (off) came in one commit, 06e915f. A request gained one atomic load and one

@@ -152,9 +152,9 @@ did not fire for any request that it judged, so it shows that nothing broke, and
 
 The check was then written afresh, with standing queues, large bodies, held totals and voters that are sent a whole database. Four
 planted faults were all caught. On a8c164c it found one violation in 2,071,985 requests: nothing sold for 3.8 s when a voter froze while
-the quota fell from 20 to 2. The last right seems to have gone to a node that waited 4 s for that voter. That wait now shrinks to 1 s,
-which shortens the gap and does not close it, so [the promises](../docs/promises.md#not-promised) now name it. One drain ran to its 30 s limit,
-we do not know why. On 5c8ecd2 there was no violation in 1,041,792 requests, nor on ea81363 in 1,160,876.
+the quota fell from 20 to 2. We first shortened the wait for a frozen voter from 4 s to 1 s. The cause was in the planners, and is
+[mended](quota.md#the-last-right-was-destroyed). One node took its whole 30 s to stop, which is [mended too](draining.md#a-stop-that-took-30-seconds).
+On 5c8ecd2 there was no violation in 1,041,792 requests, nor on ea81363 in 1,160,876.
 
 On 9d64c5d, beside a whole test run, there was one in 1,112,433. With the process runtime, two of a site's three nodes began to drain just as
 the load began, and the third refused one request as overload, after 274 ms. A drain should lose none. It had waited for that node's

@@ -54,7 +54,7 @@ after 28 s. It is now ready after 10.2 to 10.4 s. The real `chaos-16` has since 
 
 `TestPromisesHoldWhileNodesDie` once failed on a busy machine. One node's queue had made it fork the whole quota of six, and a request
 for six over four nodes was called ready on that total. The node was then killed, with every right. Such a request now counts on each
-node only the instances that it puts there.
+node only the instances that it puts there, and the planners [keep a quota on two nodes](quota.md#never-all-on-one-node).
 
 ## Limits
 

@@ -56,3 +56,37 @@ That test later failed once: the others were left 3 rights instead of 4. The lea
 report, and counted on it to keep one. A surplus now stands for 1.45 s, by when a silent node has been missed, before any
 right is destroyed. `TestLoweredQuotaIsLeftToTheNodesThatAnswer` fails without that. A node that freezes in the last moment of
 the wait can still leave the others short, until it is back.
+
+## The last right was destroyed
+
+A voter froze while a quota fell from 20 to 2, and nothing sold for 3.8 s. We guessed that the last right had been given to a node that was
+waiting for that voter. The record of answers says otherwise. The last instance stopped 0.8 s after the freeze, on a healthy voter, and
+when the waiting nodes came back, three ran: so they had kept rights that they had been told to destroy.
+
+Orders said "destroy three", and were repeated every half second while the rights still showed in reports. One that arrived just as the
+first had been done took three more. The ledger allowed it, since the others' orders were stuck, and then refused theirs. The logs do not show
+orders, so this is inferred. But toy nodes with a lagging ledger do the same, whenever a gift ends just as a round begins.
+
+| In `TestSomeInstanceRunsThroughoutTheLoweringOfAQuota` | Timings, of 88, that leave no instance |
+|---|---|
+| Before | 15 |
+| Orders say how many rights to retain, and rights that are set aside count as gone | 1 |
+| Also, rounds are 1.45 s apart, and nothing is recalled while there is a surplus | 0 |
+
+In that one, a node had not yet set its rights aside, and the next round chose them as the ones to be left. The quota's argument
+is untouched: all this only makes gifts smaller.
+
+## Never all on one node
+
+A node with room for the whole quota, and all the buyers, was given every right, or forked them all just after its deploy. Its death
+then stopped the function until an operator removed it.
+
+While another node has the image and room, a node now gets all but one right at most, and one is recalled if it runs more. A site that wants
+the whole quota fetches a second copy, so that the last right need not serve from afar. A limit of half would strand less, but
+would send more requests on a hop; it was not built. A request that names nodes is obeyed, and a hold of the whole quota keeps its instances.
+
+- Before, real nodes in two sites or three still ran a quota of two on one node after 90 s (`TestFunctionOutlivesTheNodeThatHadAllItsBuyers`).
+- The rule applies only where one node has room for the quota. Simulated, `onsale-800`, `faults-800`, `onsale-16`, `chaos-16` and all of
+  `scenarios/varied` lose and cost exactly what they did (three seeds).
+- We also simulated quotas of 2, 4 and 8 with nearly all buyers in one site: three fleets, two ramps, loads of 0.8 and 2 times the quota, three seeds.
+  In 107 of the 108 pairs the loss moved by under 0.1 points. In one it rose from 38.2% to 39.9%, which the other two seeds lost either way.
