@@ -31,6 +31,7 @@ Read these first, in this order.
 ## What measuring changed
 
 - [real-machines](real-machines.md): what broke at each size of fleet
+- [surges](surges.md): copying on the first sign of a spike, before its size is known
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
 - [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
 - [stalls](stalls.md): busy parents that looked dead

@@ -22,6 +22,9 @@ type Policy struct {
 	// Fill is the share of its holders' room that a site would like to use.
 	// The rest is there for local forks, and is added when copying is cheap.
 	Fill float64
+	// SurgeFill takes its place while the site's demand surges. The forecast is
+	// then far too low, and a copy can take longer than the holders' room lasts.
+	SurgeFill float64
 	// ImageLead is how far ahead of demand images are started moving, on
 	// machines that keep up with their links.
 	ImageLead time.Duration
@@ -59,6 +62,7 @@ func DefaultPolicy() Policy {
 		Automatic:   true,
 		Staff:       staff,
 		Fill:        0.7,
+		SurgeFill:   0.15,
 		ImageLead:   time.Second,
 		Destination: heat.Destination,
 		Parent:      heat.Parent,

@@ -19,6 +19,8 @@ const (
 	// copyPaysAfter is roughly when forwarding one instance's worth of requests
 	// has taken as much CPU as a copy of the image would.
 	copyPaysAfter = 10 * time.Second
+	// onsetSettles is how long after a silence a steady load can pass for a surge.
+	onsetSettles = 750 * time.Millisecond
 	// rightsPatience is how long a planner counts on rights that have not come.
 	rightsPatience = 600 * time.Millisecond
 )
@@ -56,6 +58,13 @@ func (n *surveyed) eligible() bool {
 // forwardsAll says that the node passes on a load that it could run itself.
 func (s *survey) forwardsAll(n *surveyed) bool {
 	return s.policy.Automatic && !n.equipped() && n.eligible() && n.Entry.Once*s.service.Seconds() >= 1
+}
+
+// surgeCallsForMore says whether to copy the image before any forecast needs it.
+func (s *survey) surgeCallsForMore(covered float64) bool {
+	surging := s.entry.Surging() && s.now > s.quietAt+onsetSettles
+	return s.policy.Automatic && surging && covered < float64(s.fn.Quota) &&
+		covered*s.policy.SurgeFill < float64(s.prepare-s.pinnedTotal())
 }
 
 // rank orders the nodes that could be given the image, the promised doors first.
@@ -178,6 +187,8 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return "one node would run the whole quota, and stop the function by dying"
 		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
 			return "the site's holders would have little room left for local forks"
+		case unhurried() && s.surgeCallsForMore(covered) && s.counted(n) > 0:
+			return "demand is surging, and may soon need all the room that the holders have"
 		case s.now > s.forwardsSince+copyPaysAfter && s.forwardsAll(n) && unhurried():
 			return "the node has long been forwarding enough requests to keep an instance busy"
 		case importing && holders == 0 && s.fn.EverySite:

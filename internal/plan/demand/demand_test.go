@@ -47,6 +47,22 @@ func TestNoiseIsNotARamp(t *testing.T) {
 	}
 }
 
+func TestASpikeIsASurgeAtOnceAndNoiseNeverIs(t *testing.T) {
+	for _, base := range []float64{300, 2000, 30_000} {
+		const calm = 5 * time.Minute
+		var first time.Duration
+		rate := func(s float64) float64 { return base * (1 + 7*max(0, s-calm.Seconds())) }
+		replay(calm+time.Second, rate, func(now time.Duration, trend Trend) {
+			if first == 0 && trend.Surging() {
+				first = now
+			}
+		})
+		if first <= calm || first > calm+300*time.Millisecond {
+			t.Errorf("from %v a second, a spike at %v was first taken for a surge at %v", base, calm, first)
+		}
+	}
+}
+
 func TestSteadyDoesNotFlap(t *testing.T) {
 	var steady Steady
 	last, changes := 0, 0

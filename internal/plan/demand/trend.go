@@ -15,6 +15,10 @@ const smoothing = 200 * time.Millisecond
 // exceed before any of it is believed.
 const significance = 2.5
 
+// A surge is a slope that chance all but never gives, and that would add at least
+// surgeGrowth of the rate in a second.
+const surgeSignificance, surgeGrowth = 5, 0.5
+
 // A Trend is a request rate smoothed once and twice, in requests a second. On
 // a ramp the second lags the first, and the gap gives the slope. Both filters
 // are linear, so the trend of a site is the sum of its nodes' trends and a new
@@ -28,12 +32,25 @@ func (t Trend) Add(other Trend) Trend {
 	return Trend{t.Once + other.Once, t.Twice + other.Twice}
 }
 
+// measuredSlope is the rise in requests a second each second, and the standard
+// deviation that it would have if the rate were steady.
+func (t Trend) measuredSlope() (slope, deviation float64) {
+	tau := smoothing.Seconds()
+	return (t.Once - t.Twice) / tau, math.Sqrt(max(t.Once, 1/tau)/(4*tau)) / tau
+}
+
+// Surging reports whether a spike is under way. That shows long before its slope
+// can be told, since the filters take half a second to catch up with a ramp.
+func (t Trend) Surging() bool {
+	slope, deviation := t.measuredSlope()
+	return slope > surgeSignificance*deviation && slope > surgeGrowth*t.Once
+}
+
 // Slope is the rise in requests a second each second, less what chance could
 // explain.
 func (t Trend) Slope() float64 {
-	tau := smoothing.Seconds()
-	slope := (t.Once - t.Twice) / tau
-	noise := significance * math.Sqrt(max(t.Once, 1/tau)/(4*tau)) / tau
+	slope, deviation := t.measuredSlope()
+	noise := significance * deviation
 	if math.Abs(slope) <= noise {
 		return 0
 	}
