@@ -102,6 +102,15 @@ without notice, a connection on which it has refused a request that it could not
 Refusing `CONNECT` would have mended one case of a kind. Instead the node asks a server that has hung up for its `ready` path, and ends it only
 if that fails too. A connection is not used again after a status such as 400.
 
+## Half an answer, with status 200
+
+An outside check killed instances of a server that states no length. In 7 of 64 kills a buyer got 200 and part of a body: **a wrong
+answer.** The node had taken the end of the connection for the end of the body.
+
+Refusing such answers would shut out simple HTTP/1.0 servers. Looking at the process in `/proc` is cheap, but sees nothing when a server dies under a
+wrapper that outlives it. So the node asks the server for its `ready` path, and any answer shows that it outlived the body
+(`TestHalfAnAnswerOfADyingServerIsNotPassedOn`).
+
 ## One snapshot in some hundreds was not lazy
 
 A test once found that a lazy Java clone needed every chunk. We blamed its collector, but a full collection left some 5% untouched.

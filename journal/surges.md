@@ -26,6 +26,9 @@ not. A longer look ahead also orders its copies all at once, and they slow each 
 planner then gives the image to a quarter of the site at a time, and stops if that slows requests. Those first copies run while the holders
 still have time to spare, and then are parents for the rest. The limit of 15%, and the quota, keep a small function from being copied everywhere.
 
+With real processes that share 32 cores it neither gains nor costs. Three seeds in turn, without and with: `slow-links-16` lost 1.2, 1.5 and an
+invalid 3.7% against 1.2, 1.3 and 2.0%; `crowded-24` 6.0, 4.6 and 10.1% against 5.3, 4.9 and 11.1%. The host was stalling in each last pair.
+
 ## It must not fire before the spike
 
 An image copied in the calm would flatter every benchmark, so we watched `staged_images`.

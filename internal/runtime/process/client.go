@@ -66,16 +66,27 @@ type connection struct {
 // It does not tell whether the server lives.
 type unanswered struct{ error }
 
+// An ending is how a response ended, and what is left of its connection.
+type ending int
+
+const (
+	reusable ending = iota
+	spent
+	// cutOff is a body of no stated length, which the connection's end ended. The
+	// death of the server ends one in just the same way.
+	cutOff
+)
+
 // do takes and returns messages in package abi's format. Its error is unanswered, or
 // one of package runtime's.
-func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
+func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, ending, error) {
 	asked, err := abi.ParseRequest(request)
 	if err != nil || !fitsOnLines(asked) {
-		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), nil
+		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), spent, nil
 	}
 	conn, err := c.connect(deadline)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
+		return nil, spent, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
 	_ = conn.SetDeadline(deadline) // a closed connection fails the write too
 	// A server may answer, and close, before it has read all of a body.
@@ -86,20 +97,20 @@ func (c *client) do(dst, request []byte, deadline time.Time) ([]byte, error) {
 	} else {
 		endWrite = conn.writeMeanwhile(appendRequest(nil, asked))
 	}
-	dst, reusable, err := conn.readResponse(dst, asked.Method, c.maxBodyBytes)
+	dst, end, err := conn.readResponse(dst, asked.Method, c.maxBodyBytes)
 	if endWrite != nil {
 		writeErr = endWrite()
 	}
-	if err != nil || writeErr != nil || !reusable || !c.keep(conn) {
+	if err != nil || writeErr != nil || end != reusable || !c.keep(conn) {
 		conn.Close()
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		return nil, runtime.ErrTimeout
+		return nil, spent, runtime.ErrTimeout
 	case err != nil:
-		return nil, unanswered{err}
+		return nil, spent, unanswered{err}
 	}
-	return dst, nil
+	return dst, end, nil
 }
 
 // writeMeanwhile lets the caller read, since a server that answers as it reads would
@@ -136,12 +147,12 @@ func appendRequest(dst []byte, r abi.Request) []byte {
 	return append(append(dst, "\r\n"...), r.Body...)
 }
 
-func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int64) (_ []byte, reusable bool, err error) {
+func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int64) (_ []byte, end ending, err error) {
 	conn.limit.N = maxHeaderBytes
 	var response *http.Response
 	for response == nil || response.StatusCode < http.StatusOK {
 		if response, err = http.ReadResponse(conn.reader, &http.Request{Method: method}); err != nil {
-			return nil, false, fmt.Errorf("reading its response: %w", err)
+			return nil, spent, fmt.Errorf("reading its response: %w", err)
 		}
 	}
 	fields := 0
@@ -149,21 +160,26 @@ func (conn *connection) readResponse(dst []byte, method string, maxBodyBytes int
 		fields += len(values)
 	}
 	if response.StatusCode > 599 || fields > abi.MaxFields {
-		return nil, false, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
+		return nil, spent, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
 	}
 	conn.limit.N = math.MaxInt64
 	defer conn.buffer.Reset()
 	if _, err := conn.buffer.ReadFrom(io.LimitReader(response.Body, maxBodyBytes+1)); err != nil {
-		return nil, false, fmt.Errorf("reading its response: %w", err)
+		return nil, spent, fmt.Errorf("reading its response: %w", err)
 	}
 	if int64(conn.buffer.Len()) > maxBodyBytes {
-		return nil, false, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
+		return nil, spent, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
 	}
 	for _, name := range hopByHop {
 		delete(response.Header, name)
 	}
-	reusable = !response.Close && conn.reader.Buffered() == 0 && !slices.Contains(parsersRefusals, response.StatusCode)
-	return abi.AppendResponse(dst, response.StatusCode, response.Header, conn.buffer.Bytes()), reusable, nil
+	switch {
+	case response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0:
+		end = cutOff
+	case response.Close || conn.reader.Buffered() > 0 || slices.Contains(parsersRefusals, response.StatusCode):
+		end = spent
+	}
+	return abi.AppendResponse(dst, response.StatusCode, response.Header, conn.buffer.Bytes()), end, nil
 }
 
 func (c *client) connect(deadline time.Time) (*connection, error) {

@@ -26,7 +26,7 @@ func TestClientOutlivesAClosedConnection(t *testing.T) {
 		method, uri, want string
 		status            int
 	}{{"POST", "/", "hello", 200}, {"HEAD", "/", "", 200}, {"PUT", "/", "hello", 200}, {"GET", "/ HTTP/1.1\r\n\r\nGET /", "", 400}} {
-		raw, err := c.do(nil, abi.AppendRequest(nil, step.method, step.uri, "", http.Header{"Content-Length": {"1"}}, []byte("hello")), time.Time{})
+		raw, _, err := c.do(nil, abi.AppendRequest(nil, step.method, step.uri, "", http.Header{"Content-Length": {"1"}}, []byte("hello")), time.Time{})
 		got, _ := abi.ParseResponse(raw)
 		if err != nil || got.Status != step.status || got.Status == 200 && string(got.Body) != step.want {
 			t.Errorf("%s: %+v, %v", step.method, got, err)
@@ -49,7 +49,7 @@ func TestConnectionIsNotUsedAgainAfterTheServerCouldNotReadARequest(t *testing.T
 	c := client{maxBodyBytes: 100, dial: func(time.Time) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) }}
 	defer c.hangUp()
 	for _, method := range []string{"FOO", "GET"} {
-		raw, err := c.do(nil, abi.AppendRequest(nil, method, "/", "", nil, nil), time.Time{})
+		raw, _, err := c.do(nil, abi.AppendRequest(nil, method, "/", "", nil, nil), time.Time{})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -71,7 +71,7 @@ func TestServerMayAnswerWhileItStillReads(t *testing.T) {
 	body := bytes.Repeat([]byte("seat"), 16<<20)
 	c := client{maxBodyBytes: int64(len(body)), dial: func(time.Time) (net.Conn, error) { return net.Dial("tcp", server.Listener.Addr().String()) }}
 	defer c.hangUp()
-	raw, err := c.do(nil, abi.AppendRequest(nil, "POST", "/", "", nil, body), time.Now().Add(time.Minute))
+	raw, _, err := c.do(nil, abi.AppendRequest(nil, "POST", "/", "", nil, body), time.Now().Add(time.Minute))
 	if got, _ := abi.ParseResponse(raw); err != nil || !bytes.Equal(got.Body, body) {
 		t.Errorf("%d of %d bytes came back: %v", len(got.Body), len(body), err)
 	}

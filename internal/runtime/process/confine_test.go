@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -147,4 +148,27 @@ func TestServerThatHangsUpOnOneRequestKeepsItsOthers(t *testing.T) {
 		t.Errorf("a request that ended the server got %v", err)
 	}
 	<-in.Gone()
+}
+
+// Without a length, a body ends with its connection, as it also does when the server dies.
+func TestHalfAnAnswerOfADyingServerIsNotPassedOn(t *testing.T) {
+	s := warmUnruly(t, `import threading, time; begun = threading.Event()`)
+	const begin = `request.connection.sendall(b"HTTP/1.0 200 OK\r\n\r\nhalf"); `
+	in := s.clone(s.whole())
+	raw, err := in.Invoke(nil, python(begin+`request.connection.shutdown(socket.SHUT_RDWR)`))
+	if got, _ := abi.ParseResponse(raw); err != nil || string(got.Body) != "half" {
+		t.Errorf("from a server that lives on: %q, %v", got.Body, err)
+	}
+	if raw, err := in.Invoke(nil, python(begin+`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("from one that crashed: %q, %v", raw, err)
+	}
+
+	in = s.clone(s.whole())
+	go func() {
+		in.Invoke(nil, python(`begun.wait()`))
+		in.Kill()
+	}()
+	if raw, err := in.Invoke(nil, python(begin+`begun.set(); time.sleep(60)`)); !errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("from one that was killed: %q, %v", raw, err)
+	}
 }

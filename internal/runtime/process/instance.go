@@ -111,7 +111,10 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
 	}
 	deadline := time.Now().Add(in.fn.Timeout)
-	response, err := in.client.do(dst, request, deadline)
+	response, end, err := in.client.do(dst, request, deadline)
+	if end == cutOff && (in.readyStatus(deadline) == 0 || in.cell.Err() != nil) {
+		response, err = nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
+	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
 		if in.ready(deadline) && in.cell.Err() == nil {
@@ -131,9 +134,18 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 
 // ready reports whether the server answers at the manifest's ready path.
 func (in *instance) ready(deadline time.Time) bool {
-	response, _ := in.client.do(nil, abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil), deadline)
+	status := in.readyStatus(deadline)
+	return status != 0 && status <= 299
+}
+
+// readyStatus is 0 if the server gives no answer at all.
+func (in *instance) readyStatus(deadline time.Time) int {
+	response, _, _ := in.client.do(nil, abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil), deadline)
 	answer, err := abi.ParseResponse(response)
-	return err == nil && answer.Status <= 299
+	if err != nil {
+		return 0
+	}
+	return answer.Status
 }
 
 // watch kills a clone whose image is lost, and notices when it outgrows budget.
