@@ -47,3 +47,6 @@ We took 1 s.
   times (`TestSteadyDoesNotFlap`).
 - **Idle holders were woken by overflow.** A request spilled to a node with no instance made it fork one. Ten instances
   ran where five were wanted. Such nodes are now offered only when no other is.
+- **Idle nodes remembered an older revision.** A release made requests ten times slower. The one busy node said so, but two idle ones
+  still reported the old time, and the site took 0.97 ms for the mean of what was 5.1. So it asked for one instance where it needed three, and
+  refused 55% for as long as an outside check watched. Nodes without an instance now count only if no other has timed the function.

@@ -7,14 +7,21 @@ import "time"
 // few crawling instances make all the others seem slow.
 type meanService struct {
 	instances, perSecond float64
+	current              bool // the sums are of instances that are running
 }
 
-// add counts a node or a site, unless it has not timed the function.
+// add counts a node or a site, unless it has not timed the function. One with no
+// instance counts only if none has any: its time is never renewed, and may be that
+// of an older revision.
 func (m *meanService) add(ready int, service time.Duration) {
-	if service > 0 {
-		m.instances += float64(ready + 1)
-		m.perSecond += float64(ready+1) / service.Seconds()
+	if service <= 0 || ready == 0 && m.current {
+		return
 	}
+	if ready > 0 && !m.current {
+		*m = meanService{current: true}
+	}
+	m.instances += float64(ready + 1)
+	m.perSecond += float64(ready+1) / service.Seconds()
 }
 
 // mean is 0 if nothing was added.
