@@ -16,6 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -170,5 +171,28 @@ func TestHalfAnAnswerOfADyingServerIsNotPassedOn(t *testing.T) {
 	}()
 	if raw, err := in.Invoke(nil, python(begin+`begun.set(); time.sleep(60)`)); !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("from one that was killed: %q, %v", raw, err)
+	}
+}
+
+func TestServerThatIsReadyButServesNothingIsEnded(t *testing.T) {
+	s := warmUnruly(t, ``)
+	in := s.clone(s.whole())
+	const hangUp = `request.connection.shutdown(socket.SHUT_RDWR)`
+	const onlyReady = `Handler.do_GET = Handler.do_POST = lambda request, serve=Handler.do_GET: ` +
+		`serve(request) if len(request.headers) == 1 else ` + hangUp // the probe has only Host
+	for range 2 * process.DoubtAfter {
+		if _, err := in.Invoke(nil, python(hangUp)); !errors.Is(err, runtime.ErrBadResponse) {
+			t.Fatalf("while it can still serve others: %v", err)
+		}
+	}
+	if _, err := in.Invoke(nil, python(onlyReady)); err != nil {
+		t.Fatal(err)
+	}
+	var err error
+	for range process.DoubtAfter {
+		_, err = in.Invoke(nil, python(``))
+	}
+	if !errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("once it hangs up on the sample too: %v", err)
 	}
 }

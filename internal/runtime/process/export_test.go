@@ -7,6 +7,8 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 )
 
+const DoubtAfter = doubtAfter
+
 // ColdStart starts a server as Warm does, but takes no snapshot of it.
 func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, artifact []byte) (runtime.Instance, error) {
 	w := &warmup{runtime: of.(*processRuntime), fn: fn, progress: func(string) {}}

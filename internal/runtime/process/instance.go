@@ -29,11 +29,17 @@ type instance struct {
 	cell    *jail.Cell
 	pid     int
 	client  client
-	worn    atomic.Bool // it has more memory of its own than its node has set aside
+	worn    atomic.Bool  // it has more memory of its own than its node has set aside
+	missed  atomic.Int64 // requests in a row that it left unanswered
 	gone    chan struct{}
 }
 
-const watchPeriod = 500 * time.Millisecond
+const (
+	watchPeriod = 500 * time.Millisecond
+	// doubtAfter is how many requests in a row a server may leave unanswered before
+	// it must show that it can still serve the manifest's sample.
+	doubtAfter = 8
+)
 
 var errKilled = errors.New("it was killed")
 
@@ -117,7 +123,7 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
-		if in.ready(deadline) && in.cell.Err() == nil {
+		if in.stillServes(deadline) && in.cell.Err() == nil {
 			fmt.Fprintln(in.output, "forktree: a request failed:", why)
 			return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
 		}
@@ -129,7 +135,17 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 			err = fmt.Errorf("%w; %v", err, cause)
 		}
 	}
+	in.missed.Store(0)
 	return response, err
+}
+
+// stillServes follows a request that was left unanswered.
+func (in *instance) stillServes(deadline time.Time) bool {
+	if in.missed.Add(1)%doubtAfter != 0 {
+		return in.ready(deadline)
+	}
+	_, _, err := in.client.do(nil, in.fn.SampleRequest(), deadline)
+	return err == nil
 }
 
 // ready reports whether the server answers at the manifest's ready path.
