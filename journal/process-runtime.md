@@ -111,6 +111,9 @@ Refusing such answers would shut out simple HTTP/1.0 servers. Looking at the pro
 wrapper that outlives it. So the node asks the server for its `ready` path, and any answer shows that it outlived the body
 (`TestHalfAnAnswerOfADyingServerIsNotPassedOn`).
 
+At first that question had only the time that the request had left, and a second reader made it kill a healthy server with one thread, which was
+busy with its next request. A dead server's socket refuses at once, so one that holds the question for half a second now counts as alive.
+
 ## One snapshot in some hundreds was not lazy
 
 A test once found that a lazy Java clone needed every chunk. We blamed its collector, but a full collection left some 5% untouched.

@@ -196,3 +196,25 @@ func TestServerThatIsReadyButServesNothingIsEnded(t *testing.T) {
 		t.Errorf("once it hangs up on the sample too: %v", err)
 	}
 }
+
+// A server with one thread. Neither request takes as long as the timeout.
+func TestWholeAnswerDoesNotWaitForTheNextRequest(t *testing.T) {
+	s := warmUnruly(t, `http.server.ThreadingHTTPServer = http.server.HTTPServer; Handler.protocol_version = "HTTP/1.0"
+def serve(request):
+    exec(request.rfile.read(int(request.headers["Content-Length"] or 0)))
+    request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nwhole")
+Handler.do_GET = Handler.do_POST = serve`)
+	s.fn.Timeout = 2 * time.Second
+	in := s.clone(s.whole())
+	const work = `time.sleep(1.2)`
+	second := make(chan error)
+	go func() {
+		time.Sleep(time.Second)
+		_, err := in.Invoke(nil, python(work))
+		second <- err
+	}()
+	_, err := in.Invoke(nil, python(work))
+	if other := <-second; err != nil || other != nil {
+		t.Errorf("first: %v; second: %v", err, other)
+	}
+}

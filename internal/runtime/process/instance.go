@@ -39,6 +39,8 @@ const (
 	// doubtAfter is how many requests in a row a server may leave unanswered before
 	// it must show that it can still serve the manifest's sample.
 	doubtAfter = 8
+	// probeLimit fits in the second that a request's answer may take beyond its timeout.
+	probeLimit = 500 * time.Millisecond
 )
 
 var errKilled = errors.New("it was killed")
@@ -116,14 +118,13 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	if in.worn.Load() { // its other requests may finish before the caller kills it
 		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
 	}
-	deadline := time.Now().Add(in.fn.Timeout)
-	response, end, err := in.client.do(dst, request, deadline)
-	if end == cutOff && (in.readyStatus(deadline) == 0 || in.cell.Err() != nil) {
+	response, end, err := in.client.do(dst, request, time.Now().Add(in.fn.Timeout))
+	if end == cutOff && !in.outlives(in.readyRequest()) {
 		response, err = nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
 	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
-		if in.stillServes(deadline) && in.cell.Err() == nil {
+		if in.stillServes() {
 			fmt.Fprintln(in.output, "forktree: a request failed:", why)
 			return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
 		}
@@ -140,28 +141,29 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 }
 
 // stillServes follows a request that was left unanswered.
-func (in *instance) stillServes(deadline time.Time) bool {
-	if in.missed.Add(1)%doubtAfter != 0 {
-		return in.ready(deadline)
+func (in *instance) stillServes() bool {
+	if in.missed.Add(1)%doubtAfter == 0 {
+		return in.outlives(in.fn.SampleRequest())
 	}
-	_, _, err := in.client.do(nil, in.fn.SampleRequest(), deadline)
-	return err == nil
+	return in.outlives(in.readyRequest())
+}
+
+// outlives reports whether the server answers a further request, or is at least
+// busy with it. The socket of one that has died refuses or resets it at once.
+func (in *instance) outlives(request []byte) bool {
+	_, _, err := in.client.do(nil, request, time.Now().Add(probeLimit))
+	return (err == nil || errors.Is(err, runtime.ErrTimeout)) && in.cell.Err() == nil
+}
+
+func (in *instance) readyRequest() []byte {
+	return abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil)
 }
 
 // ready reports whether the server answers at the manifest's ready path.
-func (in *instance) ready(deadline time.Time) bool {
-	status := in.readyStatus(deadline)
-	return status != 0 && status <= 299
-}
-
-// readyStatus is 0 if the server gives no answer at all.
-func (in *instance) readyStatus(deadline time.Time) int {
-	response, _, _ := in.client.do(nil, abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil), deadline)
+func (in *instance) ready() bool {
+	response, _, _ := in.client.do(nil, in.readyRequest(), time.Time{})
 	answer, err := abi.ParseResponse(response)
-	if err != nil {
-		return 0
-	}
-	return answer.Status
+	return err == nil && answer.Status <= 299
 }
 
 // watch kills a clone whose image is lost, and notices when it outgrows budget.

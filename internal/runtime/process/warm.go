@@ -156,7 +156,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
 	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
 	for ; err == nil; err = parent.cell.Err() {
-		if parent.ready(time.Time{}) {
+		if parent.ready() {
 			return parent, pid, nil
 		}
 		time.Sleep(readyPeriod)
