@@ -63,7 +63,7 @@ func (l *loop) dismiss(f *function) {
 		f.retired = append(f.retired, publication.Snapshot)
 	}
 	f.record, f.snapshot, f.canary = catalog.Function{}, snapshot.ID{}, nil
-	l.agent.Forget(f.name)
+	l.agent.Forget(l.now(), f.name)
 	l.databases.Forget(f.name)
 	l.output.Forget(f.name)
 	l.scaleOuts.fail(f.name, wasDeleted)

@@ -98,10 +98,11 @@ func (a *Agent) SetFunctions(functions []*Function) { a.functions = functions }
 
 // Forget drops what was planned for a deleted function, so that the next one of
 // that name does not inherit its orders.
-func (a *Agent) Forget(function string) {
+func (a *Agent) Forget(now time.Duration, function string) {
 	f := a.member.function(function)
 	f.order, f.keeper = Order{}, keeper{}
 	if a.planner != nil {
+		a.planner.abandonScaleOut(now, function, "the function was deleted")
 		delete(a.planner.states, function)
 	}
 	if a.lead != nil {

@@ -26,6 +26,7 @@ import (
 //	hold N [mode=lazy] [via=NODE] [for=10s]
 //	run DURATION                                 prints what was placed and ended
 //	kill|revive|stale-heat|fill-slots|fill-room|slow-down|slow-copy NODE...
+//	delete                                       the function
 //	show
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -133,6 +134,11 @@ func (w *toyFleet) command(t *testing.T, d *datadriven.TestData) string {
 		d.ScanArgs(t, "rps", &ramp.to)
 		d.MaybeScanArgs(t, "over", &ramp.lasts)
 		w.ramps[first] = ramp
+	case "delete":
+		for _, n := range w.nodes {
+			n.Forget(w.now, "f")
+			n.SetFunctions(nil)
+		}
 	case "spill":
 		var rate float64
 		d.ScanArgs(t, "rps", &rate)

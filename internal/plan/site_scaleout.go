@@ -56,14 +56,17 @@ func (s *survey) trackScaleOut() {
 // over from its members' reports instead.
 func (p *planner) stepDown(now time.Duration) {
 	for _, fn := range p.functions {
-		f := p.function(fn.Name)
-		if f.scaleOut != nil {
-			p.log(event.Event{
-				Kind: event.ScaleOutFailed, Function: fn.Name, ScaleOut: f.scaleOut.ID, Wanted: f.scaleOut.Wanted,
-				Took: now - f.openedAt, Reason: "planning went back to " + p.Planner() + ", which asks anew",
-			})
-		}
+		p.abandonScaleOut(now, fn.Name, "planning went back to "+p.Planner()+", which asks anew")
 		p.member.function(fn.Name).order.ScaleOut = nil
+	}
+}
+
+func (p *planner) abandonScaleOut(now time.Duration, function, why string) {
+	if f := p.states[function]; f != nil && f.scaleOut != nil {
+		p.log(event.Event{
+			Kind: event.ScaleOutFailed, Function: function, ScaleOut: f.scaleOut.ID, Wanted: f.scaleOut.Wanted,
+			Took: now - f.openedAt, Reason: why,
+		})
 	}
 }
 
