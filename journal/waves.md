@@ -42,6 +42,9 @@ it brings runs on one machine nearer to what separate machines do. The rival pol
 
 A scale request that names nodes or a mode takes no turns, since it asks for just those copies.
 
+The fault tests take none either. With turns, on two cores, a planted bug that grants too many links went unseen, since no two copies
+overlapped. They now run as before, with `--neighbours=0`. Turns meet faults in the soak and in the simulator.
+
 ## What it uncovered
 
 Random fault schedules now run on shared cores too, and one in a thousand ended a scale request at 41 of 42. A site's only holder had

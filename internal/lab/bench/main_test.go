@@ -57,7 +57,8 @@ func options(t *testing.T, name, policyName string) Options {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return Options{Scenario: s, Policy: p, Checkout: checkout, Binary: binary, Out: t.TempDir(), Progress: t.Output()}
+	// The scenarios count on copies that overlap, however few cores there are.
+	return Options{Scenario: s, Policy: p, AllAtOnce: true, Checkout: checkout, Binary: binary, Out: t.TempDir(), Progress: t.Output()}
 }
 
 func mustRun(t *testing.T, o Options) *report.Report {

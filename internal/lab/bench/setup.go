@@ -98,6 +98,9 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		},
 		Args: []string{fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots)},
 	}
+	if r.AllAtOnce {
+		config.Args = append(config.Args, "--neighbours=0")
+	}
 	if fleet.NodeMemoryMB > 0 && !r.Policy.Staged { // staged images cost a rival no memory either
 		config.Args = append(config.Args, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
 	}

@@ -83,7 +83,8 @@ func Start(t *testing.T, config Config) *Trial {
 	t.Helper()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
-	config.Args = append([]string{"--reserve-mb=0"}, config.Args...)
+	// Without neighbours copies start all at once, as on separate machines, so a fault hits the most.
+	config.Args = append([]string{"--reserve-mb=0", "--neighbours=0"}, config.Args...)
 	tr := &Trial{Cluster: clustertest.Start(t, config.Config), t: t, config: config, versions: map[string]uint64{}}
 	tr.scenario = scenario.Scenario{Name: t.Name(), Seed: 1, Fleet: scenario.Fleet{Sites: config.Sites}}
 	if path := tr.LinkModelPath(); path != "" {
