@@ -1,7 +1,7 @@
 # What real machines broke
 
-The figures and the hardware are in [docs/performance-fleet.md](../docs/performance-fleet.md). This is what went wrong at each
-size, in order.
+The figures and the hardware are in [docs/performance-fleet.md](../docs/performance-fleet.md) and
+[docs/performance-first-fleets.md](../docs/performance-first-fleets.md). This is what went wrong at each size, in order.
 
 ## How a run is started
 
@@ -89,8 +89,21 @@ The bursts also had their second copy in different sites, so that row may be luc
 **A harness began 11 s late, and the run still counted as valid**, because one generator in 320 does not move a 99th percentile.
 A late start now makes a run invalid.
 
+## A second 320
+
+**The burst took 5.9 to 7.4 s**, with and without surge copying, where the first 320's best was 3.6 s. The busiest node sent 2.6 to 2.7 images.
+In the run that we looked into, the publisher's own site's copies all became whole together, 6.2 s after the
+start, and no copy between sites ended sooner. The publisher's link was the fleet's second slowest, 1,506 Mbit/s against a median of 2,822. That is not the whole
+cause: given a median publisher, the simulator still takes 5.3 to 7.2 s (four seeds).
+
+**`cold` never started.** Its set-up has every node fetch the image at once, which took most of 99 s on the first 320. We allowed 110 s, and it was not
+enough; the conductor then blamed the nodes for not answering. Leave `--patience` at its five minutes.
+
 ## Still open
 
+- **One simulated burst of five never gets its image out.** `burst-320` with `costs-320-b.yaml` and seed 223 loses 99.3%, at d2bdfe9 and at 18c427b.
+  One site takes in 9.5 images' worth, yet no site's first copy becomes whole, and the scale-out fails after 28 s. We have not found the cause, nor seen it on
+  real machines.
 - **Lazy links take the root's uplink in a burst.** The publisher sent 2.2 to 3.9 images, of which the tree accounts for one. The rest
   went to its sixteen lazy children, while every other site waited for its stream. Limiting a holder to 8, 4 or 2 lazy links did
   not help in the simulator (`burst-100` on that fleet's costs: 20.8% lost without a limit, then 21.1, 21.1 and 21.7%; at 10 Gbit/s 4.0%,
@@ -101,5 +114,6 @@ A late start now makes a run invalid.
   that hears its leader but cannot reach it, if every caller gave up within 2 s. That is mended, but cannot be the cause either: it
   would have struck all of that voter's clients, and their watches would still have brought the record. The provider does warn that
   a first packet to a silent peer can take seconds in fleets of this size, and a node tries each voter for 1 s, then 2, then 4.
-  That would fit, but we could not test it.
-- **800 machines** could not be had.
+  That would fit, but we could not test it. It happened again on a fleet of 40, for over 20 s, and that time the provider did list the
+  machine's links as silent.
+- **800 machines** could not be had, in three tries.

@@ -29,6 +29,19 @@ still have time to spare, and then are parents for the rest. The limit of 15%, a
 With real processes that share 32 cores it neither gains nor costs. Three seeds in turn, without and with: `slow-links-16` lost 1.2, 1.5 and an
 invalid 3.7% against 1.2, 1.3 and 2.0%; `crowded-24` 6.0, 4.6 and 10.1% against 5.3, 4.9 and 11.1%. The host was stalling in each last pair.
 
+## On rented machines
+
+The commits before and after took turns on the same machines ([every run](../docs/performance-fleet.md#the-latest-runs)).
+
+| On-sale | Lost without, % | With | p99 without, ms | With |
+|---|---|---|---|---|
+| 40 machines, four seeds | 0.89, 1.23, 1.11, 1.68 | 0.23, 0.05, 0.13, 0.08 | 190 to 206 | 76 to 162 |
+| 320 machines, three seeds | 2.38, 2.70, 2.51 | 0.20, 0.48, 0.53 | 200 to 201 | 152 to 167 |
+
+A fifth pair on the 40 does not count: without, it lost only 0.16%, and with, a machine's broken links made it invalid. The cost did not rise, and
+every run began with just its 8 or 64 images. Half a second into the ramp, one pair on the 40 had copied 3.0 images' worth against 1.1.
+It does nothing for the burst, which took 6.8 and 7.4 s with it and 5.9 s without.
+
 ## It must not fire before the spike
 
 An image copied in the calm would flatter every benchmark, so we watched `staged_images`.
