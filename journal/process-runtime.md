@@ -112,7 +112,9 @@ wrapper that outlives it. So the node asks the server for its `ready` path, and 
 (`TestHalfAnAnswerOfADyingServerIsNotPassedOn`).
 
 At first that question had only the time that the request had left, and a second reader made it kill a healthy server with one thread, which was
-busy with its next request. A dead server's socket refuses at once, so one that holds the question for half a second now counts as alive.
+busy with its next request. We then reasoned that a dead server's socket refuses at once, and took half a second's silence for life.
+**That let half an answer through again:** a third reader had Python exit slowly, with its socket open. Now only an answer is proof. Silence costs the
+request a 502, and leaves the instance alone.
 
 ## One snapshot in some hundreds was not lazy
 

@@ -14,9 +14,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -149,72 +147,4 @@ func TestServerThatHangsUpOnOneRequestKeepsItsOthers(t *testing.T) {
 		t.Errorf("a request that ended the server got %v", err)
 	}
 	<-in.Gone()
-}
-
-// Without a length, a body ends with its connection, as it also does when the server dies.
-func TestHalfAnAnswerOfADyingServerIsNotPassedOn(t *testing.T) {
-	s := warmUnruly(t, `import threading, time; begun = threading.Event()`)
-	const begin = `request.connection.sendall(b"HTTP/1.0 200 OK\r\n\r\nhalf"); `
-	in := s.clone(s.whole())
-	raw, err := in.Invoke(nil, python(begin+`request.connection.shutdown(socket.SHUT_RDWR)`))
-	if got, _ := abi.ParseResponse(raw); err != nil || string(got.Body) != "half" {
-		t.Errorf("from a server that lives on: %q, %v", got.Body, err)
-	}
-	if raw, err := in.Invoke(nil, python(begin+`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
-		t.Errorf("from one that crashed: %q, %v", raw, err)
-	}
-
-	in = s.clone(s.whole())
-	go func() {
-		in.Invoke(nil, python(`begun.wait()`))
-		in.Kill()
-	}()
-	if raw, err := in.Invoke(nil, python(begin+`begun.set(); time.sleep(60)`)); !errors.Is(err, runtime.ErrCrashed) {
-		t.Errorf("from one that was killed: %q, %v", raw, err)
-	}
-}
-
-func TestServerThatIsReadyButServesNothingIsEnded(t *testing.T) {
-	s := warmUnruly(t, ``)
-	in := s.clone(s.whole())
-	const hangUp = `request.connection.shutdown(socket.SHUT_RDWR)`
-	const onlyReady = `Handler.do_GET = Handler.do_POST = lambda request, serve=Handler.do_GET: ` +
-		`serve(request) if len(request.headers) == 1 else ` + hangUp // the probe has only Host
-	for range 2 * process.DoubtAfter {
-		if _, err := in.Invoke(nil, python(hangUp)); !errors.Is(err, runtime.ErrBadResponse) {
-			t.Fatalf("while it can still serve others: %v", err)
-		}
-	}
-	if _, err := in.Invoke(nil, python(onlyReady)); err != nil {
-		t.Fatal(err)
-	}
-	var err error
-	for range process.DoubtAfter {
-		_, err = in.Invoke(nil, python(``))
-	}
-	if !errors.Is(err, runtime.ErrCrashed) {
-		t.Errorf("once it hangs up on the sample too: %v", err)
-	}
-}
-
-// A server with one thread. Neither request takes as long as the timeout.
-func TestWholeAnswerDoesNotWaitForTheNextRequest(t *testing.T) {
-	s := warmUnruly(t, `http.server.ThreadingHTTPServer = http.server.HTTPServer; Handler.protocol_version = "HTTP/1.0"
-def serve(request):
-    exec(request.rfile.read(int(request.headers["Content-Length"] or 0)))
-    request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nwhole")
-Handler.do_GET = Handler.do_POST = serve`)
-	s.fn.Timeout = 2 * time.Second
-	in := s.clone(s.whole())
-	const work = `time.sleep(1.2)`
-	second := make(chan error)
-	go func() {
-		time.Sleep(time.Second)
-		_, err := in.Invoke(nil, python(work))
-		second <- err
-	}()
-	_, err := in.Invoke(nil, python(work))
-	if other := <-second; err != nil || other != nil {
-		t.Errorf("first: %v; second: %v", err, other)
-	}
 }

@@ -118,9 +118,15 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 	if in.worn.Load() { // its other requests may finish before the caller kills it
 		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
 	}
-	response, end, err := in.client.do(dst, request, time.Now().Add(in.fn.Timeout))
-	if end == cutOff && !in.outlives(in.readyRequest()) {
-		response, err = nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
+	deadline := time.Now().Add(in.fn.Timeout)
+	response, end, err := in.client.do(dst, request, deadline)
+	if end == cutOff {
+		switch answered, busy := in.probe(in.readyRequest(), deadline.Add(probeLimit)); {
+		case busy: // or slow to exit
+			return nil, fmt.Errorf("%w: it has no length, and may not be whole", runtime.ErrBadResponse)
+		case !answered:
+			response, err = nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
+		}
 	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
@@ -142,17 +148,21 @@ func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
 
 // stillServes follows a request that was left unanswered.
 func (in *instance) stillServes() bool {
+	request := in.readyRequest()
 	if in.missed.Add(1)%doubtAfter == 0 {
-		return in.outlives(in.fn.SampleRequest())
+		request = in.fn.SampleRequest()
 	}
-	return in.outlives(in.readyRequest())
+	answered, busy := in.probe(request, time.Now().Add(probeLimit))
+	return answered || busy
 }
 
-// outlives reports whether the server answers a further request, or is at least
-// busy with it. The socket of one that has died refuses or resets it at once.
-func (in *instance) outlives(request []byte) bool {
-	_, _, err := in.client.do(nil, request, time.Now().Add(probeLimit))
-	return (err == nil || errors.Is(err, runtime.ErrTimeout)) && in.cell.Err() == nil
+// probe sends a further request. If neither result is true, the server has died.
+func (in *instance) probe(request []byte, deadline time.Time) (answered, busy bool) {
+	_, _, err := in.client.do(nil, request, deadline)
+	if in.cell.Err() != nil {
+		return false, false
+	}
+	return err == nil, err != nil && !time.Now().Before(deadline)
 }
 
 func (in *instance) readyRequest() []byte {
