@@ -25,12 +25,23 @@ The lead's doors, the nodes through which other sites draw, were given the image
 | Lost, % | `burst-16` | `slow-links-16` |
 |---|---|---|
 | all at once | | 1.6, 1.3, 1.7 |
-| turns, and more after a second in any case | 5.7, 7.2, 6.5 | **1.4, 1.7, 1.4** |
-| and only one wave of doors | **5.2, 5.0, 5.6** | |
+| turns, and more after a second in any case | **5.7, 7.2, 6.5** | **1.4, 1.7, 1.4** |
+| and only one wave of doors | 5.2, 5.0, 5.6 | |
 | and more after 150 ms if half the machine is idle | 5.2, 5.1, 5.7 | 1.4, 1.7, 1.3 (with all doors) |
 
-Watching the machine gained nothing, so it was left out. Fewer doors lose less but reach full capacity later: 1.4 to 1.5 s against 1.0
-to 1.4. Lost checkouts decided.
+Watching the machine gained nothing, so it was left out. Fewer doors lost less, so we took them (they are still in 2377ac2).
+**We had not looked at what that costs when a parent fails.** With one door, all other sites hang on one node. `orphans-16` kills the busiest
+parent and freezes the next:
+
+| `orphans-16`, a third machine | Lost, % | Capacity, s |
+|---|---|---|
+| all at once | 7.9, 8.8, 9.2 | 1.4, 1.4, 1.5 |
+| **turns, with all doors** | 9.4, 10.6, 9.0 | 1.7, 1.7, 1.7 |
+| one wave of doors | 11.9, 13.7, 12.4 | 2.0, 2.3, 2.2 |
+| the same, and more after 0.6 s | 10.4, 14.2, 13.6 | 2.1, 2.0, 1.9 |
+
+One wave of doors saves a point without a fault and costs three with one, so doors take no turns. Turns still cost a point here, and
+gain five in `burst-16` and nine in `crowded-24`.
 
 ## Who shares
 

@@ -111,12 +111,9 @@ func (s *survey) nextDoors() []string {
 	valid := len(s.where(func(n *surveyed) bool { return n.eligible() && slices.Contains(s.doors, n.name) }))
 	if s.now >= s.doorsUntil || valid < len(s.doors) || len(s.doors) == 0 {
 		s.doors, s.doorsUntil = nil, s.now+doorsLast
-		roomInWave := s.waveSize() // a door that the lead uses waits for no wave
-		for _, r := range s.rank() {
-			shares := s.nodes[r.Node].sharesCores()
-			if len(s.doors) < few && (!shares || roomInWave > 0) {
-				s.doors, roomInWave = append(s.doors, r.Node), roomInWave-btoi(shares)
-			}
+		ratings := s.rank()
+		for _, r := range ratings[:min(few, len(ratings))] {
+			s.doors = append(s.doors, r.Node)
 		}
 	}
 	return s.doors
