@@ -125,7 +125,8 @@ held to three cores, and all 21 rounds ended at 99% or better.
 | seed 2, 8 min | 1,476,829 | 177 | 32 of 32 | 0 |
 | seed 4, 8 min | 1,454,350 | 185 | 30 of 32 | 0 |
 
-The soak has found no bug so far. These runs came before the later fixes.
+The soak has found no bug so far. Those runs came before the later fixes. At ce34ebd, seed 11 for 30 minutes had 5,488,678 requests, 705 faults
+and no violation, and all 120 rounds ended with 99% good answers.
 
 - 208 lazy clones with under a quarter of their chunks: with another holder none died, and all 239 requests were
   answered rightly. With none all were killed, and all 105 requests got `instance_failed`.
@@ -159,3 +160,12 @@ On 5c8ecd2 there was no violation in 1,041,792 requests, nor on ea81363 in 1,160
 On 9d64c5d, beside a whole test run, there was one in 1,112,433. With the process runtime, two of a site's three nodes began to drain just as
 the load began, and the third refused one request as overload, after 274 ms. A drain should lose none. It had waited for that node's
 first instance: see [refusals.md](refusals.md#a-slow-first-fork).
+
+The promises were then listed afresh, and the check gained spikes, small quotas, rude servers, idempotence and scaling without etcd. Each run has 1.3 to 1.4 million requests.
+
+| Commit | Found |
+|---|---|
+| a58ccf8 | half an answer passed on as 200 ([process-runtime.md](process-runtime.md)); a scale-out stalled by old service times ([scaling-signal.md](scaling-signal.md)). Both are fixed |
+| 18c427b | deleting a function dropped its open scale-outs without an event, which is fixed. One count of instances was the checker's own mistake |
+| ce34ebd | nothing. But reading the last fix showed that it let half an answer through again |
+| 2377ac2 | one error came 15 ms after the bound, by the client's clock. The request's number shows that its node read it 270 ms late, and answered 3.75 s after that. The promise now says from when it counts |
