@@ -169,3 +169,4 @@ The promises were then listed afresh, and the check gained spikes, small quotas,
 | 18c427b | deleting a function dropped its open scale-outs without an event, which is fixed. One count of instances was the checker's own mistake |
 | ce34ebd | nothing. But reading the last fix showed that it let half an answer through again |
 | 2377ac2 | one error came 15 ms after the bound, by the client's clock. The request's number shows that its node read it 270 ms late, and answered 3.75 s after that. The promise now says from when it counts |
+| c3e44c8, the release | nothing, in 1,381,873 requests and 2,157 faults |

@@ -41,7 +41,7 @@ zeros in 1 of 5 kills of the node, 1 of 5 of node and warden together, and 5 of 
 - Node.js has no way to reseed OpenSSL. Wrapping `crypto.randomBytes` would have left TLS keys repeating, so the hook is
   a small addon that calls `RAND_seed`.
 
-## onsale-16 does not get under 1%
+## onsale-16 needs a quiet machine
 
 The 600 MB checkout in Node.js, one run a row. The machine has 320 core-seconds in the scored window, and "other" is
 what unrelated work took of them. Every run kept every promise and gave no wrong answer. The planner was changing
@@ -58,6 +58,8 @@ between the runs too.
 | again | 65.7% | 51 | 51 | 204 |
 | again | 25.1% | 42 | 97 | 151 |
 | **on a quiet machine, commit 58612c2** | **0.022%** | 68 | 90 | 8 |
+
+At c3e44c8, on a quiet machine, three seeds lost 0.012%, none and 0.009%.
 
 `orphans-16`, with the fourth row's build, kept every promise: 6 orphans, all rescued, and 18.7% lost.
 

@@ -41,7 +41,7 @@ parent and freezes the next:
 | the same, and more after 0.6 s | 10.4, 14.2, 13.6 | 2.1, 2.0, 1.9 |
 
 One wave of doors saves a point without a fault and costs three with one, so doors take no turns. Turns still cost a point here, and
-gain five in `burst-16` and nine in `crowded-24`.
+gain about five in `burst-16` and nine in `crowded-24`.
 
 ## Who shares
 
