@@ -105,9 +105,27 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 		process.Kill()
 	} else {
 		p.admit(in, sample, wholeAtBirth)
+		select {
+		case <-process.Retiring():
+			p.replace(in)
+		case <-process.Gone():
+		}
 	}
 	<-process.Gone()
+	if work := process.CutOff(); work != "" {
+		p.log(in, event.Event{Kind: event.WorkCutOff, Reason: work})
+	}
 	p.end(in, err)
+}
+
+// replace retires an instance at its own wish. Its successor starts at once, if
+// there is a right and room for both.
+func (p *Pool) replace(in *instance) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.retire(in, "it asked to be replaced")
+	p.reconcile()
+	p.node.Changed()
 }
 
 // prove runs the sample until it is answered within the deadline. A buyer's
@@ -118,7 +136,7 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 			tries++
 		}
 		began := time.Now()
-		if _, err := process.Invoke(nil, fn.SampleRequest()); err != nil {
+		if _, err := process.Invoke(ctx, nil, fn.SampleRequest()); err != nil {
 			return 0, fmt.Errorf("the sample request failed: %w", err)
 		}
 		took := time.Since(began)
@@ -157,7 +175,7 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 }
 
 // retire takes a ready instance out of service, with mu held. A busy one is
-// killed when its request ends.
+// stopped when its request ends.
 func (p *Pool) retire(in *instance, why string) {
 	if in.retired != "" {
 		return
@@ -166,7 +184,7 @@ func (p *Pool) retire(in *instance, why string) {
 	p.ready--
 	p.idle = slices.DeleteFunc(p.idle, func(other *instance) bool { return other == in })
 	if in.busy == 0 {
-		in.process.Kill()
+		in.process.Stop()
 	}
 }
 

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"container/list"
+	"context"
 	"errors"
 	"slices"
 	"time"
@@ -41,14 +42,15 @@ func (p *Pool) Outlook() (wait, service time.Duration) {
 }
 
 // Run gives the request to the first instance that is free, if there is one
-// before startBy, and appends the response to dst.
-func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
+// before startBy, and appends the response to dst. ctx ends when the client
+// hangs up.
+func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) (Answer, error) {
 	in, err := p.acquire(startBy)
 	if err != nil {
 		return Answer{}, err
 	}
 	whole := poll.Closed(in.whole)
-	response, took, err := in.invoke(dst, request)
+	response, took, err := in.invoke(ctx, dst, request)
 	occupied := errors.Is(err, runtime.ErrOccupied)
 	if !occupied && !errors.Is(err, runtime.ErrNotStarted) {
 		p.executed.Add(1)
@@ -71,12 +73,12 @@ func (p *Pool) Run(dst, request []byte, startBy time.Time) (Answer, error) {
 	return Answer{in.ID, in.Snapshot, response}, err
 }
 
-func (in *instance) invoke(dst, request []byte) (response []byte, took time.Duration, err error) {
+func (in *instance) invoke(ctx context.Context, dst, request []byte) (response []byte, took time.Duration, err error) {
 	if liner, ok := in.process.(runtime.Liner); ok {
-		return liner.InvokeInLine(dst, request, pool.LinePatience)
+		return liner.InvokeInLine(ctx, dst, request, pool.LinePatience)
 	}
 	began := time.Now()
-	response, err = in.process.Invoke(dst, request)
+	response, err = in.process.Invoke(ctx, dst, request)
 	return response, time.Since(began), err
 }
 
@@ -191,7 +193,7 @@ func (p *Pool) offer(in *instance) {
 			p.idle = append(p.idle, in)
 		}
 	} else if in.busy == 0 {
-		in.process.Kill()
+		in.process.Stop()
 	}
 	p.reconcile()
 }

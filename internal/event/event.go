@@ -20,6 +20,7 @@ const (
 	InstanceStarted Kind = "instance-started" // Instance, Mode, Parent
 	InstanceReady   Kind = "instance-ready"   // Took
 	InstanceGone    Kind = "instance-gone"    // Reason
+	WorkCutOff      Kind = "work-cut-off"     // Reason: what an instance had not finished when it ended
 
 	ScaleOutBegan  Kind = "scale-out-began"  // automatic ones: ScaleOut, Wanted
 	ScaleOutReady  Kind = "scale-out-ready"  // Ready, Took

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time
 		default:
 			_, service := f.pool.Outlook()
 			var err error
-			answer, err = f.pool.Run(dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			answer, err = f.pool.Run(context.Background(), dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}

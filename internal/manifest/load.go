@@ -81,6 +81,7 @@ func settingsOf(f *Function) settings {
 		"timeout":         &f.Timeout,
 		"idle":            &f.Idle,
 		"warmup_timeout":  &f.WarmupTimeout,
+		"grace":           &f.Grace,
 		"idempotent":      &f.Idempotent,
 		"allow_hosts":     &f.AllowHosts,
 		"max_body_kb":     size{&f.MaxBodyBytes, 1 << 10},
@@ -100,6 +101,9 @@ func settingsOf(f *Function) settings {
 			"header": &f.Sample.Header,
 			"body":   &f.Sample.Body,
 		},
+
+		"background_hosts": &f.BackgroundHosts,
+		"repeating_ids":    &f.RepeatingIDs,
 
 		"secrets":              &f.Secrets,
 		"databases":            &f.Databases,

@@ -18,6 +18,9 @@ import (
 // RuntimeWasm names the WebAssembly runtime.
 const RuntimeWasm = "wasm"
 
+// MaxGrace leaves a scale-out or a drain time to replace an instance within its 30 s.
+const MaxGrace = 20 * time.Second
+
 // A Function is everything the cluster knows about a function but its code.
 type Function struct {
 	Name    string            `json:"name"`
@@ -34,9 +37,13 @@ type Function struct {
 	Timeout       time.Duration `json:"timeout"`  // a longer run is killed
 	Idle          time.Duration `json:"idle"`     // time without traffic before scaling to Min
 	WarmupTimeout time.Duration `json:"warmup_timeout"`
+	Grace         time.Duration `json:"grace"` // how long an ending instance may finish its work
 
 	Idempotent bool     `json:"idempotent,omitempty"` // a request that may have started can be run again
 	AllowHosts []string `json:"allow_hosts,omitempty"`
+
+	BackgroundHosts []string `json:"background_hosts,omitempty"` // hosts and databases that every clone may call with no request open
+	RepeatingIDs    []string `json:"repeating_ids,omitempty"`    // headers, cookies and fields whose values may repeat across clones
 
 	Secrets             []string `json:"secrets,omitempty"`              // that its instances may read
 	Databases           []string `json:"databases,omitempty"`            // secrets that hold PostgreSQL addresses; only nodes read them
@@ -70,6 +77,7 @@ func New(name string) Function {
 		Timeout:          10 * time.Second,
 		Idle:             30 * time.Second,
 		WarmupTimeout:    2 * time.Minute,
+		Grace:            10 * time.Second,
 		MaxBodyBytes:     1 << 20,
 		DirtyBudgetBytes: 40 << 20,
 		MemoryLimitBytes: 2 << 30,
@@ -136,6 +144,7 @@ func (f Function) Validate() error {
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)
 	require(f.Idle > 0, "idle", "must be more than 0s")
 	require(f.WarmupTimeout > 0, "warmup_timeout", "must be more than 0s")
+	require(f.Grace >= 0 && f.Grace <= MaxGrace, "grace", "must be from 0s to %v", MaxGrace)
 	require(f.MaxBodyBytes >= 1<<10 && f.MaxBodyBytes <= 64<<20, "max_body_kb", "must be from 1 to 65536")
 	require(f.MemoryLimitBytes >= 16<<20 && f.MemoryLimitBytes <= 4<<30, "memory_limit_mb", "must be from 16 to 4096")
 	require(f.DirtyBudgetBytes >= 1<<20 && f.DirtyBudgetBytes <= 4<<30, "dirty_budget_mb", "must be from 1 to 4096")
@@ -145,6 +154,12 @@ func (f Function) Validate() error {
 	}
 	for _, host := range f.AllowHosts {
 		require(hostPattern.MatchString(host), "allow_hosts", "%q is not a host; write api.example.com, *.example.com or 10.0.0.7:8080, in lower case", host)
+	}
+	for _, host := range f.BackgroundHosts {
+		require(hostPattern.MatchString(host) || secretPattern.MatchString(host), "background_hosts", "%q is neither a host nor a database; spell it as in allow_hosts or databases", host)
+	}
+	for _, name := range f.RepeatingIDs {
+		require(name != "", "repeating_ids", "must name headers, cookies or fields")
 	}
 	f.validateSecrets(require)
 	require(methodPattern.MatchString(f.Sample.Method), "sample.method", "%q is not a method such as GET or POST", f.Sample.Method)

@@ -87,6 +87,7 @@ func (n *node) gatherInstances(sink metrics.Sink, f *function, counts map[event.
 		class := event.Class{Kind: event.InstanceStarted, Function: f.name, Mode: mode}
 		sink.With("mode", mode).Counter("forks_total", "Instances started.", counts[class])
 	}
+	sink.Counter("work_cut_off_total", "Instances that ended with unfinished work.", counts[event.Class{Kind: event.WorkCutOff, Function: f.name}])
 	const scaleOuts = "Automatic scale-outs that this node saw to their end as a planner."
 	sink.With("outcome", "ready").Counter("scale_outs_total", scaleOuts, counts[event.Class{Kind: event.ScaleOutReady, Function: f.name}])
 	sink.With("outcome", "failed").Counter("scale_outs_total", scaleOuts, counts[event.Class{Kind: event.ScaleOutFailed, Function: f.name}])

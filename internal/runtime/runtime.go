@@ -41,16 +41,30 @@ type CloneSpec struct {
 // function has lanes, and is killed as soon as its image is lost.
 type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
-	// to dst. It gives up after the function's timeout. After any error but
-	// ErrBadResponse the instance must not be used again, and is to be killed if
-	// it is not dying.
-	Invoke(dst, request []byte) ([]byte, error)
+	// to dst. ctx ends when the client hangs up: the function is told, and Invoke
+	// still waits until the instance is free for another request. It gives up
+	// after the function's timeout. After any error but ErrBadResponse the
+	// instance must not be given another request, and is to be stopped.
+	Invoke(ctx context.Context, dst, request []byte) ([]byte, error)
+
+	// Retiring is closed when the instance wants no further request, and is to be
+	// stopped and replaced. It may be nil.
+	Retiring() <-chan struct{}
+
+	// Stop is for an instance that has no request. It returns at once, and the
+	// process ends when its work is done, or at the latest after the function's
+	// grace. It may be called more than once.
+	Stop()
 
 	// Kill ends the process without waiting. It may be called at any time.
 	Kill()
 
 	// Gone is closed once the process has been reaped.
 	Gone() <-chan struct{}
+
+	// CutOff describes the unfinished work that the process had when it ended, and
+	// is empty if it had none. It is valid once Gone is closed.
+	CutOff() string
 
 	PID() int
 }
@@ -70,7 +84,7 @@ type Liner interface {
 	// InvokeInLine is Invoke for two callers at a time, and also says how long the
 	// request had the instance. If it has not begun within patience, it returns
 	// ErrOccupied.
-	InvokeInLine(dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
+	InvokeInLine(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
 }
 
 // ErrOccupied means that the function never saw the request, and that the

@@ -126,11 +126,12 @@ type phantom struct {
 	kill func()
 }
 
-func (p *phantom) Invoke(dst, request []byte) ([]byte, error) {
+func (p *phantom) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
 	p.busy.Lock()
 	defer p.busy.Unlock()
-	return p.Instance.Invoke(dst, request)
+	return p.Instance.Invoke(ctx, dst, request)
 }
 
+func (p *phantom) Stop()                 { p.kill() }
 func (p *phantom) Kill()                 { p.kill() }
 func (p *phantom) Gone() <-chan struct{} { return p.gone }

@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"testing"
@@ -16,20 +17,20 @@ func TestHalfAnAnswerOfADyingServerIsNotPassedOn(t *testing.T) {
 	s := warmUnruly(t, `import threading, time; begun = threading.Event()`)
 	const begin = `request.connection.sendall(b"HTTP/1.0 200 OK\r\n\r\nhalf"); `
 	in := s.clone(s.whole())
-	raw, err := in.Invoke(nil, python(begin+`request.connection.shutdown(socket.SHUT_RDWR)`))
+	raw, err := in.Invoke(context.Background(), nil, python(begin+`request.connection.shutdown(socket.SHUT_RDWR)`))
 	if got, _ := abi.ParseResponse(raw); err != nil || string(got.Body) != "half" {
 		t.Errorf("from a server that lives on: %q, %v", got.Body, err)
 	}
-	if raw, err := in.Invoke(nil, python(begin+`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
+	if raw, err := in.Invoke(context.Background(), nil, python(begin+`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("from one that crashed: %q, %v", raw, err)
 	}
 
 	in = s.clone(s.whole())
 	go func() {
-		in.Invoke(nil, python(`begun.wait()`))
+		in.Invoke(context.Background(), nil, python(`begun.wait()`))
 		in.Kill()
 	}()
-	if raw, err := in.Invoke(nil, python(begin+`begun.set(); time.sleep(60)`)); !errors.Is(err, runtime.ErrCrashed) {
+	if raw, err := in.Invoke(context.Background(), nil, python(begin+`begun.set(); time.sleep(60)`)); !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("from one that was killed: %q, %v", raw, err)
 	}
 }
@@ -41,16 +42,16 @@ func TestServerThatIsReadyButServesNothingIsEnded(t *testing.T) {
 	const onlyReady = `Handler.do_GET = Handler.do_POST = lambda request, serve=Handler.do_GET: ` +
 		`serve(request) if len(request.headers) == 1 else ` + hangUp // the probe has only Host
 	for range 2 * process.DoubtAfter {
-		if _, err := in.Invoke(nil, python(hangUp)); !errors.Is(err, runtime.ErrBadResponse) {
+		if _, err := in.Invoke(context.Background(), nil, python(hangUp)); !errors.Is(err, runtime.ErrBadResponse) {
 			t.Fatalf("while it can still serve others: %v", err)
 		}
 	}
-	if _, err := in.Invoke(nil, python(onlyReady)); err != nil {
+	if _, err := in.Invoke(context.Background(), nil, python(onlyReady)); err != nil {
 		t.Fatal(err)
 	}
 	var err error
 	for range process.DoubtAfter {
-		_, err = in.Invoke(nil, python(``))
+		_, err = in.Invoke(context.Background(), nil, python(``))
 	}
 	if !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("once it hangs up on the sample too: %v", err)
@@ -70,7 +71,7 @@ func TestHalfAnAnswerOfAServerThatIsSlowToExitIsNotPassedOn(t *testing.T) {
 	s := warmUnruly(t, oneThread+`
 server = http.server.HTTPServer(("127.0.0.1", 8080), Handler); server.serve_forever()`)
 	const exit = `atexit.register(time.sleep, 1); request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nhalf"); sys.exit(1)`
-	if raw, err := s.clone(s.whole()).Invoke(nil, python(exit)); err == nil {
+	if raw, err := s.clone(s.whole()).Invoke(context.Background(), nil, python(exit)); err == nil {
 		t.Errorf("%q was passed on", raw)
 	}
 }
@@ -84,7 +85,7 @@ func TestBusyServerThatStatesNoLengthsAnswersEverything(t *testing.T) {
 	for range 8 {
 		buyers.Go(func() {
 			for range 3 {
-				if _, err := in.Invoke(nil, python(`time.sleep(0.3)`)); err != nil {
+				if _, err := in.Invoke(context.Background(), nil, python(`time.sleep(0.3)`)); err != nil {
 					t.Error(err)
 				}
 			}
@@ -98,11 +99,11 @@ func TestServerTooBusyToVouchForAnAnswerIsKept(t *testing.T) {
 	s.fn.Timeout = 3 * time.Second
 	in := s.clone(s.whole())
 	const stall = `request.wfile.write(b"HTTP/1.0 200 OK\r\n\r\nhalf"); request.connection.shutdown(socket.SHUT_WR); time.sleep(5)`
-	if raw, err := in.Invoke(nil, python(stall)); !errors.Is(err, runtime.ErrBadResponse) {
+	if raw, err := in.Invoke(context.Background(), nil, python(stall)); !errors.Is(err, runtime.ErrBadResponse) {
 		t.Errorf("got %q, %v", raw, err)
 	}
 	time.Sleep(2 * time.Second)
-	if _, err := in.Invoke(nil, python(``)); err != nil {
+	if _, err := in.Invoke(context.Background(), nil, python(``)); err != nil {
 		t.Errorf("the next request got %v", err)
 	}
 }

@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -51,12 +52,12 @@ func TestCloneIsConfined(t *testing.T) {
 	expect(t, sibling, `answer = open("/tmp/note").read()`, "warm")
 
 	expect(t, in, `mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)`, refused(syscall.ENOMEM))
-	_, err := in.Invoke(nil, python(`hog = b"x" * (250 << 20); time.sleep(60)`))
+	_, err := in.Invoke(context.Background(), nil, python(`hog = b"x" * (250 << 20); time.sleep(60)`))
 	if !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("above its memory limit: %v", err)
 	}
 	<-in.Gone()
-	if _, err := in.Invoke(nil, python("")); !errors.Is(err, runtime.ErrNotStarted) {
+	if _, err := in.Invoke(context.Background(), nil, python("")); !errors.Is(err, runtime.ErrNotStarted) {
 		t.Errorf("once it is gone: %v", err)
 	}
 }
@@ -109,7 +110,7 @@ func TestCloneTakesRequestsAtOnceUntilTheirTimeout(t *testing.T) {
 	var lanes sync.WaitGroup
 	for range s.fn.Lanes() {
 		lanes.Go(func() {
-			if _, err := in.Invoke(nil, python(`barrier.wait()`)); err != nil {
+			if _, err := in.Invoke(context.Background(), nil, python(`barrier.wait()`)); err != nil {
 				t.Error(err)
 			}
 		})
@@ -118,7 +119,7 @@ func TestCloneTakesRequestsAtOnceUntilTheirTimeout(t *testing.T) {
 
 	s.fn.Timeout = 300 * time.Millisecond
 	in = s.clone(img)
-	if _, err := in.Invoke(nil, python(`barrier.wait()`)); !errors.Is(err, runtime.ErrTimeout) {
+	if _, err := in.Invoke(context.Background(), nil, python(`barrier.wait()`)); !errors.Is(err, runtime.ErrTimeout) {
 		t.Errorf("got %v", err)
 	}
 	<-in.Gone()
@@ -129,21 +130,21 @@ func TestServerThatHangsUpOnOneRequestKeepsItsOthers(t *testing.T) {
 	in := s.clone(s.whole())
 	other := make(chan error)
 	go func() {
-		_, err := in.Invoke(nil, python(`begun.set(); done.wait()`))
+		_, err := in.Invoke(context.Background(), nil, python(`begun.set(); done.wait()`))
 		other <- err
 	}()
-	_, err := in.Invoke(nil, python(`begun.wait(); request.connection.shutdown(socket.SHUT_RDWR)`))
+	_, err := in.Invoke(context.Background(), nil, python(`begun.wait(); request.connection.shutdown(socket.SHUT_RDWR)`))
 	if !errors.Is(err, runtime.ErrBadResponse) {
 		t.Errorf("the request that was hung up on got %v", err)
 	}
-	if _, err := in.Invoke(nil, python(`done.set()`)); err != nil {
+	if _, err := in.Invoke(context.Background(), nil, python(`done.set()`)); err != nil {
 		t.Errorf("the next request got %v", err)
 	}
 	if err := <-other; err != nil {
 		t.Errorf("the request beside it got %v", err)
 	}
 
-	if _, err := in.Invoke(nil, python(`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
+	if _, err := in.Invoke(context.Background(), nil, python(`os._exit(1)`)); !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("a request that ended the server got %v", err)
 	}
 	<-in.Gone()

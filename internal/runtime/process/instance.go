@@ -111,7 +111,7 @@ func (in *instance) dial(deadline time.Time) (conn net.Conn, err error) {
 	return conn, err
 }
 
-func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
+func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
 	if err := in.cell.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
@@ -199,16 +199,19 @@ func (in *instance) watch(img *image.Image, budget int64) {
 
 // ask is Invoke for the runtime's own requests.
 func (in *instance) ask(request []byte) (abi.Response, error) {
-	response, err := in.Invoke(nil, request)
+	response, err := in.Invoke(context.Background(), nil, request)
 	if err != nil {
 		return abi.Response{}, err
 	}
 	return abi.ParseResponse(response)
 }
 
-func (in *instance) Kill()                 { in.cell.Kill(errKilled) }
-func (in *instance) Gone() <-chan struct{} { return in.gone }
-func (in *instance) PID() int              { return in.pid }
+func (in *instance) Retiring() <-chan struct{} { return nil }
+func (in *instance) Stop()                     { in.Kill() }
+func (in *instance) CutOff() string            { return "" }
+func (in *instance) Kill()                     { in.cell.Kill(errKilled) }
+func (in *instance) Gone() <-chan struct{}     { return in.gone }
+func (in *instance) PID() int                  { return in.pid }
 
 func (in *instance) end() {
 	in.Kill()

@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"context"
 	"log/slog"
 	"net/http"
 	"strings"
@@ -81,7 +82,7 @@ func request(method, uri, body string) []byte {
 
 func ask(t testing.TB, in runtime.Instance, request []byte) string {
 	t.Helper()
-	raw, err := in.Invoke(nil, request)
+	raw, err := in.Invoke(context.Background(), nil, request)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -83,7 +84,7 @@ func losePages(t *testing.T) {
 	expect(t, in, `answer = look(0, 1)`, "intact")
 	stop()
 	time.AfterFunc(200*time.Millisecond, func() { lazy.Image.Lose(errors.New("no holder is left")) })
-	if answer, err := in.Invoke(nil, python(`answer = look(0, PAGES)`)); !errors.Is(err, runtime.ErrCrashed) {
+	if answer, err := in.Invoke(context.Background(), nil, python(`answer = look(0, PAGES)`)); !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("got %q, %v", answer, err)
 	}
 	<-in.Gone()
@@ -95,7 +96,7 @@ func TestCloneThatOutgrowsItsBudgetTakesNoMore(t *testing.T) {
 	expect(t, in, `global hog; hog = b"x" * (100 << 20)`, "")
 	var err error
 	for began := time.Now(); err == nil && time.Since(began) < time.Minute; time.Sleep(50 * time.Millisecond) {
-		_, err = in.Invoke(nil, python(""))
+		_, err = in.Invoke(context.Background(), nil, python(""))
 	}
 	if !errors.Is(err, runtime.ErrNotStarted) {
 		t.Errorf("got %v", err)
@@ -142,7 +143,7 @@ func beNode(t *testing.T) {
 		}
 	}
 	wants := lazy.Image.Wants()
-	go in.Invoke(nil, python(fmt.Sprintf(copyPage, 600)))
+	go in.Invoke(context.Background(), nil, python(fmt.Sprintf(copyPage, 600)))
 	for i, ok := wants.Next(); !ok || !slices.Contains(withheld, i); i, ok = wants.Next() {
 		if !ok {
 			<-wants.More()

@@ -1,6 +1,7 @@
 package wasm_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -67,7 +68,7 @@ func BenchmarkFirstAnswer(b *testing.B) {
 				began := time.Now()
 				instance, err := r.Clone(b.Context(), s.spec())
 				if err == nil {
-					_, err = instance.Invoke(nil, fn.SampleRequest())
+					_, err = instance.Invoke(context.Background(), nil, fn.SampleRequest())
 				}
 				if err != nil {
 					b.Fatal(err)
@@ -112,7 +113,7 @@ func measureRequests(b *testing.B, instance runtime.Instance) {
 		request = abi.AppendRequest(request[:0], "POST", "/", "test", header, body)
 		began := time.Now()
 		var err error
-		if response, err = instance.Invoke(response[:0], request); err != nil {
+		if response, err = instance.Invoke(context.Background(), response[:0], request); err != nil {
 			b.Fatal(err)
 		}
 		if times = append(times, time.Since(began)); len(times)%50 == 0 {
@@ -159,7 +160,7 @@ func BenchmarkFirstRequests(b *testing.B) {
 			before, count := processTime(b, instance.PID()), mark-served
 			for ; served < mark; served++ {
 				body := fmt.Appendf(nil, `{"key":%d,"quantity":2}`, rand.Uint32())
-				if _, err := instance.Invoke(nil, abi.AppendRequest(nil, "POST", "/", "test", header, body)); err != nil {
+				if _, err := instance.Invoke(context.Background(), nil, abi.AppendRequest(nil, "POST", "/", "test", header, body)); err != nil {
 					b.Fatal(err)
 				}
 			}

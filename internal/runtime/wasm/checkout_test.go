@@ -1,6 +1,7 @@
 package wasm_test
 
 import (
+	"context"
 	"fmt"
 	"strconv"
 	"sync"
@@ -23,7 +24,7 @@ import (
 // checkedOrder makes one checkout, and has the oracle judge the answer.
 func checkedOrder(fn manifest.Function, instance runtime.Instance, key uint64) (orderID string, err error) {
 	request := oracle.Request{Key: key, Quantity: 2}
-	answer, err := instance.Invoke(nil, abi.AppendRequest(nil, "POST", "/", "test", nil, request.AppendBody(nil, 100)))
+	answer, err := instance.Invoke(context.Background(), nil, abi.AppendRequest(nil, "POST", "/", "test", nil, request.AppendBody(nil, 100)))
 	if err != nil {
 		return "", err
 	}

@@ -29,7 +29,7 @@ func TestRequestAndResponseCrossIntact(t *testing.T) {
 	clone := unruly(t).clone(t)
 	for _, size := range []int{0, 1, 16 << 10, 900 << 10} {
 		body := bytes.Repeat([]byte{'b'}, size)
-		answer, err := clone.Invoke([]byte("kept"), abi.AppendRequest(nil, "PUT", "/a?b=c", "host", http.Header{"Echo": {"1", "2"}}, body))
+		answer, err := clone.Invoke(context.Background(), []byte("kept"), abi.AppendRequest(nil, "PUT", "/a?b=c", "host", http.Header{"Echo": {"1", "2"}}, body))
 		if err != nil || !bytes.HasPrefix(answer, []byte("kept")) {
 			t.Fatalf("answer %.20q, error %v", answer, err)
 		}

@@ -79,9 +79,12 @@ func (in *instance) supervise() {
 	in.closeSockets()
 }
 
-func (in *instance) Kill()                 { in.kill(errKilled) }
-func (in *instance) Gone() <-chan struct{} { return in.gone }
-func (in *instance) PID() int              { return in.pid }
+func (in *instance) Retiring() <-chan struct{} { return nil }
+func (in *instance) Stop()                     { in.Kill() }
+func (in *instance) CutOff() string            { return "" }
+func (in *instance) Kill()                     { in.kill(errKilled) }
+func (in *instance) Gone() <-chan struct{}     { return in.gone }
+func (in *instance) PID() int                  { return in.pid }
 
 // end kills the process and waits for it.
 func (in *instance) end() {

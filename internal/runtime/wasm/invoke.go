@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"time"
@@ -10,13 +11,13 @@ import (
 )
 
 // Invoke waits out a rebirth, which has a limit of its own.
-func (in *instance) Invoke(dst, request []byte) ([]byte, error) {
-	response, _, err := in.InvokeInLine(dst, request, math.MaxInt64)
+func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
+	response, _, err := in.InvokeInLine(ctx, dst, request, math.MaxInt64)
 	return response, err
 }
 
 // InvokeInLine implements runtime.Liner. Every request takes this way.
-func (in *instance) InvokeInLine(dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
+func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
 	f, first := in.line.join(request)
 	switch {
 	case first:

@@ -59,7 +59,7 @@ func Warm(t testing.TB, fn manifest.Function, module []byte) snapshot.Contents {
 
 // Get sends an instance a GET request.
 func Get(instance runtime.Instance, uri string) (abi.Response, error) {
-	answer, err := instance.Invoke(nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil))
+	answer, err := instance.Invoke(context.Background(), nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil))
 	if err != nil {
 		return abi.Response{}, err
 	}
