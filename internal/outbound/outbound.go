@@ -4,14 +4,12 @@ package outbound
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -24,6 +22,9 @@ const (
 
 // Rules are one function's limits.
 type Rules struct {
+	// Owner names those that may share a connection: one release of one function,
+	// either warming up or live.
+	Owner string
 	// AllowHosts holds names, "*.suffix" patterns and addresses. One without a
 	// port allows only the scheme's usual port.
 	AllowHosts   []string
@@ -90,23 +91,7 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	return abi.AppendResponse(nil, resp.StatusCode, resp.Header, body), nil
 }
 
-var usualPorts = map[string]string{"http": "80", "https": "443"}
-
-func (r Rules) allow(target *url.URL) bool {
-	usualPort, ok := usualPorts[target.Scheme]
-	if !ok {
-		return false
-	}
-	host, port := strings.ToLower(target.Hostname()), cmp.Or(target.Port(), usualPort)
-	if strings.Contains(host, "%") {
-		return false // "[::1%.example.com]" is an address with a zone, however it ends
-	}
-	for _, pattern := range r.AllowHosts {
-		allowed := url.URL{Host: pattern}
-		suffix, wild := strings.CutPrefix(allowed.Hostname(), "*")
-		if port == cmp.Or(allowed.Port(), usualPort) && (host == suffix && !wild || wild && strings.HasSuffix(host, suffix)) {
-			return true
-		}
-	}
-	return false
+func (r Rules) allow(address *url.URL) bool {
+	target, ok := targetOf(address)
+	return ok && listed(r.AllowHosts, target, usualPorts[address.Scheme])
 }
