@@ -15,6 +15,10 @@ import (
 // itself sends it, so that a function can leave out its side effects.
 const SampleHeader = "Forktree-Sample"
 
+// ClientAddrHeader holds the client's address as ip:port. The gateway sets it on
+// every client's request, and a client cannot.
+const ClientAddrHeader = "Forktree-Client-Addr"
+
 // MaxFields bounds the header fields of one message.
 const MaxFields = 1024
 
