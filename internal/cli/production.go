@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"net/netip"
 	"os"
 	"strings"
 	"time"
@@ -19,6 +20,11 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	flags.StringArrayVar(&c.GatewayKeys, "gateway-key", nil, "`file` of its key; renewing the two needs no restart")
 	flags.StringToStringVar(&c.Hosts.Functions, "host", nil, "serve a function at a host name, as `HOST=FUNCTION`; may be repeated")
 	flags.StringVar(&c.Hosts.Domain, "domain", "", "serve every function at its own name under this domain")
+	flags.Func("trusted-proxy", "`network` of load balancers whose X-Forwarded-For is believed, as in 10.0.0.0/24; may be repeated", func(text string) error {
+		network, err := netip.ParsePrefix(text)
+		c.TrustedProxies = append(c.TrustedProxies, network)
+		return err
+	})
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
 	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "address for Prometheus to scrape without a token")

@@ -20,6 +20,7 @@ const maxQueue = 4096
 var (
 	ErrBusy    = errors.New("no instance was free in time")
 	ErrRecheck = errors.New("there may be a better place for the request")
+	ErrHungUp  = errors.New("the client hung up while the request was queued")
 )
 
 type waiter struct {
@@ -45,7 +46,7 @@ func (p *Pool) Outlook() (wait, service time.Duration) {
 // before startBy, and appends the response to dst. ctx ends when the client
 // hangs up.
 func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) (Answer, error) {
-	in, err := p.acquire(startBy)
+	in, err := p.acquire(ctx, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -119,7 +120,7 @@ func (p *Pool) Recheck() {
 	}
 }
 
-func (p *Pool) acquire(startBy time.Time) (*instance, error) {
+func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
 	p.mu.Lock()
 	if in := p.takeIdle(); in != nil {
 		p.mu.Unlock()
@@ -144,9 +145,20 @@ func (p *Pool) acquire(startBy time.Time) (*instance, error) {
 			return nil, ErrBusy
 		}
 		in = <-w.granted
+	case <-ctx.Done():
+		if p.leave(w) {
+			return nil, ErrHungUp
+		}
+		in = <-w.granted
 	}
 	if in == nil {
 		return nil, ErrRecheck
+	}
+	if ctx.Err() != nil {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.release(in)
+		return nil, ErrHungUp
 	}
 	return in, nil
 }

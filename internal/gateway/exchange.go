@@ -30,6 +30,8 @@ const (
 // An Exchange is a client's request, and the means to answer it.
 type Exchange struct {
 	conn     net.Conn
+	peer     address // the connection's other end, which may be a proxy
+	hangUp   *hangUp
 	draining *atomic.Bool
 	in       *bufio.Reader
 	request  fasthttp.Request
@@ -50,10 +52,10 @@ var exchanges = sync.Pool{New: func() any {
 	return &Exchange{in: bufio.NewReaderSize(nil, maxHeaderBytes), response: make([]byte, 0, newBuffer)}
 }}
 
-func newExchange(conn net.Conn, draining *atomic.Bool) *Exchange {
+func newExchange(h *hangUp, peer address, draining *atomic.Bool) *Exchange {
 	x := exchanges.Get().(*Exchange)
-	x.conn, x.draining = conn, draining
-	x.in.Reset(conn)
+	x.conn, x.hangUp, x.peer, x.draining = h.conn, h, peer, draining
+	x.in.Reset(x.conn)
 	return x
 }
 
@@ -194,9 +196,8 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 		out = appendField(out, "Connection", "close")
 	}
 	hasBody := r.Status != http.StatusNoContent && r.Status != http.StatusNotModified
-	// Servers leave the body out of an answer to HEAD, which must not be taken for an empty one.
-	if hasBody && (len(r.Body) > 0 || !x.head) {
-		out = appendField(out, "Content-Length", strconv.Itoa(len(r.Body)))
+	if length, known := x.lengthOf(r); hasBody && known {
+		out = appendField(out, "Content-Length", strconv.FormatUint(length, 10))
 		if !typed && len(r.Body) > 0 {
 			out = appendField(out, "Content-Type", http.DetectContentType(r.Body))
 		}
@@ -207,6 +208,22 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 	x.conn.SetWriteDeadline(now.Add(writeTimeout))
 	_, err := x.conn.Write(out)
 	x.out, x.answered = out, err == nil
+}
+
+// lengthOf returns the length of the response's body. Servers leave the body out
+// of an answer to HEAD, which must not be taken for an empty one.
+func (x *Exchange) lengthOf(r abi.Response) (length uint64, known bool) {
+	if !x.head {
+		return uint64(len(r.Body)), true
+	}
+	for _, field := range r.Header {
+		if strings.EqualFold(field.Name, "Content-Length") {
+			if length, err := strconv.ParseUint(field.Value, 10, 63); err == nil {
+				return length, true
+			}
+		}
+	}
+	return uint64(len(r.Body)), len(r.Body) > 0
 }
 
 func appendField(dst []byte, name, value string) []byte {

@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,13 +24,14 @@ import (
 type Peers interface {
 	Usable(node string) bool
 	Connect(node string)
-	Call(node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
+	Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
 }
 
 // Options are what an operator may add to a gateway.
 type Options struct {
-	Hosts  Hosts
-	Tracer *tracing.Tracer // nil is off
+	Hosts   Hosts
+	Proxies Proxies
+	Tracer  *tracing.Tracer // nil is off
 }
 
 // A Gateway is one node's front door.
@@ -113,7 +115,7 @@ func (f *Function) SetRoutes(table *route.Table) {
 	f.mu.Lock()
 	f.router.SetTable(table, f.gateway.peers.Connect)
 	f.mu.Unlock()
-	if f.pool.Parked() && f.choose(route.Client, time.Now().Add(f.spec.Load().Deadline)).Verdict == route.Forward {
+	if f.pool.Parked() && f.wouldForward() {
 		f.pool.Recheck()
 	}
 }

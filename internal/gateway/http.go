@@ -64,7 +64,7 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		}
 		trouble = badResponse
 	}
-	if trouble == overloaded {
+	if trouble == overloaded || trouble == hungUp {
 		f.refused.Add(1)
 	} else {
 		f.failed.Add(1)
@@ -106,7 +106,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 		held = size
 		defer func() { g.largeBodies.Release(held) }()
 	}
-	if trouble := x.encode(uri, host, id, size); trouble != nil {
+	if trouble := x.encode(uri, host, g.options.Proxies.clientOf(x), id, size); trouble != nil {
 		return dispatch.Answer{}, trouble
 	}
 	if used := int64(len(x.encoded)); used < held { // it came in chunks, and its size is known only now
@@ -120,8 +120,10 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if !admitted {
 		return dispatch.Answer{}, overloaded
 	}
+	ctx := x.hangUp.beginRequest(x.in)
+	defer x.hangUp.endRequest()
 	began := time.Now()
-	answer, trouble := f.serve(x.response, x.encoded, route.Client, began.Add(spec.Deadline))
+	answer, trouble := f.serve(ctx, x.response, x.encoded, route.Client, began.Add(spec.Deadline))
 	took := time.Since(began)
 	f.requestTime.Add(int64(took))
 	f.latencies.record(took, spec.Deadline, trouble == nil)
@@ -129,7 +131,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 }
 
 // encode reads the body, and leaves the request in x.encoded.
-func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *problem {
+func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLimit int64) *problem {
 	size := x.request.Header.ContentLength()
 	large := size > smallBody && int64(size) <= bodyLimit
 	if large {
@@ -141,10 +143,12 @@ func (x *Exchange) encode(uri, host string, id abi.Field, bodyLimit int64) *prob
 		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
 	}
 	for rawName, value := range x.request.Header.AllInOrder() {
-		if name := string(rawName); passesThrough(name) && !strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
+		if name := string(rawName); passesThrough(name) && !claimsAddress(rawName) &&
+			!strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
 		}
 	}
+	client.addTo(&b)
 	if b.AddField([]byte(id.Name), []byte(id.Value)); b.Fields() > abi.MaxFields {
 		return tooManyHeaders
 	}
@@ -168,7 +172,7 @@ func passesThrough(name string) bool {
 			return false
 		}
 	}
-	// Servers in the manner of CGI read an underscore as a hyphen.
+	// Servers in the manner of CGI read an underscore as a hyphen, and some any punctuation.
 	at := len(ownHeaders)
-	return len(name) <= at || name[at] != '-' && name[at] != '_' || !strings.EqualFold(name[:at], ownHeaders)
+	return len(name) <= at || isAlphanumeric(name[at]) || !strings.EqualFold(name[:at], ownHeaders)
 }

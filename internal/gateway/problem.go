@@ -15,6 +15,9 @@ type problem struct {
 	detail     string
 }
 
+// statusClientClosed is nginx's, and has no name in package http.
+const statusClientClosed = 499
+
 var (
 	notFound        = &problem{"not_found", http.StatusNotFound, false, "Functions are served at /function/NAME/PATH."}
 	unknownFunction = &problem{"unknown_function", http.StatusNotFound, false, "No function of that name is deployed."}
@@ -23,6 +26,7 @@ var (
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
+	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	draining        = &problem{"draining", http.StatusServiceUnavailable, false, "The node is out of service. Send requests to another."}
 	instanceFailed  = &problem{"instance_failed", http.StatusBadGateway, true, "The instance died while it had the request."}
 	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is missing, too large or not well formed."}

@@ -18,8 +18,9 @@ import (
 const tableAge = 100 * time.Millisecond
 
 // serve finds the request an instance. It tries again only when it is certain
-// that the function has not seen the request, or the function allows it.
-func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
+// that the function has not seen the request, or the function allows it, and
+// never once ctx has ended, which says that the client has hung up.
+func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
 	worst := overloaded
 	for tries := 0; tries < route.MaxForwards; tries++ {
 		var answer dispatch.Answer
@@ -28,7 +29,7 @@ func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time
 		case route.Refuse:
 			return answer, worst
 		case route.Forward:
-			reply := f.forward(choice, request, due)
+			reply := f.forward(ctx, choice, request, due)
 			if reply.problem == overloaded && route.Misrouted(origin, reply.wait) {
 				tries--
 			}
@@ -36,7 +37,7 @@ func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time
 		default:
 			_, service := f.pool.Outlook()
 			var err error
-			answer, err = f.pool.Run(context.Background(), dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			answer, err = f.pool.Run(ctx, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}
@@ -54,7 +55,10 @@ func (f *Function) serve(dst, request []byte, origin route.Origin, due time.Time
 				break
 			}
 		}
-		if time.Now().After(due) {
+		if ctx.Err() != nil && !worst.mayHaveRun {
+			worst = hungUp
+		}
+		if ctx.Err() != nil || time.Now().After(due) {
 			break
 		}
 	}
@@ -67,6 +71,8 @@ func problemOf(err error) *problem {
 		return nil
 	case errors.Is(err, dispatch.ErrRecheck), errors.Is(err, runtime.ErrNotStarted):
 		return overloaded
+	case errors.Is(err, dispatch.ErrHungUp):
+		return hungUp
 	case errors.Is(err, runtime.ErrTimeout):
 		return timedOut
 	case errors.Is(err, runtime.ErrBadResponse):
@@ -75,6 +81,7 @@ func problemOf(err error) *problem {
 	return instanceFailed
 }
 
+// choose routes a request. After a verdict of Forward the caller must call forward.
 func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
 	wait, service := f.pool.Outlook()
 	if wait == 0 {
@@ -82,21 +89,30 @@ func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.router.Choose(f.gateway.now(), route.Question{Origin: origin, Budget: time.Until(due), Wait: wait, Service: service})
+	choice := f.router.Choose(f.gateway.now(), route.Question{Origin: origin, Budget: time.Until(due), Wait: wait, Service: service})
+	if choice.Verdict == route.Forward {
+		f.router.Sent(choice.Node) // before another request's Choose replaces the estimate that it records
+	}
+	return choice
 }
 
-func (f *Function) forward(to route.Choice, request []byte, due time.Time) handBack {
+// wouldForward reports whether a new request would go to another node.
+func (f *Function) wouldForward() bool {
+	wait, service := f.pool.Outlook()
+	question := route.Question{Origin: route.Client, Budget: f.spec.Load().Deadline, Wait: wait, Service: service}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.router.Choose(f.gateway.now(), question).Verdict == route.Forward
+}
+
+func (f *Function) forward(ctx context.Context, to route.Choice, request []byte, due time.Time) handBack {
 	spec := f.spec.Load()
 	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip}
 	if to.Remote {
 		call.origin = route.OtherSite
 	}
 	f.spilled.Add(1)
-	f.mu.Lock()
-	f.router.Sent(to.Node)
-	f.mu.Unlock()
-
-	payload, err := f.gateway.peers.Call(to.Node, time.Until(due)+spec.Timeout+route.ReplyMargin, call.appendHeader(nil), request)
+	payload, err := f.gateway.peers.Call(ctx, to.Node, time.Until(due)+spec.Timeout+route.ReplyMargin, call.appendHeader(nil), request)
 	reply := handBack{wait: pool.Never, problem: nodeLost}
 	if errors.Is(err, mesh.ErrNotSent) {
 		reply.problem = overloaded
@@ -116,7 +132,7 @@ func (f *Function) forward(to route.Choice, request []byte, due time.Time) handB
 var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
 
 // ServePeer answers a request that another node has handed over.
-func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
+func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byte {
 	call, ok := parseHandOver(payload)
 	f := (*g.functions.Load())[call.function]
 	admitted := g.inFlight.Add(1) <= maxInFlight
@@ -131,7 +147,7 @@ func (g *Gateway) ServePeer(_ string, payload []byte) []byte {
 	defer peerBuffers.Put(buffer)
 	var reply handBack
 	span := g.tracePeer(call)
-	reply.answer, reply.problem = f.serve(buffer[:0], call.request, call.origin, time.Now().Add(call.budget))
+	reply.answer, reply.problem = f.serve(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget))
 	if span != nil {
 		span.End(outcomeOf("", reply.answer, reply.problem))
 	}

@@ -29,7 +29,7 @@ import (
 func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var calls atomic.Int64
-		peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+		peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
 			calls.Add(1)
 			<-t.Context().Done()
 			return nil
@@ -46,7 +46,7 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 		buyer, conn := net.Pipe()
 		defer buyer.Close()
 		go func() {
-			if x := newExchange(conn, &g.draining); x.readHeader() == nil {
+			if x := exchangeOn(conn); x.readHeader() == nil {
 				g.Handle(x)
 			}
 		}()
@@ -80,7 +80,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				const deadline, planEvery = 5 * time.Second, 25 * time.Millisecond
 				began := time.Now()
 				var calls atomic.Int64
-				peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+				peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
 					if calls.Add(1); time.Since(began) < c.vacantFor {
 						return handBack{wait: pool.Never, problem: overloaded}.encode()
 					}
@@ -102,7 +102,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				}()
 				synctest.Wait()
 
-				_, got := f.serve(nil, nil, route.Client, began.Add(deadline))
+				_, got := f.serve(t.Context(), nil, nil, route.Client, began.Add(deadline))
 				if took := time.Since(began); got != c.want || took > deadline || calls.Load() > 1+int64(took/planEvery) {
 					t.Errorf("the request ended as %+v after %v and %d offers; want %+v, and at most an offer a table", got, took, calls.Load(), c.want)
 				}
@@ -115,7 +115,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		answer := make(chan struct{})
-		peer := mesh.New(mesh.Config{Serve: func(string, []byte) []byte {
+		peer := mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte {
 			<-answer
 			return handBack{answer: dispatch.Answer{Response: abi.AppendResponse(nil, http.StatusOK, nil, nil)}}.encode()
 		}})
@@ -133,7 +133,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		for i := range buyers {
 			buyers[i] = &recording{sent: strings.NewReader(
 				"POST /function/checkout HTTP/1.1\r\nHost: shop\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n")}
-			x := newExchange(buyers[i], &g.draining)
+			x := exchangeOn(buyers[i])
 			x.readHeader()
 			go g.Handle(x)
 			synctest.Wait()
@@ -156,7 +156,7 @@ func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const deadline, planEvery = 250 * time.Millisecond, 25 * time.Millisecond
-				peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(string, []byte) []byte { return handBack{}.encode() }}))
+				peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte { return handBack{}.encode() }}))
 				defer hangUp()
 
 				spec := manifest.New("checkout")
@@ -181,7 +181,7 @@ func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
 				}()
 
 				began := time.Now()
-				_, got := f.serve(nil, nil, route.Client, began.Add(deadline))
+				_, got := f.serve(t.Context(), nil, nil, route.Client, began.Add(deadline))
 				if took := time.Since(began); peerServes && got != nil || !peerServes && took < deadline*3/4 {
 					t.Errorf("the request ended as %+v after %v", got, took)
 				}

@@ -41,6 +41,7 @@ type Server struct {
 	handler  Handler
 	tls      *tls.Config // nil for plain HTTP
 	log      *slog.Logger
+	hangUps  *hangUpPoller
 	draining atomic.Bool
 	serving  sync.WaitGroup
 
@@ -49,8 +50,13 @@ type Server struct {
 }
 
 // NewServer takes over a TCP listener.
-func NewServer(listener net.Listener, handler Handler, log *slog.Logger) *Server {
-	return &Server{listener: listener, handler: handler, log: log, clients: map[*client]struct{}{}}
+func NewServer(listener net.Listener, handler Handler, log *slog.Logger) (*Server, error) {
+	hangUps, err := newHangUpPoller()
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return &Server{listener: listener, handler: handler, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
 }
 
 // Serve accepts clients until Drain or Close.
@@ -64,7 +70,8 @@ func (s *Server) Serve() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &client{server: s, conn: s.streamOf(conn)}
+		c := &client{server: s, socket: conn.(*net.TCPConn), conn: s.streamOf(conn), peer: addressOf(conn)}
+		c.hangUp = newHangUp(c.conn)
 		s.mu.Lock()
 		if s.draining.Load() {
 			conn.Close()
@@ -91,7 +98,13 @@ func (s *Server) Drain(ctx context.Context) {
 }
 
 // Close hangs up on everyone.
-func (s *Server) Close() { s.stop(func(c *client) { c.conn.Close() }) }
+func (s *Server) Close() {
+	s.stop(func(c *client) {
+		c.conn.Close()
+		c.hangUp.cancel()
+	})
+	s.hangUps.close()
+}
 
 func (s *Server) stop(each func(*client)) {
 	s.listener.Close()
@@ -106,7 +119,10 @@ func (s *Server) stop(each func(*client)) {
 // A client is one connection. Between requests it holds no buffer.
 type client struct {
 	server *Server
-	conn   stream
+	socket *net.TCPConn
+	conn   stream // the socket, or TLS over it
+	peer   address
+	hangUp *hangUp
 
 	mu   sync.Mutex // guards idle, and the read deadline that goes with it
 	idle bool
@@ -122,6 +138,12 @@ func (c *client) serve() {
 		defer c.server.mu.Unlock()
 		delete(c.server.clients, c)
 	}()
+	id, err := c.server.hangUps.watch(c.socket, c.hangUp)
+	defer c.server.hangUps.forget(id)
+	if err != nil {
+		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
+		return
+	}
 	for patience := readTimeout; c.await(patience); patience = idleTimeout {
 		if !c.serveArrived() {
 			return
@@ -157,7 +179,7 @@ func (c *client) cutIdleShort() {
 // serveArrived answers requests until none is buffered, and reports whether
 // the connection can carry more.
 func (c *client) serveArrived() bool {
-	x := newExchange(c.conn, &c.server.draining)
+	x := newExchange(c.hangUp, c.peer, &c.server.draining)
 	defer x.release()
 	for {
 		c.conn.SetReadDeadline(time.Now().Add(readTimeout))

@@ -25,7 +25,7 @@ func echo(x *Exchange) {
 	uri, host := x.Target()
 	trouble := x.unreadable
 	if trouble == nil {
-		trouble = x.encode(uri, host, testID, 1<<20)
+		trouble = x.encode(uri, host, x.peer, testID, 1<<20)
 	}
 	if trouble != nil {
 		trouble.write(x, testID)
@@ -38,16 +38,22 @@ func echo(x *Exchange) {
 	x.answer(abi.Response{
 		Status: http.StatusOK,
 		Header: []abi.Field{{Name: "Split", Value: "a\r\nForged: 1"}, {Name: "Forged: 1\r\nSplit"}, {Name: "content-length", Value: "1"}},
-		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-1], r.Body),
+		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-3], r.Body),
 	}, testID)
 }
 
-func serve(t *testing.T, handler Handler) *Server {
+func serve(t *testing.T, handler Handler, adjust ...func(*Server)) *Server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := NewServer(listener, handler, slog.New(slog.DiscardHandler))
+	s, err := NewServer(listener, handler, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, adjust := range adjust {
+		adjust(s)
+	}
 	go s.Serve()
 	t.Cleanup(s.Close)
 	return s
@@ -156,7 +162,7 @@ func TestALargeBodyIsNotCopied(t *testing.T) {
 	const size, requests = 500_000, 40
 	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
 	s := serve(t, func(x *Exchange) {
-		x.encode("/", "shop", testID, size)
+		x.encode("/", "shop", x.peer, testID, size)
 		overloaded.write(x, testID)
 	})
 	var before, after runtime.MemStats
@@ -182,6 +188,21 @@ func TestAnAnswerToHeadStatesNoLengthButTheBodys(t *testing.T) {
 		}
 		if got := c.expect(t, http.MethodGet, http.StatusOK, body).ContentLength; got != int64(len(body)) {
 			t.Errorf("with the body %q, GET got a length of %d", body, got)
+		}
+	}
+}
+
+func TestAnAnswerToHeadKeepsTheLengthThatTheFunctionGave(t *testing.T) {
+	for given, want := range map[string]int64{"1234": 1234, "0": 0, "-5": -1, "1, 2": -1} {
+		s := serve(t, func(x *Exchange) {
+			x.answer(abi.Response{Status: http.StatusOK, Header: []abi.Field{{Name: "content-length", Value: given}}}, testID)
+		})
+		c := call(t, s, "HEAD / HTTP/1.1\r\nHost: shop\r\n\r\n"+get)
+		if got := c.expect(t, http.MethodHead, http.StatusOK, "").ContentLength; got != want {
+			t.Errorf("given %q, HEAD got a length of %d; want %d", given, got, want)
+		}
+		if got := c.expect(t, http.MethodGet, http.StatusOK, "").ContentLength; got != 0 {
+			t.Errorf("given %q, GET got a length of %d for no body", given, got)
 		}
 	}
 }
@@ -224,6 +245,10 @@ func TestAPanicCostsOneConnection(t *testing.T) {
 	call(t, s, get).expect(t, "GET", 200, "")
 }
 
+func exchangeOn(conn net.Conn) *Exchange {
+	return newExchange(newHangUp(conn), address{}, new(atomic.Bool))
+}
+
 // A recording is a client that has sent all it ever will.
 type recording struct {
 	net.Conn
@@ -242,7 +267,7 @@ func FuzzExchange(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, raw string) {
 		conn := &recording{sent: strings.NewReader(raw)}
-		x := newExchange(conn, new(atomic.Bool))
+		x := exchangeOn(conn)
 		defer x.release()
 		x.readHeader()
 		echo(x)

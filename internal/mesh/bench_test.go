@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"sync"
@@ -11,11 +12,11 @@ import (
 func BenchmarkCall(b *testing.B) {
 	for _, c := range []struct{ bytes, callers int }{{1 << 10, 1}, {1 << 10, 64}, {1 << 20, 1}} {
 		b.Run(fmt.Sprintf("%dKiB/%d callers", c.bytes>>10, c.callers), func(b *testing.B) {
-			server := New(Config{Note: func(string, []byte) {}, Serve: func(_ string, payload []byte) []byte { return payload }})
+			server := New(Config{Note: func(string, []byte) {}, Serve: func(_ context.Context, _ string, payload []byte) []byte { return payload }})
 			defer server.Close()
 			m := connect(b, func(conn net.Conn) { server.Accept(conn, "caller") })
 			var peers interface { // as the gateway holds it, so that the parts escape
-				Call(string, time.Duration, ...[]byte) ([]byte, error)
+				Call(context.Context, string, time.Duration, ...[]byte) ([]byte, error)
 			} = m
 			call, payload := peers.Call, make([]byte, c.bytes)
 			b.ReportAllocs()
@@ -24,7 +25,7 @@ func BenchmarkCall(b *testing.B) {
 			for range c.callers {
 				callers.Go(func() {
 					for range b.N / c.callers {
-						if _, err := call("peer", time.Minute, payload[:16], payload[16:]); err != nil {
+						if _, err := call(b.Context(), "peer", time.Minute, payload[:16], payload[16:]); err != nil {
 							b.Error(err)
 							return
 						}

@@ -2,7 +2,9 @@ package mesh
 
 import (
 	"bufio"
+	"context"
 	"net"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +45,7 @@ type conn struct {
 	pinged   bool   // and not yet answered
 	lastID   uint64
 	calls    map[uint64]*call
+	serving  map[uint64]context.CancelFunc // the peer's calls
 }
 
 // A call is one that this node has made. Whoever takes it out of conn.calls ends it.
@@ -74,7 +77,7 @@ func newConn(m *Mesh, raw net.Conn, node string) *conn {
 	if socket, ok := raw.(interface{ KeepLittleUnsent() }); ok {
 		socket.KeepLittleUnsent()
 	}
-	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]*call{}}
+	return &conn{mesh: m, raw: raw, node: node, born: time.Now(), calls: map[uint64]*call{}, serving: map[uint64]context.CancelFunc{}}
 }
 
 func (c *conn) age() time.Duration { return time.Since(c.born) }
@@ -99,9 +102,18 @@ func (c *conn) read() {
 		}
 		switch f.kind {
 		case kindNote:
-			c.mesh.config.Note(c.node, f.payload)
+			c.contain(func() { c.mesh.config.Note(c.node, f.payload) })
 		case kindCall:
-			go c.serve(f)
+			c.accept(f)
+		case kindCancel:
+			c.mu.Lock()
+			cancel := c.serving[f.id]
+			c.mu.Unlock()
+			if cancel != nil {
+				cancel()
+			}
+		case kindFailed:
+			c.answered(f.id, nil, ErrNoReply)
 		case kindReply:
 			c.answered(f.id, f.payload, nil)
 		case kindBusy:
@@ -125,13 +137,36 @@ func (c *conn) read() {
 	}
 }
 
-func (c *conn) serve(call frame) {
+// contain keeps a panic over one message from ending the node.
+func (c *conn) contain(handle func()) {
+	defer func() {
+		if bug := recover(); bug != nil {
+			c.mesh.config.Log.Error("the node failed on a peer's message", "peer", c.node, "panic", bug, "stack", string(debug.Stack()))
+		}
+	}()
+	handle()
+}
+
+// accept starts serving a call, which can be cancelled from the next frame on.
+func (c *conn) accept(call frame) {
 	if c.swamped.Load() {
 		c.sendLater(kindBusy, call.id, nil)
 		return
 	}
-	reply := newMessage(kindReply, call.id, c.mesh.config.Serve(c.node, call.payload))
+	ctx, cancel := context.WithCancel(context.Background())
 	c.mu.Lock()
+	c.serving[call.id] = cancel
+	c.mu.Unlock()
+	c.mesh.wakeWatchdog()
+	go c.serve(ctx, call)
+}
+
+func (c *conn) serve(ctx context.Context, call frame) {
+	k, payload := kindFailed, []byte(nil)
+	c.contain(func() { k, payload = kindReply, c.mesh.config.Serve(ctx, c.node, call.payload) })
+	reply := newMessage(k, call.id, payload)
+	c.mu.Lock()
+	delete(c.serving, call.id)
 	_, flush := c.queue(reply)
 	c.mu.Unlock()
 	if flush {
@@ -164,7 +199,7 @@ func (c *conn) ping() {
 	}
 }
 
-func (c *conn) call(timeout time.Duration, parts [][]byte) ([]byte, error) {
+func (c *conn) call(ctx context.Context, timeout time.Duration, parts [][]byte) ([]byte, error) {
 	call := &call{message: message{kind: kindCall, parts: parts}}
 	call.ended.Add(1)
 	c.mu.Lock()
@@ -184,6 +219,7 @@ func (c *conn) call(timeout time.Duration, parts [][]byte) ([]byte, error) {
 	call.writing.Store(writes)
 	timer := time.AfterFunc(timeout, func() { c.giveUp(call) })
 	defer timer.Stop()
+	defer context.AfterFunc(ctx, func() { c.cancel(call) })()
 	if writes {
 		flush = c.flush()
 		call.writing.Store(false)
@@ -204,10 +240,32 @@ func (c *conn) giveUp(call *call) {
 		return
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.calls[call.id] != nil {
+	open := c.calls[call.id] != nil
+	if open {
 		delete(c.calls, call.id)
 		call.fail()
+	}
+	c.mu.Unlock()
+	if open {
+		c.sendLater(kindCancel, call.id, nil)
+	}
+}
+
+// cancel tells the peer that a call is no longer wanted. A long call that has not
+// all been written is taken back instead, as the news would overtake it.
+func (c *conn) cancel(call *call) {
+	c.mu.Lock()
+	open := c.calls[call.id] != nil
+	unsent := open && call.size > turnBytes && call.taken < call.size
+	if unsent {
+		delete(c.calls, call.id)
+		call.withdraw()
+	}
+	c.mu.Unlock()
+	if unsent {
+		call.end(nil, ErrNotSent)
+	} else if open {
+		c.sendLater(kindCancel, call.id, nil)
 	}
 }
 
@@ -280,9 +338,10 @@ func (c *conn) flushAll() {
 }
 
 // check is one tick of the watchdog. It reports whether the peer owes an answer.
+// One that is being served owes signs of life, so that its calls end if it dies.
 func (c *conn) check() bool {
 	c.mu.Lock()
-	owes := c.pinged || len(c.calls) > 0 || c.flushing
+	owes := c.pinged || len(c.calls) > 0 || len(c.serving) > 0 || c.flushing
 	c.mu.Unlock()
 	if c.heard.Swap(false) || !owes {
 		c.silence = 0
@@ -307,6 +366,9 @@ func (c *conn) close() {
 	for id, call := range c.calls {
 		call.fail()
 		delete(c.calls, id)
+	}
+	for _, cancel := range c.serving {
+		cancel()
 	}
 	c.mu.Unlock()
 	c.raw.Close()

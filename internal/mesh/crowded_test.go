@@ -3,6 +3,7 @@ package mesh
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"net"
@@ -40,7 +41,7 @@ func newCrowd(t *testing.T) *crowd {
 	c := &crowd{large: make([]byte, 24<<20), notes: make(chan string, 1)}
 	rand.Read(c.large)
 	c.caller = New(Config{Note: func(_ string, payload []byte) { c.notes <- string(payload) }})
-	c.server = New(Config{Serve: func(_ string, payload []byte) []byte {
+	c.server = New(Config{Serve: func(_ context.Context, _ string, payload []byte) []byte {
 		defer c.served.Add(1)
 		if string(payload) == "large" {
 			return c.large
@@ -89,7 +90,7 @@ func (c *crowd) awaitCall() {
 }
 
 func (c *crowd) expect(t *testing.T, request, want []byte) {
-	if reply, err := c.caller.Call("server", time.Hour, request); err != nil || !bytes.Equal(reply, want) {
+	if reply, err := c.caller.Call(t.Context(), "server", time.Hour, request); err != nil || !bytes.Equal(reply, want) {
 		t.Errorf("a call of %d bytes got %d, and %v; want its own %d", len(request), len(reply), err, len(want))
 	}
 }
@@ -155,7 +156,7 @@ func TestACallThatDoesNotFitIsNotRun(t *testing.T) {
 	var first sync.WaitGroup
 	first.Go(func() { c.expect(t, c.large, c.large) })
 	c.awaitCall()
-	if _, err := c.caller.Call("server", time.Hour, c.large); !errors.Is(err, ErrNotSent) {
+	if _, err := c.caller.Call(t.Context(), "server", time.Hour, c.large); !errors.Is(err, ErrNotSent) {
 		t.Errorf("a second large call gave %v", err)
 	}
 	c.checkOut(t)
@@ -169,7 +170,7 @@ func TestACallThatDoesNotFitIsNotRun(t *testing.T) {
 func TestACallThatRunsOutOfTimeEndsAlone(t *testing.T) {
 	c := newCrowd(t)
 	conn := c.caller.conn("server")
-	if _, err := c.caller.Call("server", 100*time.Millisecond, c.large); err == nil {
+	if _, err := c.caller.Call(t.Context(), "server", 100*time.Millisecond, c.large); err == nil {
 		t.Fatal("a large call crossed a slow link at once")
 	}
 	c.checkOut(t)
@@ -189,7 +190,7 @@ func TestAPeerWithTooMuchToSendRunsNoMoreCalls(t *testing.T) {
 			t.Fatal("the server takes on replies without limit")
 		}
 		calls.Go(func() {
-			switch reply, err := c.caller.Call("server", time.Hour, []byte("large")); {
+			switch reply, err := c.caller.Call(t.Context(), "server", time.Hour, []byte("large")); {
 			case errors.Is(err, ErrNotSent):
 				refused.Add(1)
 			case err == nil && bytes.Equal(reply, c.large):

@@ -30,6 +30,9 @@ const (
 	kindLong    // its payload is the long frame's header
 	kindPiece   // the next part of the long frame's payload
 	kindAbandon // the rest will not come
+
+	kindCancel // the caller has no more use for a call; it is answered all the same
+	kindFailed // answers a call that was served, and gave no reply
 )
 
 type frame struct {
@@ -65,7 +68,7 @@ func readHeader(r *bufio.Reader) (f frame, size int, err error) {
 	}
 	size = int(binary.LittleEndian.Uint32(header))
 	f = frame{kind: kind(header[4]), id: binary.LittleEndian.Uint64(header[5:])}
-	if size > MaxPayload || f.kind > kindAbandon {
+	if size > MaxPayload || f.kind > kindFailed {
 		return frame{}, 0, badFrame(f, size)
 	}
 	r.Discard(headerSize)
@@ -94,6 +97,7 @@ func (r *frameReader) next() (frame, error) {
 	case f.kind == kindLong && size == headerSize:
 		r.long, size, err = readHeader(r.in)
 		r.long.payload = make([]byte, 0, size)
+	case f.kind > kindAbandon && size == 0:
 	case f.kind == kindAbandon && size == 0:
 		r.long = frame{}
 	case f.kind == kindPiece && size > 0 && size <= cap(r.long.payload)-len(r.long.payload):

@@ -10,6 +10,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"sync"
 	"time"
@@ -41,7 +42,10 @@ type Config struct {
 	// Note must not block, and must not keep payload.
 	Note func(from string, payload []byte)
 	// Serve answers a call, on a goroutine of its own. The mesh keeps the reply.
-	Serve func(from string, payload []byte) []byte
+	// ctx ends if the caller's does, or if the caller gives up or is lost.
+	Serve func(ctx context.Context, from string, payload []byte) []byte
+	// Log hears of a panic in Serve or Note. It may be nil.
+	Log *slog.Logger
 }
 
 // A Mesh is one node's connections.
@@ -66,6 +70,9 @@ type peer struct {
 
 // New returns a mesh with no connections yet.
 func New(config Config) *Mesh {
+	if config.Log == nil {
+		config.Log = slog.New(slog.DiscardHandler)
+	}
 	m := &Mesh{config: config, watch: make(chan struct{}, 1), peers: map[string]*peer{}, conns: map[*conn]struct{}{}}
 	m.ctx, m.cancel = context.WithCancel(context.Background())
 	go m.watchdog()
@@ -106,13 +113,13 @@ func (m *Mesh) Send(node string, payload []byte) {
 }
 
 // Call sends the parts as one payload, and waits for the reply. The timeout
-// covers both.
-func (m *Mesh) Call(node string, timeout time.Duration, parts ...[]byte) ([]byte, error) {
+// covers both. The end of ctx is passed on to the peer, whose reply is still awaited.
+func (m *Mesh) Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error) {
 	c := m.conn(node)
 	if c == nil {
 		return nil, ErrNotSent
 	}
-	return c.call(timeout, parts)
+	return c.call(ctx, timeout, parts)
 }
 
 // Accept serves a connection that the named node has dialled, until it ends.

@@ -27,7 +27,7 @@ func connect(t testing.TB, accept func(net.Conn)) *Mesh {
 	}()
 	m := New(Config{Dial: func(context.Context, string) (net.Conn, error) { return net.Dial("tcp", listener.Addr().String()) }})
 	t.Cleanup(m.Close)
-	if _, err := m.Call("peer", time.Minute); !errors.Is(err, ErrNotSent) {
+	if _, err := m.Call(t.Context(), "peer", time.Minute); !errors.Is(err, ErrNotSent) {
 		t.Fatalf("a call with no connection gave %v", err)
 	}
 	for m.Send("peer", []byte("hello")); m.conn("peer") == nil; {
@@ -40,7 +40,7 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 	notes := make(chan string, 1)
 	server := New(Config{
 		Note:  func(_ string, payload []byte) { notes <- string(payload) },
-		Serve: func(_ string, payload []byte) []byte { return bytes.ToUpper(payload) },
+		Serve: func(_ context.Context, _ string, payload []byte) []byte { return bytes.ToUpper(payload) },
 	})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
@@ -50,7 +50,7 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 	var calls sync.WaitGroup
 	for i := range 500 {
 		calls.Go(func() {
-			reply, err := m.Call("peer", time.Minute, []byte("call "), fmt.Append(nil, i))
+			reply, err := m.Call(t.Context(), "peer", time.Minute, []byte("call "), fmt.Append(nil, i))
 			if want := fmt.Sprint("CALL ", i); err != nil || string(reply) != want {
 				t.Errorf("got %q, %v; want %q", reply, err, want)
 			}
@@ -60,13 +60,13 @@ func TestEachCallGetsItsOwnReply(t *testing.T) {
 }
 
 func TestASlowFunctionIsNotADeadNode(t *testing.T) {
-	server := New(Config{Note: func(string, []byte) {}, Serve: func(string, []byte) []byte {
+	server := New(Config{Note: func(string, []byte) {}, Serve: func(context.Context, string, []byte) []byte {
 		time.Sleep(deadAfter + time.Second)
 		return nil
 	}})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })
-	if _, err := m.Call("peer", time.Minute); err != nil {
+	if _, err := m.Call(t.Context(), "peer", time.Minute); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -77,7 +77,7 @@ func TestCallsToASilentPeerEnd(t *testing.T) {
 		"it is frozen": func(conn net.Conn) { t.Cleanup(func() { conn.Close() }) },
 	} {
 		m := connect(t, accept)
-		if _, err := m.Call("peer", time.Hour, make([]byte, 32<<20)); !errors.Is(err, ErrNoReply) || m.Usable("peer") {
+		if _, err := m.Call(t.Context(), "peer", time.Hour, make([]byte, 32<<20)); !errors.Is(err, ErrNoReply) || m.Usable("peer") {
 			t.Errorf("%s: got %v, and usable is %v", name, err, m.Usable("peer"))
 		}
 	}
@@ -98,7 +98,7 @@ func TestCallEndsThoughItsWriteCrawls(t *testing.T) {
 	}
 	ended := make(chan error, 1)
 	go func() {
-		_, err := m.Call("peer", time.Second, make([]byte, 32<<20))
+		_, err := m.Call(t.Context(), "peer", time.Second, make([]byte, 32<<20))
 		ended <- err
 	}()
 	select {
@@ -124,7 +124,7 @@ func TestCallEndsThoughItsOwnWriteIsStuck(t *testing.T) {
 		}
 	}()
 	await(func() bool { return !m.conn("peer").busy() })
-	if _, err := m.Call("peer", time.Second, []byte("call")); !errors.Is(err, ErrNoReply) {
+	if _, err := m.Call(t.Context(), "peer", time.Second, []byte("call")); !errors.Is(err, ErrNoReply) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -102,7 +102,7 @@ func (l *lane) takePiece(dst []byte) []byte {
 // An outbox is what waits to be written to one connection. Its lanes take turns,
 // so that a large body holds up a checkout, a note or a ping for one piece only.
 type outbox struct {
-	control     lane // all but calls and replies
+	control     lane // all but calls, their cancellations and replies
 	short, long lane // calls and replies, up to turnBytes and above
 }
 
@@ -110,13 +110,14 @@ type outbox struct {
 func (o *outbox) add(m *message) bool {
 	m.size = sizeOf(m.parts)
 	l := &o.control
-	if m.kind == kindCall || m.kind == kindReply {
+	if m.kind == kindCall || m.kind == kindReply || m.kind == kindCancel { // which must not overtake its call
 		if l = &o.short; m.size > turnBytes {
 			l = &o.long
 		}
 	}
 	switch m.kind {
 	case kindReply: // bounded by swamped, and by how many calls the node serves at once
+	case kindCancel: // bounded by the calls
 	case kindNote, kindCall:
 		if l.bytes > maxBacklog {
 			return false

@@ -107,11 +107,13 @@ func Run(ctx context.Context, config Config) error {
 		n.runtime = n.Hooks.WrapRuntime(n.runtime)
 	}
 	n.mesh = mesh.New(mesh.Config{
-		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver,
-		Serve: func(from string, payload []byte) []byte { return n.gateway.ServePeer(from, payload) },
+		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver, Log: n.Log,
+		Serve: func(ctx context.Context, from string, payload []byte) []byte {
+			return n.gateway.ServePeer(ctx, from, payload)
+		},
 	})
 	defer n.mesh.Close()
-	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{Hosts: n.Hosts, Tracer: tracer})
+	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{Hosts: n.Hosts, Proxies: n.TrustedProxies, Tracer: tracer})
 	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,

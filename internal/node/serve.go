@@ -57,7 +57,10 @@ func (n *node) serve(stop context.Context) error {
 	if n.Hooks.WrapGateway != nil {
 		handler = n.Hooks.WrapGateway(handler)
 	}
-	front := gateway.NewServer(listener, handler, n.Log)
+	front, err := gateway.NewServer(listener, handler, n.Log)
+	if err != nil {
+		return fmt.Errorf("opening the gateway: %w", err)
+	}
 	if n.certificates != nil {
 		front.UseTLS(n.certificates)
 	}
