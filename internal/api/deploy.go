@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -45,7 +46,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if !known {
 		s.awaitGateways(ctx, fn.Name)
 	}
-	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})
+	return progress.finish(describeRevision(published, published.Generation))
 }
 
 // awaitGateways gives every node a moment to hear of a new function, so that
@@ -64,10 +65,11 @@ func (s *Server) awaitGateways(ctx context.Context, function string) {
 
 // A progressStream sends every new step, and ten updates a second within one.
 type progressStream struct {
-	mu     sync.Mutex // guards the fields below
-	stream *connect.ServerStream[apiv1.DeployResponse]
-	step   string
-	sent   time.Time
+	mu       sync.Mutex // guards the fields below
+	stream   *connect.ServerStream[apiv1.DeployResponse]
+	step     string
+	sent     time.Time
+	warnings []string
 }
 
 func (p *progressStream) send(step string, done, total int64) {
@@ -76,8 +78,18 @@ func (p *progressStream) send(step string, done, total int64) {
 	if step == p.step && time.Since(p.sent) < 100*time.Millisecond {
 		return
 	}
+	if warning, ok := runtime.AsWarning(step); ok {
+		p.warnings = append(p.warnings, warning)
+	}
 	p.step, p.sent = step, time.Now()
 	p.stream.Send(&apiv1.DeployResponse{Step: step, Done: done, Total: total}) // a client that has gone ends the deploy's context
+}
+
+func (p *progressStream) finish(published *apiv1.Function) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	published.Warnings = p.warnings
+	return p.stream.Send(&apiv1.DeployResponse{Published: published})
 }
 
 // Store implements StoreService.

@@ -62,7 +62,7 @@ func (s *Server) Refresh(ctx context.Context, request *apiv1.RefreshRequest, str
 	if err != nil {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	return stream.Send(&apiv1.DeployResponse{Published: describeRevision(published, published.Generation)})
+	return progress.finish(describeRevision(published, published.Generation))
 }
 
 // writeFunction is write for a function's record, which may have been deployed a moment ago.

@@ -89,7 +89,7 @@ func (x *DeployRequest) GetTrafficPercent() int32 {
 
 type DeployResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// What the node is doing now, for people to read.
+	// What the node is doing now, for people to read, or a warning.
 	Step string `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
 	// How far the step has come; total is zero when that is unknown.
 	Done          int64     `protobuf:"varint,2,opt,name=done,proto3" json:"done,omitempty"`
@@ -177,7 +177,9 @@ type Function struct {
 	Revision       int32 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	TrafficPercent int32 `protobuf:"varint,13,opt,name=traffic_percent,json=trafficPercent,proto3" json:"traffic_percent,omitempty"`
 	// For a refresh, the size of its patch on the wire.
-	PatchBytes    int64 `protobuf:"varint,20,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
+	PatchBytes int64 `protobuf:"varint,20,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
+	// What the checks of a deploy or refresh warned of. Only its own answer has them.
+	Warnings      []string `protobuf:"bytes,21,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -308,6 +310,13 @@ func (x *Function) GetPatchBytes() int64 {
 		return x.PatchBytes
 	}
 	return 0
+}
+
+func (x *Function) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type ScaleRequest struct {
@@ -1463,7 +1472,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x123\n" +
-	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xa9\x03\n" +
+	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xc5\x03\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
@@ -1484,7 +1493,8 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\brevision\x18\f \x01(\x05R\brevision\x12'\n" +
 	"\x0ftraffic_percent\x18\r \x01(\x05R\x0etrafficPercent\x12\x1f\n" +
 	"\vpatch_bytes\x18\x14 \x01(\x03R\n" +
-	"patchBytes\"\xe4\x01\n" +
+	"patchBytes\x12\x1a\n" +
+	"\bwarnings\x18\x15 \x03(\tR\bwarnings\"\xe4\x01\n" +
 	"\fScaleRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +

@@ -38,7 +38,6 @@ func ownPart(values []string, i int) (longest string) {
 	pad := strings.Repeat(" ", gramLength-1)
 	others := map[string]bool{}
 	for j, value := range values {
-		value = pad + value + pad
 		for at := 0; j != i && at+gramLength <= len(value); at++ {
 			others[value[at:at+gramLength]] = true
 		}
