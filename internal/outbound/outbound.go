@@ -1,23 +1,21 @@
-// Package outbound makes HTTP calls for functions. The connections belong to
-// the node, so a clone is born with them open, and a node's clones share them.
+// Package outbound makes HTTP calls for functions, as net/http's DefaultTransport
+// would. The connections belong to the node, so a clone is born with them open, and
+// the clones of one release share them.
 package outbound
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"time"
+	"regexp"
+	"slices"
 
 	"github.com/forktree/forktree/internal/abi"
-)
-
-const (
-	connectionsPerHost = 64
-	maxHeaderBytes     = 64 << 10
 )
 
 // Rules are one function's limits.
@@ -31,56 +29,25 @@ type Rules struct {
 	MaxBodyBytes int64
 }
 
-// A Pool keeps connections open between calls. It is safe for concurrent use.
-type Pool struct{ transport *http.Transport }
-
-// NewPool returns a pool with no connections yet.
-func NewPool() *Pool {
-	return &Pool{&http.Transport{
-		DialContext:            (&net.Dialer{Timeout: 10 * time.Second}).DialContext,
-		TLSHandshakeTimeout:    10 * time.Second,
-		ForceAttemptHTTP2:      true,
-		DisableCompression:     true,
-		MaxConnsPerHost:        connectionsPerHost,
-		MaxIdleConnsPerHost:    connectionsPerHost,
-		MaxIdleConns:           16 * connectionsPerHost,
-		IdleConnTimeout:        5 * time.Minute,
-		MaxResponseHeaderBytes: maxHeaderBytes,
-	}}
-}
-
-// Close closes the idle connections.
-func (p *Pool) Close() { p.transport.CloseIdleConnections() }
-
-// Do makes one round trip, with request and response in package abi's format.
-// It follows no redirect: a guest that wants to must ask again, and be checked
-// again.
+// Do makes one round trip, with request and response in package abi's format, and
+// returns as soon as ctx ends. It follows no redirect: a guest that wants to must
+// ask again, and be checked again.
 func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, error) {
-	asked, err := abi.ParseRequest(request)
+	req, err := rules.prepare(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if int64(len(asked.Body)) > rules.MaxBodyBytes {
-		return nil, fmt.Errorf("the request's body is over %d bytes; raise max_body_kb in the manifest", rules.MaxBodyBytes)
-	}
-	// The transport may still read the body after RoundTrip has returned. The
-	// guest's Host is left out, since it could pick another site at the address.
-	req, err := http.NewRequestWithContext(ctx, asked.Method, asked.URI, bytes.NewReader(bytes.Clone(asked.Body)))
-	if err != nil {
-		return nil, err
-	}
-	if !rules.allow(req.URL) {
-		return nil, fmt.Errorf("%s://%s is not allowed; use http or https, and add the host to allow_hosts in the manifest", req.URL.Scheme, req.URL.Host)
-	}
-	req.Header = abi.HTTPHeader(asked.Header)
-	if req.Method == http.MethodConnect || req.Header.Get("Upgrade") != "" {
-		return nil, fmt.Errorf("tunnels and protocol upgrades are not allowed; make a plain request")
-	}
-	resp, err := p.transport.RoundTrip(req)
+	transport, release := p.acquire(rules.Owner)
+	defer release()
+	resp, err := transport.RoundTrip(req)
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
+	// The body of a 101 is the bare connection, which no longer heeds ctx.
+	if resp.StatusCode < 200 || resp.StatusCode > 599 {
+		return nil, fmt.Errorf("the host answered with status %d, which cannot be passed on; protocol upgrades are not allowed", resp.StatusCode)
+	}
 	body, err := io.ReadAll(io.LimitReader(resp.Body, rules.MaxBodyBytes+1))
 	if err != nil {
 		return nil, err
@@ -91,7 +58,70 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	return abi.AppendResponse(nil, resp.StatusCode, resp.Header, body), nil
 }
 
+// prepare checks a request, and returns it as it is to be sent.
+func (r Rules) prepare(ctx context.Context, request []byte) (*http.Request, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	asked, err := abi.ParseRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	if int64(len(asked.Body)) > r.MaxBodyBytes {
+		return nil, fmt.Errorf("the request's body is over %d bytes; raise max_body_kb in the manifest", r.MaxBodyBytes)
+	}
+	// The transport may still read the body after RoundTrip has returned.
+	req, err := http.NewRequestWithContext(ctx, asked.Method, asked.URI, bytes.NewReader(bytes.Clone(asked.Body)))
+	if err != nil {
+		return nil, err
+	}
+	if !r.allow(req.URL) {
+		return nil, fmt.Errorf("%s://%s is not allowed; use http or https, and add the host to allow_hosts in the manifest", req.URL.Scheme, req.URL.Host)
+	}
+	// Another Host could pick another site at the same address.
+	if req.Host = cmp.Or(asked.Host, req.Host); !r.allow(&url.URL{Scheme: req.URL.Scheme, Host: req.Host}) {
+		return nil, fmt.Errorf("the request's Host, %.200q, is not allowed; leave Request.Host empty, or add it to allow_hosts in the manifest", req.Host)
+	}
+	req.URL.Host, _ = targetOf(req.URL)
+	req.Header = headerOf(asked.Header)
+	if req.Method == http.MethodConnect || req.Header.Get("Upgrade") != "" {
+		return nil, errors.New("tunnels and protocol upgrades are not allowed; make a plain request")
+	}
+	if req.Close = mayBeTakenForARequest(req.Method, asked.Body); req.Close {
+		req.Header.Del("Connection")
+	}
+	return req, nil
+}
+
 func (r Rules) allow(address *url.URL) bool {
 	target, ok := targetOf(address)
 	return ok && listed(r.AllowHosts, target, usualPorts[address.Scheme])
+}
+
+// transportFields are those that net/http reads or writes itself, and knows only
+// in this spelling.
+var transportFields = []string{
+	"Accept-Encoding", "Connection", "Content-Length", "Expect", "Host", "Range", "Trailer", "Transfer-Encoding", "Upgrade", "User-Agent",
+}
+
+// headerOf keeps the spelling of other names, on which some servers insist.
+func headerOf(fields []abi.Field) http.Header {
+	header := make(http.Header, len(fields))
+	for _, f := range fields {
+		if name := http.CanonicalHeaderKey(f.Name); slices.Contains(transportFields, name) {
+			f.Name = name
+		}
+		header[f.Name] = append(header[f.Name], f.Value)
+	}
+	return header
+}
+
+var requestLine = regexp.MustCompile(`^\s*[A-Z]+ +(/|\*|https?:)`)
+
+// mayBeTakenForARequest reports whether a body must be the last thing on its
+// connection. Some servers answer without reading a body, and then take it for the
+// next request, whose answer would go to whichever call came after.
+func mayBeTakenForARequest(method string, body []byte) bool {
+	expected := method == http.MethodPost || method == http.MethodPut || method == http.MethodPatch
+	return len(body) > 0 && (!expected || requestLine.Match(body[:min(len(body), 64)]) || bytes.Contains(body, []byte(" HTTP/1.")))
 }

@@ -25,6 +25,9 @@ func TestAllowedHosts(t *testing.T) {
 		"https://xapi.example.com":             false,
 		"https://api.example.com.evil.org":     false,
 		"https://api.example.com@evil.org":     false,
+		"http://apİ.example.com":               false, // lower case makes it api, and IDNA does not
+		"http://ａpi.example.com:080":           true,
+		"http://[0:0::1]:81":                   true,
 		"http://10.0.0.7":                      false,
 		"http://[::1%25a.cdn.example.com]/key": false,
 	} {
@@ -48,17 +51,18 @@ func TestDo(t *testing.T) {
 	pool, rules := NewPool(), Rules{AllowHosts: []string{server.Listener.Addr().String()}, MaxBodyBytes: 4}
 	defer pool.Close()
 
-	answer, err := pool.Do(t.Context(), rules, abi.AppendRequest(nil, "POST", server.URL, "other", http.Header{"Host": {"other"}}, []byte("body")))
+	answer, err := pool.Do(t.Context(), rules, abi.AppendRequest(nil, "POST", server.URL, "", http.Header{"Host": {"other"}}, []byte("body")))
 	response, _ := abi.ParseResponse(answer)
 	if err != nil || response.Status != http.StatusFound || string(response.Body) != "body" || abi.HTTPHeader(response.Header).Get("Location") != server.URL {
 		t.Errorf("want the redirect itself, with the URL's own host; got %+v, %v", response, err)
 	}
 	for name, request := range map[string][]byte{
-		"long body": abi.AppendRequest(nil, "POST", server.URL, "", nil, []byte("body!")),
-		"tunnel":    abi.AppendRequest(nil, "CONNECT", server.URL, "", nil, nil),
-		"upgrade":   abi.AppendRequest(nil, "GET", server.URL, "", http.Header{"upgrade": {"websocket"}}, nil),
-		"smuggling": abi.AppendRequest(nil, "GET", server.URL, "", http.Header{"A": {"b\r\nHost: other"}}, nil),
-		"garbage":   []byte("GET"),
+		"long body":  abi.AppendRequest(nil, "POST", server.URL, "", nil, []byte("body!")),
+		"tunnel":     abi.AppendRequest(nil, "CONNECT", server.URL, "", nil, nil),
+		"upgrade":    abi.AppendRequest(nil, "GET", server.URL, "", http.Header{"upgrade": {"websocket"}}, nil),
+		"smuggling":  abi.AppendRequest(nil, "GET", server.URL, "", http.Header{"A": {"b\r\nHost: other"}}, nil),
+		"other site": abi.AppendRequest(nil, "GET", server.URL, "other", nil, nil),
+		"garbage":    []byte("GET"),
 	} {
 		if _, err := pool.Do(t.Context(), rules, request); err == nil {
 			t.Errorf("%s was sent", name)

@@ -1,0 +1,220 @@
+package outbound
+
+import (
+	"bufio"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+)
+
+// An upstream is a server, and a pool that may call it.
+type upstream struct {
+	t     *testing.T
+	pool  *Pool
+	rules Rules
+	port  string
+}
+
+func newUpstream(t *testing.T, address net.Addr) upstream {
+	_, port, _ := net.SplitHostPort(address.String())
+	u := upstream{t, NewPool(), Rules{AllowHosts: []string{"localhost:" + port, "shop.example"}, MaxBodyBytes: 1 << 20}, port}
+	t.Cleanup(u.pool.Close)
+	return u
+}
+
+func serveHTTP(t *testing.T, handler http.HandlerFunc) upstream {
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	return newUpstream(t, server.Listener.Addr())
+}
+
+// serveBytes calls answer for each head of a request, and reads no body.
+func serveBytes(t *testing.T, answer func(conn net.Conn, head string)) upstream {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			context.AfterFunc(t.Context(), func() { conn.Close() })
+			go func() {
+				head := ""
+				for lines := bufio.NewScanner(conn); lines.Scan(); {
+					if head += lines.Text() + "\n"; lines.Text() == "" {
+						answer(conn, head)
+						head = ""
+					}
+				}
+			}()
+		}
+	}()
+	return newUpstream(t, listener.Addr())
+}
+
+func (u upstream) url(path string) string { return "http://localhost:" + u.port + path }
+
+func (u upstream) do(method, url, host string, header http.Header, body string) abi.Response {
+	answer, err := u.pool.Do(u.t.Context(), u.rules, abi.AppendRequest(nil, method, url, host, header, []byte(body)))
+	if err != nil {
+		u.t.Error(err)
+	}
+	response, _ := abi.ParseResponse(answer)
+	return response
+}
+
+func TestOwnersShareNoConnection(t *testing.T) {
+	u := serveHTTP(t, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.RemoteAddr) })
+	used := map[string]string{}
+	for _, u.rules.Owner = range []string{"a", "b", "a warming up", "a", "b"} {
+		from := string(u.do("GET", u.url("/"), "", nil, "").Body)
+		if earlier, ok := used[from]; ok && earlier != u.rules.Owner {
+			t.Errorf("%s got the connection of %s", u.rules.Owner, earlier)
+		}
+		used[from] = u.rules.Owner
+	}
+	if len(used) != 3 {
+		t.Errorf("three owners used %d connections", len(used))
+	}
+}
+
+func TestABodyCannotTakeTheNextCallsAnswer(t *testing.T) {
+	for _, method := range []string{"GET", "POST"} {
+		// The smuggled request is answered once the next call has been sent.
+		held := map[net.Conn]string{}
+		var mu sync.Mutex
+		u := serveBytes(t, func(conn net.Conn, head string) {
+			mu.Lock()
+			defer mu.Unlock()
+			path := strings.Fields(head)[1]
+			if path == "/smuggled" {
+				held[conn] = path
+				return
+			}
+			path = held[conn] + path
+			fmt.Fprintf(conn, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(path), path)
+		})
+		u.do(method, u.url("/first"), "", http.Header{"connection": {"keep-alive"}}, "GET /smuggled HTTP/1.1\r\nHost: x\r\n\r\n")
+		if got := string(u.do("GET", u.url("/second"), "", nil, "").Body); got != "/second" {
+			t.Errorf("after a %s, the next call got the answer to %s", method, got)
+		}
+	}
+}
+
+func TestSpellingsOfAHostShareItsBoundOnConnections(t *testing.T) {
+	var mu sync.Mutex
+	from, full := map[string]bool{}, make(chan struct{})
+	u := serveHTTP(t, func(_ http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		if !from[r.RemoteAddr] {
+			if from[r.RemoteAddr] = true; len(from) == connectionsPerHost {
+				close(full)
+			}
+		}
+		mu.Unlock()
+		<-full
+	})
+	var calls sync.WaitGroup
+	for i := range 4 * connectionsPerHost {
+		host := []byte("localhost")
+		for bit := range host {
+			host[bit] -= byte(i >> bit & 1 * ('a' - 'A'))
+		}
+		calls.Go(func() {
+			u.do("GET", fmt.Sprintf("http://%s:%s%s", host, strings.Repeat("0", i%3), u.port), "", nil, "")
+		})
+	}
+	if calls.Wait(); len(from) != connectionsPerHost {
+		t.Errorf("%d connections", len(from))
+	}
+}
+
+func TestAnOwnersConnectionsAreBounded(t *testing.T) {
+	u, o := serveBytes(t, nil), newOwner()
+	var last net.Conn
+	for i := range connectionsPerOwner + 1 {
+		conn, err := o.dial(t.Context(), "tcp", "127.0.0.1:"+u.port)
+		if (err != nil) != (i == connectionsPerOwner) {
+			t.Fatalf("connection %d: %v", i, err)
+		} else if err == nil {
+			last = conn
+			defer conn.Close()
+		}
+	}
+	if last.Close(); o.connections.Load() != connectionsPerOwner-1 {
+		t.Errorf("%d are counted after one was closed", o.connections.Load())
+	}
+}
+
+func TestNoUpstreamHoldsACallPastItsContext(t *testing.T) {
+	for name, sent := range map[string]string{
+		"silence":        "",
+		"an upgrade":     "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n",
+		"a bare 101":     "HTTP/1.1 101 Switching Protocols\r\n\r\n",
+		"early hints":    "HTTP/1.1 103 Early Hints\r\n\r\n",
+		"half a head":    "HTTP/1.1 200 OK\r\nContent-",
+		"half a body":    "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nhalf",
+		"half a gzip":    "HTTP/1.1 200 OK\r\nContent-Encoding: gzip\r\n\r\n\x1f\x8b",
+		"half a trailer": "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nA: b",
+	} {
+		// The call gets time to read what was sent. If it does not return, the test hangs.
+		ctx, cancel := context.WithCancel(t.Context())
+		u := serveBytes(t, func(conn net.Conn, _ string) {
+			io.WriteString(conn, sent)
+			time.AfterFunc(50*time.Millisecond, cancel)
+		})
+		if _, err := u.pool.Do(ctx, u.rules, abi.AppendRequest(nil, "GET", u.url("/"), "", nil, nil)); err == nil {
+			t.Errorf("%s was passed on as an answer", name)
+		}
+	}
+}
+
+func TestCallsAreAsDefaultTransportMakesThem(t *testing.T) {
+	u := serveHTTP(t, func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Asked", fmt.Sprint(r.Host, r.RequestURI, r.ContentLength, r.Header))
+		w.Header()["Date"] = nil
+		if r.URL.Path != "/gzip" {
+			io.WriteString(w, "plain")
+			return
+		}
+		w.Header().Set("Content-Encoding", "gzip")
+		zipped := gzip.NewWriter(w)
+		io.WriteString(zipped, "zipped")
+		zipped.Close()
+	})
+	for _, c := range []struct {
+		method, path, host, body string
+		header                   http.Header
+	}{
+		{method: "GET", path: "/gzip"},
+		{method: "GET", path: "/gzip", header: http.Header{"Accept-Encoding": {"gzip"}}},
+		{method: "HEAD", path: "/"},
+		{method: "GET", path: "/a%2Fb?c=%20", host: "shop.example", header: http.Header{"User-Agent": {""}}},
+		{method: "POST", path: "/"},
+		{method: "PUT", path: "/", body: "seat", header: http.Header{"Content-Length": {"99"}, "A": {"1", "2"}}},
+	} {
+		direct, _ := http.NewRequest(c.method, u.url(c.path), strings.NewReader(c.body))
+		maps.Copy(direct.Header, c.header)
+		direct.Host = c.host
+		want, err := http.DefaultTransport.RoundTrip(direct)
+		if err != nil {
+			t.Fatal(err)
+		}
+		body, _ := io.ReadAll(want.Body)
+		got := u.do(c.method, u.url(c.path), c.host, c.header, c.body)
+		if header := abi.HTTPHeader(got.Header); fmt.Sprint(header) != fmt.Sprint(want.Header) || string(got.Body) != string(body) {
+			t.Errorf("%+v:\ngot  %v %q\nwant %v %q", c, header, got.Body, want.Header, body)
+		}
+	}
+}
