@@ -1,0 +1,140 @@
+package output
+
+import (
+	"encoding/base64"
+	"encoding/hex"
+	"encoding/json"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+)
+
+const (
+	// A shorter secret would blot out much, and be guessed from the blots.
+	minHiddenBytes = 6
+	// maxHiddenBytes bounds what is remembered. Past it nothing is shown, since
+	// to forget a secret would be to show it.
+	maxHiddenBytes = 8 << 20
+	hiddenMark     = "[secret]"
+	withheld       = "[withheld: there are too many secrets to search for]"
+)
+
+// A Redactor keeps secrets out of text. It is safe for concurrent use, and its
+// zero value is ready to use.
+type Redactor struct {
+	mu      sync.Mutex
+	told    map[string]bool     // the secrets as they were given
+	byStart map[string][]string // their spellings, by the first minHiddenBytes
+	bytes   int
+}
+
+// Hide adds a secret. Each of its lines is hidden on its own, as it is and in the
+// spellings that logs and errors commonly give it.
+func (r *Redactor) Hide(secret []byte) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.told[string(secret)] || r.bytes > maxHiddenBytes {
+		return
+	}
+	if r.told == nil {
+		r.told, r.byStart = map[string]bool{}, map[string][]string{}
+	}
+	r.told[string(secret)] = true
+	r.bytes += len(secret)
+	for line := range strings.Lines(string(secret)) {
+		if line = strings.TrimSpace(line); len(line) < minHiddenBytes {
+			continue
+		}
+		for _, spelling := range spellings(line) {
+			start := spelling[:minHiddenBytes]
+			if !slices.Contains(r.byStart[start], spelling) {
+				r.byStart[start] = append(r.byStart[start], spelling)
+				r.bytes += len(spelling)
+			}
+		}
+	}
+}
+
+// spellings returns none that is shorter than minHiddenBytes, if plain is not.
+func spellings(plain string) []string {
+	quoted := strconv.Quote(plain)
+	inJSON, _ := json.Marshal(plain) // a string cannot fail
+	all := []string{
+		plain, quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1]),
+		url.QueryEscape(plain), url.PathEscape(plain), hex.EncodeToString([]byte(plain)),
+	}
+	// Inside longer text, as in Basic authentication, base64 can begin at any of
+	// three offsets. The characters at either end are shared with that text.
+	for offset := range 3 {
+		encoded := base64.RawStdEncoding.EncodeToString([]byte(strings.Repeat(" ", offset) + plain))
+		all = append(all, encoded[(offset*8+5)/6:(offset+len(plain))*8/6])
+	}
+	return all
+}
+
+// Redact blots out the secrets in text. Shorten the text afterwards, not before.
+func (r *Redactor) Redact(text string) string { return r.redact(text, false) }
+
+// redact finds every secret before it replaces any, since replacing one could break
+// up another and leave the rest of that in the clear. A text that was cut may end in
+// the beginning of one.
+func (r *Redactor) redact(text string, cut bool) string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.bytes > maxHiddenBytes {
+		return withheld
+	}
+	if len(r.byStart) == 0 {
+		return text
+	}
+	var shown strings.Builder
+	hiddenTo := -1
+	for at := range len(text) {
+		if n := r.secretAt(text[at:], cut); n > 0 {
+			if at > hiddenTo {
+				shown.WriteString(hiddenMark)
+			}
+			hiddenTo = max(hiddenTo, at+n)
+		}
+		if at >= hiddenTo {
+			shown.WriteByte(text[at])
+		}
+	}
+	return shown.String()
+}
+
+// secretAt returns the length of the longest secret that text begins with.
+func (r *Redactor) secretAt(text string, cut bool) (length int) {
+	if len(text) >= minHiddenBytes {
+		for _, secret := range r.byStart[text[:minHiddenBytes]] {
+			if strings.HasPrefix(text, secret) || cut && strings.HasPrefix(secret, text) {
+				length = max(length, len(secret))
+			}
+		}
+	} else if cut {
+		for start := range r.byStart {
+			if strings.HasPrefix(start, text) {
+				return len(text)
+			}
+		}
+	}
+	return length
+}
+
+// RedactError returns an error with the same causes, and no secret in its text.
+func (r *Redactor) RedactError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return redactedError{r.Redact(err.Error()), err}
+}
+
+type redactedError struct {
+	text  string
+	cause error
+}
+
+func (e redactedError) Error() string { return e.text }
+func (e redactedError) Unwrap() error { return e.cause }
