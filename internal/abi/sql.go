@@ -28,7 +28,8 @@ type Value struct {
 	Bytes []byte
 }
 
-// An SQLCall is one step that a guest asks its node to take in a database.
+// An SQLCall is one step that a guest asks its node to take in a database, by
+// the blocking import. The SDK now makes a SessionCall instead.
 type SQLCall struct {
 	Verb        Verb
 	Database    string // as the manifest lists it

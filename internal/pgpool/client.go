@@ -3,37 +3,157 @@ package pgpool
 import (
 	"context"
 	"errors"
-	"time"
+	"sync"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
-// A Client is the use of the pools by one life of one instance.
-type Client struct{ legacy Session }
+var errNoLoan = errors.New("the session has ended; a transaction, Rows or Conn that was open at the snapshot cannot be used in a clone")
 
-// Client returns a client that holds nothing yet.
+// A Client is the use of the pools by one life of one instance. Its errors are
+// fit for the guest, since they hold nothing of a database's address.
+type Client struct {
+	pools  *Pools
+	fn     *manifest.Function
+	tenant tenant
+	ctx    context.Context // ends at Close
+	cancel context.CancelFunc
+
+	mu    sync.Mutex
+	loans map[uint32]*loan
+
+	legacyMu sync.Mutex
+	legacy   map[string]*legacyLoan // by database
+}
+
+// Client returns a client that holds nothing yet. Clients share sessions only if
+// they have the same release, and neither is a warm-up.
 func (p *Pools) Client(fn *manifest.Function, release string, warmup bool) *Client {
-	return &Client{p.Session(fn)}
+	c := &Client{pools: p, fn: fn, tenant: tenantOf(fn, release), loans: map[uint32]*loan{}, legacy: map[string]*legacyLoan{}}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if warmup {
+		c.tenant.warmup = c
+	}
+	return c
 }
 
-// Prepare opens a release's connections before it takes traffic.
-func (p *Pools) Prepare(ctx context.Context, fn *manifest.Function, release string) {}
+// Close ends the open calls and takes back every session, without waiting for
+// the database.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.cancel()
+	for number := range c.loans {
+		c.endLocked(number)
+	}
+	c.mu.Unlock()
+	c.EndRequest()
+	if c.tenant.warmup == nil {
+		return
+	}
+	for _, database := range c.fn.Databases {
+		if pool, err := c.pools.pool(c.fn, database); err == nil {
+			pool.evict(c.tenant)
+		}
+	}
+}
 
-// Do makes one call. It is safe for concurrent use.
+// Do makes one abi.SessionCall. It is safe for concurrent use.
 func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+	call, err := abi.ParseSessionCall(payload)
+	switch {
+	case err != nil:
+		return nil, err
+	case call.Steps == abi.Greet:
+		return c.greet(ctx, call.Database)
+	case call.Steps == abi.GiveBack:
+		c.end(call.Loan)
+		return nil, nil
+	case call.Steps&abi.Borrow != 0:
+		if err := c.open(ctx, call); err != nil {
+			return nil, err
+		}
+	}
+	l := c.enter(call.Loan)
+	if l == nil {
+		return nil, errNoLoan
+	}
+	defer l.calls.Done()
+	defer context.AfterFunc(ctx, func() { c.end(call.Loan) })()
+	answer, err := l.do(ctx, call)
+	if err != nil {
+		c.end(call.Loan)
+	}
+	return answer, err
 }
 
-// DoLegacy makes one call of the blocking import.
-func (c *Client) DoLegacy(ctx context.Context, left time.Duration, payload []byte) ([]byte, error) {
-	return c.legacy.Do(ctx, left, payload)
+func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
+	pool, err := c.pools.pool(c.fn, database)
+	if err != nil {
+		return nil, err
+	}
+	if pool.lastGreeting() == nil {
+		s, err := c.borrow(ctx, pool, false)
+		if err != nil {
+			return nil, err
+		}
+		pool.giveBack(s, untouched)
+	}
+	return pool.lastGreeting(), nil
 }
 
-// EndRequest takes back what DoLegacy has borrowed.
-func (c *Client) EndRequest() { c.legacy.End() }
+func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool) (*slot, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
+	// Half of a request's time is kept back, so that the guest can still say what went wrong.
+	limit := c.fn.Timeout / 2
+	if c.tenant.warmup != nil {
+		limit = max(limit, c.fn.WarmupTimeout/2)
+	}
+	return pool.borrow(ctx, claim{tenant: c.tenant, client: c, transaction: transaction}, limit)
+}
 
-// Close takes back every session.
-func (c *Client) Close() { c.legacy.End() }
+// open begins the call's loan.
+func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
+	pool, err := c.pools.pool(c.fn, call.Database)
+	if err != nil {
+		return err
+	}
+	s, err := c.borrow(ctx, pool, beginsTransaction(call.Data))
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.ctx.Err() != nil || c.loans[call.Loan] != nil {
+		pool.giveBack(s, untouched)
+		return errNoLoan
+	}
+	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn()}
+	return nil
+}
 
-// Describe says what a payload for Do would do.
-func Describe(payload []byte) (database string, sent []byte, idle bool) { return "", nil, false }
+// enter counts a call among the loan's. It returns nil if there is no such loan.
+func (c *Client) enter(number uint32) *loan {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.loans[number]
+	if l != nil {
+		l.calls.Add(1)
+	}
+	return l
+}
+
+func (c *Client) end(number uint32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.endLocked(number)
+}
+
+func (c *Client) endLocked(number uint32) {
+	if l := c.loans[number]; l != nil {
+		delete(c.loans, number)
+		l.end()
+	}
+}

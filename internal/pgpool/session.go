@@ -2,136 +2,183 @@ package pgpool
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
+	"net"
+	"os"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgxpool"
-
-	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/manifest"
 )
 
 const (
-	rollbackTimeout = 5 * time.Second
-	outsideTx       = 'I' // a connection's status, as PostgreSQL reports it
+	connectTimeout = 10 * time.Second
+	// tidyTimeout bounds cleaning a session, checking it and closing it.
+	tidyTimeout = 5 * time.Second
+	// maxRowBytes is the largest max_body_kb, so the blocking import could
+	// deliver no longer row.
+	maxRowBytes = 64 << 20
+	outsideTx   = 'I' // a session's status, as PostgreSQL reports it
 )
 
-var errEnded = errors.New("the transaction has been rolled back; one cannot outlive the request that began it")
-
-// A Session is one instance's use of the pools, for one goroutine at a time.
-// Call End after each stretch in which the guest has run, however that ended.
-//
-// It holds one connection to a database at most. So instances cannot deadlock
-// a pool by each holding a connection and waiting for a second.
-type Session struct {
-	pools *Pools
-	fn    *manifest.Function
-	open  map[string]transaction // by database
+// A session is one connection to a database.
+type session struct {
+	*pgconn.PgConn
+	address  string // the secret's value that it was made from
+	opened   time.Time
+	greeting []byte
+	// guard is a statement that tells the server when to give up on an idle
+	// transaction. A node that is frozen or cut off would otherwise hold its
+	// locks until TCP noticed. It is empty if the server has a limit of its own.
+	guard string
 }
 
-type transaction struct {
-	// name is random, so that a handle left in a snapshot or by an earlier
-	// request can never pass for a later transaction.
-	name string
-	conn *pgxpool.Conn
+// reportedParameters are those that a server announces and a driver may rely on.
+var reportedParameters = []string{
+	"server_version", "server_encoding", "client_encoding", "standard_conforming_strings",
+	"integer_datetimes", "DateStyle", "IntervalStyle", "TimeZone", "default_transaction_read_only", "in_hot_standby",
 }
 
-// Session returns a session that holds nothing yet.
-func (p *Pools) Session(fn *manifest.Function) Session { return Session{pools: p, fn: fn} }
+// connect opens a session. Its errors hold nothing of the address.
+func connect(database, address, application string, idleLimit time.Duration) (*session, error) {
+	// Unlike pgconn's parser, this one keeps options such as pool_max_conns from the server.
+	parsed, err := pgxpool.ParseConfig(address)
+	if err != nil { // which quotes the address
+		return nil, fmt.Errorf("the secret %s is not an address such as postgres://user:password@host/database; set it again", database)
+	}
+	config := &parsed.ConnConfig.Config
+	config.MaxProtocolMessageBodyLen = maxRowBytes
+	if config.ConnectTimeout == 0 {
+		config.ConnectTimeout = connectTimeout
+	}
+	if config.RuntimeParams["application_name"] == "" {
+		config.RuntimeParams["application_name"] = application
+	}
+	s := &session{address: address, opened: time.Now()}
+	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
+		s.PgConn = conn
+		return s.setUp(ctx, idleLimit)
+	}
+	if _, err := pgconn.ConnectConfig(context.Background(), config); err != nil {
+		return nil, fmt.Errorf("cannot connect to %s: %s; check the database, and the secret of that name", database, withoutAddress(err))
+	}
+	return s, nil
+}
 
-// End rolls back whatever is open, without waiting.
-func (s *Session) End() {
-	if len(s.open) == 0 {
+func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
+	s.greeting, _ = new(pgproto3.AuthenticationOk).Encode(nil) // only a message of a gigabyte fails
+	for _, name := range reportedParameters {
+		if value := s.ParameterStatus(name); value != "" {
+			s.greeting, _ = (&pgproto3.ParameterStatus{Name: name, Value: value}).Encode(s.greeting)
+		}
+	}
+	s.greeting, _ = (&pgproto3.ReadyForQuery{TxStatus: outsideTx}).Encode(s.greeting)
+
+	ctx, cancel := context.WithTimeout(ctx, tidyTimeout)
+	defer cancel()
+	const setting = "idle_in_transaction_session_timeout"
+	millis := min(idleLimit.Milliseconds(), 1<<31-1)
+	set := s.ExecParams(ctx, fmt.Sprintf("SELECT set_config('%s', '%d', false) WHERE current_setting('%[1]s') = '0'", setting, millis), nil, nil, nil, nil).Read()
+	if len(set.Rows) > 0 {
+		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
+	}
+	return set.Err
+}
+
+// clean makes a session that is between statements as it was when it was opened,
+// in one round trip.
+func (s *session) clean(inTransaction bool) error {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
+	defer cancel()
+	// A fresh deadline also undoes the one that ended the loan's calls.
+	_ = s.Conn().SetDeadline(time.Now().Add(tidyTimeout)) // fails only when closed, and then so does Flush
+	statements := []string{"ROLLBACK", "DISCARD ALL", s.guard}
+	if !inTransaction {
+		statements = statements[1:]
+	}
+	for _, statement := range statements {
+		s.Frontend().SendQuery(&pgproto3.Query{String: statement})
+	}
+	if err := s.Frontend().Flush(); err != nil {
+		return err
+	}
+	for left := len(statements); left > 0; {
+		message, err := s.ReceiveMessage(context.Background())
+		if err != nil {
+			return err
+		}
+		switch message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			return pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			left--
+		}
+	}
+	if err := s.SyncConn(ctx); err != nil { // the next borrower reads the socket itself
+		return err
+	}
+	return s.Conn().SetDeadline(time.Time{})
+}
+
+func (s *session) alive() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
+	defer cancel()
+	return s.Ping(ctx) == nil && s.SyncConn(ctx) == nil
+}
+
+// close returns once the server has let go of the session, or has had time to,
+// so that the pool's bound holds as the server counts. With busy, it cancels
+// whatever is running.
+func (s *session) close(busy bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
+	defer cancel()
+	if s.IsClosed() { // by pgconn, which does all this itself
+		select {
+		case <-s.CleanupDone():
+		case <-ctx.Done():
+		}
 		return
 	}
-	for _, tx := range s.open {
-		go rollBack(tx.conn)
+	conn := s.Conn()
+	defer conn.Close()
+	// Errors are ignored, since the connection is closed in the end all the same.
+	_ = conn.SetDeadline(time.Now().Add(tidyTimeout))
+	if !busy { // otherwise half a message may have been sent
+		s.Frontend().Send(&pgproto3.Terminate{})
+		_ = s.Frontend().Flush()
 	}
-	clear(s.open)
+	if half, ok := conn.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
+	}
+	// A request to cancel is lost if it arrives before its statement has begun.
+	for ctx.Err() == nil {
+		if busy {
+			_ = s.CancelRequest(ctx)
+		}
+		_ = conn.SetReadDeadline(time.Now().Add(tidyTimeout / 20))
+		if _, err := io.Copy(io.Discard, conn); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+	}
 }
 
-func rollBack(conn *pgxpool.Conn) {
-	ctx, cancel := context.WithTimeout(context.Background(), rollbackTimeout)
-	defer cancel()
-	// If this fails, Release closes the connection, which rolls back too.
-	_ = conn.Conn().PgConn().Exec(ctx, "ROLLBACK").Close()
-	conn.Release()
-}
-
-// Do makes one call, in package abi's format. The database's refusals are
-// results. Errors are fit for the guest, since they hold nothing of the address.
-// left is the time that the guest's request has at most.
-func (s *Session) Do(ctx context.Context, left time.Duration, encoded []byte) ([]byte, error) {
-	call, err := abi.ParseSQLCall(encoded)
-	if err != nil {
-		return nil, err
-	}
-	if !slices.Contains(s.fn.Databases, call.Database) {
-		return nil, fmt.Errorf("the database %q is not allowed; add it to databases in the manifest", call.Database)
-	}
-	result, err := s.do(ctx, left, call)
+// withoutAddress says why a connection failed, in words that hold no part of
+// the secret.
+func withoutAddress(err error) string {
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
-		result, err = abi.SQLResult{State: refusal.Code, Message: refusal.Message}, nil
+		return "the server refused it with SQLSTATE " + refusal.Code
 	}
-	if err != nil {
-		return nil, err
+	if call, ok := errors.AsType[*os.SyscallError](err); ok {
+		return call.Err.Error()
 	}
-	return abi.AppendSQLResult(nil, result), nil
-}
-
-func (s *Session) do(ctx context.Context, left time.Duration, call abi.SQLCall) (abi.SQLResult, error) {
-	tx, open := s.open[call.Database]
-	ending := call.Verb == abi.Commit || call.Verb == abi.Rollback
-	switch {
-	case call.Transaction == "" && open:
-		return abi.SQLResult{}, errors.New("a transaction is open in this database; use it, or end it first")
-	case call.Transaction != tx.name, ending && !open:
-		return abi.SQLResult{}, errEnded
-	case ending:
-		delete(s.open, call.Database)
-		defer tx.conn.Release()
-		return finish(ctx, tx.conn.Conn().PgConn(), call.Verb)
-	case open && call.Verb == abi.Begin:
-		return abi.SQLResult{}, errors.New("transactions do not nest; use a savepoint")
-	case open:
-		return run(ctx, tx.conn.Conn().PgConn(), call, s.fn.MaxBodyBytes)
+	if _, ok := errors.AsType[*net.DNSError](err); ok {
+		return "its host's name was not found"
 	}
-
-	// Half the time is kept back, so that the guest can still say what went wrong.
-	wait, cancel := context.WithTimeout(ctx, left/2)
-	defer cancel()
-	conn, err := s.pools.acquire(wait, poolKey{s.fn.Name, call.Database, s.fn.DatabaseConnections})
-	if err != nil {
-		return abi.SQLResult{}, err
+	if pgconn.Timeout(err) || errors.Is(err, context.DeadlineExceeded) {
+		return "no answer in time"
 	}
-	if call.Verb == abi.Begin {
-		return s.begin(ctx, left, conn, call)
-	}
-	defer conn.Release()
-	result, err := run(ctx, conn.Conn().PgConn(), call, s.fn.MaxBodyBytes)
-	if err == nil && conn.Conn().PgConn().TxStatus() != outsideTx {
-		err = errors.New("the statement left a transaction open, so it was rolled back; begin one with BeginTx")
-	}
-	return result, err
-}
-
-// begin also tells the server when to give up on this node. One that is frozen
-// or cut off would otherwise hold its locks until TCP noticed.
-func (s *Session) begin(ctx context.Context, left time.Duration, conn *pgxpool.Conn, call abi.SQLCall) (abi.SQLResult, error) {
-	millis := min(max(left.Milliseconds(), 1), 1<<31-1)
-	text := fmt.Sprintf("BEGIN %s; SET LOCAL idle_in_transaction_session_timeout = %d; SET LOCAL statement_timeout = %[2]d", call.Text, millis)
-	if err := conn.Conn().PgConn().Exec(ctx, text).Close(); err != nil {
-		go rollBack(conn)
-		return abi.SQLResult{}, broken(err, "the transaction did not begin")
-	}
-	if s.open == nil {
-		s.open = map[string]transaction{}
-	}
-	tx := transaction{rand.Text(), conn}
-	s.open[call.Database] = tx
-	return abi.SQLResult{Message: tx.name}, nil
+	return "the connection or its TLS broke off"
 }

@@ -43,7 +43,7 @@ type instance struct {
 	// turn is held for a whole exchange with the process. It guards the
 	// connection and the fields below.
 	turn         sync.Mutex
-	sql          pgpool.Session
+	sql          *pgpool.Client
 	lives        int
 	base         uintptr // where linear memory is mapped
 	stopWatching func()  // for the current life's faults, if it has any
@@ -56,7 +56,7 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	}
 	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
-	in.services, in.sql = &r.services, r.services.Databases.Session(&in.fn)
+	in.services, in.sql = &r.services, r.services.Databases.Client(&in.fn, "", img == nil)
 	go in.supervise()
 	return in, nil
 }
@@ -77,6 +77,7 @@ func (in *instance) supervise() {
 	defer in.turn.Unlock()
 	in.stopWatching()
 	in.closeSockets()
+	in.sql.Close()
 }
 
 func (in *instance) Retiring() <-chan struct{} { return nil }
@@ -124,7 +125,7 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 // listen serves the worker until it has carried out an order, or the request in
 // the tray that has this ticket.
 func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) (result []byte, worn bool, err error) {
-	defer in.sql.End() // the guest's calls are served only here, so no transaction outlasts an order
+	defer in.sql.EndRequest() // the guest's calls are served only here, so no transaction outlasts an order
 	if order == wire.Invoke {
 		limit += len(ticket)
 	}

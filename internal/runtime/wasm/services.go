@@ -57,7 +57,7 @@ func (in *instance) runSQL(deadline time.Time, question []byte) error {
 	timeout, call := splitTimeout(question, left)
 	ctx, cancel := context.WithTimeout(in.ctx, timeout)
 	defer cancel()
-	return in.reply(in.sql.Do(ctx, left, call))
+	return in.reply(in.sql.DoLegacy(ctx, left, call))
 }
 
 // timeoutBytes is the length of the timeout that begins a wire.Fetch or wire.SQL.

@@ -11,8 +11,6 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 )
 
-const mayHaveRun = "the statement may or may not have run"
-
 // run prepares nothing, so a connection keeps no state for it.
 func run(ctx context.Context, conn *pgconn.PgConn, call abi.SQLCall, maxBytes int64) (abi.SQLResult, error) {
 	if call.Verb == abi.Exec && len(call.Arguments) == 0 {
@@ -82,13 +80,4 @@ func finish(ctx context.Context, conn *pgconn.PgConn, verb abi.Verb) (abi.SQLRes
 		err = errors.New("the transaction was rolled back, because one of its statements had failed")
 	}
 	return result, err
-}
-
-// broken passes a refusal on, and words any other failure. A refusal that ends
-// the session is no proof that nothing happened, so it counts as a failure.
-func broken(err error, outcome string) error {
-	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.SeverityUnlocalized == "ERROR" {
-		return refusal
-	}
-	return fmt.Errorf("the connection to the database was lost (%s); %s", withoutAddress(err), outcome)
 }

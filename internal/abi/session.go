@@ -1,0 +1,50 @@
+package abi
+
+import "encoding/binary"
+
+// A Step is a set of things that a SessionCall does, in this order.
+type Step uint32
+
+const (
+	// Greet stands alone. Its answer is what a server says to a client that it
+	// has let in, up to the first ReadyForQuery.
+	Greet Step = 1 << iota
+	// Borrow waits for a clean session, and gives it the call's Loan as its number.
+	Borrow
+	// Send writes the call's Data to the session.
+	Send
+	// Receive waits for bytes from the session. They are the call's answer.
+	Receive
+	// GiveBack stands alone. Whatever the session is doing is cancelled or rolled back.
+	GiveBack
+)
+
+// MaxSessionBytes is the most that one SessionCall should send, and the most
+// that it receives.
+const MaxSessionBytes = 64 << 10
+
+// A SessionCall lets a guest speak PostgreSQL's own protocol, on a session that
+// its node has opened. A call that fails or is cancelled ends the loan.
+type SessionCall struct {
+	Steps    Step
+	Loan     uint32 // chosen by the guest
+	Database string // as the manifest lists it
+	Data     []byte
+}
+
+// AppendSessionCall appends the encoded call to dst.
+func AppendSessionCall(dst []byte, c SessionCall) []byte {
+	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(c.Steps)), c.Loan)
+	return appendString(appendString(dst, c.Database), c.Data)
+}
+
+// ParseSessionCall decodes a call. Its data points into b.
+func ParseSessionCall(b []byte) (SessionCall, error) {
+	d := decoder{rest: b}
+	c := SessionCall{Steps: Step(d.uint32()), Loan: d.uint32(), Database: string(d.bytes()), Data: d.bytes()}
+	known := c.Steps == Greet || c.Steps == GiveBack || c.Steps&^(Borrow|Send|Receive) == 0
+	if d.failed || len(d.rest) != 0 || !known {
+		return SessionCall{}, ErrMalformed
+	}
+	return c, nil
+}

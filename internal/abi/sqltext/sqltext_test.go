@@ -1,0 +1,30 @@
+package sqltext
+
+import "testing"
+
+func TestLeavesState(t *testing.T) {
+	for text, want := range map[string]bool{
+		"SET search_path = shop":                             true,
+		"-- name: Role :exec\n set\trole teller;":            true,
+		"UPDATE t SET a = 1; SET ROLE teller":                true,
+		"LISTEN prices":                                      true,
+		"BEGIN":                                              true,
+		"CREATE TEMPORARY TABLE t (a int)":                   true,
+		"SELECT pg_try_advisory_lock($1)":                    true,
+		"SELECT set_config('app.buyer', $1, FALSE)":          true,
+		"SELECT set_config('app.buyer', $1, true)":           false,
+		"SELECT pg_advisory_xact_lock(1)":                    false,
+		"SET lock_timeout = 100; ALTER TABLE t ADD b int":    false,
+		"BEGIN; UPDATE t SET a = 1; COMMIT;":                 false,
+		"UPDATE t\nSET a = 1":                                false,
+		"SELECT 'x; SET a = 1', settings FROM t OFFSET 1":    false,
+		"SELECT 1 /* pg_advisory_lock(1) */":                 false,
+		"CREATE TABLE templates (a int)":                     false,
+		"DO $$ BEGIN PERFORM 1; SET ROLE teller; END $$":     false,
+		"INSERT INTO t VALUES (1) ON CONFLICT DO UPDATE SET": false,
+	} {
+		if LeavesState(text) != want {
+			t.Errorf("%q: got %v", text, !want)
+		}
+	}
+}

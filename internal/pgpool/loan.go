@@ -1,0 +1,97 @@
+package pgpool
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"github.com/forktree/forktree/internal/abi"
+)
+
+// A loan relays bytes between a guest and a session. Nothing is read until the
+// guest asks, so rows and notifications wait in the server and not in the node.
+type loan struct {
+	pool   *pool
+	slot   *slot
+	conn   net.Conn
+	calls  sync.WaitGroup
+	broken atomic.Bool
+
+	sendMu    sync.Mutex
+	sent      sentStream
+	receiveMu sync.Mutex
+	received  receivedStream
+}
+
+var buffers = sync.Pool{New: func() any { return new([abi.MaxSessionBytes]byte) }}
+
+func (l *loan) do(ctx context.Context, call abi.SessionCall) (answer []byte, err error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if call.Steps&abi.Send != 0 {
+		err = l.send(call.Data)
+	}
+	if call.Steps&abi.Receive != 0 && err == nil {
+		answer, err = l.receive()
+	}
+	if err != nil {
+		l.broken.Store(true)
+		return nil, broken(err, mayHaveRun)
+	}
+	return answer, nil
+}
+
+func (l *loan) send(data []byte) error {
+	l.sendMu.Lock()
+	defer l.sendMu.Unlock()
+	l.sent.follow(data)
+	_, err := l.conn.Write(data)
+	return err
+}
+
+func (l *loan) receive() ([]byte, error) {
+	l.receiveMu.Lock()
+	defer l.receiveMu.Unlock()
+	buffer := buffers.Get().(*[abi.MaxSessionBytes]byte)
+	defer buffers.Put(buffer)
+	n, err := l.conn.Read(buffer[:])
+	if n == 0 {
+		return nil, err
+	}
+	l.received.follow(buffer[:n])
+	return bytes.Clone(buffer[:n]), nil // an error will come again
+}
+
+// end interrupts the loan's calls, of which no more may begin, and gives the
+// session back once they have returned.
+func (l *loan) end() {
+	_ = l.conn.SetDeadline(time.Now()) // fails only when closed, which interrupts them too
+	l.pool.disown(l.slot)
+	go func() {
+		l.calls.Wait()
+		left := conditionAfter(l.sent, l.received)
+		if l.broken.Load() {
+			left = inDoubt
+		}
+		l.pool.giveBack(l.slot, left)
+	}()
+}
+
+const mayHaveRun = "the statement may or may not have run"
+
+// broken passes a refusal on, and words any other failure. A refusal that ends
+// the session is no proof that nothing happened, so it counts as a failure.
+func broken(err error, outcome string) error {
+	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.SeverityUnlocalized == "ERROR" {
+		return refusal
+	}
+	return fmt.Errorf("the connection to the database was lost (%s); %s", withoutAddress(err), outcome)
+}

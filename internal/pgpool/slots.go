@@ -1,0 +1,116 @@
+package pgpool
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// disusedAfter is how long a session must have been idle to count as out of use.
+// Another tenant may then take its slot, and it is checked before it is lent.
+const disusedAfter = time.Second
+
+// A tenant is whoever may use a session: all live instances of one release, or
+// one instance that is warming up.
+type tenant struct {
+	release   string
+	warmup    *Client
+	bound     int           // its database_connections, which counts other tenants' too
+	idleLimit time.Duration // of a transaction
+}
+
+func tenantOf(fn *manifest.Function, release string) tenant {
+	return tenant{release: release, bound: fn.DatabaseConnections, idleLimit: fn.Timeout + fn.Grace}
+}
+
+// A slot is the right to one connection. It is idle, lent, or else the node is
+// opening, cleaning or closing its session.
+type slot struct {
+	tenant    tenant
+	idleSince time.Time // zero unless idle
+	holder    *Client   // nil unless lent
+	lasting   bool      // its holder may want a second session before it gives this one back
+
+	session *session // may be nil, or another tenant's, until it is made ready
+}
+
+func (s *slot) idle() bool { return !s.idleSince.IsZero() }
+
+// A claim is a wish for a slot.
+type claim struct {
+	tenant      tenant
+	client      *Client // nil if the slot is only to be opened
+	transaction bool    // its first statement begins one
+	// impatient means that it has waited for about as long as connecting takes.
+	// Until then a busy tenant keeps its idle sessions, or else two releases that
+	// share the traffic would do little but replace each other's.
+	impatient bool
+}
+
+// slots decides who gets which connection to one database.
+type slots struct {
+	all []*slot
+	// nests means that some instance has wanted a session while it held another.
+	nests bool
+}
+
+// take returns a slot for the claim, or nil if it must wait. wasIdle is how long
+// the slot's session has been idle; inherited means that it is another tenant's.
+func (ss *slots) take(c claim, now time.Time) (s *slot, wasIdle time.Duration, inherited bool) {
+	holds := c.client != nil && slices.ContainsFunc(ss.all, func(s *slot) bool { return s.holder == c.client })
+	ss.nests = ss.nests || holds
+	lasting := c.client != nil && (c.transaction || ss.nests)
+	// If every slot went to an instance that then wanted a second, none could go
+	// on. So the last is kept for those that hold one already.
+	if lasting && !holds && ss.lastingHolders() >= max(c.tenant.bound-1, 1) {
+		return nil, 0, false
+	}
+	if s = ss.choose(c, now); s == nil {
+		return nil, 0, false
+	}
+	wasIdle, inherited = now.Sub(s.idleSince), s.tenant != c.tenant
+	s.tenant, s.idleSince, s.holder, s.lasting = c.tenant, time.Time{}, c.client, lasting
+	return s, wasIdle, inherited
+}
+
+func (ss *slots) lastingHolders() int {
+	var holders []*Client
+	for _, s := range ss.all {
+		if s.holder != nil && s.lasting && !slices.Contains(holders, s.holder) {
+			holders = append(holders, s.holder)
+		}
+	}
+	return len(holders)
+}
+
+// choose prefers the tenant's own idle session, then a new slot, and then the
+// slot of the session that another tenant has left idle longest.
+func (ss *slots) choose(c claim, now time.Time) *slot {
+	var other *slot
+	for _, s := range ss.all {
+		switch {
+		case !s.idle():
+		case s.tenant == c.tenant:
+			return s
+		case other == nil || s.idleSince.Before(other.idleSince):
+			other = s
+		}
+	}
+	if len(ss.all) < c.tenant.bound {
+		ss.all = append(ss.all, &slot{})
+		return ss.all[len(ss.all)-1]
+	}
+	if other != nil && (c.impatient || now.Sub(other.idleSince) >= disusedAfter || !ss.has(c.tenant)) {
+		return other
+	}
+	return nil
+}
+
+func (ss *slots) has(t tenant) bool {
+	return slices.ContainsFunc(ss.all, func(s *slot) bool { return s.tenant == t })
+}
+
+func (ss *slots) remove(s *slot) {
+	ss.all = slices.DeleteFunc(ss.all, func(other *slot) bool { return other == s })
+}
