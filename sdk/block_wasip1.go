@@ -1,9 +1,12 @@
 package sdk
 
 import (
+	"runtime"
 	"structs"
 	"time"
 	"unsafe"
+
+	"github.com/forktree/forktree/sdk/internal/goruntime"
 )
 
 // clockSubscription is WASI's subscription, as laid out for a relative timeout.
@@ -29,4 +32,7 @@ func block(d time.Duration) {
 	const monotonic = 1
 	wait.subscription = clockSubscription{clock: monotonic, timeout: uint64(max(d, 0))}
 	poll(unsafe.Pointer(&wait.subscription), unsafe.Pointer(&wait.event), 1, unsafe.Pointer(&wait.happened))
+	if next := goruntime.NextTimer(); next != goruntime.Never && next <= goruntime.Now() {
+		runtime.Gosched() // so that the caller sees a deadline that has passed
+	}
 }

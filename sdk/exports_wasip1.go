@@ -1,55 +1,162 @@
 package sdk
 
 import (
-	"runtime"
-	"slices"
-	"unsafe"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
-//go:wasmimport forktree take
-func take(place unsafe.Pointer)
+// The exports are a function's life, in order. docs/guest-interface.md has the
+// rules. What one of them but serve responds with is why it failed.
 
-//go:wasmimport forktree respond
-func respond(response unsafe.Pointer, size uint32)
-
-// takeInput reads what the host has ready, into buffer if it fits.
-func takeInput(buffer []byte, size uint32) []byte {
-	buffer = slices.Grow(buffer[:0], int(size))[:size]
-	take(unsafe.Pointer(unsafe.SliceData(buffer)))
-	return buffer
+func init() {
+	if err := goruntime.Check(); err != nil {
+		panic(err)
+	}
 }
 
-var (
-	requestBuffer []byte
-	responses     recorder
-)
+func deadlineIn(d time.Duration) int64 { return goruntime.Now() + int64(d) }
 
-//go:wasmexport forktree_handle
-func handle(size uint32) {
+// run runs hooks in a goroutine of their own, and waits until the program is at
+// rest. The host limits how long that may take.
+func run(hooks ...func()) {
+	done := false
+	go func() {
+		for _, hook := range hooks {
+			hook()
+		}
+		done = true
+	}()
+	host.RunUntil(goruntime.Never, func() bool { return done && atRest() })
+}
+
+//go:wasmexport forktree_start
+func start(restMillis uint32) {
 	if function.handler == nil {
 		panic("the function has no handler; call sdk.Handle from an init function, since main never runs")
 	}
-	requestBuffer = takeInput(requestBuffer, size)
-	response := responses.serve(function.handler, requestBuffer)
-	respond(unsafe.Pointer(&response[0]), uint32(len(response)))
-	// Nothing else runs the scheduler between calls. Without this, goroutines
-	// starve, and so does a collection if the function has turned them back on.
-	runtime.Gosched()
+	host.AllowPreemption(true)
+	go requests.serve()
+	restLimit = time.Duration(restMillis) * time.Millisecond
+	restOrFail("its init functions")
+	background.addAll()
+}
+
+// restLimit is how long a function that is to become a snapshot may take to rest.
+var restLimit time.Duration
+
+// restOrFail is for a function that is to become a snapshot.
+func restOrFail(after string) {
+	if !host.RunUntil(deadlineIn(restLimit), atRest) {
+		host.Respond([]byte("it did not come to rest after " + after + ": it still has " + describeWork(false) +
+			". A snapshot cannot hold a call or a running goroutine: poll with a ticker in place of a call that stays open, " +
+			"use sdk.OnFlush in place of os/signal, or raise warmup_timeout if it only needs longer"))
+	}
+}
+
+//go:wasmexport forktree_serve
+func serve() { host.Serve(&requests) }
+
+//go:wasmexport forktree_finish
+func finish(graceMillis, isLast uint32) {
+	if requests.cancel != nil { // it has run past its timeout
+		requests.abandoned = true
+		requests.HangUp()
+		if requests.beganAlone {
+			return
+		}
+	}
+	grace := time.Duration(graceMillis) * time.Millisecond
+	if !finishWork(deadlineIn(grace), isLast != 0) && isLast != 0 {
+		host.Respond([]byte(describeWork(true)))
+	}
 }
 
 //go:wasmexport forktree_snapshot
 func beforeSnapshot() {
-	for _, hook := range function.beforeSnapshot {
-		hook()
+	run(function.beforeSnapshot...)
+	// A request to yield that is left in the snapshot would let timers run in a
+	// clone before its random source is renewed.
+	host.AllowPreemption(false)
+	goruntime.StopCollecting()
+	restOrFail("the sample request")
+	background.addPresent()
+	goruntime.PlugHoles()
+}
+
+//go:wasmexport forktree_refresh
+func refresh(size uint32) {
+	goruntime.Reseed()
+	input := host.Take(nil, size)
+	release := holdTimers() // they fire in the clones, as they would have
+	var err error
+	run(func() { err = runRefreshHooks(input) })
+	release()
+	background.addPresent()
+	if err != nil {
+		host.Respond([]byte(cmp.Or(err.Error(), "it failed")))
 	}
-	freezeHeap()
 }
 
 //go:wasmexport forktree_clone
 func afterClone(size uint32) {
-	reseed()
-	function.identity = string(takeInput(nil, size))
-	for _, hook := range function.afterClone {
-		hook()
+	goruntime.Reseed()
+	function.identity = string(host.Take(nil, size))
+	host.AllowPreemption(true)
+	if len(function.afterClone) > 0 {
+		release := holdTimers() // the hooks renew what timers may use
+		run(function.afterClone...)
+		background.addAll()
+		release()
+	}
+	catchUp(deadlineIn(abi.CatchUpLimit))
+}
+
+// A server runs the handler for one request after another, in one goroutine,
+// which so keeps the stack that it has grown.
+type server struct {
+	next       chan []byte
+	buffer     []byte             // of the last response
+	ctx        context.Context    // of the open request
+	cancel     context.CancelFunc // nil if there is none
+	beganAlone bool               // there was no other work when the open request began
+	abandoned  bool               // the host no longer waits for its answer
+}
+
+var requests = server{next: make(chan []byte, 1)}
+
+func (s *server) Begin(request []byte) {
+	s.beganAlone = atRest() && goruntime.NextTimer() == goruntime.Never && len(function.flush) == 0
+	s.ctx, s.cancel = context.WithCancel(baseContext)
+	s.next <- request
+}
+
+func (s *server) HangUp() {
+	if s.cancel != nil {
+		go s.cancel() // it takes locks, which a pinned goroutine must not wait for
+	}
+}
+
+func (s *server) serve() {
+	defer func() { // the handler has called runtime.Goexit
+		s.respond(nil)
+		go s.serve()
+	}()
+	for request := range s.next {
+		s.buffer = handle(s.ctx, function.handler, request, s.buffer[:0])
+		s.respond(s.buffer)
+	}
+}
+
+func (s *server) respond(response []byte) {
+	cancel := s.cancel
+	s.cancel = nil
+	cancel()
+	if !s.abandoned {
+		host.Respond(response)
 	}
 }

@@ -7,10 +7,11 @@
 //
 //	func main() {} // Go requires it, and forktree never calls it
 //
-// An instance handles one request at a time, and goroutines run only while it
-// does. What a request leaves in memory may be forgotten before the next: a
-// clone never collects garbage, and is instead reborn from its snapshot. A
-// panic costs the request and the instance.
+// An instance handles one request at a time. Goroutines, timers and contexts work
+// as on any server, also after the answer. A clone never collects garbage, and is
+// instead reborn from its snapshot, which is like a graceful restart: it finishes
+// its work first, and then forgets what requests left in memory.
+// docs/differences.md lists all that differs from a normal server.
 //
 // Each life gets new values from crypto/rand and from the top-level functions
 // of math/rand and math/rand/v2. Generators and ids that the function made
@@ -20,6 +21,7 @@
 package sdk
 
 import (
+	"context"
 	"net/http"
 	"time"
 
@@ -30,6 +32,7 @@ var function struct {
 	handler        http.Handler
 	beforeSnapshot []func()
 	afterClone     []func()
+	flush          []func(context.Context)
 	identity       string
 }
 
@@ -42,8 +45,13 @@ func BeforeSnapshot(hook func()) {
 	function.beforeSnapshot = append(function.beforeSnapshot, hook)
 }
 
-// AfterClone adds a hook that runs at the start of every life of every clone.
-// Requests wait for it, so keep it short.
+// OnFlush adds a hook that sends on whatever the function has buffered. It runs
+// before the snapshot and before each life ends, perhaps more than once, and must
+// leave the function working. ctx ends with the manifest's grace.
+func OnFlush(hook func(ctx context.Context)) { function.flush = append(function.flush, hook) }
+
+// AfterClone adds a hook that runs at the start of every life of every clone,
+// before its overdue timers. Requests wait for it, so keep it short.
 func AfterClone(hook func()) { function.afterClone = append(function.afterClone, hook) }
 
 // Identity names this life of this clone, as "<instance>/<life>". No other has
@@ -54,11 +62,11 @@ func Identity() string { return function.identity }
 // function or to try a new clone. Such a request should have no side effects.
 func IsSample(r *http.Request) bool { return r.Header.Get(abi.SampleHeader) == "1" }
 
-// Block waits as an outbound call does, with all goroutines stopped. It costs
-// less than time.Sleep, which goes through Go's scheduler.
+// Block waits with all goroutines stopped, as if it were computing. It is for
+// benchmarks, and costs less than time.Sleep.
 func Block(d time.Duration) { block(d) }
 
 // Transport sends requests through the node's connection pools, to the hosts
 // in the manifest's allow_hosts. Inside a function it is http.DefaultTransport,
-// so http.Get and a plain http.Client use it too. A call blocks all goroutines.
+// so http.Get and a plain http.Client use it too.
 var Transport http.RoundTripper = newTransport()

@@ -1,67 +1,70 @@
 package sdk
 
 import (
-	"bytes"
+	"context"
+	"io"
+	"log"
 	"net/http"
 	"net/url"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/forktree/forktree/internal/abi"
 )
 
-// A recorder gathers a whole response. Its buffers serve every request, since
-// garbage is what wears a clone out.
-type recorder struct {
-	status  int
+// baseContext tells httputil.ReverseProxy that it may abort a response by a panic.
+var baseContext = context.WithValue(context.Background(), http.ServerContextKey, &http.Server{})
+
+// An exchange is one request and its response, in one allocation, since garbage
+// is what wears a clone out. Its buffers serve the next request, so it lets go
+// of them when the handler returns: a goroutine may keep it for longer.
+type exchange struct {
+	request http.Request
 	header  http.Header
-	body    []byte
-	encoded []byte
+
+	mu       sync.Mutex
+	unread   []byte // of the request's body
+	closed   bool   // the body
+	ended    bool   // the handler has returned
+	status   int    // 0 until the header is written
+	response []byte // encoded, but for the length of its body
+	bodyAt   int
+	declared int64 // the Content-Length, or -1
 }
 
-func (r *recorder) Header() http.Header { return r.header }
-
-func (r *recorder) WriteHeader(status int) {
-	if r.status == 0 && status >= http.StatusOK { // informational responses are not passed on
-		r.status = status
-	}
-}
-
-func (r *recorder) Write(data []byte) (int, error) {
-	r.WriteHeader(http.StatusOK)
-	r.body = append(r.body, data...)
-	return len(data), nil
-}
-
-// serve answers an encoded request. The result is valid until the next call.
-func (r *recorder) serve(handler http.Handler, encoded []byte) []byte {
-	if r.header == nil {
-		r.header = http.Header{}
-	}
-	clear(r.header)
-	r.status, r.body = 0, r.body[:0]
-	if request, err := decodeRequest(encoded); err != nil {
-		http.Error(r, err.Error(), http.StatusBadRequest)
+// handle appends the answer to an encoded request to dst. It appends nothing
+// where net/http would break the connection.
+func handle(ctx context.Context, handler http.Handler, encoded, dst []byte) (response []byte) {
+	x := &exchange{header: http.Header{}, response: dst}
+	defer func() {
+		bug := recover()
+		if response = x.end(); bug != nil {
+			response = response[:0]
+			if bug != http.ErrAbortHandler {
+				log.Printf("panic serving %s: %v\n%s", x.request.RemoteAddr, bug, debug.Stack())
+			}
+		}
+	}()
+	if err := x.decode(ctx, encoded); err != nil {
+		http.Error(x, err.Error(), http.StatusBadRequest)
 	} else {
-		handler.ServeHTTP(r, request)
+		handler.ServeHTTP(x, &x.request)
 	}
-	r.WriteHeader(http.StatusOK)
-	r.encoded = abi.AppendResponse(r.encoded[:0], r.status, r.header, r.body)
-	return r.encoded
+	return nil
 }
 
-func decodeRequest(encoded []byte) (*http.Request, error) {
+func (x *exchange) decode(ctx context.Context, encoded []byte) error {
 	request, err := abi.ParseRequest(encoded)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	target, err := url.ParseRequestURI(request.URI)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	// One allocation holds the request and its body.
-	both := &struct {
-		request http.Request
-		body    body
-	}{request: http.Request{
+	r := http.Request{
 		Method:        request.Method,
 		URL:           target,
 		RequestURI:    request.URI,
@@ -69,14 +72,122 @@ func decodeRequest(encoded []byte) (*http.Request, error) {
 		ProtoMajor:    1,
 		ProtoMinor:    1,
 		Host:          request.Host,
+		RemoteAddr:    "127.0.0.1:0", // the sample has no client
 		Header:        abi.HTTPHeader(request.Header),
+		Body:          http.NoBody,
 		ContentLength: int64(len(request.Body)),
-	}}
-	both.body.Reset(request.Body)
-	both.request.Body = &both.body
-	return &both.request, nil
+	}
+	if client := r.Header[abi.ClientAddrHeader]; client != nil {
+		r.RemoteAddr = client[0]
+		delete(r.Header, abi.ClientAddrHeader)
+	}
+	if x.unread = request.Body; len(x.unread) > 0 {
+		r.Body = (*body)(x)
+	}
+	x.request = *r.WithContext(ctx)
+	return nil
 }
 
-type body struct{ bytes.Reader }
+type body exchange
 
-func (*body) Close() error { return nil }
+func (b *body) Read(place []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.closed {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	n := copy(place, b.unread)
+	if b.unread = b.unread[n:]; len(b.unread) == 0 {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (b *body) Close() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unread, b.closed = nil, true
+	return nil
+}
+
+func (x *exchange) Header() http.Header { return x.header }
+
+func (x *exchange) WriteHeader(status int) {
+	if status < 100 || status > 999 {
+		panic("invalid WriteHeader code " + strconv.Itoa(status))
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if status >= http.StatusOK { // informational responses are not passed on
+		x.writeHeader(status)
+	}
+}
+
+// writeHeader fixes the status and the header, unless that has happened.
+func (x *exchange) writeHeader(status int) {
+	if x.status != 0 {
+		return
+	}
+	x.status, x.declared = status, -1
+	if text := x.header["Content-Length"]; len(text) > 0 {
+		if length, err := strconv.ParseInt(text[0], 10, 64); err == nil && length >= 0 {
+			x.declared = length
+		}
+	}
+	x.response = abi.AppendResponse(x.response, status, x.header, nil)
+	x.bodyAt = len(x.response)
+}
+
+func (x *exchange) Write(data []byte) (int, error) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.writeHeader(http.StatusOK)
+	switch {
+	case x.ended:
+		return 0, io.ErrClosedPipe
+	case len(data) == 0:
+	case !x.mayHaveBody():
+		return 0, http.ErrBodyNotAllowed
+	case x.declared >= 0 && int64(len(x.response)-x.bodyAt+len(data)) > x.declared:
+		return 0, http.ErrContentLength
+	}
+	x.response = append(x.response, data...)
+	return len(data), nil
+}
+
+// Flush fixes the header. The response still leaves whole.
+func (x *exchange) Flush() { x.WriteHeader(http.StatusOK) }
+
+func (x *exchange) mayHaveBody() bool {
+	return x.status != http.StatusNoContent && x.status != http.StatusNotModified
+}
+
+// end returns the encoded response, which is empty if it must not be passed on.
+func (x *exchange) end() []byte {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.writeHeader(http.StatusOK)
+	response, written := x.response, len(x.response)-x.bodyAt
+	x.unread, x.response, x.closed, x.ended = nil, nil, true, true
+	switch {
+	case int64(written) < x.declared && x.mayHaveBody() && x.request.Method != http.MethodHead:
+		log.Printf("the handler declared a Content-Length of %d, and wrote %d bytes", x.declared, written)
+	case x.status > abi.MaxStatus:
+		log.Printf("the status %d cannot be passed on", x.status)
+	case x.hasTrailers():
+		log.Print("the handler set trailers, which cannot be passed on")
+	default:
+		abi.SetBodyLength(response[:x.bodyAt], written)
+		return response
+	}
+	return response[:0]
+}
+
+func (x *exchange) hasTrailers() bool {
+	for name := range x.header {
+		if name == "Trailer" || strings.HasPrefix(name, http.TrailerPrefix) {
+			return true
+		}
+	}
+	return false
+}

@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 )
 
-// The recorder is reused, so nothing of one buyer's answer may reach the next.
+// The buffer is reused, so nothing of one buyer's answer may reach the next.
 func TestResponsesShareNothing(t *testing.T) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/secret", func(w http.ResponseWriter, r *http.Request) {
@@ -18,9 +18,10 @@ func TestResponsesShareNothing(t *testing.T) {
 		fmt.Fprint(w, IsSample(r))
 	})
 	mux.HandleFunc("/nothing", func(http.ResponseWriter, *http.Request) {})
-	var responses recorder
+	var buffer []byte
 	ask := func(uri string) abi.Response {
-		response, err := abi.ParseResponse(responses.serve(mux, abi.AppendRequest(nil, "GET", uri, "host", http.Header{abi.SampleHeader: {"1"}}, nil)))
+		buffer = handle(t.Context(), mux, abi.AppendRequest(nil, "GET", uri, "host", http.Header{abi.SampleHeader: {"1"}}, nil), buffer[:0])
+		response, err := abi.ParseResponse(buffer)
 		if err != nil {
 			t.Fatal(err)
 		}

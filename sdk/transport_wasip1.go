@@ -3,28 +3,29 @@ package sdk
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
-	"math"
 	"net/http"
 	"strconv"
-	"time"
-	"unsafe"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
-//go:wasmimport forktree fetch
-func fetch(request unsafe.Pointer, size, timeoutMillis uint32) int32
-
+// newTransport keeps http.DefaultTransport the value that it was, since packages
+// that were initialised earlier may hold it, and others assert its type.
 func newTransport() http.RoundTripper {
-	http.DefaultTransport = nodeTransport{}
-	return nodeTransport{}
+	t := http.DefaultTransport.(*http.Transport)
+	t.TLSNextProto = map[string]func(string, *tls.Conn) http.RoundTripper{} // HTTP/2 would claim "https"
+	t.RegisterProtocol("http", nodeTransport{t})
+	t.RegisterProtocol("https", nodeTransport{t})
+	return t
 }
 
-type nodeTransport struct{}
+type nodeTransport struct{ settings *http.Transport }
 
-func (nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
+func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	var body []byte
 	if r.Body != nil {
 		defer r.Body.Close()
@@ -33,23 +34,31 @@ func (nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 			return nil, err
 		}
 	}
-	if err := r.Context().Err(); err != nil {
+	if r.ContentLength > 0 && r.ContentLength != int64(len(body)) {
+		return nil, errors.New("the request's ContentLength is not the length of its body")
+	}
+	if c := t.settings.TLSClientConfig; r.URL.Scheme == "https" && c != nil &&
+		(c.RootCAs != nil || c.Certificates != nil || c.GetClientCertificate != nil || c.VerifyConnection != nil || c.VerifyPeerCertificate != nil) {
+		return nil, errors.New("the node makes a function's TLS connections, and cannot use the certificates or checks in TLSClientConfig")
+	}
+	ctx := r.Context()
+	if limit := t.settings.ResponseHeaderTimeout; limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
+	method := r.Method
+	if method == "" {
+		method = http.MethodGet
+	}
+	answer, err := host.Call(ctx, host.HTTP, abi.AppendRequest(nil, method, r.URL.String(), r.Host, r.Header, body))
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx) // as net/http does
+	}
+	if err != nil {
 		return nil, err
 	}
-	var timeoutMillis uint32
-	deadline, limited := r.Context().Deadline()
-	if limited {
-		timeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 0)+1, math.MaxUint32))
-	}
-	request := abi.AppendRequest(nil, r.Method, r.URL.String(), "", r.Header, body)
-	size := fetch(unsafe.Pointer(&request[0]), uint32(len(request)), timeoutMillis)
-	if size < 0 {
-		if limited && !time.Now().Before(deadline) {
-			return nil, context.DeadlineExceeded
-		}
-		return nil, errors.New(string(takeInput(nil, uint32(-size))))
-	}
-	response, err := abi.ParseResponse(takeInput(nil, uint32(size)))
+	response, err := abi.ParseResponse(answer)
 	if err != nil {
 		return nil, err
 	}

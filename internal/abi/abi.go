@@ -22,6 +22,9 @@ const ClientAddrHeader = "Forktree-Client-Addr"
 // MaxFields bounds the header fields of one message.
 const MaxFields = 1024
 
+// MaxStatus is the highest status of a response.
+const MaxStatus = 599
+
 // ErrMalformed is returned for bytes that are not a whole message.
 var ErrMalformed = errors.New("malformed message")
 
@@ -100,9 +103,14 @@ func (b *Builder) End(body []byte) []byte {
 func (b *Builder) EndBlank(size int) (encoded, body []byte) {
 	encoded = b.End(nil)
 	at := len(encoded)
-	binary.LittleEndian.PutUint32(encoded[at-4:], uint32(size))
+	SetBodyLength(encoded, size)
 	encoded = slices.Grow(encoded, size)[:at+size]
 	return encoded, encoded[at:]
+}
+
+// SetBodyLength is for a message that was encoded with no body, and is to be followed by one.
+func SetBodyLength(encoded []byte, size int) {
+	binary.LittleEndian.PutUint32(encoded[len(encoded)-4:], uint32(size))
 }
 
 // ParseRequest decodes a request. Its Body points into b; its strings do not.
@@ -122,7 +130,7 @@ func ParseResponse(b []byte) (Response, error) {
 	d := decoder{rest: b}
 	r := Response{Status: int(d.uint32())}
 	r.Header, r.Body = d.header(), d.bytes()
-	if d.failed || len(d.rest) != 0 || r.Status < 200 || r.Status > 599 {
+	if d.failed || len(d.rest) != 0 || r.Status < 200 || r.Status > MaxStatus {
 		return Response{}, ErrMalformed
 	}
 	return r, nil

@@ -26,8 +26,9 @@ func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error
 	defer os.RemoveAll(scratch)
 	const name = "function.wasm"
 	// c-shared makes a module that is called rather than run. The SDK needs
-	// -checklinkname=0 to reseed the Go runtime's random numbers.
-	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
+	// brings the time zones along.
+	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-tags=timetzdata",
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")

@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -9,7 +10,9 @@ import (
 	"os"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
@@ -25,6 +28,10 @@ func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtim
 		return nil, err
 	}
 	in.serves = true
+	state.Release = cmp.Or(state.Release, img.ID().String()) // older snapshots name none
+	if r.services.Databases != nil {
+		r.services.Databases.Prepare(ctx, &in.fn, state.Release)
+	}
 	stop := context.AfterFunc(ctx, func() { in.kill(context.Cause(ctx)) })
 	select {
 	case <-img.CodeReady():
@@ -64,13 +71,30 @@ func (in *instance) beginLife() error {
 	if in.image != nil {
 		guard = in.image.Guard()
 	}
-	life, err := json.Marshal(wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard})
+	order := wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard}
+	if in.holdsCalls() {
+		order.Skip = trialSkip
+	}
+	encoded, err := json.Marshal(order)
 	if err != nil {
 		return err
 	}
-	base, _, err := in.exchange(time.Now().Add(max(in.fn.Timeout, leastStartTime)), in.fn.MaxMessageBytes(), wire.Restore, life)
+	limit := max(in.fn.Timeout, leastStartTime)
+	if in.state.Schedules && (in.image == nil || poll.Closed(in.image.Whole())) {
+		limit = abi.CatchUpLimit
+	}
+	current := in.newLife()
+	current.noteFailures()
+	in.life.Swap(current).end()
+	base, _, err := in.exchange(time.Now().Add(limit), in.fn.MaxMessageBytes(), wire.Restore, encoded)
 	if len(base) == 8 {
 		in.base = uintptr(binary.LittleEndian.Uint64(base))
+	}
+	if errors.Is(err, runtime.ErrTimeout) {
+		return fmt.Errorf("it had not run its AfterClone hooks and overdue timers, and come to rest, after %v: %w", limit, err)
+	}
+	if failed := current.failedCall(); failed != nil && err == nil {
+		return in.fail(runtime.ErrNotStarted, fmt.Errorf("it would serve data from the time of its deploy, because a call from its overdue timers or AfterClone hooks failed: %w", failed))
 	}
 	return err
 }

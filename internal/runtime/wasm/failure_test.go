@@ -32,12 +32,11 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 	}{
 		{"/spin", runtime.ErrTimeout, "timeout"},
 		{"/sleep?ms=3600000", runtime.ErrTimeout, "timeout"},
-		{"/panic", runtime.ErrCrashed, "wasm trap"},
+		{"/crash", runtime.ErrCrashed, "wasm trap"},
 		{"/trap", runtime.ErrCrashed, "out of bounds"},
 		{"/exit", runtime.ErrCrashed, "exited with status 3"},
 		{"/hog", runtime.ErrCrashed, "wasm trap"},
 		{"/recurse", runtime.ErrCrashed, "stack"},
-		{"/bytes?n=2000000", runtime.ErrCrashed, "max_body_kb"},
 	} {
 		t.Run(c.uri[1:], func(t *testing.T) {
 			s := s
@@ -54,6 +53,32 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 			}
 			get(t, bystander, "/")
 		})
+	}
+}
+
+// The instance may hold other requests' work, so it goes on, as net/http does.
+func TestPanicOrOversizedResponseCostsOnlyItsRequest(t *testing.T) {
+	var log bytes.Buffer
+	r, _ := wasm.New(wasm.Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	defer r.Close()
+	clone, err := r.Clone(t.Context(), unruly(t).spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	says := map[string]string{"/panic": "on purpose", "/bytes?n=2000000": "max_body_kb", "/goexit": ""}
+	for uri := range says {
+		if response, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrBadResponse) {
+			t.Errorf("%s: got status %d and %v", uri, response.Status, err)
+		}
+		if got := get(t, clone, "/next"); got != "GET test /next\n" {
+			t.Errorf("the request after %s got %q", uri, got)
+		}
+	}
+	end(clone)
+	for uri, why := range says {
+		if !strings.Contains(log.String(), why) {
+			t.Errorf("the log does not say %q of %s: %s", why, uri, &log)
+		}
 	}
 }
 

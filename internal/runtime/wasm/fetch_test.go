@@ -41,7 +41,7 @@ func TestOutboundCalls(t *testing.T) {
 	for url, says := range map[string]string{
 		forbidden.URL:                 "allow_hosts",
 		allowed.URL + "/outside":      "allow_hosts",
-		"file:///etc/passwd":          "not allowed",
+		"file:///etc/passwd":          "unsupported protocol scheme",
 		allowed.URL + "/huge":         "max_body_kb",
 		allowed.URL + "/silent&ms=50": "deadline exceeded",
 	} {

@@ -18,9 +18,9 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/output"
-	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -37,13 +37,21 @@ type instance struct {
 	image    *image.Image // nil during a deploy
 	outbound *outbound.Pool
 	services *Services
-	serves   bool                          // its memory will never be captured, so it may know secrets
+	serves   bool             // its memory will never be captured, so it may know secrets
+	trial    *preflight.Trial // nil unless it is a deploy's trial clone
+	state    wire.State       // of its snapshot; set before its first order
+
+	life     atomic.Pointer[life]
 	rebirth  atomic.Pointer[chan struct{}] // if the last request ended a life
+	retiring chan struct{}
+	retire   func() // closes retiring
+	cutOff   atomic.Pointer[string]
 
 	// turn is held for a whole exchange with the process. It guards the
 	// connection and the fields below.
 	turn         sync.Mutex
-	sql          *pgpool.Client
+	ending       bool   // it takes no further order, and the connection is awaitFinish's
+	answered     uint64 // requests
 	lives        int
 	base         uintptr // where linear memory is mapped
 	stopWatching func()  // for the current life's faults, if it has any
@@ -56,7 +64,9 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	}
 	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
-	in.services, in.sql = &r.services, r.services.Databases.Client(&in.fn, "", img == nil)
+	in.services, in.retiring = &r.services, make(chan struct{})
+	in.retire = sync.OnceFunc(func() { close(in.retiring) })
+	go in.serveCalls()
 	go in.supervise()
 	return in, nil
 }
@@ -75,14 +85,12 @@ func (in *instance) supervise() {
 	}
 	in.turn.Lock()
 	defer in.turn.Unlock()
+	in.life.Load().end()
 	in.stopWatching()
 	in.closeSockets()
-	in.sql.Close()
 }
 
-func (in *instance) Retiring() <-chan struct{} { return nil }
-func (in *instance) Stop()                     { in.Kill() }
-func (in *instance) CutOff() string            { return "" }
+func (in *instance) Retiring() <-chan struct{} { return in.retiring }
 func (in *instance) Kill()                     { in.kill(errKilled) }
 func (in *instance) Gone() <-chan struct{}     { return in.gone }
 func (in *instance) PID() int                  { return in.pid }
@@ -96,8 +104,8 @@ func (in *instance) end() {
 func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.image.Lost()) }
 
 // exchange gives one order, and serves the worker until it is carried out. The
-// result is valid for as long as the caller holds the turn. Any error kills the
-// process, and wraps one of package runtime's errors.
+// result is valid for as long as the caller holds the turn. An error wraps one of
+// package runtime's, and kills the process unless it is a request's timeout.
 func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) (result []byte, worn bool, err error) {
 	if err := in.send(deadline, order, payload, files...); err != nil {
 		return nil, false, err
@@ -112,6 +120,9 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 	if in.ctx.Err() != nil {
 		return fmt.Errorf("%w: %v", runtime.ErrNotStarted, in.causeOfDeath())
 	}
+	if in.ending {
+		return fmt.Errorf("%w: it is ending", runtime.ErrNotStarted)
+	}
 	if order == wire.Capture && in.serves {
 		return in.fail(runtime.ErrNotStarted, errors.New("it may know secrets, so it cannot become a snapshot"))
 	}
@@ -125,7 +136,6 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 // listen serves the worker until it has carried out an order, or the request in
 // the tray that has this ticket.
 func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) (result []byte, worn bool, err error) {
-	defer in.sql.EndRequest() // the guest's calls are served only here, so no transaction outlasts an order
 	if order == wire.Invoke {
 		limit += len(ticket)
 	}
@@ -140,6 +150,7 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 			mine := true
 			if order == wire.Invoke {
 				report, mine = bytes.CutSuffix(report, ticket[:])
+				in.answered++
 			}
 			if mine {
 				return report, kind == wire.DoneAndWorn, nil
@@ -147,19 +158,15 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 			err = errors.New("it answered out of turn")
 		case kind == wire.Failed:
 			err = failure(report[:min(len(report), output.MaxLineBytes)])
-		case kind == wire.Fetch && len(report) >= timeoutBytes:
-			err = in.fetch(deadline, report)
-		case kind == wire.SQL && len(report) >= timeoutBytes:
-			err = in.runSQL(deadline, report)
-		case kind == wire.Secret:
-			err = in.tellSecret(string(report))
 		case kind == wire.Faults && order == wire.Restore && len(report) == 8 && in.image != nil:
 			err = in.watch(uintptr(binary.LittleEndian.Uint64(report)))
 		default:
 			err = fmt.Errorf("unexpected message %d", kind)
 		}
 		if errors.Is(err, os.ErrDeadlineExceeded) {
-			in.kill(runtime.ErrTimeout)
+			if order != wire.Invoke { // a request's caller first sees to the guest's other work
+				in.kill(runtime.ErrTimeout)
+			}
 			return nil, false, runtime.ErrTimeout
 		}
 		if err != nil {
@@ -206,14 +213,18 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
-// load gives the process its files. The state is zero for a cold start.
+// load gives the process its files. For a cold start the state has only a release.
 func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.State) error {
+	in.state = state
+	in.life.Store(in.newLife())
 	setup, err := json.Marshal(wire.Setup{
 		Name:             in.fn.Name,
 		Env:              in.fn.Env,
 		MemoryLimitBytes: in.fn.MemoryLimitBytes,
 		DirtyBudgetBytes: in.fn.DirtyBudgetBytes,
 		MaxMessageBytes:  in.fn.MaxMessageBytes(),
+		Grace:            in.fn.Grace,
+		RestLimit:        in.fn.WarmupTimeout / 4,
 		State:            state,
 	})
 	if err == nil {

@@ -27,6 +27,10 @@ func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patie
 	}
 	began := time.Now()
 	deadline, limit := began.Add(in.fn.Timeout), in.fn.MaxMessageBytes()
+	if ctx.Done() != nil && in.state.Schedules {
+		answered := in.answered
+		defer context.AfterFunc(ctx, func() { in.calls.hangUp(answered) })()
+	}
 	var response []byte
 	var worn bool
 	var err error
@@ -36,7 +40,10 @@ func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patie
 		response, worn, err = in.deliver(deadline, limit, request)
 	}
 	if worn || err != nil {
-		in.line.halt()
+		followerStarted := !in.line.halt()
+		if err == runtime.ErrTimeout {
+			in.abandon(followerStarted)
+		}
 	}
 	dst, err = in.conclude(dst, response, worn, err)
 	return dst, time.Since(began), err
@@ -71,7 +78,9 @@ func (in *instance) conclude(dst, response []byte, worn bool, err error) ([]byte
 		in.kill(errImageLost)
 		response, worn, err = nil, false, fmt.Errorf("%w: %w", runtime.ErrCrashed, errImageLost)
 	}
-	dst = append(dst, response...)
+	if dst = append(dst, response...); err == nil && len(response) == 0 {
+		err = fmt.Errorf("%w; `forktree logs` says why", runtime.ErrBadResponse)
+	}
 	if !worn {
 		in.rebirth.Store(nil)
 		in.passTurn()
@@ -83,9 +92,9 @@ func (in *instance) conclude(dst, response []byte, worn bool, err error) ([]byte
 	go func() {
 		defer close(reborn)
 		defer in.passTurn()
-		_ = in.beginLife() // a failure kills the process, and Gone tells of it
+		in.renew()
 	}()
-	return dst, nil
+	return dst, err
 }
 
 // Resting implements runtime.Rester.

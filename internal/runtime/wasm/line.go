@@ -103,13 +103,13 @@ func (l *line) withdrawLocked(f *follower) bool {
 	return !f.offered
 }
 
-// halt empties the tray of a worker that is dead, or is about to be reborn.
-func (l *line) halt() {
+// halt empties the tray of a worker that is dead, or is about to end its life. It
+// reports false if the worker may have taken a request from there.
+func (l *line) halt() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.sent = false; l.next != nil {
-		l.withdrawLocked(l.next)
-	}
+	l.sent = false
+	return l.next == nil || l.withdrawLocked(l.next)
 }
 
 // callNext gives the turn to the follower, if there is one.

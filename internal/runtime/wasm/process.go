@@ -30,6 +30,7 @@ type process struct {
 	pid    int
 	socket *socket
 	conn   *wire.Conn
+	calls  *callSocket
 	line   line
 	output *output.Writer
 
@@ -67,11 +68,10 @@ func (r *wasmRuntime) spawn() (*process, error) {
 }
 
 func (p *process) start() (*exec.Cmd, error) {
-	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	ours, theirs, err := socketPair()
 	if err != nil {
 		return nil, err
 	}
-	ours, theirs := os.NewFile(uintptr(fds[0]), "node"), os.NewFile(uintptr(fds[1]), "worker")
 	defer theirs.Close()
 	conn, err := newSocket(ours)
 	if err != nil {
@@ -82,28 +82,44 @@ func (p *process) start() (*exec.Cmd, error) {
 		conn.Close()
 		return nil, err
 	}
+	p.socket, p.conn = conn, wire.NewConn(conn)
+	var theirCalls *os.File
+	if p.calls, theirCalls, err = newCallSocket(); err != nil {
+		p.closeSockets()
+		return nil, err
+	}
+	defer theirCalls.Close()
 	cmd := exec.CommandContext(p.ctx, "/proc/self/exe")
 	cmd.Args = []string{wire.WorkerName}
 	cmd.Env = workerEnv
 	cmd.Stderr = p.output
-	cmd.ExtraFiles = []*os.File{theirs, p.line.tray.reader}
+	cmd.ExtraFiles = []*os.File{theirs, p.line.tray.reader, theirCalls}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	lastingThreads() <- func() { started <- cmd.Start() }
 	if err := <-started; err != nil {
-		conn.Close()
-		p.line.tray.close()
+		p.closeSockets()
 		return nil, err
 	}
-	p.pid, p.socket = cmd.Process.Pid, conn
-	p.conn = wire.NewConn(p.socket)
+	p.pid = cmd.Process.Pid
 	return cmd, nil
+}
+
+func socketPair() (ours, theirs *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, os.NewSyscallError("socketpair", err)
+	}
+	return os.NewFile(uintptr(fds[0]), "node"), os.NewFile(uintptr(fds[1]), "worker"), nil
 }
 
 // closeSockets is for a process that is gone, and that nobody is talking to.
 func (p *process) closeSockets() {
 	p.socket.Close()
 	p.line.tray.close()
+	if p.calls != nil {
+		p.calls.Close()
+	}
 }
 
 // lastingThreads runs functions on threads that live as long as the node.

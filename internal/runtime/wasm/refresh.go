@@ -33,11 +33,7 @@ func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *im
 	if err := w.inNewProcess(func(in *instance) error { return w.refresh(in, input) }); err != nil {
 		return snapshot.Contents{}, nil, fmt.Errorf("the refresh hook: %w", err)
 	}
-	progress("trying a clone")
-	if err := w.inNewProcess(w.tryClone); err != nil {
-		return snapshot.Contents{}, nil, fmt.Errorf("trying a clone: %w", err)
-	}
-	contents, err := w.contents()
+	contents, err := w.examine(progress)
 	return contents, w, err
 }
 

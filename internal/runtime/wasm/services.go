@@ -2,22 +2,131 @@ package wasm
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"net/http"
 	"slices"
-	"time"
+	"sync"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/pgpool"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
-// tellSecret answers a guest that asks for a secret.
-func (in *instance) tellSecret(name string) error {
-	if in.imageLost() {
-		return errImageLost
+// A life is what the node lends to one life of a guest.
+type life struct {
+	in       *instance
+	rules    outbound.Rules
+	database *pgpool.Client // nil if the node has no databases
+
+	mu sync.Mutex
+	// failures is nil but while the life catches up. It holds the error of the
+	// latest call to each host or database, if that call failed.
+	failures map[string]error
+}
+
+func (in *instance) newLife() *life {
+	warmUp := in.image == nil
+	l := &life{in: in, rules: outbound.Rules{
+		Owner:      fmt.Sprint(in.fn.Name, " ", in.state.Release, " ", warmUp),
+		AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes,
+	}}
+	if in.services.Databases != nil {
+		l.database = in.services.Databases.Client(&in.fn, in.state.Release, warmUp)
 	}
-	return in.reply(in.lookUpSecret(name))
+	return l
+}
+
+// end takes back all that was lent. The life may be nil.
+func (l *life) end() {
+	if l != nil && l.database != nil {
+		l.database.Close()
+	}
+}
+
+// endExport rolls back what the import "sql" has left open.
+func (l *life) endExport() {
+	if l.database != nil {
+		l.database.EndRequest()
+	}
+}
+
+var errHeldBack = errors.New("the call was held back, because this clone is only a trial")
+
+func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte) (answer []byte, err error) {
+	if kind == wire.Secret {
+		return l.in.lookUpSecret(string(payload))
+	}
+	if trial := l.in.trial; trial != nil {
+		call := describe(kind, payload)
+		if trial.Observe(call); trial.TimersDue && !call.Idle {
+			return nil, errHeldBack
+		}
+	}
+	switch {
+	case kind == wire.HTTP:
+		answer, err = l.in.outbound.Do(ctx, l.rules, payload)
+	case l.database == nil:
+		err = errors.New("this node has no databases")
+	case kind == wire.BlockingSQL:
+		answer, err = l.database.DoLegacy(ctx, l.in.fn.Timeout, payload)
+	default:
+		answer, err = l.database.Do(ctx, payload)
+	}
+	l.noteOutcome(kind, payload, answer, err)
+	return answer, err
+}
+
+func describe(kind wire.Kind, payload []byte) preflight.Call {
+	switch kind {
+	case wire.HTTP:
+		to, _ := outbound.Target(payload) // a call that has none is refused
+		return preflight.Call{To: to, HTTP: payload}
+	case wire.BlockingSQL:
+		call, _ := abi.ParseSQLCall(payload)
+		return preflight.Call{To: call.Database, Database: true, Bytes: payload}
+	}
+	database, sent, idle := pgpool.Describe(payload)
+	return preflight.Call{To: database, Database: true, Bytes: sent, Idle: idle}
+}
+
+// noteFailures starts to keep what failedCall reports. A guest with no scheduler
+// has no timers to catch up with.
+func (l *life) noteFailures() {
+	if l.in.state.Schedules {
+		l.failures = map[string]error{}
+	}
+}
+
+func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.failures == nil {
+		return
+	}
+	call := describe(kind, payload)
+	if response, _ := abi.ParseResponse(answer); kind == wire.HTTP && (response.Status >= 500 || response.Status == http.StatusTooManyRequests) {
+		err = fmt.Errorf("status %d", response.Status)
+	}
+	if err != nil {
+		l.failures[call.To] = fmt.Errorf("%s: %w", call.To, err)
+	} else if !call.Idle {
+		delete(l.failures, call.To)
+	}
+}
+
+// failedCall ends the catching up, and returns a failure that no later call made good.
+func (l *life) failedCall() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	failures := l.failures
+	if l.failures = nil; len(failures) == 0 {
+		return nil
+	}
+	return failures[slices.Min(slices.Collect(maps.Keys(failures)))]
 }
 
 func (in *instance) lookUpSecret(name string) ([]byte, error) {
@@ -32,50 +141,4 @@ func (in *instance) lookUpSecret(name string) ([]byte, error) {
 	value, err := in.services.Secret(name)
 	in.output.Hide(value)
 	return value, err
-}
-
-// fetch makes an outbound call for the guest, which waits for it.
-func (in *instance) fetch(deadline time.Time, question []byte) error {
-	if in.imageLost() {
-		return errImageLost
-	}
-	timeout, request := splitTimeout(question, time.Until(deadline))
-	ctx, cancel := context.WithTimeout(in.ctx, timeout)
-	defer cancel()
-	return in.reply(in.outbound.Do(ctx, outbound.Rules{AllowHosts: in.fn.AllowHosts, MaxBodyBytes: in.fn.MaxBodyBytes}, request))
-}
-
-// runSQL makes a call to a database for the guest, which waits for it.
-func (in *instance) runSQL(deadline time.Time, question []byte) error {
-	if in.imageLost() {
-		return errImageLost
-	}
-	if in.services.Databases == nil {
-		return in.reply(nil, errors.New("this node has no databases"))
-	}
-	left := time.Until(deadline)
-	timeout, call := splitTimeout(question, left)
-	ctx, cancel := context.WithTimeout(in.ctx, timeout)
-	defer cancel()
-	return in.reply(in.sql.DoLegacy(ctx, left, call))
-}
-
-// timeoutBytes is the length of the timeout that begins a wire.Fetch or wire.SQL.
-const timeoutBytes = 4
-
-// splitTimeout takes a question's timeout off it. A guest gets no more time than
-// its request has left, and all of that if it names none.
-func splitTimeout(question []byte, left time.Duration) (timeout time.Duration, rest []byte) {
-	timeout = left
-	if asked := time.Duration(binary.LittleEndian.Uint32(question)) * time.Millisecond; asked > 0 {
-		timeout = min(left, asked)
-	}
-	return timeout, question[timeoutBytes:]
-}
-
-func (in *instance) reply(answer []byte, err error) error {
-	if err != nil {
-		return in.conn.Send(wire.NoAnswer, []byte(err.Error()))
-	}
-	return in.conn.Send(wire.Answer, answer)
 }

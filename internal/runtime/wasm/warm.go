@@ -2,18 +2,21 @@ package wasm
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -28,6 +31,7 @@ type warmup struct {
 	code, memory *os.File
 	state        wire.State
 	hot          []int64
+	trials       atomic.Int32 // clones started so far
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
@@ -37,14 +41,13 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 	if progress == nil {
 		progress = func(string) {}
 	}
-	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}}
 	steps := []struct {
 		name string
 		run  func(*instance) error
 	}{
 		{"compiling", w.compile},
 		{"warming up", w.coldStart},
-		{"trying a clone", w.tryClone},
 	}
 	for _, step := range steps {
 		progress(step.name)
@@ -53,7 +56,8 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", step.name, err)
 		}
 	}
-	contents, err := w.contents()
+	preflight.WarnOfLibraries(module, runtime.Warner(progress))
+	contents, err := w.examine(progress)
 	if err != nil {
 		w.Close()
 		return snapshot.Contents{}, nil, err
@@ -127,7 +131,7 @@ func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
 		return err
 	}
 	in.turn.Lock()
-	err = in.load(deadline, w.code, w.memory, wire.State{})
+	err = in.load(deadline, w.code, w.memory, w.state)
 	in.turn.Unlock()
 	if err == nil {
 		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Boot, w.module)
@@ -158,6 +162,9 @@ func (w *warmup) sample(in *instance, deadline time.Time) error {
 	if err != nil {
 		return err
 	}
+	if len(answer) == 0 {
+		return errors.New("the sample request got no response")
+	}
 	response, err := abi.ParseResponse(answer)
 	if err != nil {
 		return fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
@@ -165,21 +172,6 @@ func (w *warmup) sample(in *instance, deadline time.Time) error {
 	if response.Status >= 500 {
 		return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest", response.Status, response.Body)
 	}
-	return nil
-}
-
-// tryClone proves that the capture restores, and sees which memory a new clone
-// needs first.
-func (w *warmup) tryClone(in *instance) error {
-	in.serves = true
-	if err := in.restore(w.code, w.memory, w.state); err != nil {
-		return err
-	}
-	w.noteTouched(in)
-	if err := w.sample(in, time.Now().Add(max(w.fn.Timeout, leastStartTime))); err != nil {
-		return err
-	}
-	w.noteTouched(in)
 	return nil
 }
 

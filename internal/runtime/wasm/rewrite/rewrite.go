@@ -31,9 +31,11 @@ var preamble = []byte("\x00asm\x01\x00\x00\x00")
 // Numbers from the WebAssembly binary format.
 const (
 	customSection    = 0
+	importSection    = 2
 	globalSection    = 6
 	exportSection    = 7
 	startSection     = 8
+	codeSection      = 10
 	dataSection      = 11
 	dataCountSection = 12
 
@@ -77,6 +79,10 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 			continue
 		case exportSection:
 			s.body, err = addExports(s.body, byID[globalSection], byID[startSection])
+		case codeSection:
+			if bytes.Contains(byID[importSection], importsPreempt) {
+				s.body, err = reorderStackChecks(s.body)
+			}
 		case dataSection:
 			s.body, data, err = takeData(s.body, byID[dataCountSection] != nil)
 		}

@@ -23,7 +23,7 @@ type Socket interface {
 	Write(data, control []byte) (n int, err error)
 }
 
-// A Conn carries frames. It is for one goroutine at a time.
+// A Conn carries frames. One goroutine at a time may send, and one receive.
 type Conn struct {
 	socket  Socket
 	out     []byte

@@ -1,6 +1,7 @@
 // Package wire is what a node and one of its worker processes say to each
-// other over a socket pair. The node sends one order at a time, and the worker
-// ends it with Done or Failed. In between, it may send Faults, Fetch, Secret and SQL.
+// other, over two socket pairs. On the first the node sends one order at a time,
+// and the worker ends it with Done or Failed. The second carries what may happen
+// at any time: the guest's calls with their replies, and notices.
 package wire
 
 import (
@@ -12,8 +13,11 @@ import (
 // WorkerName is a worker's argv[0], and is how it knows that it is one.
 const WorkerName = "forktree-worker"
 
-// WorkerFD is the worker's end of the socket pair.
-const WorkerFD = 3
+// The worker's ends of the socket pairs.
+const (
+	WorkerFD = 3 // for orders
+	CallsFD  = 5
+)
 
 // TrayFD is a datagram socket, on which the node may leave a ticket and a request,
 // at most TrayBytes in all, while another runs. The worker takes it as its next Invoke.
@@ -38,19 +42,52 @@ const (
 	Restore                 // Life; starts an instance from the snapshot, in place of any before it
 	Invoke                  // a request; Done holds the response and a Ticket
 	Refresh                 // the hook's input; in place of Boot, for a memory file that holds a snapshot
+	Finish                  // ends the life's work. It may also come during an Invoke that has run too long
 )
 
-// Reports, from the worker, and the node's replies to Fetch, Secret and SQL.
+// Reports, from the worker.
 const (
 	Done        Kind = iota + 16
 	DoneAndWorn      // like Done, and the instance is past its dirty budget
 	Failed           // why; the worker then exits
 	Faults           // a uint64 base address, with the userfaultfd that watches it
-	Fetch            // a uint32 timeout in milliseconds (0 for none), then an outbound request
-	Answer           // the reply to Fetch, Secret or SQL
-	NoAnswer         // why there is none
-	Secret           // a secret's name
-	SQL              // a timeout as for Fetch, then a call to a database
+	Finishing        // Finish has work to wait for
+	Finished         // in place of Done for Finish, with a description of the work that was cut off, if any
+)
+
+// Calls, from the worker. Each starts with a CallID and a uint32 timeout in
+// milliseconds (0 for none), and gets exactly one reply.
+const (
+	HTTP        Kind = iota + 32 // an outbound request
+	Database                     // a message for package pgpool
+	BlockingSQL                  // the same in the format of the import "sql"
+	Secret                       // a secret's name
+)
+
+// Notices, from the worker.
+const (
+	Cancel      Kind = iota + 48 // a CallID
+	ExportEnded                  // one that has used BlockingSQL
+	Worn                         // the instance has passed its dirty budget with no request open
+)
+
+// Replies and notices, from the node.
+const (
+	Answer   Kind = iota + 64 // a CallID, then the answer
+	NoAnswer                  // a CallID, then why there is none
+	HangUp                    // the uint64 number of requests that were answered before the one whose client has gone
+)
+
+// A CallID is the guest's own uint32 name for a call, or Blocking.
+type CallID uint64
+
+// Blocking names the call for which the whole guest waits.
+const Blocking CallID = 1 << 32
+
+// The sizes of a call's first fields.
+const (
+	CallIDBytes  = 8
+	TimeoutBytes = 4
 )
 
 // Setup holds what stays the same for all of a worker's lives.
@@ -60,7 +97,9 @@ type Setup struct {
 	MemoryLimitBytes int64
 	DirtyBudgetBytes int64
 	MaxMessageBytes  int
-	State            State // zero before a cold start
+	Grace            time.Duration
+	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
+	State            State         // zero before a cold start
 }
 
 // State is all of a snapshot that is neither code nor memory.
@@ -69,11 +108,18 @@ type State struct {
 	Globals     []uint64      // the bits of each mutable global, in order
 	Monotonic   time.Duration // the guest's clocks at the capture
 	Wall        time.Duration // since 1970
+
+	// Schedules says that the guest runs between requests, and can be asked to finish.
+	Schedules bool `json:",omitempty"`
+	// Release names the deploy that the snapshot comes from; a refresh keeps it.
+	// Only the node uses it.
+	Release string `json:",omitempty"`
 }
 
 // A Life is one stretch of a clone's existence, from the snapshot to rebirth.
 // Done holds the uint64 address of its linear memory.
 type Life struct {
-	Identity string      // as the guest is told it
-	Guard    image.Guard // what to map the memory file with
+	Identity string        // as the guest is told it
+	Guard    image.Guard   // what to map the memory file with
+	Skip     time.Duration // moves the guest's clocks ahead, for a trial
 }

@@ -12,6 +12,7 @@ type clock struct {
 	started  time.Time
 	atStart  time.Duration // the monotonic reading at started
 	lastWall time.Duration
+	skipped  time.Duration // both clocks are this far ahead
 }
 
 func resumeClock(snapshot wire.State) *clock {
@@ -23,10 +24,10 @@ func resumeClock(snapshot wire.State) *clock {
 	return c
 }
 
-func (c *clock) monotonic() time.Duration { return c.atStart + time.Since(c.started) }
+func (c *clock) monotonic() time.Duration { return c.atStart + time.Since(c.started) + c.skipped }
 
 // wall stands still for as long as this machine's clock is behind.
 func (c *clock) wall() time.Duration {
-	c.lastWall = max(c.lastWall, time.Duration(time.Now().UnixNano()))
+	c.lastWall = max(c.lastWall, time.Duration(time.Now().UnixNano())+c.skipped)
 	return c.lastWall
 }

@@ -74,6 +74,8 @@ func checkInterface(module *wasmtime.Module) error {
 		switch exported.Name() {
 		case memoryExport:
 			hasMemory = exported.Type().MemoryType() != nil
+		case serveExport:
+			hasHandler = exported.Type().FuncType() != nil
 		case handleExport:
 			signature := exported.Type().FuncType()
 			hasHandler = signature != nil && len(signature.Results()) == 0 &&

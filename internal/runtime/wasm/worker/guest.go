@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
 // What a guest exports; docs/guest-interface.md says what each is for.
@@ -20,6 +21,11 @@ const (
 	snapshotExport   = "forktree_snapshot"
 	cloneExport      = "forktree_clone"
 	handleExport     = "forktree_handle"
+
+	// A guest with a scheduler of its own has these in place of handleExport.
+	startExport  = "forktree_start"
+	serveExport  = "forktree_serve"
+	finishExport = "forktree_finish"
 )
 
 const (
@@ -34,6 +40,7 @@ type guest struct {
 	instance *wasmtime.Instance
 	memory   *wasmtime.Memory
 	handle   *wasmtime.Func
+	serve    *wasmtime.Func
 	view     []byte // the memory, at the size it had when last asked
 
 	// faults is the userfaultfd of a lazy clone. It must outlive the mapping:
@@ -53,6 +60,7 @@ func (w *worker) instantiate() (*guest, error) {
 		instance: instance,
 		memory:   instance.GetExport(store, memoryExport).Memory(),
 		handle:   instance.GetFunc(store, handleExport),
+		serve:    instance.GetFunc(store, serveExport),
 	}
 	g.view = g.memory.UnsafeData(store)
 	return g, nil
@@ -67,21 +75,40 @@ func (g *guest) growTo(size int64) error {
 	return nil
 }
 
-func (g *guest) call(f *wasmtime.Func, args ...any) error {
-	_, err := f.Call(g.store, args...)
-	if err == nil {
-		return nil
+// call runs one of the guest's exports.
+func (w *worker) call(f *wasmtime.Func, args ...any) error {
+	w.preempter.enter()
+	_, err := f.Call(w.guest.store, args...)
+	w.preempter.leave()
+	if err != nil {
+		// The cause comes last, after a backtrace of bare function numbers.
+		text := strings.TrimSpace(strings.TrimRight(err.Error(), "\x00"))
+		return errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
 	}
-	// The cause comes last, after a backtrace of bare function numbers.
-	text := strings.TrimSpace(strings.TrimRight(err.Error(), "\x00"))
-	return errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
-}
-
-func (g *guest) callIfExported(name string, args ...any) error {
-	if f := g.instance.GetFunc(g.store, name); f != nil {
-		return g.call(f, args...)
+	if w.usedBlockingSQL {
+		w.usedBlockingSQL = false
+		return w.calls.Send(wire.ExportEnded, nil)
 	}
 	return nil
+}
+
+// callHook runs an export that the guest may lack. What the guest responds with
+// meanwhile is the result.
+func (w *worker) callHook(name string, args ...any) (result []byte, err error) {
+	w.response = w.response[:0]
+	if f := w.guest.instance.GetFunc(w.guest.store, name); f != nil {
+		err = w.call(f, args...)
+	}
+	return w.response, err
+}
+
+// runHook is callHook for an export whose result, if any, is why it failed.
+func (w *worker) runHook(name string, args ...any) error {
+	why, err := w.callHook(name, args...)
+	if err == nil && len(why) > 0 {
+		err = errors.New(string(why))
+	}
+	return err
 }
 
 // bytes returns part of linear memory. It must never be passed to a system

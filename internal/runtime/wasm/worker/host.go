@@ -1,10 +1,9 @@
 package worker
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
+	"os"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
@@ -58,9 +57,13 @@ func (w *worker) defineHost() error {
 	return errors.Join(
 		w.define(hostModule, "take", "i", w.take),
 		w.define(hostModule, "respond", "ii", w.respond),
-		w.define(hostModule, "fetch", "iii:i", w.asker(wire.Fetch)),
-		w.define(hostModule, "sql", "iii:i", w.asker(wire.SQL)),
-		w.define(hostModule, "secret", "ii:i", w.asker(wire.Secret)),
+		w.define(hostModule, "wait", "Ii", w.wait),
+		w.define(hostModule, "call", "iiiii", w.startCall),
+		w.define(hostModule, "cancel", "i", w.cancelCall),
+		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
+		w.define(hostModule, "fetch", "iii:i", w.blockingCall(wire.HTTP)),
+		w.define(hostModule, "sql", "iii:i", w.blockingCall(wire.BlockingSQL)),
+		w.define(hostModule, "secret", "ii:i", w.blockingCall(wire.Secret)),
 	)
 }
 
@@ -71,40 +74,24 @@ func (w *worker) take(args []uint64) (int32, error) {
 	return 0, err
 }
 
+// respond sends the open request's answer at once if the guest has a scheduler,
+// since that guest may go on working.
 func (w *worker) respond(args []uint64) (int32, error) {
-	if args[1] > uint64(w.setup.MaxMessageBytes) {
-		return 0, fmt.Errorf("a response of %d bytes is too long; raise max_body_kb in the manifest", args[1])
-	}
 	response, err := w.guest.bytes(args[0], args[1])
-	w.response = append(w.response[:0], response...)
-	return 0, err
-}
-
-func (w *worker) asker(question wire.Kind) hostFunc {
-	return func(args []uint64) (int32, error) { return w.ask(question, args) }
-}
-
-// ask sends the node the bytes that args name, after the timeout if there is
-// one. It returns the length of the answer, or minus the length of an error.
-func (w *worker) ask(question wire.Kind, args []uint64) (int32, error) {
-	if args[1] > uint64(w.setup.MaxMessageBytes) {
-		w.input = []byte("the request is too long; raise max_body_kb in the manifest")
-		return -int32(len(w.input)), nil
-	}
-	request, err := w.guest.bytes(args[0], args[1])
 	if err != nil {
 		return 0, err
 	}
-	var timeout []byte
-	if len(args) > 2 {
-		timeout = binary.LittleEndian.AppendUint32(nil, uint32(args[2]))
+	if len(response) > w.setup.MaxMessageBytes {
+		err = fmt.Errorf("a response of %d bytes is too long; raise max_body_kb in the manifest", len(response))
+		if !w.requestOpen {
+			return 0, err
+		}
+		fmt.Fprintln(os.Stderr, "forktree:", err)
+		response = nil
 	}
-	if err := w.conn.Send(question, append(timeout, request...)); err != nil {
-		return 0, err
+	w.response = append(w.response[:0], response...)
+	if w.requestOpen {
+		return 0, w.answer()
 	}
-	var kind wire.Kind
-	if kind, w.input, err = w.conn.Receive(math.MaxInt32); kind != wire.Answer {
-		return -int32(len(w.input)), err
-	}
-	return int32(len(w.input)), err
+	return 0, nil
 }

@@ -5,9 +5,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -34,10 +37,22 @@ func (w *worker) boot(module []byte) (err error) {
 		}
 		copy(place, segment.Bytes)
 	}
-	if err := g.callIfExported(rewrite.StartExport); err != nil {
-		return err
+	for _, name := range []string{rewrite.StartExport, initializeExport} {
+		if _, err := w.callHook(name); err != nil {
+			return err
+		}
 	}
-	return g.callIfExported(initializeExport)
+	w.serving = g.serve != nil
+	return w.runHook(startExport, millis(w.setup.RestLimit))
+}
+
+func millis(d time.Duration) int32 { return int32(min(d.Milliseconds(), math.MaxInt32)) }
+
+// finish gives the guest its grace to end its work, and reports what was left.
+func (w *worker) finish() (cutOff []byte, err error) {
+	const isLast = 1
+	w.serving, w.requestOpen, w.unannounced = false, false, true
+	return w.callHook(finishExport, millis(w.setup.Grace), int32(isLast))
 }
 
 // shareMemory makes the memory file the guest's linear memory.
@@ -57,8 +72,13 @@ func (w *worker) shareMemory() error {
 // capture happens between calls, when no guest state is on the native stack.
 func (w *worker) capture() ([]byte, error) {
 	g := w.guest
-	if !w.refreshed {
-		if err := g.callIfExported(snapshotExport); err != nil {
+	if w.serving = false; !w.refreshed {
+		// Work that the sample left would otherwise be done by every clone.
+		const isLast = 0
+		if err := w.runHook(finishExport, millis(max(w.setup.Grace, abi.CatchUpLimit)), int32(isLast)); err != nil {
+			return nil, err
+		}
+		if err := w.runHook(snapshotExport); err != nil {
 			return nil, err
 		}
 	}
@@ -71,6 +91,7 @@ func (w *worker) capture() ([]byte, error) {
 		Globals:     globals,
 		Monotonic:   w.clock.monotonic(),
 		Wall:        w.clock.wall(),
+		Schedules:   g.serve != nil,
 	})
 }
 
@@ -103,13 +124,15 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, err
 	}
 	old := w.guest
-	w.guest, w.input = g, []byte(life.Identity)
-	if err := g.callIfExported(cloneExport, int32(len(w.input))); err != nil {
+	w.guest, w.input, w.clock.skipped = g, []byte(life.Identity), life.Skip
+	w.preempter.disallow()
+	w.serving, w.unannounced, w.saidWorn = false, false, false
+	before := w.meter.beforeBirth()
+	if _, err := w.callHook(cloneExport, int32(len(w.input))); err != nil {
 		return nil, err
 	}
-	if old == nil {
-		w.meter.start(w.setup.DirtyBudgetBytes)
-	} else {
+	w.meter.afterBirth(before, w.setup.DirtyBudgetBytes)
+	if w.serving = g.serve != nil; old != nil {
 		w.meter.suspendDuring(old.discard)
 	}
 	return base, nil

@@ -16,7 +16,7 @@ type meter struct {
 	statm    int // opened before the sandbox closes
 	buffer   [128]byte
 	baseline int64 // bytes that are not the guest's doing
-	budget   int64 // 0 until start
+	budget   int64 // 0 until the first birth
 	limit    int64 // for this life
 
 	// discarding is held while a former life's memory would still be counted.
@@ -28,20 +28,28 @@ func newMeter() (*meter, error) {
 	return &meter{statm: fd}, os.NewSyscallError("open /proc/self/statm", err)
 }
 
-func (m *meter) start(budget int64) {
+// beforeBirth returns what afterBirth needs. It waits until the life before last
+// is freed, or that would hide what the birth takes.
+func (m *meter) beforeBirth() int64 {
+	m.discarding.Lock()
+	defer m.discarding.Unlock()
+	return m.privateBytes()
+}
+
+// afterBirth gives a life its budget, on top of what it took to catch up.
+func (m *meter) afterBirth(before, budget int64) {
 	// The worker's own heap grows to this before Go collects it, and no rebirth
 	// gives it back.
 	const workerHeapBytes = 4 << 20
-	m.baseline, m.budget = m.privateBytes()+workerHeapBytes, budget
-	m.drawLimit()
+	if m.budget == 0 {
+		m.baseline, m.budget = before+workerHeapBytes, budget
+	}
+	// Clones that were born together are not to be reborn together.
+	m.limit = m.baseline + max(m.privateBytes()-before, 0) + budget - rand.Int64N(budget/4+1)
 }
-
-// drawLimit keeps clones that were born together from being reborn together.
-func (m *meter) drawLimit() { m.limit = m.baseline + m.budget - rand.Int64N(m.budget/4+1) }
 
 // suspendDuring runs discard in the background, for a life that has just begun.
 func (m *meter) suspendDuring(discard func()) {
-	m.drawLimit()
 	m.discarding.Lock()
 	go func() {
 		defer m.discarding.Unlock()

@@ -13,8 +13,7 @@ func (w *worker) refresh(input []byte) (err error) {
 		return err
 	}
 	g, state := w.guest, w.setup.State
-	hook := g.instance.GetFunc(g.store, refreshExport)
-	if hook == nil {
+	if g.instance.GetFunc(g.store, refreshExport) == nil {
 		return errors.New("the function does not export " + refreshExport + "; see docs/releasing.md")
 	}
 	if err := g.growTo(state.MemoryBytes); err != nil {
@@ -27,11 +26,5 @@ func (w *worker) refresh(input []byte) (err error) {
 		return err
 	}
 	w.input, w.refreshed = input, true
-	if err := g.call(hook, int32(len(input))); err != nil {
-		return err
-	}
-	if len(w.response) > 0 {
-		return errors.New(string(w.response))
-	}
-	return nil
+	return w.runHook(refreshExport, int32(len(input)))
 }

@@ -31,8 +31,8 @@ func RunIfAsked() {
 		return
 	}
 	runtime.LockOSThread() // the guest needs the main thread's large stack, and its timer slack
-	w := &worker{}
-	w.conn = wire.NewConn(&w.socket)
+	w := &worker{orderSocket: blockingSocket{fd: wire.WorkerFD}, callSocket: blockingSocket{fd: wire.CallsFD}}
+	w.conn, w.calls = wire.NewConn(&w.orderSocket), wire.NewConn(&w.callSocket)
 	err := w.prepare()
 	for err == nil {
 		err = w.obeyNext()
@@ -46,14 +46,19 @@ func RunIfAsked() {
 const maxOrderBytes = math.MaxInt32
 
 type worker struct {
-	socket blockingSocket
-	tray   [wire.TrayBytes]byte
-	ticket wire.Ticket // of the present order
-	worn   bool        // it takes nothing from the tray before its next order
-	conn   *wire.Conn
-	engine *wasmtime.Engine
-	linker *wasmtime.Linker
-	meter  *meter
+	orderSocket, callSocket blockingSocket
+	conn, calls             *wire.Conn
+	callsFirst              bool // which of the two has the next turn when both are ready
+
+	engine    *wasmtime.Engine
+	linker    *wasmtime.Linker
+	meter     *meter
+	preempter preempter
+
+	tray    [wire.TrayBytes]byte
+	ticket  wire.Ticket // of the present order
+	worn    bool        // it takes nothing from the tray before its next order
+	waiting *order      // one for which the guest is returning from serveExport
 
 	// Set by Load.
 	setup  wire.Setup
@@ -64,6 +69,19 @@ type worker struct {
 	guest    *guest
 	input    []byte // what the guest's next call of "take" gets
 	response []byte
+
+	// For a guest with a scheduler.
+	serving     bool   // it runs serveExport between orders
+	requestOpen bool   // it has a request that it has not answered
+	answered    uint64 // requests so far
+	hungUp      uint64 // the number of the latest request whose client has gone, from 1, until the guest knows
+	ranAlone    bool   // it has run with no request open since the meter was read
+	saidWorn    bool
+	unannounced bool // it is finishing, and the node has not heard that this takes time
+
+	openCalls       int
+	replies         []reply // those that the guest has not had; at most openCalls
+	usedBlockingSQL bool    // in the running export
 
 	refreshed bool // the guest was made ready for a snapshot once, and is not asked again
 }
@@ -77,6 +95,7 @@ func (w *worker) prepare() (err error) {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0) // die before the node does
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)             // sleep no longer than asked
 	askForShortTurns()
+	go w.preempter.run()
 
 	if w.meter, err = newMeter(); err != nil {
 		return err
@@ -92,17 +111,18 @@ func (w *worker) prepare() (err error) {
 }
 
 func (w *worker) obeyNext() error {
-	kind, payload, err := w.nextOrder()
+	next, err := w.nextOrder()
 	if err != nil {
 		return err
 	}
 	var result []byte
-	report := wire.Done
-	switch kind {
+	report, payload := wire.Done, next.payload
+	switch next.kind {
 	case wire.Invoke:
-		if result, err = w.invoke(payload); err == nil && w.meter.overBudget() {
-			report = wire.DoneAndWorn
-		}
+		return w.invoke(payload)
+	case wire.Finish:
+		report = wire.Finished
+		result, err = w.finish()
 	case wire.Compile:
 		result, err = w.compile(payload)
 	case wire.Load:
@@ -116,12 +136,12 @@ func (w *worker) obeyNext() error {
 	case wire.Restore:
 		result, err = w.restore(payload)
 	default:
-		err = fmt.Errorf("unknown order %d", kind)
+		err = fmt.Errorf("unknown order %d", next.kind)
 	}
 	if err != nil {
 		return err
 	}
-	w.worn = report == wire.DoneAndWorn
+	w.worn = false
 	return w.conn.Send(report, result)
 }
 
@@ -148,16 +168,31 @@ func (w *worker) load(setup []byte) error {
 	return sandbox.Seal()
 }
 
-func (w *worker) invoke(request []byte) ([]byte, error) {
+// invoke is for a guest with no scheduler.
+func (w *worker) invoke(request []byte) error {
+	if w.guest.handle == nil {
+		return errors.New("a request came after the function had finished")
+	}
 	w.input, w.response = request, w.response[:0]
-	if err := w.guest.call(w.guest.handle, int32(len(request))); err != nil {
-		return nil, err
+	if err := w.call(w.guest.handle, int32(len(request))); err != nil {
+		return err
 	}
 	if len(w.response) == 0 {
-		return nil, errors.New(handleExport + " returned without calling respond")
+		return errors.New(handleExport + " returned without calling respond")
 	}
+	return w.answer()
+}
+
+// answer ends the present request with w.response.
+func (w *worker) answer() error {
+	report := wire.Done
+	if w.worn = w.meter.overBudget(); w.worn {
+		report = wire.DoneAndWorn
+	}
+	w.requestOpen, w.ranAlone = false, false
+	w.answered++
 	w.response = append(w.response, w.ticket[:]...)
-	return w.response, nil
+	return w.conn.Send(report, w.response)
 }
 
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,

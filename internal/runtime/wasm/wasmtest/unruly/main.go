@@ -1,6 +1,7 @@
 // Unruly is a function for tests. These paths misbehave:
 //
-//	/spin  /panic  /trap  /exit  /hog (memory)  /recurse  /flood (the log)
+//	/spin  /panic  /crash (a panic in another goroutine)  /goexit
+//	/trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
@@ -49,6 +50,8 @@ var misdeeds = map[string]func(){
 		}
 	},
 	"panic":   func() { panic("on purpose") },
+	"crash":   func() { go panic("on purpose"); select {} },
+	"goexit":  runtime.Goexit,
 	"trap":    func() { *(*byte)(unsafe.Add(unsafe.Pointer(&requests), 3<<30)) = 1 },
 	"exit":    func() { os.Exit(3) },
 	"recurse": func() { requests = recurse(0) },

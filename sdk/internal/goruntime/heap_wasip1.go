@@ -1,4 +1,4 @@
-package sdk
+package goruntime
 
 import (
 	"math"
@@ -7,22 +7,21 @@ import (
 	"unsafe"
 )
 
-// freezeHeap collects garbage for the last time. A collection in a clone would
-// read nearly all of the shared image, and copy much of it.
-func freezeHeap() {
+// StopCollecting collects garbage for the last time. A collection in a clone
+// would read nearly all of the shared image, and copy much of it.
+func StopCollecting() {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(math.MaxInt64)
 	runtime.GC()
-	plugHoles()
 }
 
 // plug forces allocations onto the heap.
 var plug unsafe.Pointer
 
-// plugHoles uses up the free space inside the heap, so that a clone allocates
+// PlugHoles uses up the free space inside the heap, so that a clone allocates
 // in fresh memory above it. Otherwise every small object would land in some
 // hole, and cost a copied page and perhaps a fetch from another node.
-func plugHoles() {
+func PlugHoles() {
 	const (
 		pageBytes   = 8 << 10 // the allocator's page
 		wordBytes   = 8

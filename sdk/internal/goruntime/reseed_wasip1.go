@@ -1,4 +1,4 @@
-package sdk
+package goruntime
 
 import _ "unsafe" // for go:linkname
 
@@ -19,13 +19,13 @@ var globalRand struct {
 func randinit()
 
 //go:linkname mrandinit runtime.mrandinit
-func mrandinit(m uintptr)
+func mrandinit(*thread)
 
 //go:linkname getm runtime.getm
-func getm() uintptr
+func getm() *thread
 
-// reseed repeats the runtime's own start-up, which asks the host for a seed.
-func reseed() {
+// Reseed repeats the runtime's own start-up, which asks the host for a seed.
+func Reseed() {
 	globalRand.init = false
 	randinit()
 	mrandinit(getm()) // WebAssembly has one thread

@@ -1,0 +1,31 @@
+package abi
+
+import "time"
+
+// A Service is what a guest's asynchronous call is for.
+type Service uint32
+
+// The services. The payload of an HTTP call is a request, and its answer a response.
+const (
+	ServiceHTTP Service = iota + 1
+	ServiceDatabase
+)
+
+// MaxOpenCalls bounds the calls of one guest that have not had their reply.
+const MaxOpenCalls = 128
+
+// An EventKind says why the import "wait" returned.
+type EventKind uint32
+
+// The events. Those with a size come with that many bytes for the import "take".
+const (
+	EventNone    EventKind = iota // the time is up
+	EventRequest                  // size
+	EventHangUp                   // the client of the open request has gone
+	EventAnswer                   // call, size
+	EventFailure                  // call, size: why the call has no answer, as text
+	EventReturn                   // forktree_serve is to return
+)
+
+// CatchUpLimit is how long a new life may take to run its overdue timers and come to rest.
+const CatchUpLimit = 5 * time.Second

@@ -1,0 +1,65 @@
+package goruntime
+
+import (
+	"bytes"
+	"math"
+	"runtime"
+	"strconv"
+	"unsafe"
+)
+
+// Never is later than any reading of the monotonic clock.
+const Never = math.MaxInt64
+
+// Now reads the monotonic clock, in nanoseconds.
+//
+//go:linkname Now runtime.nanotime
+func Now() int64
+
+// NextTimer returns a time before which no timer fires, or Never.
+//
+//go:linkname NextTimer runtime.timeSleepUntil
+func NextTimer() int64
+
+// OthersRunnable reports whether any goroutine but the caller could run now.
+//
+//go:linkname OthersRunnable runtime.pollWork
+func OthersRunnable() bool
+
+//go:linkname procPin runtime.procPin
+func procPin() int
+
+// Pin keeps every other goroutine from running until Unpin. The caller must not
+// block meanwhile. Calls may nest.
+func Pin() { procPin() }
+
+// Unpin undoes one Pin.
+//
+//go:linkname Unpin runtime.procUnpin
+func Unpin()
+
+// thread mirrors the start of the runtime's m. WebAssembly has one.
+type thread struct {
+	_       [17]uintptr
+	running *goroutine
+}
+
+// goroutine mirrors the start of the runtime's g.
+type goroutine struct {
+	_      [6]uintptr
+	thread *thread
+	_      [12]uintptr
+	id     uint64
+}
+
+// Running returns the address of the pointer to whichever goroutine is running.
+func Running() unsafe.Pointer { return unsafe.Pointer(&getm().running) }
+
+// GoroutineID returns the caller's id. Ids are never used again.
+func GoroutineID() uint64 { return getm().running.id }
+
+func schedulerIsAsMirrored() bool {
+	var text [64]byte
+	want := []byte("goroutine " + strconv.FormatUint(GoroutineID(), 10) + " ")
+	return getm().running.thread == getm() && bytes.HasPrefix(text[:runtime.Stack(text[:], false)], want)
+}

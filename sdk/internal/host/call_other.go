@@ -1,0 +1,12 @@
+//go:build !wasip1
+
+package host
+
+import (
+	"context"
+	"errors"
+)
+
+func call(context.Context, Service, []byte) ([]byte, error) {
+	return nil, errors.New("this works only inside forktree")
+}

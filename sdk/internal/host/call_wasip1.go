@@ -1,0 +1,110 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"runtime"
+	"time"
+	"unsafe"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+)
+
+//go:wasmimport forktree call
+func startCall(id uint32, service Service, payload unsafe.Pointer, size, timeoutMillis uint32)
+
+//go:wasmimport forktree cancel
+func cancelCall(id uint32)
+
+//go:wasmimport forktree secret
+func askSecret(name string) int32
+
+type reply struct {
+	answer []byte
+	err    error
+}
+
+// These are changed only while pinned. A call is open until its reply has come,
+// even if its caller has left.
+var (
+	openCalls = map[uint32]chan reply{}
+	lastCall  uint32
+)
+
+// callSlots holds one value for each open call.
+var callSlots = make(chan struct{}, abi.MaxOpenCalls)
+
+// OpenCalls counts the calls that the node has not replied to.
+func OpenCalls() int { return len(openCalls) }
+
+func call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
+	select {
+	case callSlots <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	timeoutMillis, err := timeLeft(ctx)
+	if err != nil {
+		<-callSlots
+		return nil, err
+	}
+	replied := make(chan reply, 1)
+	goruntime.Pin()
+	lastCall++
+	id := lastCall
+	openCalls[id] = replied
+	startCall(id, service, unsafe.Pointer(unsafe.SliceData(payload)), uint32(len(payload)), timeoutMillis)
+	if !looping {
+		looping = true
+		go loopDuringInit()
+	}
+	goruntime.Unpin()
+
+	select {
+	case r := <-replied:
+		if r.err != nil { // the node keeps the deadline too, and may have seen it pass first
+			_, ended := timeLeft(ctx)
+			r.err = cmp.Or(ended, r.err)
+		}
+		return r.answer, r.err
+	case <-ctx.Done():
+		cancelCall(id)
+		return nil, ctx.Err()
+	}
+}
+
+// timeLeft rounds up, and returns 0 if ctx has no deadline.
+func timeLeft(ctx context.Context) (millis uint32, err error) {
+	deadline, limited := ctx.Deadline()
+	if err := ctx.Err(); err != nil || !limited {
+		return 0, err
+	}
+	left := time.Until(deadline)
+	if left <= 0 {
+		runtime.Gosched() // for ctx's timer, so that ctx.Err agrees
+		return 0, cmp.Or(ctx.Err(), context.DeadlineExceeded)
+	}
+	return uint32(min(left.Milliseconds()+1, math.MaxUint32)), nil
+}
+
+// deliver ends a call. The caller is pinned.
+func deliver(id uint32, r reply) {
+	openCalls[id] <- r
+	delete(openCalls, id)
+	<-callSlots
+}
+
+// Secret reads a secret from the node, which answers from its own memory.
+func Secret(name string) (string, error) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	size := askSecret(name)
+	if size < 0 {
+		return "", errors.New(string(Take(nil, uint32(-size))))
+	}
+	value := Take(nil, uint32(size))
+	return unsafe.String(unsafe.SliceData(value), len(value)), nil
+}

@@ -1,0 +1,25 @@
+// Package host is a function's end of docs/guest-interface.md: the loop that runs
+// Go's scheduler between the node's events, and calls that park only their caller.
+package host
+
+import (
+	"context"
+
+	"github.com/forktree/forktree/internal/abi"
+)
+
+// A Service is what a call is for.
+type Service = abi.Service
+
+// The services.
+const (
+	HTTP     = abi.ServiceHTTP
+	Database = abi.ServiceDatabase
+)
+
+// Call sends the node a payload and waits for its answer. It sends nothing if ctx
+// has ended or its deadline has passed. When ctx ends it cancels the call, and
+// returns ctx's error at once.
+func Call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
+	return call(ctx, service, payload)
+}

@@ -1,0 +1,130 @@
+package host
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"structs"
+	"unsafe"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+)
+
+//go:wasmimport forktree take
+func take(place unsafe.Pointer)
+
+//go:wasmimport forktree respond
+func respond(response unsafe.Pointer, size uint32)
+
+//go:wasmimport forktree wait
+func wait(until int64, event unsafe.Pointer)
+
+//go:wasmimport forktree go_preempt
+func preempt(running unsafe.Pointer)
+
+// Take reads what the host has announced, into buffer if it fits.
+func Take(buffer []byte, size uint32) []byte {
+	buffer = slices.Grow(buffer[:0], int(size))[:size]
+	take(unsafe.Pointer(unsafe.SliceData(buffer)))
+	return buffer
+}
+
+// Respond answers the open request, or gives the running export's result.
+func Respond(response []byte) {
+	respond(unsafe.Pointer(unsafe.SliceData(response)), uint32(len(response)))
+}
+
+// AllowPreemption lets the host interrupt a goroutine that computes for long, as
+// Go's monitor thread does on other platforms. Without it no timer would fire
+// and no reply be seen meanwhile.
+func AllowPreemption(allow bool) {
+	var running unsafe.Pointer
+	if allow {
+		running = goruntime.Running()
+	}
+	preempt(running)
+}
+
+// A Server takes requests from the loop. Its methods are called while pinned.
+type Server interface {
+	// Begin gets a request, whose bytes are valid until it is answered.
+	Begin(request []byte)
+	HangUp()
+}
+
+var (
+	server        Server
+	requestBuffer []byte
+	mustReturn    bool
+
+	looping  bool // some goroutine will see to the replies of calls
+	exported bool // the init functions are over
+)
+
+var event struct {
+	_          structs.HostLayout
+	kind       abi.EventKind
+	call, size uint32
+}
+
+// Serve passes requests to s until the host wants the export to return.
+func Serve(s Server) {
+	server, mustReturn = s, false
+	RunUntil(goruntime.Never, func() bool { return mustReturn })
+}
+
+// RunUntil runs all other goroutines until done, which is called while pinned.
+// It reports false if the deadline has passed, or if nothing can happen before
+// then. Every export that runs the function's code must do so through it.
+func RunUntil(deadline int64, done func() bool) bool {
+	looping, exported = true, true
+	return loop(deadline, done)
+}
+
+// loopDuringInit serves calls from init functions, which no RunUntil surrounds.
+func loopDuringInit() {
+	loop(goruntime.Never, func() bool {
+		looping = exported || len(openCalls) > 0
+		return exported || !looping
+	})
+}
+
+func loop(deadline int64, done func() bool) bool {
+	for {
+		runtime.Gosched() // fires the timers that are due, too
+		goruntime.Pin()
+		finished := done()
+		goOn := !finished && awaitEvent(deadline)
+		goruntime.Unpin()
+		if !goOn {
+			return finished
+		}
+	}
+}
+
+// awaitEvent blocks the whole program, but only while no goroutine can run.
+func awaitEvent(deadline int64) (inTime bool) {
+	until := goruntime.NextTimer()
+	if goruntime.OthersRunnable() {
+		until = 0
+	}
+	if deadline != goruntime.Never && (until > deadline && len(openCalls) == 0 || goruntime.Now() >= deadline) {
+		return false
+	}
+	wait(min(until, deadline), unsafe.Pointer(&event))
+	switch event.kind {
+	case abi.EventRequest:
+		requestBuffer = Take(requestBuffer, event.size)
+		server.Begin(requestBuffer)
+	case abi.EventHangUp:
+		server.HangUp()
+	case abi.EventAnswer:
+		deliver(event.call, reply{answer: Take(nil, event.size)})
+	case abi.EventFailure:
+		deliver(event.call, reply{err: errors.New(string(Take(nil, event.size)))})
+	case abi.EventReturn:
+		mustReturn = true
+	}
+	return true
+}

@@ -1,0 +1,205 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+	"github.com/forktree/forktree/sdk/internal/host"
+)
+
+// Unfinished work is an open call, a runnable goroutine, or a timer that is not
+// part of the background. The background is what would go on for ever: tickers,
+// and loops around a one-shot timer, which are known by having been there before
+// any request.
+
+type backgroundTimers struct {
+	owners map[goruntime.Owner]bool
+	timers map[*goruntime.Timer]bool
+}
+
+var background = backgroundTimers{map[goruntime.Owner]bool{}, map[*goruntime.Timer]bool{}}
+
+func (b backgroundTimers) has(t *goruntime.Timer) bool {
+	return t.Repeats() || b.timers[t] || b.owners[t.Owner()]
+}
+
+// addAll is for a time when no request has left a timer. Later ones of the same
+// goroutines and functions are background too.
+func (b backgroundTimers) addAll() {
+	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return !t.Repeats() && !isDeadline(t) }) {
+		if !b.timers[t] {
+			b.owners[t.Owner()] = true
+		}
+	}
+	b.addPresent()
+}
+
+// addPresent takes in timers that were given up waiting for. A request may set
+// another with the same function, and that one is work.
+func (b backgroundTimers) addPresent() {
+	for _, t := range timersWhere(isWork) {
+		if owner := t.Owner(); owner.Goroutine != 0 {
+			b.owners[owner] = true
+		} else {
+			b.timers[t] = true
+		}
+	}
+}
+
+func isWork(t *goruntime.Timer) bool { return !background.has(t) }
+
+// isDeadline reports whether a timer ends a context.
+func isDeadline(t *goruntime.Timer) bool { return strings.HasPrefix(functionOf(t), "context.") }
+
+func functionOf(t *goruntime.Timer) string { return runtime.FuncForPC(t.Owner().Function).Name() }
+
+func timersWhere(wanted func(*goruntime.Timer) bool) (found []*goruntime.Timer) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	for t := range goruntime.Timers() {
+		if wanted(t) {
+			found = append(found, t)
+		}
+	}
+	return found
+}
+
+// atRest reports whether nothing will happen until a timer fires.
+func atRest() bool { return host.OpenCalls() == 0 && !goruntime.OthersRunnable() }
+
+// isFinished reports whether there is no unfinished work. The caller is pinned.
+func isFinished() bool {
+	if !atRest() {
+		return false
+	}
+	for t := range goruntime.Timers() {
+		if isWork(t) {
+			return false
+		}
+	}
+	return true
+}
+
+// awaitTimers runs the program until each timer has fired or been stopped, and
+// the program is at rest. It reports false at the deadline.
+func awaitTimers(timers []*goruntime.Timer, deadline int64) bool {
+	due := make(map[*goruntime.Timer]int64, len(timers))
+	for _, t := range timers {
+		due[t] = t.When()
+	}
+	return host.RunUntil(deadline, func() bool {
+		if !atRest() {
+			return false
+		}
+		for t := range goruntime.Timers() {
+			if due[t] == t.When() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// catchUp lets a new life's overdue timers fire, and waits for what follows from
+// them, which may include one pause such as a reload's jitter.
+func catchUp(deadline int64) {
+	awaitTimers(nil, goruntime.Never)
+	pauses := timersWhere(func(t *goruntime.Timer) bool { return isWork(t) && t.When() < deadline && !isDeadline(t) })
+	if len(pauses) > 0 {
+		awaitTimers(pauses, goruntime.Never)
+	}
+	background.addPresent()
+}
+
+// holdTimers keeps the present timers from firing until release is called.
+func holdTimers() (release func()) {
+	const held = goruntime.Never - 1
+	due := map[*goruntime.Timer]int64{}
+	for _, t := range timersWhere(func(*goruntime.Timer) bool { return true }) {
+		due[t] = t.When()
+		t.Move(held)
+	}
+	return func() {
+		goruntime.Pin()
+		defer goruntime.Unpin()
+		for t, when := range due {
+			if t.When() == held { // or else the program has stopped or reset it
+				t.Move(when)
+			}
+		}
+	}
+}
+
+// finishWork waits for unfinished work and empties the function's buffers. It
+// reports false if the deadline came first. isLast means that the life is ending.
+func finishWork(deadline int64, isLast bool) bool {
+	goruntime.Pin()
+	finished := isFinished()
+	goruntime.Unpin()
+	// Work may fill the buffers again, but it may also never end.
+	return (finished || flush(deadline, isLast)) && flush(deadline, isLast)
+}
+
+// flush runs the flush hooks, and one more round of each background loop that is
+// due before the deadline, since such a loop often empties a buffer. A life that
+// is ending does not wait for that round, but has it at once.
+func flush(deadline int64, isLast bool) bool {
+	goruntime.Pin()
+	loops := timersWhere(func(t *goruntime.Timer) bool {
+		return background.has(t) && t.When() < deadline && (!isLast || t.Owner().Goroutine != 0)
+	})
+	if isLast {
+		for _, t := range loops {
+			t.Move(goruntime.Now())
+		}
+	}
+	goruntime.Unpin()
+	if !awaitTimers(loops, deadline) {
+		return false
+	}
+	if len(function.flush) == 0 {
+		return host.RunUntil(deadline, isFinished)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(deadline-goruntime.Now()))
+	flushing++
+	go func() {
+		defer func() { flushing-- }()
+		defer cancel()
+		for _, hook := range function.flush {
+			hook(ctx)
+		}
+	}()
+	return host.RunUntil(deadline, func() bool { return flushing == 0 && isFinished() })
+}
+
+// flushing counts the runs of the flush hooks that have not returned.
+var flushing int
+
+// describeWork says what is unfinished, for a log.
+func describeWork(withTimers bool) string {
+	const mostKinds = 8
+	counts := map[string]int{"open call": host.OpenCalls(), "flush hook": flushing}
+	if goruntime.OthersRunnable() {
+		counts["running goroutine"] = 1
+	}
+	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return withTimers && isWork(t) }) {
+		if t.Owner().Goroutine != 0 {
+			counts["goroutine that waits for a timer"]++
+		} else {
+			counts["timer for "+functionOf(t)]++
+		}
+	}
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(counts)) {
+		if counts[kind] > 0 && len(parts) < mostKinds {
+			parts = append(parts, fmt.Sprintf("%d x %s", counts[kind], kind))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
