@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
@@ -18,7 +20,8 @@ import (
 const (
 	// startLimit ends a fork that hangs, within a scale-out's 30 s.
 	startLimit = 25 * time.Second
-	// sampleTries is how often a clone with its whole image may miss the deadline.
+	// sampleTries is how often a clone with its whole image may miss the deadline,
+	// and how often any clone may answer 5xx.
 	sampleTries = 5
 	// After a fork fails, the next waits, longer each time.
 	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
@@ -90,7 +93,7 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 
 	ctx, cancel := context.WithTimeout(p.ctx, startLimit)
 	defer cancel()
-	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img})
+	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
 	if err != nil {
 		p.end(in, err)
 		return
@@ -118,6 +121,17 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 	p.end(in, err)
 }
 
+// grow sets more of the node's memory aside for an instance, if it has that to spare.
+func (p *Pool) grow(in *instance, bytes int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.node.FreeMemory.Add(-bytes) < 0 {
+		return false
+	}
+	in.privateBytes += bytes
+	return true
+}
+
 // replace retires an instance at its own wish. Its successor starts at once, if
 // there is a right and room for both.
 func (p *Pool) replace(in *instance) {
@@ -128,25 +142,33 @@ func (p *Pool) replace(in *instance) {
 	p.node.Changed()
 }
 
-// prove runs the sample until it is answered within the deadline. A buyer's
-// request should not be the one that waits for a new clone's first pages.
+// prove runs the sample until it is answered within the deadline, and not with 5xx.
+// A buyer's request should not be the one that waits for a new clone's first pages.
 func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}) (time.Duration, error) {
-	for tries := 0; ; {
+	for tries, failures := 0, 0; ; {
 		if poll.Closed(whole) {
 			tries++
 		}
 		began := time.Now()
-		if _, err := process.Invoke(ctx, nil, fn.SampleRequest()); err != nil {
+		response, err := process.Invoke(ctx, nil, fn.SampleRequest())
+		if err != nil {
 			return 0, fmt.Errorf("the sample request failed: %w", err)
 		}
 		took := time.Since(began)
 		if rester, ok := process.(runtime.Rester); ok && rester.Resting() != nil {
 			<-rester.Resting() // a rebirth has its own limit, which is no part of a request's
 		}
+		// A pool may spend a request on finding each of its connections dead.
+		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
+			if failures++; failures == sampleTries {
+				return 0, fmt.Errorf("the sample request was answered with %d", answer.Status)
+			}
+			continue
+		}
 		if took <= fn.Deadline {
 			return took, nil
 		}
-		if tries == sampleTries || ctx.Err() != nil {
+		if tries >= sampleTries || ctx.Err() != nil {
 			return 0, fmt.Errorf("the sample request takes %v; raise the manifest's deadline above %v", took.Round(time.Millisecond), fn.Deadline)
 		}
 	}

@@ -25,6 +25,9 @@ type Node struct {
 	Runtime   runtime.Runtime
 	Room      *Room
 	Automatic bool
+	// FreeMemory is the bytes under the node's limit that nothing has a claim to.
+	// The node keeps it current.
+	FreeMemory atomic.Int64
 	// Acquire pins an image that is in memory or arriving.
 	Acquire func(snapshot.ID) (img *image.Image, release func(), ok bool)
 	// Changed says that the planner should hear from the node. It must not block.

@@ -21,6 +21,9 @@ const RuntimeWasm = "wasm"
 // MaxGrace leaves a scale-out or a drain time to replace an instance within its 30 s.
 const MaxGrace = 20 * time.Second
 
+// DefaultDirtyBudgetBytes is the dirty budget of a manifest that names none.
+const DefaultDirtyBudgetBytes = 40 << 20
+
 // A Function is everything the cluster knows about a function but its code.
 type Function struct {
 	Name    string            `json:"name"`
@@ -79,7 +82,7 @@ func New(name string) Function {
 		WarmupTimeout:    2 * time.Minute,
 		Grace:            10 * time.Second,
 		MaxBodyBytes:     1 << 20,
-		DirtyBudgetBytes: 40 << 20,
+		DirtyBudgetBytes: DefaultDirtyBudgetBytes,
 		MemoryLimitBytes: 2 << 30,
 		Sample:           Request{Method: http.MethodGet, Path: "/"},
 

@@ -37,6 +37,7 @@ func (l *loop) observe() plan.Observation {
 	l.depot.Reserve(private)
 	l.depot.Expect(l.nextImage())
 	stats := l.depot.Stats()
+	l.shared.FreeMemory.Store(stats.MemoryFree)
 	l.setCeilings(seen.Functions, stats.MemoryFree)
 	l.understate(seen.Functions)
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {

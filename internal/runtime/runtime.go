@@ -35,6 +35,9 @@ type CloneSpec struct {
 	ID       string // unique across the fleet and across restarts
 	Function manifest.Function
 	Image    *image.Image
+	// Grow asks the node to set aside more memory for the clone than it has so far.
+	// If it is nil, there is no more.
+	Grow func(bytes int64) bool
 }
 
 // An Instance is one cloned process. It runs as many requests at a time as its

@@ -40,7 +40,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	go in.watch(img, t.checkpoint.CopyBytes+spec.Function.DirtyBudgetBytes)
+	go in.watch(spec, t.checkpoint.CopyBytes)
 	return in, nil
 }
 

@@ -7,12 +7,11 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
@@ -29,13 +28,17 @@ type instance struct {
 	cell    *jail.Cell
 	pid     int
 	client  client
-	worn    atomic.Bool  // it has more memory of its own than its node has set aside
 	missed  atomic.Int64 // requests in a row that it left unanswered
 	gone    chan struct{}
+
+	retiring chan struct{} // closed once it has more memory than it may keep
+
+	mu       sync.Mutex // guards the rest
+	requests int        // that it has now
+	stopping bool
 }
 
 const (
-	watchPeriod = 500 * time.Millisecond
 	// doubtAfter is how many requests in a row a server may leave unanswered before
 	// it must show that it can still serve the manifest's sample.
 	doubtAfter = 8
@@ -43,12 +46,12 @@ const (
 	probeLimit = 500 * time.Millisecond
 )
 
-var errKilled = errors.New("it was killed")
-
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
-	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{})}
+	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{}), retiring: make(chan struct{})}
 	in.output.Label(fn.Name, id, r.keep)
-	in.client = client{dial: in.dial, maxBodyBytes: fn.MaxBodyBytes}
+	in.client = client{maxBodyBytes: fn.MaxBodyBytes, dial: func(deadline time.Time) (connection, error) {
+		return in.cell.Dial(fn.Port, deadline)
+	}}
 	return in
 }
 
@@ -68,7 +71,6 @@ func (in *instance) open(j *jail.Jail, files jail.Files, afterwards func()) (err
 			<-in.cell.Gone()
 		}
 		cancel()
-		in.client.hangUp()
 		afterwards()
 		close(in.gone)
 	})
@@ -103,46 +105,43 @@ func (in *instance) openRoutes(ctx context.Context) error {
 	return nil
 }
 
-func (in *instance) dial(deadline time.Time) (conn net.Conn, err error) {
-	err = in.cell.InNetwork(func() (err error) {
-		conn, err = (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp4", fmt.Sprint("127.0.0.1:", in.fn.Port))
-		return err
-	})
-	return conn, err
-}
-
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
-	if err := in.cell.Err(); err != nil {
+	if err := in.begin(); err != nil {
 		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
-	if in.worn.Load() { // its other requests may finish before the caller kills it
-		return nil, fmt.Errorf("%w: it has used up its dirty_budget_mb", runtime.ErrNotStarted)
+	defer in.finish()
+	response, err := in.exchange(ctx, dst, request)
+	if err != nil && !errors.Is(err, runtime.ErrBadResponse) {
+		if cause := in.cell.Err(); cause != nil {
+			err = fmt.Errorf("%w; %v", err, cause)
+		}
+		in.Stop()
 	}
+	return response, err
+}
+
+func (in *instance) exchange(ctx context.Context, dst, request []byte) ([]byte, error) {
 	deadline := time.Now().Add(in.fn.Timeout)
-	response, end, err := in.client.do(dst, request, deadline)
-	if end == cutOff {
+	response, unframed, err := in.client.do(ctx, dst, request, deadline)
+	if unframed {
 		switch answered, busy := in.probe(in.readyRequest(), deadline.Add(probeLimit)); {
 		case busy: // or slow to exit
 			return nil, fmt.Errorf("%w: it has no length, and may not be whole", runtime.ErrBadResponse)
 		case !answered:
-			response, err = nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
+			return nil, fmt.Errorf("%w: it stopped while it answered", runtime.ErrCrashed)
 		}
 	}
 	if why, ok := errors.AsType[unanswered](err); ok {
 		// Anybody can make some servers hang up, which must not cost their other requests.
-		if in.stillServes() {
-			fmt.Fprintln(in.output, "forktree: a request failed:", why)
-			return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
+		if !in.stillServes() {
+			return nil, fmt.Errorf("%w: %v", runtime.ErrCrashed, why)
 		}
-		err = fmt.Errorf("%w: %v", runtime.ErrCrashed, why)
+		fmt.Fprintln(in.output, "forktree: a request failed:", why)
+		return nil, fmt.Errorf("%w: %v", runtime.ErrBadResponse, why)
 	}
-	if err != nil {
-		in.cell.Kill(err)
-		if cause := in.cell.Err(); cause != err {
-			err = fmt.Errorf("%w; %v", err, cause)
-		}
+	if err == nil {
+		in.missed.Store(0)
 	}
-	in.missed.Store(0)
 	return response, err
 }
 
@@ -158,7 +157,7 @@ func (in *instance) stillServes() bool {
 
 // probe sends a further request. If neither result is true, the server has died.
 func (in *instance) probe(request []byte, deadline time.Time) (answered, busy bool) {
-	_, _, err := in.client.do(nil, request, deadline)
+	_, _, err := in.client.do(context.Background(), nil, request, deadline)
 	if in.cell.Err() != nil {
 		return false, false
 	}
@@ -171,30 +170,9 @@ func (in *instance) readyRequest() []byte {
 
 // ready reports whether the server answers at the manifest's ready path.
 func (in *instance) ready() bool {
-	response, _, _ := in.client.do(nil, in.readyRequest(), time.Time{})
+	response, _, _ := in.client.do(context.Background(), nil, in.readyRequest(), time.Time{})
 	answer, err := abi.ParseResponse(response)
 	return err == nil && answer.Status <= 299
-}
-
-// watch kills a clone whose image is lost, and notices when it outgrows budget.
-func (in *instance) watch(img *image.Image, budget int64) {
-	ticker := time.NewTicker(watchPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			var size, resident, shared int64 // pages
-			statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", in.pid))
-			if fmt.Sscan(string(statm), &size, &resident, &shared); (resident-shared)*int64(os.Getpagesize()) > budget {
-				in.worn.Store(true)
-			}
-		case <-img.Lost():
-			in.cell.Kill(img.Err())
-			return
-		case <-in.gone:
-			return
-		}
-	}
 }
 
 // ask is Invoke for the runtime's own requests.
@@ -206,14 +184,4 @@ func (in *instance) ask(request []byte) (abi.Response, error) {
 	return abi.ParseResponse(response)
 }
 
-func (in *instance) Retiring() <-chan struct{} { return nil }
-func (in *instance) Stop()                     { in.Kill() }
-func (in *instance) CutOff() string            { return "" }
-func (in *instance) Kill()                     { in.cell.Kill(errKilled) }
-func (in *instance) Gone() <-chan struct{}     { return in.gone }
-func (in *instance) PID() int                  { return in.pid }
-
-func (in *instance) end() {
-	in.Kill()
-	<-in.gone
-}
+func (in *instance) PID() int { return in.pid }

@@ -187,7 +187,6 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 		})
 	}
 	err := lanes.Wait()
-	parent.client.hangUp()
 	time.Sleep(settleTime)
 	return err
 }

@@ -25,6 +25,7 @@ import (
 type Cell struct {
 	cmd     *exec.Cmd
 	network *os.File
+	sockets sockets
 	orders  *json.Encoder
 	replies chan warden.Reply
 	gone    chan struct{}
@@ -67,7 +68,7 @@ func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
-		err = c.InNetwork(raiseLoopback)
+		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), skipTimeWait()) })
 	}
 	if err != nil {
 		c.Close()
@@ -91,6 +92,7 @@ func (c *Cell) follow(replies io.Reader) {
 	// The kernel lets the warden be reaped only once its namespace is empty.
 	c.Kill(fmt.Errorf("its warden ended: %w", c.cmd.Wait()))
 	c.network.Close()
+	c.sockets.close()
 	close(c.gone)
 }
 

@@ -10,6 +10,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"os/signal"
 	"runtime"
 	"strings"
 	"syscall"
@@ -55,6 +56,9 @@ type Order struct {
 	Restores int
 	// Resume starts no program, but lets every stopped process go on.
 	Resume bool
+	// Terminate starts no program, but sends the server's first process SIGTERM.
+	// What outlives that process gets SIGTERM in turn, and the warden waits for it.
+	Terminate bool
 
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
@@ -112,12 +116,17 @@ func run(replies *json.Encoder) error {
 	go reap(exits, started)
 	tool, serverPID := 0, first.Restores // the node waits for the tool to end
 	var server *exit
-	for ticks := time.Tick(watchPeriod); server == nil || tool != 0; {
+	terminating := false
+	for ticks := time.Tick(watchPeriod); server == nil || tool != 0 || terminating && unix.Kill(-1, 0) == nil; {
 		var err error
 		select {
 		case order := <-next:
 			if order.Resume {
 				err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
+				break
+			}
+			if order.Terminate {
+				terminating, err = true, errors.Join(unix.Kill(serverPID, unix.SIGTERM), replies.Encode(Reply{}))
 				break
 			}
 			var pid int
@@ -135,7 +144,9 @@ func run(replies *json.Encoder) error {
 			}
 		case e := <-exits:
 			if e.pid == serverPID {
-				server = &e
+				if server = &e; terminating {
+					_ = unix.Kill(-1, unix.SIGTERM) // a shell does not pass it on; there may be nobody
+				}
 			} else if e.pid == tool && e.status == 0 {
 				tool, err = 0, replies.Encode(Reply{})
 			} else if e.pid == tool {
@@ -166,6 +177,8 @@ func reap(exits chan<- exit, started <-chan struct{}) {
 
 func prepare() error {
 	unix.Umask(0o022)
+	// A signal to the node's process group asks the node to drain, which takes its clones alive.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM)
 	return errors.Join(
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
 		// The node passes on whatever descriptors it was itself started with.

@@ -1,0 +1,89 @@
+package process_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+)
+
+// upstream listens on this machine, and returns its entry for allow_hosts.
+func upstream(t *testing.T) (listener *net.TCPListener, host string, port int) {
+	listener = must(net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))
+	t.Cleanup(func() { listener.Close() })
+	listener.SetDeadline(time.Now().Add(time.Minute))
+	port = listener.Addr().(*net.TCPAddr).Port
+	return listener, fmt.Sprint("localhost:", port), port
+}
+
+func TestStoppedCloneFinishesItsWork(t *testing.T) {
+	for name, command := range map[string][]string{
+		"alone": {"/usr/bin/python3", "server.py"}, "under a shell": {"sh", "-c", "/usr/bin/python3 server.py; true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			receipts, host, port := upstream(t)
+			fn, artifact := processtest.Unruly(t)
+			fn.Command, fn.AllowHosts, fn.Grace = command, []string{host}, 20*time.Second
+			fn.Env["BEFORE"] = fmt.Sprintf(`import signal
+def flush(*_):
+    time.sleep(0.3); socket.create_connection(("localhost", %d)).sendall(b"receipt"); os._exit(0)
+signal.signal(signal.SIGTERM, flush)`, port)
+			s := warm(t, fn, artifact)
+			in := s.clone(s.whole())
+			in.Stop()
+			in.Stop()
+			if _, err := in.Invoke(t.Context(), nil, python("")); !errors.Is(err, runtime.ErrNotStarted) {
+				t.Errorf("a further request got %v", err)
+			}
+			if <-in.Gone(); in.CutOff() != "" {
+				t.Error(in.CutOff())
+			}
+			if got, err := io.ReadAll(must(receipts.Accept())); string(got) != "receipt" || err != nil {
+				t.Errorf("got %q, %v", got, err)
+			}
+		})
+	}
+}
+
+func TestCloneThatIgnoresSIGTERMIsKilledAfterItsGrace(t *testing.T) {
+	s := warmUnruly(t, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
+	s.fn.Grace = 300 * time.Millisecond
+	in := s.clone(s.whole())
+	began := time.Now()
+	in.Stop()
+	if <-in.Gone(); in.CutOff() == "" || time.Since(began) < s.fn.Grace {
+		t.Errorf("after %v it was cut off in %q", time.Since(began), in.CutOff())
+	}
+}
+
+func TestCloneGrowsUntilItsNodeHasNoMemoryToSpare(t *testing.T) {
+	s := warmUnruly(t, "pass")
+	var full atomic.Bool
+	granted := make(chan int64, 100)
+	in := must(s.Clone(t.Context(), runtime.CloneSpec{Function: s.fn, Image: s.whole(), Grow: func(bytes int64) bool {
+		defer func() { granted <- bytes }()
+		return !full.Load()
+	}}))
+	const childHogs = `
+if os.fork() == 0:
+    hog = b"x" * (%d << 20); time.sleep(600)`
+	expect(t, in, fmt.Sprintf(childHogs, 80), "")
+	select {
+	case <-granted:
+	case <-in.Retiring():
+		t.Fatal("it retired although its node has memory")
+	}
+	full.Store(true)
+	expect(t, in, fmt.Sprintf(childHogs, 20), "")
+	select {
+	case <-in.Retiring():
+	case <-in.Gone():
+		t.Error("it was killed")
+	}
+}

@@ -1,0 +1,110 @@
+package jail
+
+import (
+	"errors"
+	"net"
+	"os"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// socketBatch spreads the cost of entering the cell's network.
+	socketBatch = 16
+	// A listener whose backlog is full ignores a connection, and the kernel would
+	// try again only after a second.
+	firstRetry, lastRetry = time.Millisecond, 32 * time.Millisecond
+)
+
+// sockets are unconnected ones of a cell's network.
+type sockets struct {
+	mu     sync.Mutex
+	spare  []int
+	closed bool
+}
+
+func (s *sockets) take(c *Cell) (fd int, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, net.ErrClosed
+	}
+	if len(s.spare) == 0 {
+		err = c.InNetwork(func() error {
+			for range socketBatch {
+				fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+				if err != nil {
+					return err
+				}
+				s.spare = append(s.spare, fd)
+			}
+			return nil
+		})
+	}
+	last := len(s.spare) - 1
+	if last < 0 {
+		return 0, err
+	}
+	fd, s.spare = s.spare[last], s.spare[:last]
+	return fd, nil
+}
+
+func (s *sockets) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, fd := range s.spare {
+		unix.Close(fd)
+	}
+	s.spare, s.closed = nil, true
+}
+
+// A Conn is a TCP connection into a cell.
+type Conn struct{ *os.File }
+
+// CloseWrite shuts the sending half.
+func (c Conn) CloseWrite() error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(fd uintptr) { err = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	return errors.Join(controlErr, err)
+}
+
+// Dial connects to a port of the cell's 127.0.0.1. A zero deadline is none.
+func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
+	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
+		fd, err := c.sockets.take(c)
+		if err != nil {
+			return Conn{}, err
+		}
+		// On loopback the handshake is nearly always over when the first call returns,
+		// and a further one says how it went.
+		to := &unix.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}
+		if err = unix.Connect(fd, to); err == unix.EINPROGRESS {
+			err = unix.Connect(fd, to)
+		}
+		if err == unix.EALREADY {
+			time.Sleep(wait)
+			err = unix.Connect(fd, to)
+		}
+		if err == nil {
+			return Conn{os.NewFile(uintptr(fd), "the server's connection")}, nil
+		}
+		unix.Close(fd)
+		if err != unix.EALREADY {
+			return Conn{}, os.NewSyscallError("connect", err)
+		}
+		if !deadline.IsZero() && time.Now().After(deadline) {
+			return Conn{}, os.ErrDeadlineExceeded
+		}
+	}
+}
+
+// skipTimeWait keeps a connection for each request from using up ports and the
+// kernel's memory. No packet of a closed connection can linger on loopback.
+func skipTimeWait() error {
+	return os.WriteFile("/proc/sys/net/ipv4/tcp_max_tw_buckets", []byte("0"), 0)
+}
