@@ -92,6 +92,7 @@ type Depot struct {
 	copies   map[snapshot.ID]*storedCopy
 	writing  map[snapshot.ID]chan struct{} // see lockCopy
 	reserved int64
+	overrun  int64
 	expected image.Size
 	uses     uint64 // orders the images' last uses
 	orphans  Orphans

@@ -82,6 +82,20 @@ func (d *Depot) Reserve(bytes int64) {
 	d.tidyAndUnlock()
 }
 
+// Overrun is Reserve for what instances hold beyond the memory reserved for them. It
+// returns what is then free under the limit, which may be less than nothing.
+func (d *Depot) Overrun(bytes int64) (free int64) {
+	d.mu.Lock()
+	if bytes != d.overrun {
+		d.overrun = bytes
+		d.tidyAndUnlock()
+		d.mu.Lock()
+	}
+	defer d.mu.Unlock()
+	free, _ = d.memoryLocked()
+	return free
+}
+
 // Expect says how large an image may be fetched next. The depot keeps touched
 // memory ready for it, if that fits under the limits without evicting anything.
 func (d *Depot) Expect(size image.Size) {
@@ -169,7 +183,7 @@ func (d *Depot) tidyAndUnlock() {
 // memoryLocked returns what is free under the limit, which may be less than
 // nothing, and what evicting every idle image would add.
 func (d *Depot) memoryLocked() (free, idle int64) {
-	free = cmp.Or(d.config.MemoryLimit, unlimited) - d.reserved
+	free = cmp.Or(d.config.MemoryLimit, unlimited) - d.reserved - d.overrun
 	for _, e := range d.images {
 		free -= e.footprint()
 		if e.idle() {

@@ -124,6 +124,9 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
+	if l.MemoryLimit > 0 {
+		go l.guardMemory()
+	}
 }
 
 func (l *loop) run() {
