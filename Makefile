@@ -7,7 +7,7 @@ SCENARIO ?= scenarios/onsale-16.yaml
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 TEST_FLAGS ?=
 
-.PHONY: build test test-quick lint demo bench generate clean
+.PHONY: build test test-quick lint demo bench generate generate-agents clean
 
 build:
 	go build -o bin/forktree ./cmd/forktree
@@ -35,6 +35,10 @@ bench: build
 # Remakes internal/api/apiv1 from the .proto files. buf stays out of go.mod.
 generate:
 	cd internal/api && go run $(BUF) lint && go run $(BUF) generate
+
+# Remakes the agents that renew a cloned server's random numbers. They are kept built, since they need more compilers.
+generate-agents:
+	internal/runtime/process/reseed/agents/build.sh
 
 clean:
 	rm -rf bin out

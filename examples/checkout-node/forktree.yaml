@@ -2,7 +2,6 @@ name: checkout-node
 runtime: process
 build: |
   test -d node_modules || npm ci --prefer-offline
-  cc -shared -fPIC -o forktree/reseed.node forktree/reseed.c
   cc -shared -fPIC -o forktree/adjoin.so forktree/adjoin.c
 command:
   - env
@@ -15,7 +14,6 @@ command:
   - server.js
 port: 8080
 ready: /healthz
-after_clone: /after-clone
 concurrency: 8
 warmup_requests: 2000  # so that clones are born with compiled code
 share_memory: true     # clones copy only the pages that they write to

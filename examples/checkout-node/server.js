@@ -1,4 +1,3 @@
-import { reseed } from './forktree/hook.js';
 import { randomBytes } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import Fastify from 'fastify';
@@ -20,13 +19,6 @@ app.addContentTypeParser('*', { parseAs: 'string' }, async (request, text) => {
 });
 
 app.get('/healthz', async () => 'ok');
-
-// The only change for forktree. Gateways strip the header from clients' requests.
-app.post('/after-clone', async (request, reply) => {
-  if (!request.headers['forktree-seed']) return reply.callNotFound();
-  reseed();
-  return 'ok';
-});
 
 app.get('/checksum', async ({ query }) => {
   if ('collect' in query) globalThis.gc?.(); // with NODE_OPTIONS=--expose-gc

@@ -1,13 +1,9 @@
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Random;
 import java.util.UUID;
 import java.util.zip.CRC32;
-import javax.servlet.ServletException;
 import javax.servlet.http.HttpServletRequest;
 import javax.servlet.http.HttpServletResponse;
 import org.eclipse.jetty.server.Request;
@@ -34,11 +30,10 @@ public class Seats extends AbstractHandler {
 
     @Override
     public void handle(String path, Request base, HttpServletRequest request, HttpServletResponse response)
-            throws IOException, ServletException {
+            throws IOException {
         String body = switch (path) {
             case "/healthz" -> "{}";
             case "/checksum" -> checksum(request.getParameter("collect") != null);
-            case "/after-clone" -> afterClone(request.getHeader("Forktree-Seed"));
             default -> path.startsWith("/orders/") ? order(path.substring("/orders/".length())) : null;
         };
         if (body != null) { // otherwise Jetty answers 404
@@ -61,21 +56,5 @@ public class Seats extends AbstractHandler {
         var sum = new CRC32();
         prices.forEach((name, cents) -> sum.update((name + "=" + cents + "\n").getBytes()));
         return "{\"checksum\":\"%x\"}".formatted(sum.getValue());
-    }
-
-    /** The only change for forktree. Gateways strip the header from clients' requests. */
-    private static String afterClone(String seed) throws ServletException {
-        if (seed == null) {
-            return null;
-        }
-        try {
-            var field = Class.forName("java.lang.Math$RandomNumberGeneratorHolder").getDeclaredField("randomNumberGenerator");
-            field.setAccessible(true);
-            ((Random) field.get(null)).setSeed(HexFormat.fromHexDigitsToLong(seed, 0, 16));
-        } catch (ReflectiveOperationException e) {
-            throw new ServletException(e);
-        }
-        new SecureRandom().nextBytes(new byte[64]); // uses up what was read ahead from /dev/urandom
-        return "{}";
     }
 }

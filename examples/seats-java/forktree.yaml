@@ -5,10 +5,9 @@ build: |
   mkdir -p lib
   for jar in jetty9-server jetty9-http jetty9-io jetty9-util servlet-api; do cp /usr/share/java/$jar.jar lib; done
   javac -cp 'lib/*' Seats.java
-command: [java, -XX:+UseSerialGC, -Xmx512m, --add-opens=java.base/java.lang=ALL-UNNAMED, -cp, ".:lib/*", Seats]
+command: [java, -XX:+UseSerialGC, -Xmx512m, -cp, ".:lib/*", Seats]
 port: 8080
 ready: /healthz
-after_clone: /after-clone
 concurrency: 4
 warmup_requests: 2000
 

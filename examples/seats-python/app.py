@@ -4,7 +4,6 @@ import gc
 import hashlib
 import os
 import random
-import ssl
 import uuid
 
 import flask
@@ -36,15 +35,6 @@ def checksum():
     for name, cents in prices.items():
         digest.update(f"{name}={cents}\n".encode())
     return {"checksum": digest.hexdigest()}
-
-
-# The only change for forktree. Gateways strip the header from clients' requests.
-@app.post("/after-clone")
-def after_clone():
-    seed = flask.request.headers.get("Forktree-Seed") or flask.abort(404)
-    random.seed(seed)
-    ssl.RAND_add(seed, 32)
-    return "ok"
 
 
 waitress.serve(app, host="127.0.0.1", port=os.environ.get("PORT", 8080))

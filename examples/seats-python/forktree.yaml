@@ -5,7 +5,6 @@ runtime: process
 command: [/usr/bin/python3, app.py]
 port: 8080
 ready: /healthz
-after_clone: /after-clone
 concurrency: 4
 warmup_requests: 20
 

@@ -89,36 +89,6 @@ func TestNodeCheckoutMeetsTheSpecification(t *testing.T) {
 	}
 }
 
-// The hook's JavaScript is tried on every source that Node.js offers.
-func TestNodeHookRenewsEverySource(t *testing.T) {
-	fn, artifact := processtest.Example(t, "checkout-node")
-	fn.Command = []string{"node", "--input-type=module", "-e", `
-		import { reseed } from './forktree/hook.js';
-		import crypto from 'node:crypto';
-		import http from 'node:http';
-		http.createServer((request, response) => {
-			if (request.url === '/after-clone') reseed();
-			response.end(request.url === '/after-clone' ? '' : [
-				Math.random(), crypto.randomBytes(16).toString('hex'), crypto.randomUUID(), crypto.randomInt(2 ** 47),
-				crypto.createECDH('prime256v1').generateKeys('hex'), // from OpenSSL's private generator, as in TLS
-			].join(' '));
-		}).listen(8080, '127.0.0.1');`}
-	s := warm(t, fn, artifact)
-	img := s.whole()
-	for _, hook := range []string{"/after-clone", ""} {
-		s.fn.AfterClone = hook
-		draw := func() []string { return strings.Fields(ask(t, s.clone(img), request("GET", "/", ""))) }
-		first, second := draw(), draw()
-		for i := range first {
-			if same := first[i] == second[i]; same && hook != "" {
-				t.Errorf("source %d gave two clones %s", i, first[i])
-			} else if !same && hook == "" && i < 4 {
-				t.Errorf("source %d differs without the hook, so the test shows nothing", i)
-			}
-		}
-	}
-}
-
 // BenchmarkStart times the way to a first answer, with the examples' own heaps.
 func BenchmarkStart(b *testing.B) {
 	for _, name := range examples {

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 // A snapshot's code is an archive of these paths in a jail.
@@ -22,7 +23,7 @@ const (
 	tmpPath        = criu.Images + "/tmp.tar" // each clone gets a /tmp of its own from it
 )
 
-var codePaths = []string{criu.Images, hostsPath, appPath}
+var codePaths = []string{criu.Images, hostsPath, appPath, reseed.Dir}
 
 // A template is a snapshot's code, unpacked once for all of a node's clones.
 type template struct {

@@ -19,10 +19,12 @@ import (
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -107,6 +109,13 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
+	warnings, err := reseed.Examine(parent.cell.Path, slices.Collect(maps.Keys(checkpoint.Extents)), w.fn.AfterClone != "")
+	if err != nil {
+		return err
+	}
+	for _, warning := range warnings {
+		runtime.Warner(w.progress)(warning)
+	}
 	return w.packCode(j, parent.cell, checkpoint)
 }
 
@@ -127,7 +136,8 @@ func (w *warmup) install(j *jail.Jail, artifact []byte) error {
 	return nil
 }
 
-func (w *warmup) environment() (pairs []string) {
+// environment also installs the agents that it names.
+func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	env := map[string]string{
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port),
 		// CRIU can save neither Go's multipath sockets nor libuv's io_uring.
@@ -137,10 +147,11 @@ func (w *warmup) environment() (pairs []string) {
 		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
 	}
 	maps.Copy(env, w.fn.Env)
+	err = reseed.Install(j.Root, env)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		pairs = append(pairs, name+"="+env[name])
 	}
-	return pairs
+	return pairs, err
 }
 
 // startParent returns once the server says that it is ready.
@@ -149,12 +160,16 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if err := w.install(j, artifact); err != nil {
 		return nil, 0, err
 	}
+	env, err := w.environment(j)
+	if err != nil {
+		return nil, 0, err
+	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
 	if err := parent.open(j, jail.Files{}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
-	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: w.environment(), Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
+	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: env, Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
 	for ; err == nil; err = parent.cell.Err() {
 		if parent.ready() {
 			return parent, pid, nil

@@ -17,10 +17,13 @@ import (
 
 // needs holds what each folder needs on the machine, beside CRIU and gcc.
 var needs = map[string][]string{
-	"checkout-node": {"/usr/bin/node"},
-	"seats-python":  {"/usr/lib/python3/dist-packages/flask", "/usr/lib/python3/dist-packages/waitress"},
-	"seats-java":    {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar"},
-	"unruly":        {"/usr/bin/python3"},
+	"checkout-node":  {"/usr/bin/node"},
+	"seats-python":   {"/usr/lib/python3/dist-packages/flask", "/usr/lib/python3/dist-packages/waitress"},
+	"seats-java":     {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar"},
+	"numbers-node":   {"/usr/bin/node", "/usr/bin/npm"},
+	"numbers-python": {"/usr/bin/gunicorn", "/usr/lib/python3/dist-packages/flask"},
+	"numbers-java":   {"/usr/bin/javac", "/usr/share/java/tomcat10-embed-core.jar", "/usr/share/java/jakarta-annotation-api.jar"},
+	"unruly":         {"/usr/bin/python3"},
 }
 
 var artifacts sync.Map // by folder
@@ -53,6 +56,12 @@ const HeapMB = 24
 func Unruly(t testing.TB) (manifest.Function, []byte) {
 	t.Helper()
 	return load(t, "unruly")
+}
+
+// Numbers returns a server in the language that draws from all its generators.
+func Numbers(t testing.TB, language string) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, "testdata/numbers-"+language)
 }
 
 func load(t testing.TB, dir string) (manifest.Function, []byte) {

@@ -1,0 +1,128 @@
+package process_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+)
+
+// warmWithWarnings also returns what the deploy warned of.
+func warmWithWarnings(t *testing.T, fn manifest.Function, artifact []byte) (s *subject, warnings string, err error) {
+	s = &subject{t: t, Runtime: newRuntime(t), fn: fn}
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, func(step string) {
+		if warning, ok := runtime.AsWarning(step); ok {
+			warnings += warning + "\n"
+		}
+	})
+	if err == nil {
+		s.contents = contents
+		t.Cleanup(func() { closer.Close() })
+	}
+	return s, warnings, err
+}
+
+// repeats draws from clones of one of processtest's Numbers, and returns for each
+// generator how many of its values had been seen before.
+func repeats(t *testing.T, s *subject, clones, requests int) map[string]int {
+	img, seen, counts := s.whole(), map[string]bool{}, map[string]int{}
+	for range clones {
+		clone := s.clone(img)
+		draw := func(path, prefix string) {
+			for line := range strings.Lines(ask(t, clone, request("GET", path, ""))) {
+				name, _, _ := strings.Cut(prefix+line, " ")
+				if counts[name] += 0; seen[prefix+line] {
+					counts[name]++
+				}
+				seen[prefix+line] = true
+			}
+		}
+		draw("/timer", "timer.")
+		for range requests {
+			draw("/draw", "")
+		}
+		clone.Kill()
+	}
+	for _, name := range []string{"sessionID", "tls"} {
+		if _, drawn := counts[name]; !drawn {
+			t.Fatalf("no %s among %v", name, counts)
+		}
+	}
+	return counts
+}
+
+// Node.js runs Express with express-session, in a cluster under `npm start`, with
+// a worker thread. Python runs in gunicorn's workers, under a script, and Java in
+// Tomcat. Those two also fail a request if a generator that they seeded has moved.
+func TestClonesDrawDifferentNumbersWithNoHook(t *testing.T) {
+	for _, language := range []string{"node", "python", "java", "go"} {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			bothWays(t, func(t *testing.T) {
+				fn, artifact := processtest.Numbers(t, language)
+				fn.ShareMemory, fn.DirtyBudgetBytes = strings.HasSuffix(t.Name(), sharing), 1<<30
+				s, warnings, err := warmWithWarnings(t, fn, artifact)
+				if err != nil {
+					t.Fatal(err)
+				}
+				counts := repeats(t, s, 8, 50)
+				t.Logf("drew from %v", slices.Sorted(maps.Keys(counts)))
+				for name, count := range counts {
+					if count > 0 {
+						t.Errorf("%s repeated %d times", name, count)
+					}
+				}
+				if warned := strings.Contains(warnings, "the same numbers"); warned != (language == "go") || warned && !strings.Contains(warnings, "math/rand/v2") {
+					t.Errorf("the warnings are %q", warnings)
+				}
+			})
+		})
+	}
+}
+
+// This shows that the test above can fail.
+func TestWithoutTheAgentsNumbersRepeatAndTheDeployWarns(t *testing.T) {
+	for language, names := range map[string]string{
+		"node":   "sessionID tls key math uuid int context thread.math thread.tls timer.0",
+		"python": "sessionID tls random unseeded",
+		"java":   "sessionID tls math random splittable default sha1prng drbg newSplittable newSha1prng timer.local",
+	} {
+		t.Run(language, func(t *testing.T) {
+			t.Parallel()
+			fn, artifact := processtest.Numbers(t, language)
+			fn.Env[reseed.Switch] = "off"
+			s, warnings, err := warmWithWarnings(t, fn, artifact)
+			if err != nil {
+				t.Fatal(err)
+			}
+			counts := repeats(t, s, 3, 20) // three, since Python has two workers
+			for name := range strings.FieldsSeq(names) {
+				if counts[name] == 0 {
+					t.Errorf("%s did not repeat", name)
+				}
+			}
+			if !strings.Contains(strings.ToLower(warnings), "the same numbers from "+language) {
+				t.Errorf("the warnings are %q", warnings)
+			}
+		})
+	}
+}
+
+func TestSharedGeneratorThatTheProgramSeededIsLeftAlone(t *testing.T) {
+	t.Run("python", func(t *testing.T) {
+		s := warmUnruly(t, "import random; random.seed(42)")
+		expect(t, s.clone(s.whole()), "import random; answer = random.random() == random.Random(42).random()", "True")
+	})
+	t.Run("node", func(t *testing.T) {
+		fn, artifact := processtest.Numbers(t, "node")
+		fn.Command = []string{"node", "--random-seed=42", "server.js"}
+		if counts := repeats(t, warm(t, fn, artifact), 2, 10); counts["math"] != 10 || counts["sessionID"] != 0 {
+			t.Errorf("repeats: %v", counts)
+		}
+	})
+}

@@ -1,0 +1,125 @@
+package forktree;
+
+import java.io.DataInputStream;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the JDK's patched generators call before a draw. Each passes itself and its field {@link Patch#FIELD}: the life
+ * in which it was last renewed, 1 if it awaits its first renewal, and otherwise 0. If a renewal fails, so does the draw.
+ */
+public final class Generators {
+    /** Reads as zeros in a new clone. */
+    private static final ByteBuffer PAGE = wipedPage();
+
+    private static final ClassValue<Map<String, Field>> FIELDS = new ClassValue<Map<String, Field>>() {
+        @Override
+        protected Map<String, Field> computeValue(Class<?> owner) {
+            Map<String, Field> fields = new LinkedHashMap<>();
+            for (Field field : owner.getDeclaredFields()) {
+                field.setAccessible(true);
+                fields.put(field.getName(), field);
+            }
+            return fields;
+        }
+    };
+
+    private static native ByteBuffer wipedPage();
+
+    /** Returns a random number above 1 that stands for this clone. */
+    static long life() {
+        long life = PAGE.getLong(0);
+        return life != 0 ? life : beginLife();
+    }
+
+    private static synchronized long beginLife() {
+        if (PAGE.getLong(0) == 0) {
+            PAGE.putLong(0, ByteBuffer.wrap(entropy()).getLong() >>> 1 | 2);
+        }
+        return PAGE.getLong(0);
+    }
+
+    private static byte[] entropy() {
+        try (DataInputStream kernel = new DataInputStream(new FileInputStream("/dev/urandom"))) {
+            byte[] bytes = new byte[32];
+            kernel.readFully(bytes);
+            return bytes;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** ThreadLocalRandom scrambles a counter. Each clone counts from another place. */
+    public static long shift(long counter) {
+        return counter + life();
+    }
+
+    /** A java.util.Random, such as the one behind Math.random. */
+    public static void random(Object generator, long renewed) throws ReflectiveOperationException {
+        if (renewed != 0 && renewed != life()) {
+            Map<String, Field> fields = FIELDS.get(Random.class);
+            ((AtomicLong) fields.get("seed").get(generator)).set(ThreadLocalRandom.current().nextLong() >>> 16);
+            fields.get("haveNextNextGaussian").setBoolean(generator, false);
+            fields.get(Patch.FIELD).setLong(generator, life());
+        }
+    }
+
+    /** A generator whose state is its numeric fields that are not final. */
+    public static void plain(Object generator, long renewed) throws ReflectiveOperationException {
+        if (renewed != 0 && renewed != life()) {
+            for (Field field : FIELDS.get(generator.getClass()).values()) {
+                if ((field.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) != 0) {
+                    continue;
+                } else if (field.getType() == long.class) {
+                    field.setLong(generator, ThreadLocalRandom.current().nextLong());
+                } else if (field.getType() == int.class) {
+                    field.setInt(generator, ThreadLocalRandom.current().nextInt());
+                }
+            }
+            set(generator, Patch.FIELD, life());
+        }
+    }
+
+    /** One that was seeded before its first draw is meant to repeat. Others would seed themselves from a shared one. */
+    public static void sha1prng(Object generator, long renewed) throws ReflectiveOperationException {
+        if (renewed != life() && (renewed != 0 || FIELDS.get(generator.getClass()).get("state").get(generator) == null)) {
+            set(generator, "remCount", 0);
+            addEntropy(generator);
+        }
+    }
+
+    public static void drbg(Object generator, long renewed) throws ReflectiveOperationException {
+        if (renewed != life()) {
+            addEntropy(generator);
+        }
+    }
+
+    /** The default SecureRandom reads ahead from /dev/urandom. */
+    public static void readAhead(Object reader, long renewed) throws ReflectiveOperationException {
+        if (renewed != life()) {
+            set(reader, "buffered", 0);
+            set(reader, Patch.FIELD, life());
+        }
+    }
+
+    private static void addEntropy(Object generator) throws ReflectiveOperationException {
+        Method setSeed = generator.getClass().getDeclaredMethod("engineSetSeed", byte[].class);
+        setSeed.setAccessible(true);
+        setSeed.invoke(generator, (Object) entropy());
+        set(generator, Patch.FIELD, life());
+    }
+
+    private static void set(Object owner, String name, Object value) throws IllegalAccessException {
+        FIELDS.get(owner.getClass()).get(name).set(owner, value);
+    }
+}

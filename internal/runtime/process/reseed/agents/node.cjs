@@ -1,0 +1,71 @@
+// Loaded first by every process and worker thread of Node.js. OpenSSL is seen to
+// by preload.c. This replaces what keeps random state outside it.
+'use strict';
+const crypto = require('crypto');
+const vm = require('vm');
+
+const addon = { exports: {} };
+process.dlopen(addon, `${__dirname}/preload.so`);
+
+// Numbers drawn ahead, and how many are left. A new clone finds none left.
+const left = new Int32Array(addon.exports, 0, 1);
+const stock = new Uint32Array(addon.exports, 4);
+const { randomFillSync } = crypto;
+
+// Returns 32 random bits, and 21 more above them.
+function bits53() {
+  let n = left[0];
+  if (n < 2) n = randomFillSync(stock).length;
+  left[0] = n -= 2;
+  return (stock[n] >>> 11) * 2 ** 32 + stock[n + 1];
+}
+
+function replace(owner, name, wrap) {
+  const original = owner && owner[name];
+  if (!original) return; // not in this version
+  owner[name] = Object.defineProperties(wrap(original), { name: { value: original.name }, length: { value: original.length } });
+}
+
+// V8's generators cannot be reseeded. Each context has its own.
+if (!process.execArgv.some((flag) => /^--random[-_]seed\b/.test(flag))) {
+  const random = () => bits53() / 2 ** 53;
+  Math.random = random;
+  // The context gets a function of its own, which does not lead back to ours.
+  const install = new vm.Script('(draw) => { if (/native code/.test(Math.random)) Math.random = { random: () => draw() }.random; }');
+  const seen = new WeakSet();
+  replace(vm.Script.prototype, 'runInContext', (original) => function (context, ...rest) {
+    if (Object(context) === context && vm.isContext(context) && !seen.has(context)) {
+      seen.add(context);
+      original.call(install, context)(random);
+    }
+    return original.call(this, context, ...rest);
+  });
+}
+
+// Node.js draws ahead for these. The originals still check the arguments.
+const uncached = { disableEntropyCache: true };
+for (const name of ['randomUUID', 'randomUUIDv7']) {
+  replace(crypto, name, (original) => (options) => {
+    if (options !== undefined) original(options);
+    return original(uncached);
+  });
+}
+const { randomUUID } = crypto;
+replace(crypto.webcrypto && Object.getPrototypeOf(crypto.webcrypto), 'randomUUID', () => () => randomUUID());
+
+function below(limit) {
+  for (const whole = 2 ** 53 - (2 ** 53 % limit); ;) {
+    const n = bits53();
+    if (n < whole) return n % limit;
+  }
+}
+
+replace(crypto, 'randomInt', (original) => (...args) => {
+  const [min, max, at] = args[1] === undefined || typeof args[1] === 'function' ? [0, args[0], 1] : [args[0], args[1], 2];
+  const callback = args[at];
+  if (typeof callback === 'function') args[at] = (err) => (err ? callback(err) : callback(err, min + below(max - min)));
+  original(...args);
+  return callback ? undefined : min + below(max - min);
+});
+
+require('module').syncBuiltinESMExports();

@@ -1,0 +1,163 @@
+// Preloaded into every process of a server. It links to no C library and takes
+// what it needs from the process's own, so one build serves glibc and musl.
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+// Before glibc 2.34 these are in a library that not every program has.
+#pragma weak dladdr
+#pragma weak dlopen
+#pragma weak dlsym
+
+#define DIR "/forktree"
+#define PAGE 4096 // the kernel rounds it up
+#define WEAK __attribute__((weak))
+
+// OpenSSL. Its generators notice a fork by the process id, which a clone shares
+// with its parent. So they are replaced by the kernel's, which has no state here.
+
+static int fill(void *buffer, size_t size)
+{
+	for (char *at = buffer; size > 0;) {
+		long got = syscall(SYS_getrandom, at, size, 0);
+		if (got < 0 && errno != EINTR)
+			return -1;
+		if (got > 0)
+			at += got, size -= got;
+	}
+	return 0;
+}
+
+static int kernel_bytes(unsigned char *buffer, int size) { return size >= 0 && fill(buffer, size) == 0; }
+static int succeed(void) { return 1; }
+
+// A RAND_METHOD: seed, bytes, cleanup, add, pseudorand and status.
+static const void *const kernel_method[] = {succeed, kernel_bytes, NULL, succeed, kernel_bytes, succeed};
+
+static void replace_generators_of(const void *code)
+{
+	Dl_info info;
+	if (!dladdr || !dladdr(code, &info))
+		return;
+	// The handle is never closed. The program itself has none, and null finds it.
+	void *object = dlopen(info.dli_fname, RTLD_LAZY | RTLD_NOLOAD);
+	const void *(*standard)(void) = dlsym(object, "RAND_OpenSSL");
+	const void *(*get)(void) = dlsym(object, "RAND_get_rand_method");
+	int (*set)(const void *) = dlsym(object, "RAND_set_rand_method");
+	if (standard && get && set && get() == standard())
+		set(kernel_method);
+}
+
+// Every copy of OpenSSL, however it was linked or loaded, calls this to seed its
+// first generator.
+int getentropy(void *buffer, size_t size)
+{
+	static const void *volatile last; // saves a frequent caller the search
+	const void *caller = __builtin_return_address(0);
+	if (caller != last) {
+		last = caller;
+		replace_generators_of(caller);
+	}
+	if (size > 256) {
+		errno = EIO;
+		return -1;
+	}
+	return fill(buffer, size);
+}
+
+// The agents of Node.js and Java. Each gets a page that reads as zeros in a new
+// clone or fork, and looks at it before every draw.
+
+static void *wiped_page(void)
+{
+	void *page = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+	if (page == MAP_FAILED || madvise(page, PAGE, MADV_WIPEONFORK) != 0) {
+		perror("forktree: making a page that clones do not inherit");
+		abort();
+	}
+	return page;
+}
+
+// A deploy tells by this mapping that the process's agent is at work.
+static void show_active(void)
+{
+	static int shown;
+	int fd = shown++ ? -1 : open(DIR "/active", O_RDONLY | O_CLOEXEC);
+	if (fd >= 0) {
+		mmap(NULL, 1, PROT_NONE, MAP_PRIVATE, fd, 0);
+		close(fd);
+	}
+}
+
+WEAK int napi_create_external_arraybuffer(void *env, void *data, size_t size, void *finalize, void *hint, void **result);
+
+static void free_page(void *env, void *page, void *hint) { munmap(page, PAGE); }
+
+// As an addon of Node.js, the library exports the page as an ArrayBuffer.
+void *napi_register_module_v1(void *env, void *exports)
+{
+	if (napi_create_external_arraybuffer(env, wiped_page(), PAGE, free_page, NULL, &exports) == 0)
+		show_active();
+	return exports;
+}
+
+// A JVM looks for native methods in its agents.
+int Agent_OnLoad(void *vm, char *options, void *reserved) { return 0; }
+
+void *Java_forktree_Generators_wipedPage(void ***env, void *class)
+{
+	void *(*new_direct_byte_buffer)(void *, void *, long) = (*env)[229]; // its place in JNI's table
+	return new_direct_byte_buffer(env, wiped_page(), PAGE);
+}
+
+void Java_forktree_Agent_showActive(void *env, void *class) { show_active(); }
+
+// The environment. It is set here, in the interpreter's own process, because
+// the scripts that start servers often overwrite these variables.
+
+WEAK void Py_Initialize(void);
+WEAK void JLI_Launch(void);
+
+static void prepend(const char *name, const char *ours, const char *separator)
+{
+	const char *theirs = getenv(name) ?: "";
+	char *both;
+	if (!strstr(theirs, ours) && asprintf(&both, "%s%s%s", ours, *theirs ? separator : "", theirs) >= 0) {
+		setenv(name, both, 1);
+		free(both);
+	}
+}
+
+// A JVM that was built without the module java.instrument would refuse to start.
+static int java_takes_agents(void)
+{
+	static const char *const places[] = {"", "../"}; // the second until Java 11
+	Dl_info info;
+	if (!dladdr || !dladdr(JLI_Launch, &info) || !strrchr(info.dli_fname, '/'))
+		return 0;
+	int folder = strrchr(info.dli_fname, '/') - info.dli_fname;
+	for (int i = 0; i < 2; i++) {
+		char path[4096];
+		snprintf(path, sizeof path, "%.*s/%slibinstrument.so", folder, info.dli_fname, places[i]);
+		if (access(path, R_OK) == 0)
+			return 1;
+	}
+	return 0;
+}
+
+__attribute__((constructor)) static void bring_agents(void)
+{
+	if (napi_create_external_arraybuffer)
+		prepend("NODE_OPTIONS", "--require " DIR "/node.cjs", " ");
+	if (Py_Initialize)
+		prepend("PYTHONPATH", DIR "/python", ":");
+	if (JLI_Launch && java_takes_agents())
+		prepend("JAVA_TOOL_OPTIONS", "-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar", " ");
+}

@@ -1,0 +1,70 @@
+// Package reseed gives each clone of a server random numbers of its own.
+//
+// Nothing is done when a clone starts, so nothing races with its timers. Instead
+// a library is preloaded into each of the server's processes. It makes OpenSSL
+// draw from the kernel, and brings in an agent for Node.js, Python or Java. An
+// agent has generators look, before every draw, at a page marked MADV_WIPEONFORK.
+// Snapshots leave such pages out, so in a new clone they read as zeros.
+package reseed
+
+import (
+	"embed"
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"runtime"
+	"strings"
+)
+
+const (
+	// Dir holds the agents, in a server's root folder. It must travel with the snapshot.
+	Dir = "forktree"
+	// Switch is the variable that leaves the agents out if it is "off".
+	Switch = "FORKTREE_RESEED"
+
+	library = "/" + Dir + "/preload.so"
+	// activeMark is mapped by every process whose language's agent is at work.
+	activeMark = "/" + Dir + "/active"
+)
+
+// The folder built is made from the sources beside it, by `make generate-agents`.
+//
+//go:embed agents/node.cjs agents/python/sitecustomize.py agents/built/*.so agents/built/*.jar
+var agents embed.FS
+
+// Install puts the agents in the root folder of a server that has yet to start,
+// and adds them to its environment.
+func Install(root *os.Root, env map[string]string) error {
+	files := map[string][]byte{activeMark: {'\n'}}
+	for name, source := range map[string]string{
+		"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar",
+		"node.cjs": "node.cjs", "python/sitecustomize.py": "python/sitecustomize.py",
+	} {
+		content, err := agents.ReadFile("agents/" + source)
+		if err != nil {
+			return fmt.Errorf("this build of forktree cannot renew a clone's random numbers: %w", err)
+		}
+		files["/"+Dir+"/"+name] = content
+	}
+	if env[Switch] != "off" {
+		// The file survives a script that overwrites the variable, but musl does not read it.
+		files["/etc/ld.so.preload"] = []byte(library + "\n")
+		env["LD_PRELOAD"] = strings.TrimSpace(library + " " + env["LD_PRELOAD"])
+	}
+	for name, content := range files {
+		if err := writeForAll(root, name[1:], content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeForAll makes a file that anybody can read, whatever the node's umask.
+func writeForAll(root *os.Root, name string, content []byte) error {
+	err := errors.Join(root.MkdirAll(path.Dir(name), 0o755), root.WriteFile(name, content, 0o644), root.Chmod(name, 0o644))
+	for dir := path.Dir(name); dir != "."; dir = path.Dir(dir) {
+		err = errors.Join(err, root.Chmod(dir, 0o755))
+	}
+	return err
+}
