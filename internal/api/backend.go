@@ -15,13 +15,17 @@ type Backend interface {
 	// catalog when it can, but works without it.
 	Scale(ctx context.Context, request catalog.ScaleOut) (catalog.ScaleResult, error)
 
+	// HoldOrder is the order of the function's last scale-out request that the
+	// node has heard of, from the catalog or from other nodes.
+	HoldOrder(function string) int64
+
 	// State is cheap enough to poll ten times a second.
 	State() NodeState
 
 	// Drain takes the node out of service, and returns once it is empty. The
 	// drain goes on if ctx ends first. Resume undoes it.
-	Drain(ctx context.Context) error
-	Resume(ctx context.Context) error
+	Drain(ctx context.Context, cmd catalog.Command) error
+	Resume(ctx context.Context, cmd catalog.Command) error
 }
 
 // NodeState is what one node knows of itself.

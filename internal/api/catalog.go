@@ -3,22 +3,14 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
-)
-
-const (
-	// catalogPatience is the wait for etcd in calls that can do without it.
-	catalogPatience = 2 * time.Second
-	// writePatience is the wait in those that cannot.
-	writePatience = 15 * time.Second
 )
 
 // Functions implements FleetService.
@@ -34,35 +26,23 @@ func (s *Server) Members(context.Context, *apiv1.MembersRequest) (*apiv1.Members
 // RemoveNode implements FleetService. Taking the rights of a node that still
 // runs instances would break the quota, so it refuses one that answers.
 func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.RemoveNodeResponse, error) {
-	member, ok := s.config.Catalog.View().Member(request.Name)
-	if !ok {
-		return nil, noSuchNode(request.Name)
+	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		if applied, err := s.config.Catalog.Applied(ctx, cmd); applied || err != nil {
+			return err
+		}
+		member, ok := s.config.Catalog.View().Member(request.Name)
+		if !ok {
+			return catalog.ErrNotFound
+		}
+		if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
+			return fmt.Errorf("%s is running; stop it first", request.Name)
+		}
+		return s.config.Catalog.RemoveNode(ctx, cmd, request.Name)
+	})
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		err = noSuchNode(request.Name)
 	}
-	if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
-		return nil, errorf(connect.CodeFailedPrecondition, "%s is running; stop it first", request.Name)
-	}
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
-	if err := s.config.Catalog.RemoveNode(ctx, request.Name); err != nil && !errors.Is(err, catalog.ErrNotFound) {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
-	}
-	return &apiv1.RemoveNodeResponse{}, nil
-}
-
-// write makes a change to the catalog, and words what went wrong with it.
-func write(ctx context.Context, change func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, writePatience)
-	defer cancel()
-	switch err := change(ctx); {
-	case err == nil:
-		return nil
-	case errors.Is(err, catalog.ErrNotFound):
-		return connect.NewError(connect.CodeNotFound, err)
-	case ctx.Err() != nil:
-		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and try again: %w", err)
-	default:
-		return connect.NewError(connect.CodeFailedPrecondition, err)
-	}
+	return &apiv1.RemoveNodeResponse{}, err
 }
 
 // viewWith returns a view that holds the function. It waits a little, since
@@ -78,9 +58,13 @@ func (s *Server) viewWith(ctx context.Context, function string) (*catalog.View, 
 		select {
 		case <-view.Stale():
 		case <-ctx.Done():
-			return nil, errorf(connect.CodeNotFound, "no function is named %q; `forktree list` shows those that are, and `forktree deploy` adds one", function)
+			return nil, noSuchFunction(function)
 		}
 	}
+}
+
+func noSuchFunction(name string) error {
+	return errorf(connect.CodeNotFound, "no function is named %q; `forktree list` shows those that are, and `forktree deploy` adds one", name)
 }
 
 func noSuchNode(name string) error {
@@ -110,9 +94,14 @@ func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
 	manifestJSON, _ := json.Marshal(revision.Spec) // plain data, which came from JSON
 	m := revision.Snapshot
 	patch, _ := revision.PatchManifest()
+	before, _ := fn.RollbackTo()
+	if revision.Patch != nil {
+		base, _ := fn.RevisionOf(revision.Patch.Base)
+		before = base.Number
+	}
 	return &apiv1.Function{
 		Name: fn.Spec.Name, Snapshot: m.ID().String(), Generation: fn.Generation, StoredOn: revision.Stored,
-		Revision: int32(number), TrafficPercent: int32(revision.Percent), PatchBytes: patch.WireBytes,
+		Revision: int32(number), TrafficPercent: int32(revision.Percent), PatchBytes: patch.WireBytes, Before: int32(before),
 		Quota: int32(fn.Spec.Quota), Minted: int32(fn.Minted),
 		CodeBytes: m.CodeBytes, MemoryBytes: m.MemoryBytes, WireBytes: m.WireBytes, Chunks: int32(m.Chunks()),
 		ManifestJson: manifestJSON,

@@ -21,7 +21,9 @@ const (
 // instances are gone, so the ledger shows when they all are.
 func (s *Server) DeleteFunction(ctx context.Context, request *apiv1.DeleteFunctionRequest) (*apiv1.DeleteFunctionResponse, error) {
 	name := request.Function
-	err := write(ctx, func(ctx context.Context) error { return s.config.Catalog.Delete(ctx, name) })
+	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
+		return s.config.Catalog.Delete(ctx, cmd, name)
+	})
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil, errorf(connect.CodeNotFound, "no function is named %q; `forktree list` shows those that are", name)
 	} else if err != nil {

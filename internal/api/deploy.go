@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -24,11 +25,8 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if err := fn.Validate(); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	percent, err := trafficPercent(request.TrafficPercent)
+	rollout, err := s.rollout(ctx, request.Command, request.TrafficPercent)
 	if err != nil {
-		return err
-	}
-	if err := s.checkSecrets(fn); err != nil {
 		return err
 	}
 	_, known := s.config.Catalog.View().Functions[fn.Name]
@@ -38,15 +36,28 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	defer s.deploys.leave()
 
 	progress := progressStream{stream: stream}
-	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, percent, progress.send)
+	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, rollout, progress.send)
 	if err != nil {
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
-		return connect.NewError(connect.CodeFailedPrecondition, err)
+		return commandError(err)
 	}
 	if !known {
 		s.awaitGateways(ctx, fn.Name)
 	}
 	return progress.finish(describeRevision(published, published.Generation))
+}
+
+// rollout checks what a deploy and a refresh both ask for.
+func (s *Server) rollout(ctx context.Context, given *apiv1.Command, percent *int32) (rollout catalog.Rollout, err error) {
+	if percent != nil {
+		if *percent < 0 || *percent > 100 {
+			return rollout, errorf(connect.CodeInvalidArgument, "the share of traffic must be from 0 to 100, not %d", *percent)
+		}
+		rollout.Percent = new(int(*percent))
+	}
+	cmd, err := s.command(ctx, given)
+	rollout.Since = cmd.Since
+	return rollout, err
 }
 
 // awaitGateways gives every node a moment to hear of a new function, so that

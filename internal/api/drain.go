@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
 )
@@ -14,7 +12,7 @@ import (
 // Drain implements OperatorService.
 func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1.DrainResponse, error) {
 	within := cmp.Or(request.Within.AsDuration(), time.Minute)
-	return &apiv1.DrainResponse{}, s.operate(ctx, request.Name, within, s.config.Backend.Drain,
+	return &apiv1.DrainResponse{}, s.operate(ctx, request.Command, request.Name, within, s.config.Backend.Drain,
 		func(ctx context.Context, node apiv1.OperatorServiceClient) error {
 			_, err := node.Drain(ctx, request)
 			return err
@@ -23,7 +21,7 @@ func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1
 
 // Resume implements OperatorService.
 func (s *Server) Resume(ctx context.Context, request *apiv1.ResumeRequest) (*apiv1.ResumeResponse, error) {
-	return &apiv1.ResumeResponse{}, s.operate(ctx, request.Name, fanOutPatience, s.config.Backend.Resume,
+	return &apiv1.ResumeResponse{}, s.operate(ctx, request.Command, request.Name, fanOutPatience, s.config.Backend.Resume,
 		func(ctx context.Context, node apiv1.OperatorServiceClient) error {
 			_, err := node.Resume(ctx, request)
 			return err
@@ -31,25 +29,24 @@ func (s *Server) Resume(ctx context.Context, request *apiv1.ResumeRequest) (*api
 }
 
 // operate acts here if this is the named node, and otherwise asks that one.
-func (s *Server) operate(ctx context.Context, name string, within time.Duration,
-	here func(context.Context) error, there func(context.Context, apiv1.OperatorServiceClient) error,
-) (err error) {
+func (s *Server) operate(ctx context.Context, given *apiv1.Command, name string, within time.Duration,
+	here func(context.Context, catalog.Command) error, there func(context.Context, apiv1.OperatorServiceClient) error,
+) error {
 	if _, ok := s.config.Catalog.View().Member(name); !ok {
 		return noSuchNode(name)
 	}
-	if name == s.config.Name {
-		ctx, cancel := context.WithTimeout(ctx, within)
-		defer cancel()
-		err = here(ctx)
-	} else {
+	if name != s.config.Name {
 		ctx, cancel := context.WithTimeout(ctx, within+nodePatience)
 		defer cancel()
-		err = plainError(there(ctx, s.config.Peers.operator(name)))
+		return commandError(there(ctx, s.config.Peers.operator(name)))
 	}
+	cmd, err := s.command(ctx, given)
 	if err != nil {
-		return connect.NewError(connect.CodeFailedPrecondition, err)
+		return err
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	return commandError(here(ctx, cmd))
 }
 
 // AnnounceStop tells clients to take their next calls to another node. Otherwise

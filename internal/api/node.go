@@ -23,6 +23,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
 		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
 		Draining:  state.Draining,
+		Now:       timestamppb.Now(),
 		Functions: map[string]*apiv1.FunctionState{},
 		Depot:     describeDepot(stats),
 	}

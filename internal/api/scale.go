@@ -15,6 +15,25 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 )
 
+// OrderScale implements FleetService.
+func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleRequest) (*apiv1.OrderScaleResponse, error) {
+	if _, err := s.viewWith(ctx, request.Function); err != nil {
+		return nil, err
+	}
+	return &apiv1.OrderScaleResponse{Order: s.orderScale(ctx, request.Function)}, nil
+}
+
+// orderScale waits only briefly for etcd, since a scale-out must work without it.
+func (s *Server) orderScale(ctx context.Context, function string) int64 {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
+	defer cancel()
+	order := max(time.Now().UnixNano(), s.config.Backend.HoldOrder(function)+1)
+	if recorded, err := s.config.Catalog.OrderHold(ctx, function, order); err == nil {
+		return recorded
+	}
+	return order
+}
+
 // Scale implements FleetService.
 func (s *Server) Scale(ctx context.Context, request *apiv1.ScaleRequest) (*apiv1.ScaleResponse, error) {
 	if err := request.Validate(); err != nil {
@@ -66,10 +85,14 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 	if request.Hold != nil {
 		hold = request.Hold.AsDuration()
 	}
+	order := request.Order
+	if order == 0 {
+		order = s.orderScale(ctx, request.Function)
+	}
 	return catalog.ScaleOut{
 		ID: cmp.Or(request.Id, rand.Text()), Function: request.Function,
 		Instances: int(request.Instances), Mode: cmp.Or(request.Mode, apiv1.ModeAuto), Nodes: request.Nodes,
-		Created: now, Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
+		Created: time.Unix(0, order), Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
 	}, nil
 }
 

@@ -36,6 +36,8 @@ var (
 var (
 	ErrNotFound = errors.New("not found")
 	ErrConflict = errors.New("the record has changed since it was read")
+	// ErrNoQuorum is for callers, to explain a call that outlasted their patience.
+	ErrNoQuorum = errors.New("etcd has no quorum; `forktree status` shows which nodes to bring back, and if all are up, see whether the voters' disks are full")
 )
 
 // Config says who a node is and where the catalog lives. With none of Voters,

@@ -51,7 +51,7 @@ func TestPublish(t *testing.T) {
 		t.Fatalf("%d previous snapshots are kept", got)
 	}
 
-	since, err := a.Revision(ctx)
+	since, err := a.Begin(ctx)
 	must(t, err)
 	_, err = a.FenceCopies(ctx)
 	must(t, err)
@@ -88,8 +88,8 @@ func TestGive(t *testing.T) {
 	wantError(t, a.Give(ctx, "f", spend, 10, nil), ErrSpent)
 	eventually(t, "b's rights", func() bool { return b.View().Rights("f") == 5 })
 
-	wantError(t, a.RemoveNode(ctx, "z"), ErrNotFound)
-	must(t, a.RemoveNode(ctx, "b"))
+	wantError(t, a.RemoveNode(ctx, Command{}, "z"), ErrNotFound)
+	must(t, a.RemoveNode(ctx, Command{}, "b"))
 	if _, member := a.View().Member("b"); member || a.View().Rights("f") != 8 {
 		t.Fatalf("after the removal the view has %+v", a.View())
 	}
@@ -181,7 +181,7 @@ func TestScaleOuts(t *testing.T) {
 	}
 
 	for i := range 2 * scaleOutsKept {
-		must(t, a.PutScaleOut(ctx, ScaleOut{ID: fmt.Sprint(i), Function: "f"}))
+		must(t, a.PutScaleOut(ctx, ScaleOut{ID: fmt.Sprint(i), Function: "f", Result: &winners[0]}))
 	}
 	if kept := a.View().ScaleOuts; len(kept) > scaleOutsKept+3 || kept["held"].ID == "" || kept["open"].ID == "" {
 		t.Fatalf("kept %v", kept)
@@ -196,7 +196,7 @@ func TestViewRecoversFromCompaction(t *testing.T) {
 	eventually(t, "four members", func() bool { return len(away.View().Members) == 4 })
 	heal := c.cut("away", false)
 	eventually(t, "the session to end", func() bool { s, _ := away.current.get(); return s == nil })
-	must(t, a.RemoveNode(ctx, "gone"))
+	must(t, a.RemoveNode(ctx, Command{}, "gone"))
 	a.publish(t, 2)
 	spend, _ := a.parcels()
 	must(t, a.Give(ctx, "f", spend, 0, map[string]int{"away": 2}))
@@ -252,7 +252,7 @@ func TestLateRegistrationDoesNotUndoARemoval(t *testing.T) {
 	before, err := a.read(patient(t), keys...)
 	must(t, err)
 	c.join("b")
-	must(t, a.RemoveNode(patient(t), "b"))
+	must(t, a.RemoveNode(patient(t), Command{}, "b"))
 	response, err := a.commit(patient(t), before.unchanged(keys), nil, nil)
 	if must(t, err); response.Succeeded {
 		t.Fatal("the first try's conditions hold again")

@@ -376,7 +376,7 @@ func newSnapshot() snapshot.Manifest {
 
 // Publish gives a snapshot all the traffic, whatever has been fenced.
 func (c client) Publish(ctx context.Context, spec manifest.Function, m snapshot.Manifest, storedOn []string) (Function, error) {
-	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn, Rollout{})
+	return c.PublishSince(ctx, math.MaxInt64, spec, m, storedOn, Rollout{Since: math.MaxInt64})
 }
 
 func (c client) publish(t testing.TB, quota int) Function {

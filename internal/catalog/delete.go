@@ -28,13 +28,12 @@ type Tombstone struct {
 var ErrRightsLeft = errors.New("the deleted function of this name may still have instances")
 
 // Delete ends a function. Deleting it again changes nothing.
-func (c *Catalog) Delete(ctx context.Context, name string) error {
+func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 	if err := checkSegment("a function's name", name); err != nil {
 		return err
 	}
-	// A repeat could delete a function that was deployed since.
 	key, id := functionKey(name), newID()
-	return c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
+	deletion := releaseChange(name, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		f, err := r.function(name)
 		if f.Deleted {
 			return nil, nil
@@ -52,27 +51,19 @@ func (c *Catalog) Delete(ctx context.Context, name string) error {
 			}
 		}
 		writes := []clientv3.Op{putFunction(key, remains)}
-		if release, held := releaseOf(c.View(), name, id); held {
-			writes = append(writes, put(scaleOutKey(id), release))
+		// A request for no instances outranks the function's holds, even those still
+		// on their way, so that none of them applies to a later function of this name.
+		if last := c.lastHoldOrder(r, name); last > 0 {
+			now := time.Now()
+			writes = append(writes, put(holdKey(name), last+1), put(scaleOutKey(id), ScaleOut{
+				ID: id, Function: name, Created: time.Unix(0, last+1), Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
+			}))
 		}
 		return writes, nil
 	})
-}
-
-// releaseOf returns a request for no instances that outranks the function's
-// holds, so that none of them applies to a later function of the same name.
-func releaseOf(view *View, function, id string) (release ScaleOut, held bool) {
-	now := time.Now()
-	release = ScaleOut{ID: id, Function: function, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady}}
-	for _, s := range view.ScaleOuts {
-		if s.Function != function {
-			continue
-		}
-		if held = true; !s.Created.Before(release.Created) {
-			release.Created = s.Created.Add(1)
-		}
-	}
-	return release, held
+	deletion.subjects = append(deletion.subjects, deletionSubject(name))
+	deletion.yieldsTo = []string{functionSubjects(name), holdKey(name)}
+	return c.apply(ctx, cmd, deletion)
 }
 
 // revive prepares a deleted function's record for a publish. It keeps only the counts.

@@ -2,18 +2,36 @@ package catalog
 
 import (
 	"context"
+	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// SetDraining changes Member.Draining for this node. A restart clears it.
+// Operate records a command to drain or resume this node, which the caller then
+// carries out, one at a time. A second copy passes only while no other has followed.
+func (c *Catalog) Operate(ctx context.Context, cmd Command) error {
+	cmd, err := c.Complete(ctx, cmd)
+	if err != nil {
+		return err
+	}
+	operation := nodeChange(c.self.Name, nil, func(*reading) ([]clientv3.Op, error) { return nil, nil })
+	if err := c.apply(ctx, cmd, operation); err != nil {
+		return err
+	}
+	subject, holder := nodeSubject(c.self.Name), holderKey(c.self.Name)
+	r, err := c.read(ctx, subject, holder)
+	if err == nil && (string(r.get(subject).GetValue()) != encode(cmd.ID) || r.get(holder).GetModRevision() > cmd.Since) {
+		err = fmt.Errorf("%s %w", operation.what, ErrOvertaken)
+	}
+	return err
+}
+
+// SetDraining changes Member.Draining for this node. A restart clears it. It writes
+// even what is there already, so that no earlier call that gave up can take effect later.
 func (c *Catalog) SetDraining(ctx context.Context, draining bool) error {
 	key, record := memberKey(c.self.Name), c.self
 	record.Draining = draining
-	return c.updateFleet(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
-		if string(r.get(key).GetValue()) == encode(record) {
-			return nil, nil
-		}
+	return c.updateOnce(ctx, []string{key}, func(*reading) ([]clientv3.Op, error) {
 		return []clientv3.Op{put(key, record)}, nil
 	})
 }

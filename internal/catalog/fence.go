@@ -11,15 +11,6 @@ import (
 // copy. Nothing was written; the caller may make sure of the copies and repeat.
 var ErrFenced = errors.New("a node has removed unused snapshots since it stored this one")
 
-// Revision returns a revision that includes every write finished before the call.
-func (c *Catalog) Revision(ctx context.Context) (int64, error) {
-	r, err := c.read(ctx, fenceKey(c.self.Name))
-	if err != nil {
-		return 0, err
-	}
-	return r.revision, nil
-}
-
 // FenceCopies withdraws this node's word for every copy that is not published
 // yet: PublishSince can no longer count the node, from any earlier revision.
 // It returns the functions as they are at the fence.

@@ -36,9 +36,10 @@ type Function struct {
 	Previous []Publication `json:"previous,omitempty"` // the others, 16 at most, the last in use first
 
 	Main    int64             `json:"main"`             // the main revision's number
+	Code    int64             `json:"code,omitempty"`   // the main revision's Revision.Code
 	Patch   *Patch            `json:"patch,omitempty"`  // to Snapshot
 	Canary  Canary            `json:"canary,omitzero"`  // zero unless the traffic is split
-	Former  int64             `json:"former,omitempty"` // the revision that was the main one before
+	Former  int64             `json:"former,omitempty"` // the last main revision with other code, or else the last of all
 	Windows []calendar.Window `json:"windows,omitempty"`
 
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
@@ -75,6 +76,7 @@ func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
 	}
 	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
+	decoded.Code = cmp.Or(decoded.Code, decoded.Main)
 	return decoded.Function, err
 }
 
@@ -93,9 +95,12 @@ func (r *reading) function(name string) (Function, error) {
 
 // A Rollout says how a new revision starts out. The zero value gives it all the traffic.
 type Rollout struct {
+	// Since is that of the Command that asked for the revision. A deploy has no ID:
+	// a second copy makes another snapshot, and is refused as overtaken.
+	Since int64
 	// Percent, if set, is its share. The main revision keeps the rest.
 	Percent *int
-	// Base is set for a refresh, which must not undo a release that overtook it.
+	// Base is set for a refresh, and is the snapshot of the main revision at Since.
 	Base  snapshot.ID
 	Patch *Patch
 }
@@ -105,7 +110,7 @@ type Rollout struct {
 // Publishing what is already current changes nothing.
 //
 // The caller vouches that the snapshot was synced to the disks of storedOn after
-// the catalog's Revision was since. It returns ErrFenced if one of those nodes has
+// Begin returned since. It returns ErrFenced if one of those nodes has
 // called FenceCopies from then on.
 func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.Function, m snapshot.Manifest, storedOn []string, rollout Rollout) (Function, error) {
 	stored := nodeSet(storedOn)
@@ -122,9 +127,16 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	for _, node := range stored {
 		fences = append(fences, fenceKey(node))
 	}
-	err := c.updateOnce(ctx, append([]string{key}, fences...), func(r *reading) ([]clientv3.Op, error) {
+	reads := append([]string{key}, fences...)
+	if len(spec.SecretsUsed()) > 0 {
+		reads = append(reads, lastCommandKey)
+	}
+	err := c.apply(ctx, Command{Since: rollout.Since}, releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
+		}
+		if err := c.View().CheckSecrets(spec); err != nil {
+			return nil, err
 		}
 		old, err := r.function(spec.Name)
 		if err != nil && !errors.Is(err, ErrNotFound) {
@@ -138,28 +150,37 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if next = old; old.Generation > 0 && old.Snapshot.ID() == m.ID() && encode(old.Spec) == encode(spec) && slices.Equal(old.Stored, stored) {
 			return nil, nil
 		}
-		if rollout.Base != (snapshot.ID{}) && (old.Snapshot.ID() != rollout.Base || old.Canary != Canary{}) {
-			return nil, ErrOvertaken
+		revision := Revision{Number: old.Generation + 1, Code: old.Generation + 1, Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}
+		if rollout.Base != (snapshot.ID{}) {
+			if old.Snapshot.ID() != rollout.Base || old.Canary != (Canary{}) {
+				return nil, fmt.Errorf("the traffic of %s %w", spec.Name, ErrOvertaken)
+			}
+			revision.Code = old.Code
 		}
-		next = successor(old, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}, rollout.Percent)
+		next = successor(old, revision, rollout.Percent)
 		writes := []clientv3.Op{putFunction(key, next)}
 		if missing := next.Minted - old.Minted; missing > 0 {
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
 		}
 		return writes, nil
-	})
+	}))
 	if err != nil {
 		return Function{}, err
 	}
 	return next, nil
 }
 
+// releaseChange is a change to a function's revisions or their traffic.
+func releaseChange(function string, reads []string, decide decision) change {
+	return change{what: "function " + function, subjects: []string{releaseSubject(function)}, reads: reads, decide: decide}
+}
+
 func successor(old Function, r Revision, percent *int) Function {
 	next := old
-	next.Generation++
+	next.Generation = r.Number
 	next.Minted = max(old.Minted, r.Spec.Quota)
 	next.Spec.TakeScaling(r.Spec)
-	r.Number, r.Published = next.Generation, time.Now().UTC()
+	r.Published = time.Now().UTC()
 	next.promote(r)
 	if before, ok := next.Numbered(old.Main); ok && percent != nil && *percent < 100 {
 		if next.split(r, before, max(*percent, 0)); next.Main == old.Main {

@@ -170,7 +170,7 @@ func (h *history) drift(c *cluster, remover client, stop *atomic.Bool) {
 			race.Go(func() { h.record(func() step { return h.giveAllAway(node, spend, total) }) })
 		}
 		h.record(func() step {
-			h.check(remover.RemoveNode(patient(h.t), ledgerNodes[drifter]))
+			h.check(remover.RemoveNode(patient(h.t), Command{}, ledgerNodes[drifter]))
 			return step{"the drifter was removed", func(s *ledgerState) bool {
 				s.held[0], s.held[drifter], s.drifterIsThere = s.held[0]+s.held[drifter], 0, false
 				return true

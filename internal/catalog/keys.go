@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"fmt"
+	"net/url"
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,11 @@ import (
 //	fleet/functions/<function>     functionRecord
 //	fleet/scaleouts/<id>           ScaleOut
 //	fleet/secrets/<name>           Secret
+//	fleet/holds/<function>         the last order that OrderHold gave out
+//	fleet/command                  rewritten by every Command
+//	commands/ids/<id>              marks a Command that has taken effect
+//	commands/subjects/...          the ID of the last Command that changed something
+//	forgotten                      the revision up to which commands/ may lack keys
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>
 //	receipts/<node>/<id>           marks a write that must happen only once
@@ -30,6 +36,10 @@ const (
 	secretsPrefix   = fleetPrefix + "secrets/"
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
+	lastCommandKey  = fleetPrefix + "command"
+	commandsRoot    = root + "commands/"
+	subjectsRoot    = commandsRoot + "subjects/"
+	forgottenKey    = root + "forgotten"
 )
 
 func memberKey(node string) string      { return membersPrefix + node }
@@ -39,6 +49,20 @@ func rightsPrefix(node string) string   { return ledgerPrefix + node + "/" }
 func holderKey(node string) string      { return rightsPrefix(node) + "holder" }
 func receiptsPrefix(node string) string { return receiptsRoot + node + "/" }
 func fenceKey(node string) string       { return root + "fences/" + node }
+func holdKey(function string) string    { return fleetPrefix + "holds/" + function }
+func commandKey(id string) string       { return commandsRoot + "ids/" + id }
+
+// The subjects of commands. A function's release is its revisions, their traffic
+// and its settings.
+func functionSubjects(name string) string    { return subjectsRoot + "functions/" + name + "/" }
+func releaseSubject(function string) string  { return functionSubjects(function) + "release" }
+func deletionSubject(function string) string { return functionSubjects(function) + "deletion" }
+func secretSubject(name string) string       { return subjectsRoot + "secrets/" + name }
+func nodeSubject(name string) string         { return subjectsRoot + "nodes/" + name }
+
+func windowSubject(function, id string) string {
+	return functionSubjects(function) + "window-" + url.PathEscape(id)
+}
 
 func parcelKey(node, function, id string) string { return rightsPrefix(node) + function + "/" + id }
 

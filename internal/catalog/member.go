@@ -66,8 +66,9 @@ func holderError(record *mvccpb.KeyValue, holder string) error {
 
 // RemoveNode ends another node's membership and takes over its rights. It is
 // an operator's word that the node's instances are gone: a node that is still
-// running stops when it hears of it, but one that is cut off cannot hear.
-func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
+// running stops when it hears of it, but one that is cut off cannot hear. That
+// word does not cover a process that has started since it was given.
+func (c *Catalog) RemoveNode(ctx context.Context, cmd Command, node string) error {
 	if err := checkSegment("a node's name", node); err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
 	// The node's own Give may only delete parcels, which the guard on a prefix
 	// would miss, but it always adds a receipt.
 	keys := []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
-	return c.updateOnce(ctx, keys, func(r *reading) ([]clientv3.Op, error) {
+	return c.apply(ctx, cmd, nodeChange(node, keys, func(r *reading) ([]clientv3.Op, error) {
 		if r.get(memberKey(node)) == nil {
 			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
 		}
@@ -96,5 +97,10 @@ func (c *Catalog) RemoveNode(ctx context.Context, node string) error {
 				put(parcelKey(c.self.Name, function, newID()), count))
 		}
 		return writes, nil
-	})
+	}))
+}
+
+// nodeChange is a change to a node's service. A restart counts as one too.
+func nodeChange(node string, reads []string, decide decision) change {
+	return change{what: "node " + node, subjects: []string{nodeSubject(node)}, yieldsTo: []string{holderKey(node)}, reads: reads, decide: decide}
 }

@@ -2,9 +2,11 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/poll"
@@ -46,7 +48,7 @@ func (c *Catalog) pruneReceipts() {
 			return
 		case <-c.manyReceipts:
 		}
-		if err := c.dropOldReceipts(); err != nil {
+		if err := errors.Join(c.dropOldReceipts(), c.forgetOldCommands(commandKeysKept)); err != nil {
 			c.log.Debug("old receipts stay for now", "err", err)
 		}
 	}
@@ -55,21 +57,38 @@ func (c *Catalog) pruneReceipts() {
 func (c *Catalog) dropOldReceipts() error {
 	ctx, cancel := context.WithTimeout(c.life, time.Minute)
 	defer cancel()
-	list := clientv3.OpGet(receiptsPrefix(c.self.Name), clientv3.WithPrefix(), clientv3.WithKeysOnly(),
-		clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortDescend))
-	response, err := c.commit(ctx, nil, []clientv3.Op{list}, nil)
+	old, err := c.allButNewest(ctx, receiptsPrefix(c.self.Name), receiptsKept)
 	if err != nil {
 		return err
 	}
-	receipts := response.Responses[0].GetResponseRange().GetKvs()
-	var deletes []clientv3.Op
-	for _, receipt := range receipts[min(receiptsKept, len(receipts)):] {
-		deletes = append(deletes, clientv3.OpDelete(string(receipt.Key)))
+	return c.deleteUnchanged(ctx, old)
+}
+
+// allButNewest lists the keys below a prefix, from the newest down, less the first few.
+func (c *Catalog) allButNewest(ctx context.Context, prefix string, keep int) ([]*mvccpb.KeyValue, error) {
+	list := clientv3.OpGet(prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortDescend))
+	response, err := c.commit(ctx, nil, []clientv3.Op{list}, nil)
+	if err != nil {
+		return nil, err
 	}
-	for len(deletes) > 0 && err == nil {
-		n := min(len(deletes), 100) // within etcd's default limit
-		_, err = c.commit(ctx, nil, deletes[:n], nil)
-		deletes = deletes[n:]
+	records := response.Responses[0].GetResponseRange().GetKvs()
+	return records[min(keep, len(records)):], nil
+}
+
+// deleteUnchanged deletes records in batches. It leaves a batch for another time
+// if one of its keys has been written again.
+func (c *Catalog) deleteUnchanged(ctx context.Context, records []*mvccpb.KeyValue) error {
+	for batch := range slices.Chunk(records, 100) { // within etcd's default limit
+		var unchanged []clientv3.Cmp
+		var deletes []clientv3.Op
+		for _, record := range batch {
+			unchanged = append(unchanged, clientv3.Compare(clientv3.ModRevision(string(record.Key)), "<", record.ModRevision+1))
+			deletes = append(deletes, clientv3.OpDelete(string(record.Key)))
+		}
+		if _, err := c.commit(ctx, unchanged, deletes, nil); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }

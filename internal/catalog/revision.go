@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,13 +18,11 @@ import (
 // copies. The one that a rollback would return to always does.
 const SparesKept = 2
 
-// ErrOvertaken refuses a refresh of what is no longer the only revision in use.
-var ErrOvertaken = errors.New("the function's traffic has moved since the refresh began; nothing was published, so run it again")
-
 // A Revision is a published snapshot and the settings that it was published
 // with. Only Stored and Percent ever change.
 type Revision struct {
 	Number    int64
+	Code      int64 // the number of the deploy that its code came with; a refresh keeps it
 	Spec      manifest.Function
 	Snapshot  snapshot.Manifest
 	Patch     *Patch
@@ -56,6 +55,7 @@ type Canary struct {
 
 // Kept is what it takes to give a Publication traffic again.
 type Kept struct {
+	Code     int64             `json:"code,omitempty"`
 	Spec     manifest.Function `json:"spec"`
 	Manifest []byte            `json:"manifest"`
 	Patch    *Patch            `json:"patch,omitempty"`
@@ -64,7 +64,7 @@ type Kept struct {
 // Revisions returns those that may be given traffic, the main one first. Each
 // has two stored copies. A revision that has left this list never returns.
 func (f Function) Revisions() []Revision {
-	main := Revision{f.Main, f.Spec, f.Snapshot, f.Patch, f.Published, f.Stored, 100 - f.Canary.Percent}
+	main := Revision{f.Main, f.Code, f.Spec, f.Snapshot, f.Patch, f.Published, f.Stored, 100 - f.Canary.Percent}
 	revisions := []Revision{main}
 	for _, p := range f.Previous {
 		if p.Kept == nil {
@@ -74,7 +74,7 @@ func (f Function) Revisions() []Revision {
 		if err != nil {
 			continue // it was parsed before it was first written
 		}
-		r := Revision{p.Generation, p.Kept.Spec, m, p.Kept.Patch, p.Published, p.Stored, 0}
+		r := Revision{p.Generation, cmp.Or(p.Kept.Code, p.Generation), p.Kept.Spec, m, p.Kept.Patch, p.Published, p.Stored, 0}
 		if r.Number == f.Canary.Revision {
 			r.Percent = f.Canary.Percent
 		}
@@ -101,32 +101,44 @@ func (f Function) find(match func(Revision) bool) (Revision, bool) {
 	return Revision{}, false
 }
 
-// RollbackTo returns the revision that a rollback would give all the traffic:
-// the older side of a split, or else the former main revision. It never goes
-// forward, so a second rollback cannot bring back what the first removed.
+// RollbackTo returns the revision that a rollback would give all the traffic: the
+// side of a split with the older code, or else the code before, as it was last
+// refreshed. It never goes forward, so a second rollback cannot bring back what
+// the first removed. Only a function that has never had other code goes back to
+// its data before the last refresh.
 func (f Function) RollbackTo() (number int64, ok bool) {
-	if f.Canary != (Canary{}) {
-		return min(f.Main, f.Canary.Revision), true
+	canary, split := f.Numbered(f.Canary.Revision)
+	former, kept := f.Numbered(f.Former)
+	switch {
+	case split && canary.Code < f.Code:
+		return canary.Number, true
+	case split && canary.Code > f.Code:
+		return f.Main, true
+	case kept && former.Code < f.Code:
+		return former.Number, true
+	case split:
+		return min(f.Main, canary.Number), true
+	case kept && former.Code == f.Code && former.Number < f.Main:
+		return former.Number, true
 	}
-	if _, kept := f.Numbered(f.Former); !kept || f.Former > f.Main {
-		return 0, false
-	}
-	return f.Former, true
+	return 0, false
 }
 
 // promote makes r the main revision, and ends any split.
 func (f *Function) promote(r Revision) {
 	if f.Main != 0 && f.Main != r.Number {
+		if back, kept := f.Numbered(f.Former); r.Code != f.Code || !kept || back.Code == f.Code {
+			f.Former = f.Main
+		}
 		former := f.History()[0]
-		former.Kept = &Kept{f.Spec, f.Snapshot.Marshal(), f.Patch}
+		former.Kept = &Kept{f.Code, f.Spec, f.Snapshot.Marshal(), f.Patch}
 		id := r.Snapshot.ID()
 		f.Previous = slices.DeleteFunc(append([]Publication{former}, f.Previous...), func(p Publication) bool { return p.Snapshot == id })
-		f.Former = f.Main
 	}
 	scaling := f.Spec
 	f.Main, f.Spec, f.Snapshot, f.Patch, f.Published, f.Stored = r.Number, r.Spec, r.Snapshot, r.Patch, r.Published, r.Stored
 	f.Spec.TakeScaling(scaling)
-	f.Canary = Canary{}
+	f.Code, f.Canary = r.Code, Canary{}
 }
 
 // split gives percent of the traffic to a, and the rest to b. Both are among
@@ -168,49 +180,66 @@ func (f *Function) forget() {
 
 // SetTraffic gives each of one or two revisions its percentage of a function's
 // traffic. A second revision with none is still brought to the nodes.
-func (c *Catalog) SetTraffic(ctx context.Context, function string, percents map[int64]int) (Function, error) {
+func (c *Catalog) SetTraffic(ctx context.Context, cmd Command, function string, percents map[int64]int) error {
 	var numbers []int64
 	total := 0
 	for number, percent := range percents {
 		if percent < 0 || percent > 100 {
-			return Function{}, fmt.Errorf("%d is no percentage", percent)
+			return fmt.Errorf("%d is no percentage", percent)
 		}
 		numbers, total = append(numbers, number), total+percent
 	}
 	if len(numbers) > 2 || total != 100 {
-		return Function{}, errors.New("traffic goes to one revision or two, whose percentages add up to 100")
+		return errors.New("traffic goes to one revision or two, whose percentages add up to 100")
 	}
 	slices.Sort(numbers)
-	return c.changeFunction(ctx, function, func(f *Function) error {
-		var chosen []Revision
-		for _, number := range numbers {
-			r, ok := f.Numbered(number)
-			if !ok {
-				return fmt.Errorf("%s has no stored revision %d; `forktree revisions %s` lists those that it has", function, number, function)
-			}
-			chosen = append(chosen, r)
-		}
-		f.split(chosen[0], chosen[len(chosen)-1], percents[numbers[0]])
-		f.forget()
-		return nil
+	return c.changeFunction(ctx, cmd, function, releaseChange, func(f *Function) error {
+		return f.giveTraffic(numbers, percents[numbers[0]])
 	})
 }
 
-// changeFunction edits a function's record once, even if a reply is lost.
-func (c *Catalog) changeFunction(ctx context.Context, name string, change func(*Function) error) (Function, error) {
-	if err := checkSegment("a function's name", name); err != nil {
-		return Function{}, err
+// Rollback gives all of a function's traffic to the revision that RollbackTo names.
+func (c *Catalog) Rollback(ctx context.Context, cmd Command, function string) error {
+	return c.changeFunction(ctx, cmd, function, releaseChange, func(f *Function) error {
+		number, ok := f.RollbackTo()
+		if !ok {
+			return fmt.Errorf("%s has no release to undo; name one of those that `forktree revisions %[1]s` lists", function)
+		}
+		return f.giveTraffic([]int64{number}, 100)
+	})
+}
+
+// giveTraffic gives percent to the first of one or two revisions, and the rest to the last.
+func (f *Function) giveTraffic(numbers []int64, percent int) error {
+	var chosen []Revision
+	for _, number := range numbers {
+		r, ok := f.Numbered(number)
+		if !ok {
+			return fmt.Errorf("%s has no stored revision %d; `forktree revisions %[1]s` lists those that it has", f.Spec.Name, number)
+		}
+		chosen = append(chosen, r)
 	}
-	var next Function
+	f.split(chosen[0], chosen[len(chosen)-1], percent)
+	f.forget()
+	return nil
+}
+
+// changeFunction applies a command that edits a function's record.
+func (c *Catalog) changeFunction(ctx context.Context, cmd Command, name string,
+	kind func(function string, reads []string, decide decision) change, edit func(*Function) error,
+) error {
+	if err := checkSegment("a function's name", name); err != nil {
+		return err
+	}
 	key := functionKey(name)
-	err := c.updateOnce(ctx, []string{key}, func(r *reading) (_ []clientv3.Op, err error) {
-		if next, err = r.function(name); err == nil {
-			err = change(&next)
+	return c.apply(ctx, cmd, kind(name, []string{key}, func(r *reading) ([]clientv3.Op, error) {
+		f, err := r.function(name)
+		if err == nil {
+			err = edit(&f)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return []clientv3.Op{putFunction(key, next)}, nil
-	})
-	return next, err
+		return []clientv3.Op{putFunction(key, f)}, nil
+	}))
 }

@@ -36,9 +36,13 @@ func TestRevisions(t *testing.T) {
 	publish := func(quota int, rollout Rollout) (Function, error) {
 		return a.PublishSince(ctx, math.MaxInt64, spec(quota), newSnapshot(), twoNodes, rollout)
 	}
+	traffic := func(percents map[int64]int) (Function, error) {
+		err := a.SetTraffic(ctx, Command{}, "f", percents)
+		return a.View().Functions["f"], err
+	}
 	expect("1=100 back 0")(publish(5, Rollout{Percent: new(10)}))
 	first := a.View().Functions["f"].Snapshot.ID()
-	must(t, a.AddWindow(ctx, "f", calendar.Window{ID: "w", Instances: 5, Start: time.Now(), End: time.Now().Add(time.Hour)}))
+	must(t, a.AddWindow(ctx, Command{}, "f", calendar.Window{ID: "w", Instances: 5, Start: time.Now(), End: time.Now().Add(time.Hour)}, time.Time{}))
 	expect("2=100 1=0 back 1")(publish(5, Rollout{Base: first}))
 	_, err := publish(5, Rollout{Base: first})
 	wantError(t, err, ErrOvertaken)
@@ -47,16 +51,16 @@ func TestRevisions(t *testing.T) {
 	expect("2=90 3=10 1=0 back 2")(publish(5, Rollout{Percent: new(10)}))
 	expect("2=100 4=0 3=0 1=0 back 2")(publish(5, Rollout{Percent: new(0)}))
 	expect("2=80 5=20 4=0 3=0 1=0 back 2")(publish(7, Rollout{Percent: new(20)}))
-	expect("2=100 5=0 4=0 1=0 back 1")(a.SetTraffic(ctx, "f", map[int64]int{2: 100}))
-	expect("5=60 2=40 4=0 1=0 back 2")(a.SetTraffic(ctx, "f", map[int64]int{2: 40, 5: 60}))
+	expect("2=100 5=0 4=0 1=0 back 1")(traffic(map[int64]int{2: 100}))
+	expect("5=60 2=40 4=0 1=0 back 2")(traffic(map[int64]int{2: 40, 5: 60}))
 	must(t, a.SetStored(ctx, "f", first, twoNodes, []string{"c", "d"}))
 	for _, wrong := range []map[int64]int{{3: 100}, {2: 50}, {1: 30, 2: 30, 5: 40}, {1: 110, 2: -10}, {}} {
-		if _, err := a.SetTraffic(ctx, "f", wrong); err == nil {
+		if _, err := traffic(wrong); err == nil {
 			t.Errorf("%v was taken", wrong)
 		}
 	}
 
-	expect("1=100 5=0 2=0 back 0")(a.SetTraffic(ctx, "f", map[int64]int{1: 100}))
+	expect("1=100 5=0 2=0 back 0")(traffic(map[int64]int{1: 100}))
 	f := a.View().Functions["f"]
 	if f.Snapshot.ID() != first || f.Stored[0] != "c" || f.Spec.Quota != 7 || a.View().Rights("f") != 7 || len(f.Windows) != 1 {
 		t.Errorf("the rollback left %+v", f)
@@ -70,7 +74,7 @@ func TestTombstoneNamesThePatchesToo(t *testing.T) {
 	base, next, patch := a.publish(t, 1).Snapshot.ID(), newSnapshot(), newSnapshot()
 	_, err := a.PublishSince(ctx, 0, spec(1), next, twoNodes, Rollout{Base: base, Patch: &Patch{Base: base, Manifest: patch.Marshal()}})
 	must(t, err)
-	must(t, a.Delete(ctx, "f"))
+	must(t, a.Delete(ctx, Command{}, "f"))
 	for _, id := range []snapshot.ID{base, next.ID(), patch.ID()} {
 		if named := a.View().Deleted["f"].Snapshots; !slices.Contains(named, id) {
 			t.Errorf("%v is not among %v", id, named)

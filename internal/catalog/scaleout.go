@@ -18,8 +18,9 @@ const (
 	OutcomeFailed = "failed"
 )
 
-// scaleOutsKept is how many records stay, beside those still in force.
-const scaleOutsKept = 64
+// scaleOutsKept is how many records stay, beside those still in force. One with no
+// result, for which someone may be waiting, stays until it is openScaleOutsKept behind.
+const scaleOutsKept, openScaleOutsKept = 64, 2048
 
 // A ScaleOut is a request for a total number of instances.
 type ScaleOut struct {
@@ -28,7 +29,7 @@ type ScaleOut struct {
 	Instances int          `json:"instances"`
 	Mode      string       `json:"mode,omitempty"`
 	Nodes     []string     `json:"nodes,omitempty"` // optional: one instance on each
-	Created   time.Time    `json:"created"`
+	Created   time.Time    `json:"created"`         // orders the function's holds; see OrderHold
 	Deadline  time.Time    `json:"deadline"`
 	HoldUntil time.Time    `json:"hold_until"`
 	Result    *ScaleResult `json:"result,omitempty"` // nil until it has ended
@@ -78,6 +79,33 @@ func (r *reading) scaleOut(id string) (ScaleOut, error) {
 	return decodeScaleOut(record)
 }
 
+// OrderHold returns the place of a new scale-out request among a function's
+// others, in nanoseconds of Unix time: atLeast, or more if that is needed to pass
+// every order given out before. A request gets it before it is sent, so that
+// neither a late copy nor a wrong clock puts it after a later request.
+func (c *Catalog) OrderHold(ctx context.Context, function string, atLeast int64) (order int64, err error) {
+	if err := checkSegment("a function's name", function); err != nil {
+		return 0, err
+	}
+	// If a reply is lost, a second order is taken and the first is never used.
+	_, err = c.update(ctx, []string{holdKey(function)}, func(r *reading) ([]clientv3.Op, error) {
+		order = max(atLeast, c.lastHoldOrder(r, function)+1)
+		return []clientv3.Op{put(holdKey(function), order)}, nil
+	})
+	return order, err
+}
+
+// lastHoldOrder also counts the requests that were ordered while etcd was away.
+func (c *Catalog) lastHoldOrder(r *reading, function string) int64 {
+	last := r.number(holdKey(function))
+	for _, s := range c.View().ScaleOuts {
+		if s.Function == function {
+			last = max(last, s.Created.UnixNano())
+		}
+	}
+	return last
+}
+
 // PutScaleOut records a request, unless one with its ID is recorded already.
 // It drops old records on the way.
 func (c *Catalog) PutScaleOut(ctx context.Context, s ScaleOut) error {
@@ -90,7 +118,7 @@ func (c *Catalog) PutScaleOut(ctx context.Context, s ScaleOut) error {
 			return nil, nil
 		}
 		writes := []clientv3.Op{put(key, s)}
-		for _, id := range prunable(c.View().ScaleOuts, time.Now()) {
+		for _, id := range prunable(c.View().ScaleOuts) {
 			if id != s.ID {
 				writes = append(writes, clientv3.OpDelete(scaleOutKey(id)))
 			}
@@ -99,17 +127,20 @@ func (c *Catalog) PutScaleOut(ctx context.Context, s ScaleOut) error {
 	})
 }
 
-// prunable picks a few of the oldest records beyond scaleOutsKept. It spares
-// those that someone may be waiting for, and each function's newest, whose hold
-// is in force.
-func prunable(records map[string]ScaleOut, now time.Time) (ids []string) {
+// prunable picks a few of the oldest records beyond scaleOutsKept. It spares each
+// function's last request, whose hold is in force; a late one may be recorded after it.
+func prunable(records map[string]ScaleOut) (ids []string) {
 	newestFirst := slices.SortedFunc(maps.Values(records), func(a, b ScaleOut) int { return cmp.Compare(b.Revision, a.Revision) })
-	replaced := map[string]bool{}
+	inForce := map[string]ScaleOut{}
+	for _, s := range newestFirst {
+		if last, ok := inForce[s.Function]; !ok || s.Created.After(last.Created) {
+			inForce[s.Function] = s
+		}
+	}
 	for i, s := range newestFirst {
-		if i >= scaleOutsKept && replaced[s.Function] && now.After(s.Deadline) {
+		if s.ID != inForce[s.Function].ID && (i >= scaleOutsKept && s.Result != nil || i >= openScaleOutsKept) {
 			ids = append(ids, s.ID)
 		}
-		replaced[s.Function] = true
 	}
 	return ids[max(0, len(ids)-32):]
 }

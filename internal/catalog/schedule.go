@@ -9,25 +9,21 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 )
 
-const (
-	// maxWindows bounds a function's schedule, which every node holds.
-	maxWindows = 256
-	// windowsLinger keeps a clock that is ahead from clearing away an open window.
-	windowsLinger = 24 * time.Hour
-)
+// maxWindows bounds a function's schedule, which every node holds.
+const maxWindows = 256
 
 // AddWindow puts a window in a function's schedule, in place of any with the
-// same ID. It makes no revision.
-func (c *Catalog) AddWindow(ctx context.Context, function string, w calendar.Window) error {
+// same ID. It makes no revision. It drops the windows that ended before past,
+// which must not come from one clock alone; the zero time drops none.
+func (c *Catalog) AddWindow(ctx context.Context, cmd Command, function string, w calendar.Window, past time.Time) error {
 	if err := w.Validate(); err != nil {
 		return err
 	}
-	longAgo := time.Now().Add(-windowsLinger)
-	_, err := c.changeFunction(ctx, function, func(f *Function) error {
+	return c.changeFunction(ctx, cmd, function, windowChange(w.ID), func(f *Function) error {
 		if w.Instances > f.Spec.Quota {
 			return fmt.Errorf("the quota of %s is %d; ask for no more, or raise it in the manifest and deploy", function, f.Spec.Quota)
 		}
-		f.Windows = slices.DeleteFunc(f.Windows, func(old calendar.Window) bool { return old.ID == w.ID || old.End.Before(longAgo) })
+		f.Windows = slices.DeleteFunc(f.Windows, func(old calendar.Window) bool { return old.ID == w.ID || old.End.Before(past) })
 		if len(f.Windows) >= maxWindows {
 			return fmt.Errorf("%s has %d windows already; remove one first", function, maxWindows)
 		}
@@ -35,12 +31,11 @@ func (c *Catalog) AddWindow(ctx context.Context, function string, w calendar.Win
 		slices.SortStableFunc(f.Windows, func(a, b calendar.Window) int { return a.Start.Compare(b.Start) })
 		return nil
 	})
-	return err
 }
 
 // RemoveWindow takes a window out of a function's schedule, open or not.
-func (c *Catalog) RemoveWindow(ctx context.Context, function, id string) error {
-	_, err := c.changeFunction(ctx, function, func(f *Function) error {
+func (c *Catalog) RemoveWindow(ctx context.Context, cmd Command, function, id string) error {
+	return c.changeFunction(ctx, cmd, function, windowChange(id), func(f *Function) error {
 		at := slices.IndexFunc(f.Windows, func(w calendar.Window) bool { return w.ID == id })
 		if at < 0 {
 			return fmt.Errorf("window %s of %s: %w", id, function, ErrNotFound)
@@ -48,5 +43,14 @@ func (c *Catalog) RemoveWindow(ctx context.Context, function, id string) error {
 		f.Windows = slices.Delete(f.Windows, at, at+1)
 		return nil
 	})
-	return err
+}
+
+// windowChange is a change to one window. It is not meant for a later function of the same name.
+func windowChange(id string) func(string, []string, decision) change {
+	return func(function string, reads []string, decide decision) change {
+		return change{
+			what: fmt.Sprintf("window %s of %s", id, function), reads: reads, decide: decide,
+			subjects: []string{windowSubject(function, id)}, yieldsTo: []string{deletionSubject(function)},
+		}
+	}
 }

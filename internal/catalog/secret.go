@@ -3,9 +3,15 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 // maxSecrets bounds what every node holds.
@@ -19,32 +25,61 @@ type Secret struct {
 }
 
 // PutSecret sets a secret, or replaces it.
-func (c *Catalog) PutSecret(ctx context.Context, name string, sealed []byte) (Secret, error) {
-	if err := checkSegment("a secret's name", name); err != nil {
-		return Secret{}, err
-	}
-	var next Secret
-	key := secretsPrefix + name
-	err := c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
-		if r.get(key) == nil && len(c.View().Secrets) >= maxSecrets {
-			return nil, fmt.Errorf("the cluster has %d secrets already; delete one first", maxSecrets)
+func (c *Catalog) PutSecret(ctx context.Context, cmd Command, name string, sealed []byte) error {
+	return c.changeSecret(ctx, cmd, name, nil, func(key string, old *mvccpb.KeyValue) (clientv3.Op, error) {
+		if old == nil && len(c.View().Secrets) >= maxSecrets {
+			return clientv3.Op{}, fmt.Errorf("the cluster has %d secrets already; delete one first", maxSecrets)
 		}
-		next = Secret{sealed, r.get(key).GetVersion() + 1, time.Now().UTC()}
-		return []clientv3.Op{put(key, next)}, nil
+		return put(key, Secret{sealed, old.GetVersion() + 1, time.Now().UTC()}), nil
 	})
-	return next, err
 }
 
-// DeleteSecret returns ErrNotFound if there is no such secret.
-func (c *Catalog) DeleteSecret(ctx context.Context, name string) error {
+// DeleteSecret returns ErrNotFound if there is no such secret. Unless it is
+// forced, it refuses one that a function uses.
+func (c *Catalog) DeleteSecret(ctx context.Context, cmd Command, name string, force bool) error {
+	return c.changeSecret(ctx, cmd, name, []string{lastCommandKey}, func(key string, old *mvccpb.KeyValue) (clientv3.Op, error) {
+		if old == nil {
+			return clientv3.Op{}, fmt.Errorf("secret %s: %w", name, ErrNotFound)
+		}
+		if users := c.View().UsersOf(name); len(users) > 0 && !force {
+			return clientv3.Op{}, fmt.Errorf("%s is used by %s; add --force to delete it all the same", name, strings.Join(users, ", "))
+		}
+		return clientv3.OpDelete(key), nil
+	})
+}
+
+func (c *Catalog) changeSecret(ctx context.Context, cmd Command, name string, reads []string,
+	edit func(key string, old *mvccpb.KeyValue) (clientv3.Op, error),
+) error {
 	if err := checkSegment("a secret's name", name); err != nil {
 		return err
 	}
 	key := secretsPrefix + name
-	return c.updateOnce(ctx, []string{key}, func(r *reading) ([]clientv3.Op, error) {
-		if r.get(key) == nil {
-			return nil, fmt.Errorf("secret %s: %w", name, ErrNotFound)
-		}
-		return []clientv3.Op{clientv3.OpDelete(key)}, nil
+	return c.apply(ctx, cmd, change{
+		what: "secret " + name, subjects: []string{secretSubject(name)}, reads: append(reads, key),
+		decide: func(r *reading) ([]clientv3.Op, error) {
+			write, err := edit(key, r.get(key))
+			return []clientv3.Op{write}, err
+		},
 	})
+}
+
+// UsersOf names the functions that use a secret, in any revision that may be given traffic.
+func (v *View) UsersOf(secret string) (functions []string) {
+	for _, name := range slices.Sorted(maps.Keys(v.Functions)) {
+		if slices.ContainsFunc(v.Functions[name].Revisions(), func(r Revision) bool { return slices.Contains(r.Spec.SecretsUsed(), secret) }) {
+			functions = append(functions, name)
+		}
+	}
+	return functions
+}
+
+// CheckSecrets fails for a function whose requests would fail for want of a secret.
+func (v *View) CheckSecrets(fn manifest.Function) error {
+	for _, name := range fn.SecretsUsed() {
+		if _, ok := v.Secrets[name]; !ok {
+			return fmt.Errorf("the manifest names the secret %s, which is not set; run `forktree secret set %[1]s` first", name)
+		}
+	}
+	return nil
 }

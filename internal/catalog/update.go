@@ -23,6 +23,12 @@ func (r *reading) get(key string) *mvccpb.KeyValue {
 	return nil
 }
 
+// number returns the integer under a key, or zero if there is none.
+func (r *reading) number(key string) int64 {
+	n, _ := decodeJSON[int64](r.get(key))
+	return n
+}
+
 // unchanged returns the conditions under which the reading is still true. For
 // a prefix they notice new and changed keys, but not deleted ones.
 func (r *reading) unchanged(keys []string) []clientv3.Cmp {
@@ -113,11 +119,11 @@ func (c *Catalog) updateFleet(ctx context.Context, keys []string, decide decisio
 }
 
 // lastFleetChange returns a revision that the fleet's watch is sure to reach.
-// A receipt counts, for a reading made by updateFleet: it was written together
-// with a change below fleet/.
+// What a receipt or a command left counts, for a reading made by updateFleet: it
+// was written together with a change below fleet/.
 func (r *reading) lastFleetChange() (revision int64) {
 	for key := range r.records {
-		if !isPrefix(key) && (strings.HasPrefix(key, fleetPrefix) || strings.HasPrefix(key, receiptsRoot)) {
+		if !isPrefix(key) && (strings.HasPrefix(key, fleetPrefix) || strings.HasPrefix(key, receiptsRoot) || strings.HasPrefix(key, commandsRoot)) {
 			revision = max(revision, r.get(key).GetModRevision())
 		}
 	}

@@ -80,6 +80,10 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	if err != nil {
 		return err
 	}
+	// A slow build must not put this deploy after one that was given later.
+	if cluster, err = cluster.Begin(cmd.Context()); err != nil {
+		return fmt.Errorf("deploy %s: %w", fn.Name, err)
+	}
 	steps := newStepPrinter(cmd.ErrOrStderr())
 	defer steps.endLine()
 	steps.print("building "+dir, 0, 0)

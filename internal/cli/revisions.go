@@ -76,9 +76,12 @@ func rollbackCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "rollback FUNCTION [REVISION]",
 		Short: "Give all of a function's traffic back to an earlier revision",
-		Long: `Give all of a function's traffic back to the revision that had it before, to the
-older side of a split, or to the revision named. Its code, data and settings come
-back with it; quota, min, idle, every_site and the schedule stay as they are.
+		Long: `Give all of a function's traffic back to the code that had it before, as that was
+last refreshed, or to the revision named. Its code, data and settings come back
+with it; quota, min, idle, every_site and the schedule stay as they are.
+
+To undo only a refresh, name the revision before it. A function that has never had
+other code goes back to that one by itself.
 
 The command returns when no other revision has an instance left.`,
 		Example: `  forktree rollback checkout
@@ -98,13 +101,7 @@ The command returns when no other revision has an instance left.`,
 			return err
 		}
 		if number == 0 {
-			revisions, err := cluster.Revisions(cmd.Context(), args[0])
-			if err != nil {
-				return err
-			}
-			if number = uint64(revisions.RollbackTo); number == 0 {
-				return fmt.Errorf("%s has no release to undo; name one of those that `forktree revisions %[1]s` lists", args[0])
-			}
+			return move(cluster, args[0], nil)
 		}
 		return move(cluster, args[0], map[int32]int32{int32(number): 100})
 	}
@@ -112,14 +109,19 @@ The command returns when no other revision has an instance left.`,
 }
 
 // moveFlags adds the flags of a command that moves traffic, and returns the move.
+// With no percents, that is a rollback.
 func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string, percents map[int32]int32) error {
 	wait := waitFlag(cmd)
 	asJSON := jsonFlag(cmd)
-	return func(cluster *client.Client, function string, percents map[int32]int32) error {
-		revisions, err := cluster.SetTraffic(cmd.Context(), function, percents)
-		// The next node to answer may not have heard of the change yet.
+	return func(cluster *client.Client, function string, percents map[int32]int32) (err error) {
+		var revisions *apiv1.RevisionsResponse
+		if percents == nil {
+			revisions, err = cluster.Rollback(cmd.Context(), function)
+		} else {
+			revisions, err = cluster.SetTraffic(cmd.Context(), function, percents)
+		}
 		following := func() bool {
-			return *wait > 0 && slices.ContainsFunc(revisions.Revisions, func(r *apiv1.Revision) bool { return lingers(r) || r.Percent != percents[r.Number] })
+			return *wait > 0 && (revisions.CatalogError != "" || slices.ContainsFunc(revisions.Revisions, lingers))
 		}
 		for deadline := time.Now().Add(*wait); err == nil && following() && time.Now().Before(deadline); {
 			time.Sleep(movePoll)
@@ -136,6 +138,7 @@ func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string,
 }
 
 func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bool) error {
+	warnOutOfDate(cmd, list.CatalogError)
 	if asJSON {
 		return printJSON(cmd.OutOrStdout(), list)
 	}
@@ -148,7 +151,7 @@ func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bo
 		}
 		var notes []string
 		if r.RefreshedFrom != "" {
-			notes = append(notes, "refreshed from "+shortID(r.RefreshedFrom))
+			notes = append(notes, fmt.Sprintf("refreshed from %s, with the code of revision %d", shortID(r.RefreshedFrom), r.Code))
 		}
 		if r.Number == list.RollbackTo {
 			notes = append(notes, "rollback returns here")
@@ -157,6 +160,12 @@ func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bo
 			r.Published.AsTime().Local().Format(time.DateTime), strings.Join(r.StoredOn, ","), strings.Join(notes, "; "))
 	}
 	return table.Flush()
+}
+
+func warnOutOfDate(cmd *cobra.Command, catalogError string) {
+	if catalogError != "" {
+		cmd.PrintErrf("warning: etcd does not answer, so this list may be out of date: %s\n", catalogError)
+	}
 }
 
 // trafficFlag adds --traffic. The function that it returns gives nil if the flag is absent.
@@ -173,10 +182,16 @@ func trafficFlag(cmd *cobra.Command) func() (*int32, error) {
 	}
 }
 
-// printShare says what became of a new revision, unless it is the first.
+// printShare says what became of a new revision, and how to take it back. A plain
+// rollback would undo more than a refresh, and a first deploy has nothing before it.
 func printShare(cmd *cobra.Command, published *apiv1.Function) {
-	if published.Revision > 1 {
-		fmt.Fprintf(cmd.OutOrStdout(), "Revision %d gets %d%% of the traffic; `forktree rollback %s` takes it back.\n",
-			published.Revision, published.TrafficPercent, published.Name)
+	if published.Before == 0 {
+		return
 	}
+	undo := published.Name
+	if published.PatchBytes > 0 {
+		undo += fmt.Sprint(" ", published.Before)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Revision %d gets %d%% of the traffic; `forktree rollback %s` takes it back.\n",
+		published.Revision, published.TrafficPercent, undo)
 }

@@ -49,11 +49,10 @@ fails if the total was not reached. Above the quota it fills the quota.`,
 		if err != nil {
 			return err
 		}
-		took := result.Took.AsDuration().Seconds()
 		if *asJSON {
 			err = printJSON(cmd.OutOrStdout(), result)
 		} else {
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "%s: %d of %s ready after %.2f s.\n", result.Function, result.Ready, count(int(result.Wanted), "instance"), took)
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), describeScaleOut(result))
 		}
 		if result.Outcome != apiv1.OutcomeReady {
 			return fmt.Errorf("%s is %d short of %d: %s", result.Function, max(0, result.Wanted-result.Ready), result.Wanted, result.Reason)
@@ -61,4 +60,16 @@ fails if the total was not reached. Above the quota it fills the quota.`,
 		return err
 	}
 	return cmd
+}
+
+func describeScaleOut(result *apiv1.ScaleOut) string {
+	if result.Wanted == 0 && result.Outcome == apiv1.OutcomeReady {
+		return result.Function + ": no total is held any more; instances end as they fall idle."
+	}
+	beyond := ""
+	if result.Ready > result.Wanted {
+		beyond = fmt.Sprintf(", and %d more", result.Ready-result.Wanted)
+	}
+	return fmt.Sprintf("%s: %d of %s ready after %.2f s%s.",
+		result.Function, min(result.Ready, result.Wanted), count(int(result.Wanted), "instance"), result.Took.AsDuration().Seconds(), beyond)
 }

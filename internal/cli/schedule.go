@@ -125,6 +125,7 @@ func listWindowsCommand() *cobra.Command {
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		list, err := cluster.Windows(cmd.Context(), cmp.Or(args...))
+		warnOutOfDate(cmd, list.GetCatalogError())
 		switch {
 		case err != nil:
 			return err

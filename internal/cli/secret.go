@@ -129,6 +129,7 @@ func listSecretsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		warnOutOfDate(cmd, list.CatalogError)
 		if *asJSON || len(list.Secrets) == 0 {
 			return printResult(cmd, *asJSON, list, "No secret is set. `forktree secret set` adds one.")
 		}

@@ -35,11 +35,15 @@ image is sent only what changed. If the hook fails, nothing is published.`,
 		if request.TrafficPercent, err = share(); err != nil {
 			return err
 		}
-		if request.Input, err = readRefreshInput(cmd, *path); err != nil {
-			return err
-		}
 		cluster, err := clusterClient()
 		if err != nil {
+			return err
+		}
+		// The input may come slowly, and must not replace data that was given later.
+		if cluster, err = cluster.Begin(cmd.Context()); err != nil {
+			return err
+		}
+		if request.Input, err = readRefreshInput(cmd, *path); err != nil {
 			return err
 		}
 		steps := newStepPrinter(cmd.ErrOrStderr())

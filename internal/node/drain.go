@@ -62,6 +62,10 @@ type drainer struct {
 	phase    atomic.Int32
 	stopping atomic.Bool // the node has been told to stop, and cannot resume
 
+	// commands is held from when a command is recorded until it has been acted on,
+	// so that the node follows them in the catalog's order.
+	commands sync.Mutex
+
 	mu      sync.Mutex // guards current
 	current *drain     // nil while the node is in service
 }
@@ -78,11 +82,14 @@ type drain struct {
 func (dr *drainer) reached(p phase) bool { return phase(dr.phase.Load()) >= p }
 
 // Drain returns once the node is empty. The drain goes on if ctx ends first.
-func (dr *drainer) Drain(ctx context.Context) error {
+func (dr *drainer) Drain(ctx context.Context, cmd catalog.Command) error {
 	if len(dr.heirs(ctx)) == 0 {
 		return errAlone
 	}
-	d := dr.begin()
+	var d *drain
+	if err := dr.obey(ctx, cmd, func() error { d = dr.begin(); return nil }); err != nil {
+		return err
+	}
 	select {
 	case <-d.emptied:
 		return nil
@@ -94,7 +101,21 @@ func (dr *drainer) Drain(ctx context.Context) error {
 }
 
 // Resume ends a drain, however far it has come.
-func (dr *drainer) Resume(ctx context.Context) error {
+func (dr *drainer) Resume(ctx context.Context, cmd catalog.Command) error {
+	return dr.obey(ctx, cmd, func() error { return dr.end(ctx) })
+}
+
+// obey acts on a command, unless a later one has come first.
+func (dr *drainer) obey(ctx context.Context, cmd catalog.Command, act func() error) error {
+	dr.commands.Lock()
+	defer dr.commands.Unlock()
+	if err := dr.catalog.Operate(ctx, cmd); err != nil {
+		return err
+	}
+	return act()
+}
+
+func (dr *drainer) end(ctx context.Context) error {
 	dr.mu.Lock()
 	defer dr.mu.Unlock()
 	if dr.stopping.Load() {

@@ -59,6 +59,12 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	}
 }
 
+// HoldOrder implements api.Backend.
+func (n *node) HoldOrder(function string) (order int64) {
+	n.loop.do(func() { order = n.loop.agent.HoldOrder(function) })
+	return order
+}
+
 // take starts a client's request, or joins the one that has its ID.
 func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	if s.function(request.Function) == nil {
@@ -69,10 +75,6 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	}
 	if recorded, ok := s.catalog.View().ScaleOuts[request.ID]; ok {
 		request = recorded
-	} else {
-		// Created orders the function's holds, so it must pass the last one
-		// even if this node's clock is behind.
-		request.Created = time.Unix(0, max(time.Now().UnixNano(), s.agent.HoldOrder(request.Function)+1))
 	}
 	if w := s.watching(request.ID); w != nil {
 		return w, nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api"
+	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
@@ -114,8 +115,12 @@ func (n *node) listenControl() (net.Listener, error) {
 }
 
 // Drain and Resume implement api.Backend.
-func (n *node) Drain(ctx context.Context) error  { return n.drainer.Drain(ctx) }
-func (n *node) Resume(ctx context.Context) error { return n.drainer.Resume(ctx) }
+func (n *node) Drain(ctx context.Context, cmd catalog.Command) error {
+	return n.drainer.Drain(ctx, cmd)
+}
+func (n *node) Resume(ctx context.Context, cmd catalog.Command) error {
+	return n.drainer.Resume(ctx, cmd)
+}
 
 // State implements api.Backend.
 func (n *node) State() api.NodeState {

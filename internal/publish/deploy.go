@@ -21,13 +21,15 @@ type Progress func(step string, done, total int64)
 
 // Deploy warms a function here, stores its snapshot here and on a second node,
 // and then publishes it in one transaction. After an error the function is as
-// it was, unless the error says otherwise. percent, if set, is the new
-// revision's share of the traffic.
-func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, percent *int, progress Progress) (catalog.Function, error) {
+// it was, unless the error says otherwise.
+func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
 	if err := fn.Validate(); err != nil {
 		return catalog.Function{}, err
 	}
 	if _, err := p.now(ctx); err != nil {
+		return catalog.Function{}, err
+	}
+	if err := p.config.Catalog.View().CheckSecrets(fn); err != nil {
 		return catalog.Function{}, err
 	}
 	if len(p.config.Catalog.View().Members) < 2 {
@@ -42,7 +44,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	return p.release(ctx, fn, m, catalog.Rollout{Percent: percent}, progress)
+	return p.release(ctx, fn, m, rollout, progress)
 }
 
 // release publishes a snapshot that has its first stored copy.
@@ -117,11 +119,12 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 	return published, err
 }
 
+// now also brings the view up to date.
 func (p *Publisher) now(ctx context.Context) (revision int64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
-	if revision, err = p.config.Catalog.Revision(ctx); err != nil {
-		err = fmt.Errorf("nothing was published, because etcd has no quorum; `forktree status` shows which nodes to bring back, and if all are up, see whether the voters' disks are full: %w", err)
+	if revision, err = p.config.Catalog.Begin(ctx); err != nil {
+		err = fmt.Errorf("nothing was published, because %w: %w", catalog.ErrNoQuorum, err)
 	}
 	return revision, err
 }

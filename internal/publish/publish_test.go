@@ -248,7 +248,7 @@ func TestRemovedNodeIsReplacedWithoutWaiting(t *testing.T) {
 	f["a1"].deploy(t)
 	f["a1"].timing.unreachable = time.Hour
 	f["a1"].run(t)
-	must(t, f["a1"].config.Catalog.RemoveNode(t.Context(), "b1"))
+	must(t, f["a1"].config.Catalog.RemoveNode(t.Context(), catalog.Command{}, "b1"))
 	f["a1"].awaitListed(t, "a1", "a2")
 }
 

@@ -15,7 +15,7 @@ import (
 
 // Refresh is Deploy for a snapshot that is made from the function's main
 // revision, by its refresh hook. It publishes a patch with it.
-func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, percent *int, progress Progress) (catalog.Function, error) {
+func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
 	if _, err := p.now(ctx); err != nil {
 		return catalog.Function{}, err
 	}
@@ -48,7 +48,7 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, perc
 		return catalog.Function{}, fmt.Errorf("storing the patch: %w", err)
 	}
 	p.shelf.adopt(patch.ID())
-	rollout := catalog.Rollout{Percent: percent, Base: base.ID(), Patch: &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}}
+	rollout.Base, rollout.Patch = base.ID(), &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}
 	return p.release(ctx, fn.Spec, m, rollout, progress)
 }
 

@@ -577,6 +577,7 @@ func (*CatchUpResponse) Descriptor() ([]byte, []int) {
 type DeleteFunctionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -616,6 +617,13 @@ func (x *DeleteFunctionRequest) GetFunction() string {
 		return x.Function
 	}
 	return ""
+}
+
+func (x *DeleteFunctionRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type DeleteFunctionResponse struct {
@@ -754,7 +762,8 @@ type SetSecretRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// 16 KiB at most.
-	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Value         []byte   `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +808,13 @@ func (x *SetSecretRequest) GetName() string {
 func (x *SetSecretRequest) GetValue() []byte {
 	if x != nil {
 		return x.Value
+	}
+	return nil
+}
+
+func (x *SetSecretRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
 	}
 	return nil
 }
@@ -860,7 +876,8 @@ type DeleteSecretRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Delete it even if a function uses it.
-	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Force         bool     `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -907,6 +924,13 @@ func (x *DeleteSecretRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *DeleteSecretRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type DeleteSecretResponse struct {
@@ -998,8 +1022,10 @@ func (*SecretsRequest) Descriptor() ([]byte, []int) {
 }
 
 type SecretsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Secrets       []*Secret              `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Secrets []*Secret              `protobuf:"bytes,1,rep,name=secrets,proto3" json:"secrets,omitempty"`
+	// If set, etcd did not answer, and the list may lack confirmed changes.
+	CatalogError  string `protobuf:"bytes,14,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1039,6 +1065,13 @@ func (x *SecretsResponse) GetSecrets() []*Secret {
 		return x.Secrets
 	}
 	return nil
+}
+
+func (x *SecretsResponse) GetCatalogError() string {
+	if x != nil {
+		return x.CatalogError
+	}
+	return ""
 }
 
 var File_forktree_v1_author_proto protoreflect.FileDescriptor
@@ -1089,9 +1122,10 @@ const file_forktree_v1_author_proto_rawDesc = "" +
 	"\x06missed\x18\x05 \x01(\x03R\x06missed\",\n" +
 	"\x0eCatchUpRequest\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\"\x11\n" +
-	"\x0fCatchUpResponse\"3\n" +
+	"\x0fCatchUpResponse\"c\n" +
 	"\x15DeleteFunctionRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"\xa9\x01\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\xa9\x01\n" +
 	"\x16DeleteFunctionResponse\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12:\n" +
 	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\x127\n" +
@@ -1100,22 +1134,25 @@ const file_forktree_v1_author_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x124\n" +
 	"\aupdated\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aupdated\x12\x17\n" +
-	"\aused_by\x18\x04 \x03(\tR\x06usedBy\"A\n" +
+	"\aused_by\x18\x04 \x03(\tR\x06usedBy\"q\n" +
 	"\x10SetSecretRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\"|\n" +
+	"\x05value\x18\x02 \x01(\fB\x03\x80\x01\x01R\x05value\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"|\n" +
 	"\x11SetSecretResponse\x12+\n" +
 	"\x06secret\x18\x01 \x01(\v2\x13.forktree.v1.SecretR\x06secret\x12:\n" +
-	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"?\n" +
+	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"o\n" +
 	"\x13DeleteSecretRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"f\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"f\n" +
 	"\x14DeleteSecretResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12:\n" +
 	"\vunreachable\x18\x02 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\"\x10\n" +
-	"\x0eSecretsRequest\"@\n" +
+	"\x0eSecretsRequest\"e\n" +
 	"\x0fSecretsResponse\x12-\n" +
-	"\asecrets\x18\x01 \x03(\v2\x13.forktree.v1.SecretR\asecrets2\x8e\x03\n" +
+	"\asecrets\x18\x01 \x03(\v2\x13.forktree.v1.SecretR\asecrets\x12#\n" +
+	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError2\x8e\x03\n" +
 	"\rAuthorService\x12;\n" +
 	"\x04Tail\x12\x18.forktree.v1.TailRequest\x1a\x19.forktree.v1.TailResponse\x12Y\n" +
 	"\x0eDeleteFunction\x12\".forktree.v1.DeleteFunctionRequest\x1a#.forktree.v1.DeleteFunctionResponse\x12J\n" +
@@ -1163,7 +1200,8 @@ var file_forktree_v1_author_proto_goTypes = []any{
 	(*timestamppb.Timestamp)(nil),  // 20: google.protobuf.Timestamp
 	(*Event)(nil),                  // 21: forktree.v1.Event
 	(*Unreachable)(nil),            // 22: forktree.v1.Unreachable
-	(*StrandedRights)(nil),         // 23: forktree.v1.StrandedRights
+	(*Command)(nil),                // 23: forktree.v1.Command
+	(*StrandedRights)(nil),         // 24: forktree.v1.StrandedRights
 }
 var file_forktree_v1_author_proto_depIdxs = []int32{
 	20, // 0: forktree.v1.Cursor.started:type_name -> google.protobuf.Timestamp
@@ -1179,34 +1217,37 @@ var file_forktree_v1_author_proto_depIdxs = []int32{
 	4,  // 10: forktree.v1.NodeTailResponse.lines:type_name -> forktree.v1.OutputLine
 	21, // 11: forktree.v1.NodeTailResponse.events:type_name -> forktree.v1.Event
 	1,  // 12: forktree.v1.NodeTailResponse.cursor:type_name -> forktree.v1.Cursor
-	22, // 13: forktree.v1.DeleteFunctionResponse.unreachable:type_name -> forktree.v1.Unreachable
-	23, // 14: forktree.v1.DeleteFunctionResponse.stranded:type_name -> forktree.v1.StrandedRights
-	20, // 15: forktree.v1.Secret.updated:type_name -> google.protobuf.Timestamp
-	11, // 16: forktree.v1.SetSecretResponse.secret:type_name -> forktree.v1.Secret
-	22, // 17: forktree.v1.SetSecretResponse.unreachable:type_name -> forktree.v1.Unreachable
-	22, // 18: forktree.v1.DeleteSecretResponse.unreachable:type_name -> forktree.v1.Unreachable
-	11, // 19: forktree.v1.SecretsResponse.secrets:type_name -> forktree.v1.Secret
-	1,  // 20: forktree.v1.TailRequest.CursorsEntry.value:type_name -> forktree.v1.Cursor
-	1,  // 21: forktree.v1.TailResponse.CursorsEntry.value:type_name -> forktree.v1.Cursor
-	2,  // 22: forktree.v1.AuthorService.Tail:input_type -> forktree.v1.TailRequest
-	9,  // 23: forktree.v1.AuthorService.DeleteFunction:input_type -> forktree.v1.DeleteFunctionRequest
-	12, // 24: forktree.v1.AuthorService.SetSecret:input_type -> forktree.v1.SetSecretRequest
-	14, // 25: forktree.v1.AuthorService.DeleteSecret:input_type -> forktree.v1.DeleteSecretRequest
-	16, // 26: forktree.v1.AuthorService.Secrets:input_type -> forktree.v1.SecretsRequest
-	5,  // 27: forktree.v1.FollowService.NodeTail:input_type -> forktree.v1.NodeTailRequest
-	7,  // 28: forktree.v1.FollowService.CatchUp:input_type -> forktree.v1.CatchUpRequest
-	3,  // 29: forktree.v1.AuthorService.Tail:output_type -> forktree.v1.TailResponse
-	10, // 30: forktree.v1.AuthorService.DeleteFunction:output_type -> forktree.v1.DeleteFunctionResponse
-	13, // 31: forktree.v1.AuthorService.SetSecret:output_type -> forktree.v1.SetSecretResponse
-	15, // 32: forktree.v1.AuthorService.DeleteSecret:output_type -> forktree.v1.DeleteSecretResponse
-	17, // 33: forktree.v1.AuthorService.Secrets:output_type -> forktree.v1.SecretsResponse
-	6,  // 34: forktree.v1.FollowService.NodeTail:output_type -> forktree.v1.NodeTailResponse
-	8,  // 35: forktree.v1.FollowService.CatchUp:output_type -> forktree.v1.CatchUpResponse
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	23, // 13: forktree.v1.DeleteFunctionRequest.command:type_name -> forktree.v1.Command
+	22, // 14: forktree.v1.DeleteFunctionResponse.unreachable:type_name -> forktree.v1.Unreachable
+	24, // 15: forktree.v1.DeleteFunctionResponse.stranded:type_name -> forktree.v1.StrandedRights
+	20, // 16: forktree.v1.Secret.updated:type_name -> google.protobuf.Timestamp
+	23, // 17: forktree.v1.SetSecretRequest.command:type_name -> forktree.v1.Command
+	11, // 18: forktree.v1.SetSecretResponse.secret:type_name -> forktree.v1.Secret
+	22, // 19: forktree.v1.SetSecretResponse.unreachable:type_name -> forktree.v1.Unreachable
+	23, // 20: forktree.v1.DeleteSecretRequest.command:type_name -> forktree.v1.Command
+	22, // 21: forktree.v1.DeleteSecretResponse.unreachable:type_name -> forktree.v1.Unreachable
+	11, // 22: forktree.v1.SecretsResponse.secrets:type_name -> forktree.v1.Secret
+	1,  // 23: forktree.v1.TailRequest.CursorsEntry.value:type_name -> forktree.v1.Cursor
+	1,  // 24: forktree.v1.TailResponse.CursorsEntry.value:type_name -> forktree.v1.Cursor
+	2,  // 25: forktree.v1.AuthorService.Tail:input_type -> forktree.v1.TailRequest
+	9,  // 26: forktree.v1.AuthorService.DeleteFunction:input_type -> forktree.v1.DeleteFunctionRequest
+	12, // 27: forktree.v1.AuthorService.SetSecret:input_type -> forktree.v1.SetSecretRequest
+	14, // 28: forktree.v1.AuthorService.DeleteSecret:input_type -> forktree.v1.DeleteSecretRequest
+	16, // 29: forktree.v1.AuthorService.Secrets:input_type -> forktree.v1.SecretsRequest
+	5,  // 30: forktree.v1.FollowService.NodeTail:input_type -> forktree.v1.NodeTailRequest
+	7,  // 31: forktree.v1.FollowService.CatchUp:input_type -> forktree.v1.CatchUpRequest
+	3,  // 32: forktree.v1.AuthorService.Tail:output_type -> forktree.v1.TailResponse
+	10, // 33: forktree.v1.AuthorService.DeleteFunction:output_type -> forktree.v1.DeleteFunctionResponse
+	13, // 34: forktree.v1.AuthorService.SetSecret:output_type -> forktree.v1.SetSecretResponse
+	15, // 35: forktree.v1.AuthorService.DeleteSecret:output_type -> forktree.v1.DeleteSecretResponse
+	17, // 36: forktree.v1.AuthorService.Secrets:output_type -> forktree.v1.SecretsResponse
+	6,  // 37: forktree.v1.FollowService.NodeTail:output_type -> forktree.v1.NodeTailResponse
+	8,  // 38: forktree.v1.FollowService.CatchUp:output_type -> forktree.v1.CatchUpResponse
+	32, // [32:39] is the sub-list for method output_type
+	25, // [25:32] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_author_proto_init() }

@@ -32,6 +32,10 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
+	// FleetServiceBeginProcedure is the fully-qualified name of the FleetService's Begin RPC.
+	FleetServiceBeginProcedure = "/forktree.v1.FleetService/Begin"
+	// FleetServiceOrderScaleProcedure is the fully-qualified name of the FleetService's OrderScale RPC.
+	FleetServiceOrderScaleProcedure = "/forktree.v1.FleetService/OrderScale"
 	// FleetServiceDeployProcedure is the fully-qualified name of the FleetService's Deploy RPC.
 	FleetServiceDeployProcedure = "/forktree.v1.FleetService/Deploy"
 	// FleetServiceScaleProcedure is the fully-qualified name of the FleetService's Scale RPC.
@@ -55,6 +59,11 @@ const (
 
 // FleetServiceClient is a client for the forktree.v1.FleetService service.
 type FleetServiceClient interface {
+	// Begin returns the since of a Command that is given now.
+	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
+	// OrderScale returns the order of a ScaleRequest that is given now. Without
+	// etcd it goes by the node's clock, and by the requests that it knows of.
+	OrderScale(context.Context, *OrderScaleRequest) (*OrderScaleResponse, error)
 	// Deploy warms a function, stores its snapshot on two nodes and publishes
 	// it. The last message of a successful stream carries the function.
 	Deploy(context.Context, *DeployRequest) (*connect.ServerStreamForClient[DeployResponse], error)
@@ -89,6 +98,18 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 	baseURL = strings.TrimRight(baseURL, "/")
 	fleetServiceMethods := File_forktree_v1_fleet_proto.Services().ByName("FleetService").Methods()
 	return &fleetServiceClient{
+		begin: connect.NewClient[BeginRequest, BeginResponse](
+			httpClient,
+			baseURL+FleetServiceBeginProcedure,
+			connect.WithSchema(fleetServiceMethods.ByName("Begin")),
+			connect.WithClientOptions(opts...),
+		),
+		orderScale: connect.NewClient[OrderScaleRequest, OrderScaleResponse](
+			httpClient,
+			baseURL+FleetServiceOrderScaleProcedure,
+			connect.WithSchema(fleetServiceMethods.ByName("OrderScale")),
+			connect.WithClientOptions(opts...),
+		),
 		deploy: connect.NewClient[DeployRequest, DeployResponse](
 			httpClient,
 			baseURL+FleetServiceDeployProcedure,
@@ -148,6 +169,8 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 
 // fleetServiceClient implements FleetServiceClient.
 type fleetServiceClient struct {
+	begin       *connect.Client[BeginRequest, BeginResponse]
+	orderScale  *connect.Client[OrderScaleRequest, OrderScaleResponse]
 	deploy      *connect.Client[DeployRequest, DeployResponse]
 	scale       *connect.Client[ScaleRequest, ScaleResponse]
 	getScaleOut *connect.Client[GetScaleOutRequest, GetScaleOutResponse]
@@ -157,6 +180,24 @@ type fleetServiceClient struct {
 	members     *connect.Client[MembersRequest, MembersResponse]
 	status      *connect.Client[StatusRequest, StatusResponse]
 	removeNode  *connect.Client[RemoveNodeRequest, RemoveNodeResponse]
+}
+
+// Begin calls forktree.v1.FleetService.Begin.
+func (c *fleetServiceClient) Begin(ctx context.Context, req *BeginRequest) (*BeginResponse, error) {
+	response, err := c.begin.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// OrderScale calls forktree.v1.FleetService.OrderScale.
+func (c *fleetServiceClient) OrderScale(ctx context.Context, req *OrderScaleRequest) (*OrderScaleResponse, error) {
+	response, err := c.orderScale.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Deploy calls forktree.v1.FleetService.Deploy.
@@ -238,6 +279,11 @@ func (c *fleetServiceClient) RemoveNode(ctx context.Context, req *RemoveNodeRequ
 
 // FleetServiceHandler is an implementation of the forktree.v1.FleetService service.
 type FleetServiceHandler interface {
+	// Begin returns the since of a Command that is given now.
+	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
+	// OrderScale returns the order of a ScaleRequest that is given now. Without
+	// etcd it goes by the node's clock, and by the requests that it knows of.
+	OrderScale(context.Context, *OrderScaleRequest) (*OrderScaleResponse, error)
 	// Deploy warms a function, stores its snapshot on two nodes and publishes
 	// it. The last message of a successful stream carries the function.
 	Deploy(context.Context, *DeployRequest, *connect.ServerStream[DeployResponse]) error
@@ -268,6 +314,18 @@ type FleetServiceHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	fleetServiceMethods := File_forktree_v1_fleet_proto.Services().ByName("FleetService").Methods()
+	fleetServiceBeginHandler := connect.NewUnaryHandlerSimple(
+		FleetServiceBeginProcedure,
+		svc.Begin,
+		connect.WithSchema(fleetServiceMethods.ByName("Begin")),
+		connect.WithHandlerOptions(opts...),
+	)
+	fleetServiceOrderScaleHandler := connect.NewUnaryHandlerSimple(
+		FleetServiceOrderScaleProcedure,
+		svc.OrderScale,
+		connect.WithSchema(fleetServiceMethods.ByName("OrderScale")),
+		connect.WithHandlerOptions(opts...),
+	)
 	fleetServiceDeployHandler := connect.NewServerStreamHandlerSimple(
 		FleetServiceDeployProcedure,
 		svc.Deploy,
@@ -324,6 +382,10 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 	)
 	return "/forktree.v1.FleetService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case FleetServiceBeginProcedure:
+			fleetServiceBeginHandler.ServeHTTP(w, r)
+		case FleetServiceOrderScaleProcedure:
+			fleetServiceOrderScaleHandler.ServeHTTP(w, r)
 		case FleetServiceDeployProcedure:
 			fleetServiceDeployHandler.ServeHTTP(w, r)
 		case FleetServiceScaleProcedure:
@@ -350,6 +412,14 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 
 // UnimplementedFleetServiceHandler returns CodeUnimplemented from all methods.
 type UnimplementedFleetServiceHandler struct{}
+
+func (UnimplementedFleetServiceHandler) Begin(context.Context, *BeginRequest) (*BeginResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.FleetService.Begin is not implemented"))
+}
+
+func (UnimplementedFleetServiceHandler) OrderScale(context.Context, *OrderScaleRequest) (*OrderScaleResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.FleetService.OrderScale is not implemented"))
+}
 
 func (UnimplementedFleetServiceHandler) Deploy(context.Context, *DeployRequest, *connect.ServerStream[DeployResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.FleetService.Deploy is not implemented"))

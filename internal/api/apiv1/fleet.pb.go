@@ -23,6 +23,232 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A Command keeps a change that arrives late, or twice, from undoing a later one.
+// A request that has none counts as given when a node reads it.
+type Command struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The same in every copy, of which only the first takes effect. A deploy or a
+	// refresh ignores it: a second copy is refused.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// From Begin. If another command has changed the same thing since, this one
+	// fails with the code aborted, and no copy of it takes effect any more.
+	Since         int64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Command) Reset() {
+	*x = Command{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Command) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Command) ProtoMessage() {}
+
+func (x *Command) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Command.ProtoReflect.Descriptor instead.
+func (*Command) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Command) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Command) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type BeginRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRequest) Reset() {
+	*x = BeginRequest{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRequest) ProtoMessage() {}
+
+func (x *BeginRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
+func (*BeginRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+type BeginResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginResponse) Reset() {
+	*x = BeginResponse{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginResponse) ProtoMessage() {}
+
+func (x *BeginResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
+func (*BeginResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BeginResponse) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+type OrderScaleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderScaleRequest) Reset() {
+	*x = OrderScaleRequest{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderScaleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderScaleRequest) ProtoMessage() {}
+
+func (x *OrderScaleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderScaleRequest.ProtoReflect.Descriptor instead.
+func (*OrderScaleRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OrderScaleRequest) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+type OrderScaleResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Order         int64                  `protobuf:"varint,1,opt,name=order,proto3" json:"order,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrderScaleResponse) Reset() {
+	*x = OrderScaleResponse{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrderScaleResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrderScaleResponse) ProtoMessage() {}
+
+func (x *OrderScaleResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrderScaleResponse.ProtoReflect.Descriptor instead.
+func (*OrderScaleResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *OrderScaleResponse) GetOrder() int64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 type DeployRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The function's manifest with its defaults filled in, as JSON.
@@ -31,14 +257,15 @@ type DeployRequest struct {
 	Artifact []byte `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	// The new revision's share of the traffic; all of it if absent. The main
 	// revision keeps the rest.
-	TrafficPercent *int32 `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	TrafficPercent *int32   `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	Command        *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
 	*x = DeployRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[0]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +277,7 @@ func (x *DeployRequest) String() string {
 func (*DeployRequest) ProtoMessage() {}
 
 func (x *DeployRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[0]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +290,7 @@ func (x *DeployRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployRequest.ProtoReflect.Descriptor instead.
 func (*DeployRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{0}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeployRequest) GetManifestJson() []byte {
@@ -87,6 +314,13 @@ func (x *DeployRequest) GetTrafficPercent() int32 {
 	return 0
 }
 
+func (x *DeployRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type DeployResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What the node is doing now, for people to read, or a warning.
@@ -101,7 +335,7 @@ type DeployResponse struct {
 
 func (x *DeployResponse) Reset() {
 	*x = DeployResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[1]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -113,7 +347,7 @@ func (x *DeployResponse) String() string {
 func (*DeployResponse) ProtoMessage() {}
 
 func (x *DeployResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[1]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -126,7 +360,7 @@ func (x *DeployResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeployResponse.ProtoReflect.Descriptor instead.
 func (*DeployResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{1}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeployResponse) GetStep() string {
@@ -179,14 +413,17 @@ type Function struct {
 	// For a refresh, the size of its patch on the wire.
 	PatchBytes int64 `protobuf:"varint,20,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
 	// What the checks of a deploy or refresh warned of. Only its own answer has them.
-	Warnings      []string `protobuf:"bytes,21,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,21,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The revision that this one was refreshed from, or else the one that a
+	// rollback would return to; 0 if there is none.
+	Before        int32 `protobuf:"varint,22,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Function) Reset() {
 	*x = Function{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[2]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +435,7 @@ func (x *Function) String() string {
 func (*Function) ProtoMessage() {}
 
 func (x *Function) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[2]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +448,7 @@ func (x *Function) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Function.ProtoReflect.Descriptor instead.
 func (*Function) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{2}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Function) GetName() string {
@@ -319,6 +556,13 @@ func (x *Function) GetWarnings() []string {
 	return nil
 }
 
+func (x *Function) GetBefore() int32 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 type ScaleRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, so that it can ask another node about the same request.
@@ -335,14 +579,17 @@ type ScaleRequest struct {
 	Nodes []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What is left of the request's time. It is capped, so that the answer
 	// reaches the client within 30 s.
-	Within        *durationpb.Duration `protobuf:"bytes,7,opt,name=within,proto3" json:"within,omitempty"`
+	Within *durationpb.Duration `protobuf:"bytes,7,opt,name=within,proto3" json:"within,omitempty"`
+	// From OrderScale. A request replaces only the holds of a lower order. If it is
+	// absent, the request counts as given when a node reads it.
+	Order         int64 `protobuf:"varint,8,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScaleRequest) Reset() {
 	*x = ScaleRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[3]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +601,7 @@ func (x *ScaleRequest) String() string {
 func (*ScaleRequest) ProtoMessage() {}
 
 func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[3]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +614,7 @@ func (x *ScaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleRequest.ProtoReflect.Descriptor instead.
 func (*ScaleRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{3}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScaleRequest) GetId() string {
@@ -419,6 +666,13 @@ func (x *ScaleRequest) GetWithin() *durationpb.Duration {
 	return nil
 }
 
+func (x *ScaleRequest) GetOrder() int64 {
+	if x != nil {
+		return x.Order
+	}
+	return 0
+}
+
 type ScaleResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ScaleOut      *ScaleOut              `protobuf:"bytes,1,opt,name=scale_out,json=scaleOut,proto3" json:"scale_out,omitempty"`
@@ -428,7 +682,7 @@ type ScaleResponse struct {
 
 func (x *ScaleResponse) Reset() {
 	*x = ScaleResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[4]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +694,7 @@ func (x *ScaleResponse) String() string {
 func (*ScaleResponse) ProtoMessage() {}
 
 func (x *ScaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[4]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +707,7 @@ func (x *ScaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleResponse.ProtoReflect.Descriptor instead.
 func (*ScaleResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{4}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ScaleResponse) GetScaleOut() *ScaleOut {
@@ -480,7 +734,7 @@ type ScaleOut struct {
 
 func (x *ScaleOut) Reset() {
 	*x = ScaleOut{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[5]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +746,7 @@ func (x *ScaleOut) String() string {
 func (*ScaleOut) ProtoMessage() {}
 
 func (x *ScaleOut) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[5]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +759,7 @@ func (x *ScaleOut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScaleOut.ProtoReflect.Descriptor instead.
 func (*ScaleOut) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{5}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScaleOut) GetId() string {
@@ -573,7 +827,7 @@ type GetScaleOutRequest struct {
 
 func (x *GetScaleOutRequest) Reset() {
 	*x = GetScaleOutRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[6]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +839,7 @@ func (x *GetScaleOutRequest) String() string {
 func (*GetScaleOutRequest) ProtoMessage() {}
 
 func (x *GetScaleOutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[6]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +852,7 @@ func (x *GetScaleOutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScaleOutRequest.ProtoReflect.Descriptor instead.
 func (*GetScaleOutRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{6}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetScaleOutRequest) GetId() string {
@@ -617,7 +871,7 @@ type GetScaleOutResponse struct {
 
 func (x *GetScaleOutResponse) Reset() {
 	*x = GetScaleOutResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[7]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +883,7 @@ func (x *GetScaleOutResponse) String() string {
 func (*GetScaleOutResponse) ProtoMessage() {}
 
 func (x *GetScaleOutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[7]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +896,7 @@ func (x *GetScaleOutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetScaleOutResponse.ProtoReflect.Descriptor instead.
 func (*GetScaleOutResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{7}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetScaleOutResponse) GetScaleOut() *ScaleOut {
@@ -662,7 +916,7 @@ type TreeRequest struct {
 
 func (x *TreeRequest) Reset() {
 	*x = TreeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[8]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +928,7 @@ func (x *TreeRequest) String() string {
 func (*TreeRequest) ProtoMessage() {}
 
 func (x *TreeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[8]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +941,7 @@ func (x *TreeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeRequest.ProtoReflect.Descriptor instead.
 func (*TreeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{8}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TreeRequest) GetFunction() string {
@@ -708,7 +962,7 @@ type TreeResponse struct {
 
 func (x *TreeResponse) Reset() {
 	*x = TreeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[9]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +974,7 @@ func (x *TreeResponse) String() string {
 func (*TreeResponse) ProtoMessage() {}
 
 func (x *TreeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[9]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +987,7 @@ func (x *TreeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeResponse.ProtoReflect.Descriptor instead.
 func (*TreeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{9}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TreeResponse) GetInstances() []*Instance {
@@ -768,7 +1022,7 @@ type Unreachable struct {
 
 func (x *Unreachable) Reset() {
 	*x = Unreachable{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[10]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +1034,7 @@ func (x *Unreachable) String() string {
 func (*Unreachable) ProtoMessage() {}
 
 func (x *Unreachable) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[10]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +1047,7 @@ func (x *Unreachable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unreachable.ProtoReflect.Descriptor instead.
 func (*Unreachable) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{10}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Unreachable) GetNode() string {
@@ -822,7 +1076,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[11]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +1088,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[11]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +1101,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{11}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExplainRequest) GetFunction() string {
@@ -884,7 +1138,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[12]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +1150,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[12]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +1163,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{12}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainResponse) GetEvents() []*Event {
@@ -941,7 +1195,7 @@ type FunctionsRequest struct {
 
 func (x *FunctionsRequest) Reset() {
 	*x = FunctionsRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[13]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1207,7 @@ func (x *FunctionsRequest) String() string {
 func (*FunctionsRequest) ProtoMessage() {}
 
 func (x *FunctionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[13]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1220,7 @@ func (x *FunctionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionsRequest.ProtoReflect.Descriptor instead.
 func (*FunctionsRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{13}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{18}
 }
 
 type FunctionsResponse struct {
@@ -980,7 +1234,7 @@ type FunctionsResponse struct {
 
 func (x *FunctionsResponse) Reset() {
 	*x = FunctionsResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[14]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1246,7 @@ func (x *FunctionsResponse) String() string {
 func (*FunctionsResponse) ProtoMessage() {}
 
 func (x *FunctionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[14]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1259,7 @@ func (x *FunctionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FunctionsResponse.ProtoReflect.Descriptor instead.
 func (*FunctionsResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{14}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FunctionsResponse) GetFunctions() []*Function {
@@ -1036,7 +1290,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[15]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1302,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[15]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1315,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{15}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Member) GetName() string {
@@ -1114,7 +1368,7 @@ type MembersRequest struct {
 
 func (x *MembersRequest) Reset() {
 	*x = MembersRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[16]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1380,7 @@ func (x *MembersRequest) String() string {
 func (*MembersRequest) ProtoMessage() {}
 
 func (x *MembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[16]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1393,7 @@ func (x *MembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersRequest.ProtoReflect.Descriptor instead.
 func (*MembersRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{16}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{21}
 }
 
 type MembersResponse struct {
@@ -1153,7 +1407,7 @@ type MembersResponse struct {
 
 func (x *MembersResponse) Reset() {
 	*x = MembersResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[17]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1419,7 @@ func (x *MembersResponse) String() string {
 func (*MembersResponse) ProtoMessage() {}
 
 func (x *MembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[17]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1432,7 @@ func (x *MembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembersResponse.ProtoReflect.Descriptor instead.
 func (*MembersResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{17}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MembersResponse) GetMembers() []*Member {
@@ -1203,7 +1457,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[18]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1469,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[18]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1482,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{18}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{23}
 }
 
 type StatusResponse struct {
@@ -1248,7 +1502,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[19]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1514,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[19]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1527,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{19}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StatusResponse) GetMembers() []*Member {
@@ -1329,7 +1583,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[20]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1595,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[20]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1608,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{20}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -1381,13 +1635,14 @@ func (x *StrandedRights) GetCount() int32 {
 type RemoveNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[21]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1654,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[21]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1667,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{21}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1420,6 +1675,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type RemoveNodeResponse struct {
@@ -1430,7 +1692,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[22]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1704,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[22]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,24 +1717,35 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{22}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 var File_forktree_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\n" +
-	"\x17forktree/v1/fleet.proto\x12\vforktree.v1\x1a\x16forktree/v1/node.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x92\x01\n" +
+	"\x17forktree/v1/fleet.proto\x12\vforktree.v1\x1a\x16forktree/v1/node.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"/\n" +
+	"\aCommand\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\x0e\n" +
+	"\fBeginRequest\"%\n" +
+	"\rBeginResponse\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05since\"/\n" +
+	"\x11OrderScaleRequest\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"*\n" +
+	"\x12OrderScaleResponse\x12\x14\n" +
+	"\x05order\x18\x01 \x01(\x03R\x05order\"\xc2\x01\n" +
 	"\rDeployRequest\x12#\n" +
 	"\rmanifest_json\x18\x01 \x01(\fR\fmanifestJson\x12\x1a\n" +
 	"\bartifact\x18\x02 \x01(\fR\bartifact\x12,\n" +
-	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01B\x12\n" +
+	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\x12\n" +
 	"\x10_traffic_percent\"\x83\x01\n" +
 	"\x0eDeployResponse\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\tR\x04step\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x03R\x04done\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\x03R\x05total\x123\n" +
-	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xc5\x03\n" +
+	"\tpublished\x18\x04 \x01(\v2\x15.forktree.v1.FunctionR\tpublished\"\xdd\x03\n" +
 	"\bFunction\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x1e\n" +
@@ -1494,7 +1767,8 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x0ftraffic_percent\x18\r \x01(\x05R\x0etrafficPercent\x12\x1f\n" +
 	"\vpatch_bytes\x18\x14 \x01(\x03R\n" +
 	"patchBytes\x12\x1a\n" +
-	"\bwarnings\x18\x15 \x03(\tR\bwarnings\"\xe4\x01\n" +
+	"\bwarnings\x18\x15 \x03(\tR\bwarnings\x12\x16\n" +
+	"\x06before\x18\x16 \x01(\x05R\x06before\"\xfa\x01\n" +
 	"\fScaleRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +
@@ -1502,7 +1776,8 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x04mode\x18\x04 \x01(\tR\x04mode\x12-\n" +
 	"\x04hold\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04hold\x12\x14\n" +
 	"\x05nodes\x18\x06 \x03(\tR\x05nodes\x121\n" +
-	"\x06within\x18\a \x01(\v2\x19.google.protobuf.DurationR\x06within\"C\n" +
+	"\x06within\x18\a \x01(\v2\x19.google.protobuf.DurationR\x06within\x12\x14\n" +
+	"\x05order\x18\b \x01(\x03R\x05order\"C\n" +
 	"\rScaleResponse\x122\n" +
 	"\tscale_out\x18\x01 \x01(\v2\x15.forktree.v1.ScaleOutR\bscaleOut\"\xfd\x01\n" +
 	"\bScaleOut\x12\x0e\n" +
@@ -1564,11 +1839,15 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x0eStrandedRights\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x05R\x05count\"'\n" +
+	"\x05count\x18\x03 \x01(\x05R\x05count\"W\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x14\n" +
-	"\x12RemoveNodeResponse2\x8c\x05\n" +
-	"\fFleetService\x12C\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x14\n" +
+	"\x12RemoveNodeResponse2\x9b\x06\n" +
+	"\fFleetService\x12>\n" +
+	"\x05Begin\x12\x19.forktree.v1.BeginRequest\x1a\x1a.forktree.v1.BeginResponse\x12M\n" +
+	"\n" +
+	"OrderScale\x12\x1e.forktree.v1.OrderScaleRequest\x1a\x1f.forktree.v1.OrderScaleResponse\x12C\n" +
 	"\x06Deploy\x12\x1a.forktree.v1.DeployRequest\x1a\x1b.forktree.v1.DeployResponse0\x01\x12>\n" +
 	"\x05Scale\x12\x19.forktree.v1.ScaleRequest\x1a\x1a.forktree.v1.ScaleResponse\x12P\n" +
 	"\vGetScaleOut\x12\x1f.forktree.v1.GetScaleOutRequest\x1a .forktree.v1.GetScaleOutResponse\x12;\n" +
@@ -1592,82 +1871,93 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_forktree_v1_fleet_proto_goTypes = []any{
-	(*DeployRequest)(nil),         // 0: forktree.v1.DeployRequest
-	(*DeployResponse)(nil),        // 1: forktree.v1.DeployResponse
-	(*Function)(nil),              // 2: forktree.v1.Function
-	(*ScaleRequest)(nil),          // 3: forktree.v1.ScaleRequest
-	(*ScaleResponse)(nil),         // 4: forktree.v1.ScaleResponse
-	(*ScaleOut)(nil),              // 5: forktree.v1.ScaleOut
-	(*GetScaleOutRequest)(nil),    // 6: forktree.v1.GetScaleOutRequest
-	(*GetScaleOutResponse)(nil),   // 7: forktree.v1.GetScaleOutResponse
-	(*TreeRequest)(nil),           // 8: forktree.v1.TreeRequest
-	(*TreeResponse)(nil),          // 9: forktree.v1.TreeResponse
-	(*Unreachable)(nil),           // 10: forktree.v1.Unreachable
-	(*ExplainRequest)(nil),        // 11: forktree.v1.ExplainRequest
-	(*ExplainResponse)(nil),       // 12: forktree.v1.ExplainResponse
-	(*FunctionsRequest)(nil),      // 13: forktree.v1.FunctionsRequest
-	(*FunctionsResponse)(nil),     // 14: forktree.v1.FunctionsResponse
-	(*Member)(nil),                // 15: forktree.v1.Member
-	(*MembersRequest)(nil),        // 16: forktree.v1.MembersRequest
-	(*MembersResponse)(nil),       // 17: forktree.v1.MembersResponse
-	(*StatusRequest)(nil),         // 18: forktree.v1.StatusRequest
-	(*StatusResponse)(nil),        // 19: forktree.v1.StatusResponse
-	(*StrandedRights)(nil),        // 20: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 21: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 22: forktree.v1.RemoveNodeResponse
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 24: google.protobuf.Timestamp
-	(*Instance)(nil),              // 25: forktree.v1.Instance
-	(*Image)(nil),                 // 26: forktree.v1.Image
-	(*Event)(nil),                 // 27: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 28: forktree.v1.NodeStatusResponse
+	(*Command)(nil),               // 0: forktree.v1.Command
+	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
+	(*BeginResponse)(nil),         // 2: forktree.v1.BeginResponse
+	(*OrderScaleRequest)(nil),     // 3: forktree.v1.OrderScaleRequest
+	(*OrderScaleResponse)(nil),    // 4: forktree.v1.OrderScaleResponse
+	(*DeployRequest)(nil),         // 5: forktree.v1.DeployRequest
+	(*DeployResponse)(nil),        // 6: forktree.v1.DeployResponse
+	(*Function)(nil),              // 7: forktree.v1.Function
+	(*ScaleRequest)(nil),          // 8: forktree.v1.ScaleRequest
+	(*ScaleResponse)(nil),         // 9: forktree.v1.ScaleResponse
+	(*ScaleOut)(nil),              // 10: forktree.v1.ScaleOut
+	(*GetScaleOutRequest)(nil),    // 11: forktree.v1.GetScaleOutRequest
+	(*GetScaleOutResponse)(nil),   // 12: forktree.v1.GetScaleOutResponse
+	(*TreeRequest)(nil),           // 13: forktree.v1.TreeRequest
+	(*TreeResponse)(nil),          // 14: forktree.v1.TreeResponse
+	(*Unreachable)(nil),           // 15: forktree.v1.Unreachable
+	(*ExplainRequest)(nil),        // 16: forktree.v1.ExplainRequest
+	(*ExplainResponse)(nil),       // 17: forktree.v1.ExplainResponse
+	(*FunctionsRequest)(nil),      // 18: forktree.v1.FunctionsRequest
+	(*FunctionsResponse)(nil),     // 19: forktree.v1.FunctionsResponse
+	(*Member)(nil),                // 20: forktree.v1.Member
+	(*MembersRequest)(nil),        // 21: forktree.v1.MembersRequest
+	(*MembersResponse)(nil),       // 22: forktree.v1.MembersResponse
+	(*StatusRequest)(nil),         // 23: forktree.v1.StatusRequest
+	(*StatusResponse)(nil),        // 24: forktree.v1.StatusResponse
+	(*StrandedRights)(nil),        // 25: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 26: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 27: forktree.v1.RemoveNodeResponse
+	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
+	(*Instance)(nil),              // 30: forktree.v1.Instance
+	(*Image)(nil),                 // 31: forktree.v1.Image
+	(*Event)(nil),                 // 32: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 33: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
-	2,  // 0: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	23, // 1: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	23, // 2: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
-	5,  // 3: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	23, // 4: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	24, // 5: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
-	5,  // 6: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	25, // 7: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	26, // 8: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
-	10, // 9: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	27, // 10: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	25, // 11: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
-	10, // 12: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
-	2,  // 13: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
-	15, // 14: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
-	15, // 15: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	28, // 16: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
-	10, // 17: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
-	2,  // 18: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	20, // 19: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	0,  // 20: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	3,  // 21: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	6,  // 22: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	8,  // 23: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	11, // 24: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	13, // 25: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	16, // 26: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	18, // 27: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	21, // 28: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	1,  // 29: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	4,  // 30: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	7,  // 31: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	9,  // 32: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	12, // 33: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	14, // 34: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	17, // 35: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	19, // 36: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	22, // 37: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
+	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
+	28, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	28, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
+	28, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	29, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
+	30, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	31, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
+	32, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	30, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
+	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
+	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
+	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
+	33, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
+	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
+	25, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	0,  // 21: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 22: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 23: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 24: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 25: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 26: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 27: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 28: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 29: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 30: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 31: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	26, // 32: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 33: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 34: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 35: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 36: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 37: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 38: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 39: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 40: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 41: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 42: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	27, // 43: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	33, // [33:44] is the sub-list for method output_type
+	22, // [22:33] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -1676,14 +1966,14 @@ func file_forktree_v1_fleet_proto_init() {
 		return
 	}
 	file_forktree_v1_node_proto_init()
-	file_forktree_v1_fleet_proto_msgTypes[0].OneofWrappers = []any{}
+	file_forktree_v1_fleet_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

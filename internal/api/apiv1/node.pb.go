@@ -92,7 +92,9 @@ type NodeStatusResponse struct {
 	ReserveBytes        int64 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	ReserveMissingBytes int64 `protobuf:"varint,16,opt,name=reserve_missing_bytes,json=reserveMissingBytes,proto3" json:"reserve_missing_bytes,omitempty"`
 	// The node is out of service, or on its way out.
-	Draining      bool `protobuf:"varint,30,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,30,opt,name=draining,proto3" json:"draining,omitempty"`
+	// By the node's own clock.
+	Now           *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=now,proto3" json:"now,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *NodeStatusResponse) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *NodeStatusResponse) GetNow() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Now
+	}
+	return nil
 }
 
 // An Instance is a process that counts against its function's quota.
@@ -1508,7 +1517,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x92\x06\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xc0\x06\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1528,7 +1537,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x10catalog_revision\x18\x0e \x01(\x03R\x0fcatalogRevision\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +
 	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x12\x1a\n" +
-	"\bdraining\x18\x1e \x01(\bR\bdraining\x1aX\n" +
+	"\bdraining\x18\x1e \x01(\bR\bdraining\x12,\n" +
+	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\"\x8d\x02\n" +
@@ -1699,29 +1709,30 @@ var file_forktree_v1_node_proto_depIdxs = []int32{
 	4,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
 	5,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
 	18, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	18, // 5: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
-	6,  // 6: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
-	9,  // 7: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	18, // 8: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	18, // 9: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	19, // 10: forktree.v1.Event.took:type_name -> google.protobuf.Duration
-	10, // 11: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	11, // 12: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	12, // 13: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 14: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 15: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	7,  // 16: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	13, // 17: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	15, // 18: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 19: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	8,  // 20: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	14, // 21: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	16, // 22: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	19, // [19:23] is the sub-list for method output_type
-	15, // [15:19] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	18, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	6,  // 7: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
+	9,  // 8: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
+	18, // 9: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	18, // 10: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	19, // 11: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	10, // 12: forktree.v1.Event.why:type_name -> forktree.v1.Why
+	11, // 13: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	12, // 14: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 15: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 16: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	7,  // 17: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	13, // 18: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	15, // 19: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	1,  // 20: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	8,  // 21: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	14, // 22: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	16, // 23: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	20, // [20:24] is the sub-list for method output_type
+	16, // [16:20] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }

@@ -27,6 +27,7 @@ type DrainRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long to wait; a minute if absent.
 	Within        *durationpb.Duration `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
+	Command       *Command             `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +76,13 @@ func (x *DrainRequest) GetWithin() *durationpb.Duration {
 	return nil
 }
 
+func (x *DrainRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type DrainResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -114,6 +122,7 @@ func (*DrainResponse) Descriptor() ([]byte, []int) {
 type ResumeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +162,13 @@ func (x *ResumeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *ResumeRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type ResumeResponse struct {
@@ -195,13 +211,15 @@ var File_forktree_v1_operator_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x1aforktree/v1/operator.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\"U\n" +
+	"\x1aforktree/v1/operator.proto\x12\vforktree.v1\x1a\x17forktree/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\"\x85\x01\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06within\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06within\"\x0f\n" +
-	"\rDrainResponse\"#\n" +
+	"\x06within\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06within\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x0f\n" +
+	"\rDrainResponse\"S\n" +
 	"\rResumeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x10\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x10\n" +
 	"\x0eResumeResponse2\x94\x01\n" +
 	"\x0fOperatorService\x12>\n" +
 	"\x05Drain\x12\x19.forktree.v1.DrainRequest\x1a\x1a.forktree.v1.DrainResponse\x12A\n" +
@@ -226,18 +244,21 @@ var file_forktree_v1_operator_proto_goTypes = []any{
 	(*ResumeRequest)(nil),       // 2: forktree.v1.ResumeRequest
 	(*ResumeResponse)(nil),      // 3: forktree.v1.ResumeResponse
 	(*durationpb.Duration)(nil), // 4: google.protobuf.Duration
+	(*Command)(nil),             // 5: forktree.v1.Command
 }
 var file_forktree_v1_operator_proto_depIdxs = []int32{
 	4, // 0: forktree.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	0, // 1: forktree.v1.OperatorService.Drain:input_type -> forktree.v1.DrainRequest
-	2, // 2: forktree.v1.OperatorService.Resume:input_type -> forktree.v1.ResumeRequest
-	1, // 3: forktree.v1.OperatorService.Drain:output_type -> forktree.v1.DrainResponse
-	3, // 4: forktree.v1.OperatorService.Resume:output_type -> forktree.v1.ResumeResponse
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 1: forktree.v1.DrainRequest.command:type_name -> forktree.v1.Command
+	5, // 2: forktree.v1.ResumeRequest.command:type_name -> forktree.v1.Command
+	0, // 3: forktree.v1.OperatorService.Drain:input_type -> forktree.v1.DrainRequest
+	2, // 4: forktree.v1.OperatorService.Resume:input_type -> forktree.v1.ResumeRequest
+	1, // 5: forktree.v1.OperatorService.Drain:output_type -> forktree.v1.DrainResponse
+	3, // 6: forktree.v1.OperatorService.Resume:output_type -> forktree.v1.ResumeResponse
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_operator_proto_init() }
@@ -245,6 +266,7 @@ func file_forktree_v1_operator_proto_init() {
 	if File_forktree_v1_operator_proto != nil {
 		return
 	}
+	file_forktree_v1_fleet_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

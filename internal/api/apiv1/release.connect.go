@@ -63,7 +63,7 @@ type ReleaseServiceClient interface {
 	// AddWindow replaces any window of the function that has the same id.
 	AddWindow(context.Context, *AddWindowRequest) (*Window, error)
 	RemoveWindow(context.Context, *RemoveWindowRequest) (*RemoveWindowResponse, error)
-	// Windows lists schedules, from the node's cached catalog.
+	// Windows lists schedules.
 	Windows(context.Context, *WindowsRequest) (*WindowsResponse, error)
 }
 
@@ -190,7 +190,7 @@ type ReleaseServiceHandler interface {
 	// AddWindow replaces any window of the function that has the same id.
 	AddWindow(context.Context, *AddWindowRequest) (*Window, error)
 	RemoveWindow(context.Context, *RemoveWindowRequest) (*RemoveWindowResponse, error)
-	// Windows lists schedules, from the node's cached catalog.
+	// Windows lists schedules.
 	Windows(context.Context, *WindowsRequest) (*WindowsResponse, error)
 }
 

@@ -73,7 +73,9 @@ type RevisionsResponse struct {
 	// Newest first.
 	Revisions []*Revision `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// The revision that a rollback would give all traffic; 0 if there is none.
-	RollbackTo    int32 `protobuf:"varint,3,opt,name=rollback_to,json=rollbackTo,proto3" json:"rollback_to,omitempty"`
+	RollbackTo int32 `protobuf:"varint,3,opt,name=rollback_to,json=rollbackTo,proto3" json:"rollback_to,omitempty"`
+	// If set, etcd did not answer, and the list may lack confirmed changes.
+	CatalogError  string `protobuf:"bytes,14,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +131,13 @@ func (x *RevisionsResponse) GetRollbackTo() int32 {
 	return 0
 }
 
+func (x *RevisionsResponse) GetCatalogError() string {
+	if x != nil {
+		return x.CatalogError
+	}
+	return ""
+}
+
 type Revision struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Number   int32                  `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
@@ -142,7 +151,9 @@ type Revision struct {
 	RefreshedFrom string `protobuf:"bytes,7,opt,name=refreshed_from,json=refreshedFrom,proto3" json:"refreshed_from,omitempty"`
 	PatchBytes    int64  `protobuf:"varint,8,opt,name=patch_bytes,json=patchBytes,proto3" json:"patch_bytes,omitempty"`
 	// Ready ones, on the nodes that answered.
-	Instances     int32 `protobuf:"varint,9,opt,name=instances,proto3" json:"instances,omitempty"`
+	Instances int32 `protobuf:"varint,9,opt,name=instances,proto3" json:"instances,omitempty"`
+	// The number of the deploy that its code came with.
+	Code          int32 `protobuf:"varint,10,opt,name=code,proto3" json:"code,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -240,11 +251,21 @@ func (x *Revision) GetInstances() int32 {
 	return 0
 }
 
+func (x *Revision) GetCode() int32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
 type SetTrafficRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	// One or two revisions' numbers, and percentages that add up to 100.
-	Percents      map[int32]int32 `protobuf:"bytes,2,rep,name=percents,proto3" json:"percents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Percents map[int32]int32 `protobuf:"bytes,2,rep,name=percents,proto3" json:"percents,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// In place of percents: give all traffic to rollback_to, as it is then.
+	Rollback      bool     `protobuf:"varint,3,opt,name=rollback,proto3" json:"rollback,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,13 +314,28 @@ func (x *SetTrafficRequest) GetPercents() map[int32]int32 {
 	return nil
 }
 
+func (x *SetTrafficRequest) GetRollback() bool {
+	if x != nil {
+		return x.Rollback
+	}
+	return false
+}
+
+func (x *SetTrafficRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type RefreshRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	// Passed to the hooks.
 	Input []byte `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
 	// As in DeployRequest.
-	TrafficPercent *int32 `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	TrafficPercent *int32   `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	Command        *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -353,6 +389,13 @@ func (x *RefreshRequest) GetTrafficPercent() int32 {
 		return *x.TrafficPercent
 	}
 	return 0
+}
+
+func (x *RefreshRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type Window struct {
@@ -461,6 +504,7 @@ func (x *Window) GetPhase() string {
 type AddWindowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Window        *Window                `protobuf:"bytes,1,opt,name=window,proto3" json:"window,omitempty"`
+	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,10 +546,18 @@ func (x *AddWindowRequest) GetWindow() *Window {
 	return nil
 }
 
+func (x *AddWindowRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
 type RemoveWindowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Function      string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +604,13 @@ func (x *RemoveWindowRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *RemoveWindowRequest) GetCommand() *Command {
+	if x != nil {
+		return x.Command
+	}
+	return nil
 }
 
 type RemoveWindowResponse struct {
@@ -636,8 +695,10 @@ func (x *WindowsRequest) GetFunction() string {
 }
 
 type WindowsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Windows       []*Window              `protobuf:"bytes,1,rep,name=windows,proto3" json:"windows,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Windows []*Window              `protobuf:"bytes,1,rep,name=windows,proto3" json:"windows,omitempty"`
+	// If set, etcd did not answer, and the list may lack confirmed changes.
+	CatalogError  string `protobuf:"bytes,14,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -679,18 +740,26 @@ func (x *WindowsResponse) GetWindows() []*Window {
 	return nil
 }
 
+func (x *WindowsResponse) GetCatalogError() string {
+	if x != nil {
+		return x.CatalogError
+	}
+	return ""
+}
+
 var File_forktree_v1_release_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"\x19forktree/v1/release.proto\x12\vforktree.v1\x1a\x17forktree/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\".\n" +
 	"\x10RevisionsRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"\x85\x01\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"\xaa\x01\n" +
 	"\x11RevisionsResponse\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x123\n" +
 	"\trevisions\x18\x02 \x03(\v2\x15.forktree.v1.RevisionR\trevisions\x12\x1f\n" +
 	"\vrollback_to\x18\x03 \x01(\x05R\n" +
-	"rollbackTo\"\xac\x02\n" +
+	"rollbackTo\x12#\n" +
+	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError\"\xc0\x02\n" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
@@ -701,17 +770,22 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\x0erefreshed_from\x18\a \x01(\tR\rrefreshedFrom\x12\x1f\n" +
 	"\vpatch_bytes\x18\b \x01(\x03R\n" +
 	"patchBytes\x12\x1c\n" +
-	"\tinstances\x18\t \x01(\x05R\tinstances\"\xb6\x01\n" +
+	"\tinstances\x18\t \x01(\x05R\tinstances\x12\x12\n" +
+	"\x04code\x18\n" +
+	" \x01(\x05R\x04code\"\x82\x02\n" +
 	"\x11SetTrafficRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12H\n" +
-	"\bpercents\x18\x02 \x03(\v2,.forktree.v1.SetTrafficRequest.PercentsEntryR\bpercents\x1a;\n" +
+	"\bpercents\x18\x02 \x03(\v2,.forktree.v1.SetTrafficRequest.PercentsEntryR\bpercents\x12\x1a\n" +
+	"\brollback\x18\x03 \x01(\bR\brollback\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\x1a;\n" +
 	"\rPercentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\x05R\x05value:\x028\x01\"\xb4\x01\n" +
 	"\x0eRefreshRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x14\n" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12,\n" +
-	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01B\x12\n" +
+	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\x12\n" +
 	"\x10_traffic_percent\"\x8d\x02\n" +
 	"\x06Window\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
@@ -721,17 +795,20 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12/\n" +
 	"\x05stage\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05stage\x12\x14\n" +
-	"\x05phase\x18\b \x01(\tR\x05phase\"?\n" +
+	"\x05phase\x18\b \x01(\tR\x05phase\"o\n" +
 	"\x10AddWindowRequest\x12+\n" +
-	"\x06window\x18\x01 \x01(\v2\x13.forktree.v1.WindowR\x06window\"A\n" +
+	"\x06window\x18\x01 \x01(\v2\x13.forktree.v1.WindowR\x06window\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"q\n" +
 	"\x13RemoveWindowRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x16\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12.\n" +
+	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x16\n" +
 	"\x14RemoveWindowResponse\",\n" +
 	"\x0eWindowsRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"@\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"e\n" +
 	"\x0fWindowsResponse\x12-\n" +
-	"\awindows\x18\x01 \x03(\v2\x13.forktree.v1.WindowR\awindows2\xcd\x03\n" +
+	"\awindows\x18\x01 \x03(\v2\x13.forktree.v1.WindowR\awindows\x12#\n" +
+	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError2\xcd\x03\n" +
 	"\x0eReleaseService\x12J\n" +
 	"\tRevisions\x12\x1d.forktree.v1.RevisionsRequest\x1a\x1e.forktree.v1.RevisionsResponse\x12L\n" +
 	"\n" +
@@ -768,35 +845,40 @@ var file_forktree_v1_release_proto_goTypes = []any{
 	(*WindowsResponse)(nil),       // 10: forktree.v1.WindowsResponse
 	nil,                           // 11: forktree.v1.SetTrafficRequest.PercentsEntry
 	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 13: google.protobuf.Duration
-	(*DeployResponse)(nil),        // 14: forktree.v1.DeployResponse
+	(*Command)(nil),               // 13: forktree.v1.Command
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*DeployResponse)(nil),        // 15: forktree.v1.DeployResponse
 }
 var file_forktree_v1_release_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.RevisionsResponse.revisions:type_name -> forktree.v1.Revision
 	12, // 1: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
 	11, // 2: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
-	12, // 3: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
-	12, // 4: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
-	13, // 5: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
-	5,  // 6: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
-	5,  // 7: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
-	0,  // 8: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
-	3,  // 9: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
-	4,  // 10: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
-	6,  // 11: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
-	7,  // 12: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
-	9,  // 13: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
-	1,  // 14: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
-	1,  // 15: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
-	14, // 16: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
-	5,  // 17: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
-	8,  // 18: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
-	10, // 19: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 3: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
+	13, // 4: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
+	12, // 5: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
+	12, // 6: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
+	14, // 7: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
+	5,  // 8: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
+	13, // 9: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
+	13, // 10: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
+	5,  // 11: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
+	0,  // 12: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
+	3,  // 13: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
+	4,  // 14: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
+	6,  // 15: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
+	7,  // 16: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
+	9,  // 17: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
+	1,  // 18: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
+	1,  // 19: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
+	15, // 20: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
+	5,  // 21: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
+	8,  // 22: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
+	10, // 23: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
+	18, // [18:24] is the sub-list for method output_type
+	12, // [12:18] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_release_proto_init() }

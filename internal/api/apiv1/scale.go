@@ -3,7 +3,6 @@ package apiv1
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"time"
 
@@ -48,10 +47,6 @@ func (r *ScaleRequest) Validate() error {
 		return errors.New("the hold cannot be negative")
 	case len(r.Nodes) > int(r.Instances):
 		return fmt.Errorf("%d nodes get one instance each, so the total cannot be %d", len(r.Nodes), r.Instances)
-	case !idPattern.MatchString(r.Id):
-		return errors.New("an id may have up to 64 letters, digits, dots, hyphens and underscores")
 	}
-	return nil
+	return checkID(r.Id)
 }
-
-var idPattern = regexp.MustCompile(`^[\w.-]{0,64}$`)

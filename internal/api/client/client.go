@@ -18,6 +18,7 @@ import (
 // A Client is safe for concurrent use and needs no closing.
 type Client struct {
 	nodes []*Node
+	since int64 // zero unless it came from Begin
 }
 
 // New returns a client of the nodes whose control ports are at urls. It
@@ -45,21 +46,25 @@ func (c *Client) DeployShare(ctx context.Context, fn manifest.Function, artifact
 	if err != nil {
 		return nil, err
 	}
-	return c.publish(ctx, progress, func(ctx context.Context, node *Node) (*deployStream, error) {
-		return node.Deploy(ctx, &apiv1.DeployRequest{ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent})
+	return c.publish(ctx, progress, func(ctx context.Context, node *Node, cmd *apiv1.Command) (*deployStream, error) {
+		return node.Deploy(ctx, &apiv1.DeployRequest{Command: cmd, ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent})
 	})
 }
 
 type deployStream = connect.ServerStreamForClient[apiv1.DeployResponse]
 
 // publish follows a call that ends in a new revision.
-func (c *Client) publish(ctx context.Context, progress func(step string, done, total int64), call func(context.Context, *Node) (*deployStream, error)) (*apiv1.Function, error) {
+func (c *Client) publish(ctx context.Context, progress func(step string, done, total int64), call func(context.Context, *Node, *apiv1.Command) (*deployStream, error)) (*apiv1.Function, error) {
+	cmd, err := c.command(ctx)
+	if err != nil {
+		return nil, err
+	}
 	node, err := c.pick(ctx)
 	if err != nil {
 		return nil, err
 	}
 	published, err := watched(ctx, node, deployPatience, func(ctx context.Context, node *Node) (*apiv1.Function, error) {
-		stream, err := call(ctx, node)
+		stream, err := call(ctx, node, cmd)
 		if err != nil {
 			return nil, err
 		}
@@ -122,8 +127,8 @@ func (c *Client) Status(ctx context.Context) (*apiv1.StatusResponse, error) {
 
 // RemoveNode forgets a node that is gone for good, and takes its rights back.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
-	_, err := anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RemoveNodeResponse, error) {
-		return n.RemoveNode(ctx, &apiv1.RemoveNodeRequest{Name: name})
+	_, err := change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RemoveNodeResponse, error) {
+		return n.RemoveNode(ctx, &apiv1.RemoveNodeRequest{Command: cmd, Name: name})
 	})
 	return err
 }

@@ -16,16 +16,23 @@ func (c *Client) Revisions(ctx context.Context, function string) (*apiv1.Revisio
 
 // SetTraffic gives each of one or two revisions its percentage of the traffic.
 func (c *Client) SetTraffic(ctx context.Context, function string, percents map[int32]int32) (*apiv1.RevisionsResponse, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
-		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Function: function, Percents: percents})
+	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RevisionsResponse, error) {
+		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Command: cmd, Function: function, Percents: percents})
+	})
+}
+
+// Rollback gives all of a function's traffic to the code before.
+func (c *Client) Rollback(ctx context.Context, function string) (*apiv1.RevisionsResponse, error) {
+	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RevisionsResponse, error) {
+		return n.SetTraffic(ctx, &apiv1.SetTrafficRequest{Command: cmd, Function: function, Rollback: true})
 	})
 }
 
 // Refresh returns once the refreshed snapshot is published. It is never
 // repeated on a second node. progress may be nil.
 func (c *Client) Refresh(ctx context.Context, request *apiv1.RefreshRequest, progress func(step string, done, total int64)) (*apiv1.Function, error) {
-	return c.preferringStores(ctx, request.Function).publish(ctx, progress, func(ctx context.Context, n *Node) (*deployStream, error) {
-		return n.Refresh(ctx, request)
+	return c.preferringStores(ctx, request.Function).publish(ctx, progress, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*deployStream, error) {
+		return n.Refresh(ctx, &apiv1.RefreshRequest{Command: cmd, Function: request.Function, Input: request.Input, TrafficPercent: request.TrafficPercent})
 	})
 }
 
@@ -48,20 +55,20 @@ func (c *Client) preferringStores(ctx context.Context, function string) *Client 
 			others = append(others, n)
 		}
 	}
-	return &Client{nodes: append(stores, others...)}
+	return &Client{nodes: append(stores, others...), since: c.since}
 }
 
 // AddWindow schedules a window, in place of any with the same id.
 func (c *Client) AddWindow(ctx context.Context, window *apiv1.Window) (*apiv1.Window, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.Window, error) {
-		return n.AddWindow(ctx, &apiv1.AddWindowRequest{Window: window})
+	return change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.Window, error) {
+		return n.AddWindow(ctx, &apiv1.AddWindowRequest{Command: cmd, Window: window})
 	})
 }
 
 // RemoveWindow cancels a window.
 func (c *Client) RemoveWindow(ctx context.Context, function, id string) error {
-	_, err := anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RemoveWindowResponse, error) {
-		return n.RemoveWindow(ctx, &apiv1.RemoveWindowRequest{Function: function, Id: id})
+	_, err := change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RemoveWindowResponse, error) {
+		return n.RemoveWindow(ctx, &apiv1.RemoveWindowRequest{Command: cmd, Function: function, Id: id})
 	})
 	return err
 }

@@ -16,7 +16,7 @@ import (
 
 // Scale returns when the request has ended, as ready or failed, and always
 // within 30 s. If the node that took the request dies or freezes, another gets
-// it under the same id, which Scale chooses if the request has none.
+// it under the same id and order, which Scale chooses if the request has none.
 //
 // An error means that the request was turned down or never reached a node, or
 // that ctx ended.
@@ -32,6 +32,13 @@ func (c *Client) Scale(ctx context.Context, request *apiv1.ScaleRequest) (*apiv1
 	sent := false
 	for {
 		response, err := anyNode(limited, c, func(ctx context.Context, n *Node) (*apiv1.ScaleResponse, error) {
+			if request.Order == 0 {
+				ordered, err := n.OrderScale(ctx, &apiv1.OrderScaleRequest{Function: request.Function})
+				if err != nil {
+					return nil, err
+				}
+				request.Order = ordered.Order
+			}
 			sent = true
 			request.Within = durationpb.New(max(0, within-time.Since(began)))
 			return n.Scale(ctx, request)

@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/catalog"
+)
+
+const (
+	// catalogPatience is the wait for etcd in calls that can do without it.
+	catalogPatience = 2 * time.Second
+	// writePatience is the wait in those that cannot.
+	writePatience = 15 * time.Second
+)
+
+// Begin implements FleetService.
+func (s *Server) Begin(ctx context.Context, _ *apiv1.BeginRequest) (*apiv1.BeginResponse, error) {
+	cmd, err := s.command(ctx, nil)
+	return &apiv1.BeginResponse{Since: cmd.Since}, err
+}
+
+// command returns a request's command. One that the client has not begun begins now.
+func (s *Server) command(ctx context.Context, given *apiv1.Command) (catalog.Command, error) {
+	if err := given.Validate(); err != nil {
+		return catalog.Command{}, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	cmd, err := s.config.Catalog.Complete(ctx, catalog.Command{ID: given.GetId(), Since: given.GetSince()})
+	if err != nil {
+		return cmd, errorf(connect.CodeUnavailable, "nothing was changed, because %w: %w", catalog.ErrNoQuorum, err)
+	}
+	return cmd, nil
+}
+
+// write applies a request's command to the catalog, and words what went wrong with it.
+func (s *Server) write(ctx context.Context, given *apiv1.Command, apply func(context.Context, catalog.Command) error) error {
+	cmd, err := s.command(ctx, given)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	if err = apply(ctx, cmd); err != nil && ctx.Err() != nil {
+		return errorf(connect.CodeUnavailable, "etcd did not confirm the change, which may yet take effect; see `forktree status`, and try again: %w", err)
+	}
+	return commandError(err)
+}
+
+// commandError gives a command's error its code.
+func commandError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, catalog.ErrNotFound):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, catalog.ErrOvertaken), connect.CodeOf(err) == connect.CodeAborted:
+		return connect.NewError(connect.CodeAborted, plainError(err))
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, plainError(err))
+}
+
+// catchUp makes View show every command that was confirmed before the call. It
+// returns why it could not, or else nothing.
+func (s *Server) catchUp(ctx context.Context) (catalogError string) {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	if _, err := s.config.Catalog.Begin(ctx); err != nil {
+		return err.Error()
+	}
+	return ""
+}
