@@ -1,7 +1,6 @@
 package pager
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 )
@@ -13,6 +12,8 @@ type Extent struct {
 	// Shared says that the process has a private mapping of that memory there,
 	// so that its pages need only be let in, not copied.
 	Shared bool `json:",omitempty"`
+
+	unsure bool // the addresses may hold zeros instead
 }
 
 // Extents are sorted and do not overlap. Their methods return new lists, so a
@@ -26,7 +27,7 @@ func (list Extents) after(addr uint64) int {
 
 func (e Extent) clip(start, end uint64) Extent {
 	start, end = max(start, e.Start), min(end, e.End)
-	return Extent{start, end, e.Offset + start - e.Start, e.Shared}
+	return Extent{start, end, e.Offset + start - e.Start, e.Shared, e.unsure}
 }
 
 // Within returns the parts that lie between start and end.
@@ -48,15 +49,14 @@ func (list Extents) Without(start, end uint64) Extents {
 	return slices.Concat(list[:first], edges.Within(0, start), edges.Within(end, ^uint64(0)), list[last:])
 }
 
-// moved follows an mremap.
-func (list Extents) moved(from, to, length uint64) Extents {
-	moving := list.Within(from, from+length)
-	for i, e := range moving {
-		moving[i].Start, moving[i].End = e.Start-from+to, e.End-from+to
+// with returns both lists' extents. Where they overlap, those of others win.
+func (list Extents) with(others Extents) Extents {
+	for _, e := range others {
+		list = list.Without(e.Start, e.End)
+		i := list.after(e.Start)
+		list = slices.Concat(list[:i], Extents{e}, list[i:])
 	}
-	all := slices.Concat(list.Without(from, from+length).Without(to, to+length), moving)
-	slices.SortFunc(all, func(a, b Extent) int { return cmp.Compare(a.Start, b.Start) })
-	return all
+	return list
 }
 
 // around returns the run of pages that is best filled together with the one at

@@ -15,20 +15,17 @@ func TestExtentsFollowTheAddressSpace(t *testing.T) {
 			table[n] = n + 3
 		}
 		for range rapid.IntRange(0, 10).Draw(t, "changes") {
-			from, to := rapid.Uint64Range(0, pages).Draw(t, "from"), rapid.Uint64Range(0, pages).Draw(t, "to")
+			from, offset := rapid.Uint64Range(0, pages).Draw(t, "from"), rapid.Uint64Range(0, pages).Draw(t, "offset")
 			count := rapid.Uint64Range(0, 20).Draw(t, "count")
-			moves := rapid.Bool().Draw(t, "moves") && max(from, to)-min(from, to) >= count
-			if moves {
-				list = list.moved(from*pageSize, to*pageSize, count*pageSize)
+			adds := rapid.Bool().Draw(t, "adds") && count > 0
+			if adds {
+				list = list.with(Extents{{Start: from * pageSize, End: (from + count) * pageSize, Offset: offset * pageSize}})
 			} else {
 				list = list.Without(from*pageSize, (from+count)*pageSize)
 			}
 			for n := range count {
-				offset, ok := table[from+n]
-				if delete(table, from+n); moves && ok {
-					table[to+n] = offset
-				} else if moves {
-					delete(table, to+n)
+				if delete(table, from+n); adds {
+					table[from+n] = offset + n
 				}
 			}
 		}

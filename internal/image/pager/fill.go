@@ -26,8 +26,9 @@ func withCopyOf(data []byte, start uint64) filler {
 }
 
 // Guard has every first touch of a shared extent reported to a process's userfaultfd.
-// It must come after the process has mapped them, and before it runs.
-func Guard(fd int, extents Extents) error {
+// It must come once the whole tree has been restored, and before it runs.
+// Intercepted calls are the restorer's until then, and are simply let through.
+func (p *Pager) Guard(fd int, extents Extents) error {
 	for _, e := range extents {
 		if !e.Shared {
 			continue
@@ -36,5 +37,6 @@ func Guard(fd int, extents Extents) error {
 			return fmt.Errorf("guarding shared memory, which needs Linux 5.14 or later: %w", err)
 		}
 	}
+	p.guarded.Store(true)
 	return nil
 }

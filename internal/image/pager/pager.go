@@ -1,6 +1,9 @@
 // Package pager fills the memory of an ordinary process tree from an
 // image, page fault by page fault, while the tree frees, moves and forks it.
 //
+// What a page holds never depends on the order in which the kernel reports such
+// changes (see ledger). Where the pager cannot be sure, it has the tree killed.
+//
 // When the last descriptor of a userfaultfd closes, its missing pages turn into
 // zeros. So the pager leaves a descriptor of each in flight in a socket, the
 // anchor, which the tree itself holds open. Whatever else dies, a process that
@@ -11,9 +14,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +38,8 @@ const (
 	maxSpaces = 200
 	// changePause is the wait for a process to finish changing its memory map.
 	changePause = 20 * time.Microsecond
+	// probePage is any valid address.
+	probePage = 1 << 20
 )
 
 var pageSize = uint64(os.Getpagesize())
@@ -48,15 +55,18 @@ type Pager struct {
 	source Source
 	fail   func(error)
 	anchor *os.File // the end in which descriptors wait
-	sender *os.File
+	sender *net.UnixConn
 
 	ctx     context.Context
 	cancel  context.CancelFunc
 	running sync.WaitGroup
+	guarded atomic.Bool
 
 	mu       sync.Mutex // guards the rest
 	spaces   []*space
-	anchored bool // a message waits in the anchor
+	anchored bool              // a message waits in the anchor
+	growths  map[uint64]uint64 // the most that mremap was asked for, by address
+	longest  uint64            // at any address
 }
 
 // New returns a pager with nothing to serve yet. It calls fail when it cannot
@@ -66,21 +76,39 @@ func New(source Source, fail func(error)) (*Pager, error) {
 	if err != nil {
 		return nil, fmt.Errorf("making an anchor for userfaultfds: %w", err)
 	}
-	p := &Pager{source: source, fail: fail, anchor: os.NewFile(uintptr(pair[0]), "anchor"), sender: os.NewFile(uintptr(pair[1]), "anchor")}
+	anchor, far := os.NewFile(uintptr(pair[0]), "anchor"), os.NewFile(uintptr(pair[1]), "anchor")
+	defer far.Close()
+	sender, err := net.FileConn(far)
+	if err != nil {
+		anchor.Close()
+		return nil, err
+	}
+	p := &Pager{source: source, fail: fail, anchor: anchor, sender: sender.(*net.UnixConn), growths: map[uint64]uint64{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.running.Go(func() { p.stopped(p.supervise()) })
 	return p, nil
 }
 
-// Anchor returns the socket that the tree must hold open. The pager owns it.
+func (p *Pager) stopped(err error) {
+	if p.ctx.Err() == nil {
+		p.fail(err)
+	}
+}
+
+// Anchor returns the socket that the tree must hold open, and that whoever starts
+// the tree must first give to Intercept. The pager owns it.
 func (p *Pager) Anchor() *os.File { return p.anchor }
 
 // Serve takes over a process's userfaultfd, which must report forks, remaps,
 // removals and unmaps. Registered pages outside the extents are zeros by right.
 // Even after an error the descriptor stays open until Close.
-func (p *Pager) Serve(fd int, extents Extents) error {
+func (p *Pager) Serve(fd int, extents Extents) error { return p.serve(fd, extents, true) }
+
+func (p *Pager) serve(fd int, extents Extents, pruned bool) error {
 	unix.CloseOnExec(fd)
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
-	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), extents: extents}
+	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), ledger: ledger{extents: extents}, pruned: pruned}
+	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.ctx.Err() != nil {
@@ -92,13 +120,17 @@ func (p *Pager) Serve(fd int, extents Extents) error {
 		return err
 	}
 	p.spaces = slices.DeleteFunc(p.spaces, func(old *space) bool {
-		return old != s && uffd.FD(old.fd).Ended() && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
+		if old == s || !old.mu.TryLock() { // it may be about to add a child
+			return false
+		}
+		defer old.mu.Unlock()
+		return uffd.FD(old.fd).Probe(probePage, pageSize) == unix.ESRCH && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
 	})
 	p.running.Go(func() {
 		if err := s.serve(); errors.Is(err, os.ErrDeadlineExceeded) {
 			s.file.Close()
-		} else if p.ctx.Err() == nil {
-			p.fail(err)
+		} else {
+			p.stopped(err)
 		}
 	})
 	return nil
@@ -113,7 +145,7 @@ func (p *Pager) moor() error {
 	for i, s := range p.spaces {
 		fds[i] = s.fd
 	}
-	if err := unix.Sendmsg(int(p.sender.Fd()), []byte{0}, unix.UnixRights(fds...), nil, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL); err != nil {
+	if _, _, err := p.sender.WriteMsgUnix([]byte{0}, unix.UnixRights(fds...), nil); err != nil {
 		return fmt.Errorf("anchoring a userfaultfd: %w", err)
 	}
 	if p.anchored {
@@ -133,7 +165,7 @@ func (p *Pager) Close() {
 	for _, s := range spaces {
 		s.file.Close()
 	}
-	p.running.Wait()
 	p.sender.Close()
+	p.running.Wait()
 	p.anchor.Close()
 }

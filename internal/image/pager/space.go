@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,58 +15,87 @@ import (
 	"github.com/forktree/forktree/internal/poll"
 )
 
-// A space is one process's memory. One goroutine reads its events and fills its
-// pages, and the kernel refuses to fill while an event is unread. So no page is
-// filled from extents that are out of date.
+// A space is one process's memory. The kernel refuses to fill its pages while an
+// event is unread, and events are read and noted under the lock that filling
+// takes. So no page is filled from a ledger that is out of date.
 type space struct {
-	pager   *Pager
-	fd      int
-	file    *os.File
-	raw     syscall.RawConn
-	extents Extents
-	faults  []uint64 // pages that threads wait for; at most one a thread
+	pager *Pager
+	fd    int
+	file  *os.File
+	raw   syscall.RawConn
+
+	mu       sync.Mutex // guards the rest
+	ledger   ledger
+	err      error    // why an event could not be noted, after which nothing is filled
+	pruned   bool     // the ledger has nothing where the process has no mapping
+	faults   []uint64 // pages that threads wait for; at most one a thread
+	messages [32 * uffd.MessageBytes]byte
 
 	lastChunk, streak int // faults in a row in one chunk
 }
 
+// errChanging says that the process is changing its memory map, and events must be read first.
+var errChanging = errors.New("the memory map is changing")
+
+// serve returns when the file is closed or past its deadline, or with what stopped it.
 func (s *space) serve() (err error) {
-	if s.raw, err = s.file.SyscallConn(); err != nil {
-		return err
-	}
-	buf := make([]byte, 32*uffd.MessageBytes)
-	for {
-		n, err := s.read(buf)
-		if err != nil {
-			return err
-		}
-		for m := range slices.Chunk(buf[:n], uffd.MessageBytes) {
-			err = errors.Join(err, s.note(m))
-		}
-		for err == nil && len(s.faults) > 0 {
-			var settled bool
-			if settled, err = s.resolve(s.faults[0]); !settled {
-				break
-			}
-			s.faults = slices.Delete(s.faults, 0, 1)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	waitErr := s.raw.Read(func(fd uintptr) bool {
+		err = s.do(uffd.FD(fd), func() error { return nil })
+		return err != nil
+	})
+	return cmp.Or(waitErr, err)
 }
 
-// read waits for messages, but only briefly if there are faults to try again.
-func (s *space) read(buf []byte) (n int, err error) {
-	waitErr := s.raw.Read(func(fd uintptr) bool {
-		n, err = unix.Read(int(fd), buf)
-		return err != unix.EAGAIN || len(s.faults) > 0
-	})
-	if waitErr == nil && (err == unix.EAGAIN || err == unix.EINTR) {
+// do takes in what the kernel has to say, and runs step with the lock held, again
+// if the memory map was changing. It leaves no fault waiting.
+func (s *space) do(fd uffd.FD, step func() error) error {
+	for s.pager.ctx.Err() == nil {
+		if err := s.try(fd, step); err != errChanging {
+			return err
+		}
+	}
+	return s.pager.ctx.Err()
+}
+
+func (s *space) try(fd uffd.FD, step func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var heard bool
+	if s.err == nil {
+		heard, s.err = s.read(fd)
+	}
+	err := s.err
+	if err == nil && s.ledger.busy {
+		if _, err = s.registered(fd, probePage, pageSize); err == nil {
+			s.ledger.settle()
+		}
+	}
+	for err == nil && len(s.faults) > 0 {
+		if err = s.resolve(fd, s.faults[0]); err == nil {
+			s.faults = slices.Delete(s.faults, 0, 1)
+		}
+	}
+	if err == nil {
+		err = step()
+	}
+	if err == errChanging && !heard {
 		pause := unix.NsecToTimespec(changePause.Nanoseconds())
 		_ = unix.Nanosleep(&pause, nil) // time.Sleep would take a millisecond
-		return 0, nil
 	}
-	return n, cmp.Or(waitErr, err)
+	return err
+}
+
+// read notes every message that waits, and reports whether there was one.
+func (s *space) read(fd uffd.FD) (heard bool, err error) {
+	for n := len(s.messages); n == len(s.messages) && err == nil; heard = true {
+		if n, err = unix.Read(int(fd), s.messages[:]); err == unix.EAGAIN {
+			return heard, nil
+		}
+		for m := range slices.Chunk(s.messages[:max(n, 0)], uffd.MessageBytes) {
+			err = errors.Join(err, s.note(m))
+		}
+	}
+	return heard, err
 }
 
 func (s *space) note(m uffd.Message) error {
@@ -74,67 +104,89 @@ func (s *space) note(m uffd.Message) error {
 		if page := m.Address() &^ (pageSize - 1); !slices.Contains(s.faults, page) {
 			s.faults = append(s.faults, page)
 		}
-	case uffd.Remove, uffd.Unmap:
-		s.extents = s.extents.Without(m.Gone())
+	case uffd.Remove:
+		s.ledger.remove(m.Gone())
+	case uffd.Unmap:
+		return s.ledger.unmap(m.Gone())
 	case uffd.Remap:
-		s.extents = s.extents.moved(m.Moved())
+		from, to, length := m.Moved()
+		return s.ledger.remap(from, to, length, s.pager.grownLength(from))
 	case uffd.Fork:
-		return s.pager.Serve(m.Child(), s.extents)
+		return s.pager.serve(m.Child(), s.ledger.fork(), false)
 	}
 	return nil
 }
 
-// resolve fills a page, and those around it that are worth it. The fault is not
-// settled if the process is changing its memory map, and events must be read first.
-func (s *space) resolve(page uint64) (settled bool, err error) {
-	run, gap := s.extents.around(page, chunkSize)
-	if gap {
-		return s.place(page, run, withZeros)
+// registered reports whether a range lies in one mapping whose faults come here.
+// It succeeds only at a moment when every change so far has been reported.
+func (s *space) registered(fd uffd.FD, start, length uint64) (bool, error) {
+	switch err := fd.Probe(start, length); err {
+	case nil, unix.ENOENT, unix.ESRCH:
+		return err == nil, nil
+	case unix.EAGAIN:
+		return false, errChanging
+	default:
+		return false, fmt.Errorf("probing the memory map: %w", err)
 	}
-	if run.Shared && poll.Closed(s.pager.source.Whole()) {
-		run, _ = s.extents.around(page, sharedWindow)
-		return s.place(page, run, withMappedPages)
+}
+
+// resolve fills a page, and those around it that are worth it.
+func (s *space) resolve(fd uffd.FD, page uint64) error {
+	run, gap := s.ledger.extents.around(page, chunkSize)
+	switch chunk := int(run.Offset / chunkSize); {
+	case gap:
+		return place(fd, page, run, withZeros)
+	case run.Shared && poll.Closed(s.pager.source.Whole()):
+		run, _ = s.ledger.extents.around(page, sharedWindow)
+	case chunk != s.lastChunk:
+		s.lastChunk, s.streak = chunk, 1
+	default:
+		s.streak++
 	}
-	chunk := int(run.Offset / chunkSize)
-	if chunk != s.lastChunk {
-		s.lastChunk, s.streak = chunk, 0
-	}
-	if s.streak++; !run.Shared && s.streak < scanStreak {
+	if !run.Shared && s.streak < scanStreak {
 		run = run.clip(page, page+pageSize)
 	}
-	lendErr := s.pager.source.WithMemory(s.pager.ctx, chunk, func(plain []byte) {
+	return s.withFiller(run, func(fill filler) error { return place(fd, page, run, fill) })
+}
+
+// withFiller lends the way to fill a run, which lies in one chunk unless it is
+// shared and the image is whole.
+func (s *space) withFiller(run Extent, use func(filler) error) (err error) {
+	if run.unsure {
+		return ErrUnsure
+	}
+	if run.Shared && poll.Closed(s.pager.source.Whole()) {
+		return use(withMappedPages)
+	}
+	lendErr := s.pager.source.WithMemory(s.pager.ctx, int(run.Offset/chunkSize), func(plain []byte) {
 		switch from := run.Offset % chunkSize; {
 		case from+run.End-run.Start > uint64(len(plain)):
 			err = errors.New("an extent lies beyond the snapshot's memory")
 		case run.Shared:
-			settled, err = s.place(page, run, withMappedPages)
+			err = use(withMappedPages)
 		default:
-			settled, err = s.place(page, run, withCopyOf(plain[from:], run.Start))
+			err = use(withCopyOf(plain[from:], run.Start))
 		}
 	})
-	return settled, cmp.Or(lendErr, err)
+	return cmp.Or(lendErr, err)
 }
 
 // place tries ever smaller parts of the run. Some of its pages may be there
 // already, or lie in another mapping.
-func (s *space) place(page uint64, run Extent, fill filler) (settled bool, err error) {
-	controlErr := s.raw.Control(func(fd uintptr) {
-		var errno error
-		for _, part := range [...][2]uint64{{run.Start, run.End}, {page, run.End}, {page, page + pageSize}} {
-			var done uint64
-			if done, errno = fill(uffd.FD(fd), part[0], part[1]-part[0]); part[0]+done > page {
-				settled = true
-				return
-			}
+func place(fd uffd.FD, page uint64, run Extent, fill filler) error {
+	var errno error
+	for _, part := range [...][2]uint64{{run.Start, run.End}, {page, run.End}, {page, page + pageSize}} {
+		var done uint64
+		if done, errno = fill(fd, part[0], part[1]-part[0]); part[0]+done > page {
+			return nil
 		}
-		switch errno {
-		case unix.EAGAIN:
-		case unix.EEXIST, unix.ENOENT, unix.ESRCH: // filled meanwhile, unmapped, or gone
-			_ = uffd.FD(fd).Wake(page, pageSize) // fails only when the process is gone
-			settled = true
-		default:
-			err = fmt.Errorf("filling a page: %w", errno)
-		}
-	})
-	return settled, cmp.Or(controlErr, err)
+	}
+	switch errno {
+	case unix.EAGAIN:
+		return errChanging
+	case unix.EEXIST, unix.ENOENT, unix.ESRCH: // filled meanwhile, unmapped, or gone
+		_ = fd.Wake(page, pageSize) // fails only when the process is gone
+		return nil
+	}
+	return fmt.Errorf("filling a page: %w", errno)
 }

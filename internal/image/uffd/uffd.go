@@ -8,7 +8,6 @@ package uffd
 
 import (
 	"fmt"
-	"os"
 	"sync"
 	"unsafe"
 
@@ -135,19 +134,25 @@ func (fd FD) fill(request uintptr, pages span, waking Waking) (done uint64, err 
 	return uint64(max(arg.done, 0)), err
 }
 
-// Ended reports whether the address space is no more. The kernel sends no event
-// for that, so this copies from nowhere, which can change nothing.
-func (fd FD) Ended() bool {
-	const anyPage = 1 << 20
-	nowhere, err := unreadablePage()
+// MaxProbe is the longest range that Probe takes.
+const MaxProbe = 1 << 20
+
+// Probe succeeds if a range lies in one registered mapping, and else gives ENOENT.
+// It gives EAGAIN while an event is on its way, and ESRCH once the address space
+// is no more, for which there is no event. It copies from nowhere, which can change nothing.
+func (fd FD) Probe(start, length uint64) error {
+	nowhere, err := unreadable()
 	if err == nil {
-		_, err = fd.Copy(anyPage, nowhere, AndWake)
+		_, err = fd.Copy(start, nowhere[:length], DontWake)
 	}
-	return err == unix.ESRCH
+	if err == unix.EFAULT {
+		return nil
+	}
+	return err
 }
 
-var unreadablePage = sync.OnceValues(func() ([]byte, error) {
-	return unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+var unreadable = sync.OnceValues(func() ([]byte, error) {
+	return unix.Mmap(-1, 0, MaxProbe, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 })
 
 func (fd FD) ioctl(request uintptr, arg unsafe.Pointer) error {

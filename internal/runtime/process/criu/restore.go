@@ -46,7 +46,7 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
 		return 0, err
 	}
-	if err := pager.Guard(r.firstUffd, r.Extents[r.PID]); err != nil {
+	if err := r.Pager.Guard(r.firstUffd, r.Extents[r.PID]); err != nil {
 		return 0, err
 	}
 	if r.Trial {
@@ -110,7 +110,7 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 		if pid < 0 {
 			continue // a zombie
 		}
-		uffd, err := receiveDescriptor(conn)
+		uffd, err := pager.ReceiveDescriptor(conn)
 		if err != nil {
 			return fmt.Errorf("receiving a userfaultfd from CRIU: %w", err)
 		}
@@ -128,18 +128,4 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 			return err
 		}
 	}
-}
-
-func receiveDescriptor(conn *net.UnixConn) (int, error) {
-	control := make([]byte, unix.CmsgSpace(4))
-	_, size, _, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
-	if err != nil {
-		return 0, err
-	}
-	if messages, _ := unix.ParseSocketControlMessage(control[:size]); len(messages) == 1 {
-		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
-			return fds[0], nil
-		}
-	}
-	return 0, errors.New("none came; the node may be out of descriptors")
 }

@@ -64,6 +64,12 @@ func Numbers(t testing.TB, language string) (manifest.Function, []byte) {
 	return load(t, "testdata/numbers-"+language)
 }
 
+// Remapper returns a server that changes its memory map on several threads; see its source.
+func Remapper(t testing.TB) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, "remapper")
+}
+
 func load(t testing.TB, dir string) (manifest.Function, []byte) {
 	t.Helper()
 	Need(t, filepath.Base(dir))

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 )
 
@@ -102,6 +103,11 @@ func run(replies *json.Encoder) error {
 	}
 	if err := furnish(first); err != nil {
 		return fmt.Errorf("setting up the namespaces: %w", err)
+	}
+	if first.Restores != 0 {
+		if err := pager.Intercept(AnchorFD); err != nil {
+			return err
+		}
 	}
 	next := make(chan Order, 1)
 	next <- first

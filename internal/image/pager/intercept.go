@@ -1,0 +1,157 @@
+package pager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// CRIU's restorer moves each of a process's mappings into place, thousands for
+	// some, before any is the pager's. It runs below this address, where programs
+	// are never loaded, and is not held up.
+	lowestProgram = 1 << 20
+	// madviseGuardInstall empties pages, and MADV_WIPEONFORK a child's, with no event.
+	madviseGuardInstall = 102
+)
+
+// A call is the kernel's struct seccomp_notif: a system call whose thread waits.
+type call struct {
+	id           uint64
+	thread, _    uint32
+	number, arch uint32
+	address      uint64 // of the instruction
+	args         [6]uint64
+}
+
+// Intercept makes the calling thread, and every process that it starts, wait for
+// the pager before each call that moves pages or empties them unreported. The
+// thread must have no_new_privs, and anchor must be the pager's.
+func Intercept(anchor int) error {
+	// Offsets in struct seccomp_data, on a little-endian machine.
+	const number, arch, addressLow, addressHigh, advice = 0, 4, 8, 12, 32
+	load := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 4} }
+	native := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
+	program, err := bpf.Assemble([]bpf.Instruction{
+		load(arch),
+		bpf.JumpIf{Val: native, SkipTrue: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+		load(number),
+		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: 3},
+		load(advice),
+		bpf.JumpIf{Val: unix.MADV_WIPEONFORK, SkipTrue: 6},
+		bpf.JumpIf{Val: madviseGuardInstall, SkipTrue: 5, SkipFalse: 6},
+		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipFalse: 5},
+		load(addressHigh),
+		bpf.JumpIf{Val: 0, SkipFalse: 2},
+		load(addressLow),
+		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: lowestProgram, SkipTrue: 1},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
+		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
+	})
+	if err != nil {
+		return err
+	}
+	filter := unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))}
+	install := func(flags uintptr) (uintptr, unix.Errno) {
+		flags |= unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&filter)))
+		return listener, errno
+	}
+	listener, errno := install(unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV)
+	if errno == unix.EINVAL { // before Linux 5.19 a signal can interrupt all of the wait
+		listener, errno = install(0)
+	}
+	if errno != 0 {
+		return fmt.Errorf("intercepting mremap with seccomp: %w", errno)
+	}
+	defer unix.Close(int(listener))
+	return unix.Sendmsg(anchor, []byte{0}, unix.UnixRights(int(listener)), nil, unix.MSG_NOSIGNAL)
+}
+
+// supervise answers the intercepted calls, one at a time, until the pager is closed.
+func (p *Pager) supervise() error {
+	fd, err := ReceiveDescriptor(p.sender)
+	if err != nil {
+		return fmt.Errorf("receiving a seccomp listener: %w", err)
+	}
+	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor
+	listener := os.NewFile(uintptr(fd), "seccomp listener")
+	defer listener.Close()
+	defer context.AfterFunc(p.ctx, func() { listener.Close() })()
+	raw, err := listener.SyscallConn()
+	if err != nil {
+		return err
+	}
+	waitErr := raw.Read(func(uintptr) bool {
+		for err == nil && hasCall(fd) {
+			err = p.answer(fd)
+		}
+		return err != nil
+	})
+	return cmp.Or(waitErr, err)
+}
+
+// hasCall is needed because receiving blocks, whatever the descriptor's flags.
+func hasCall(listener int) bool {
+	for fds := []unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}; ; {
+		if _, err := unix.Poll(fds, 0); err != unix.EINTR {
+			return fds[0].Revents&unix.POLLIN != 0
+		}
+	}
+}
+
+func (p *Pager) answer(listener int) error {
+	// ENOENT says that the caller has been interrupted or killed.
+	ioctl := func(request uintptr, arg unsafe.Pointer) error {
+		for {
+			if _, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), request, uintptr(arg)); errno == 0 {
+				return nil
+			} else if errno != unix.EINTR {
+				return errno
+			}
+		}
+	}
+	var c call
+	err := ioctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c))
+	if err == nil && p.guarded.Load() {
+		if err = p.prepare(c); err != nil && ioctl(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) == nil {
+			return err
+		}
+		err = nil
+	}
+	if err == nil {
+		reply := struct {
+			id, value    uint64
+			errno, flags uint32
+		}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+		err = ioctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&reply))
+	}
+	if errors.Is(err, unix.ENOENT) {
+		return nil
+	}
+	return err
+}
+
+// ReceiveDescriptor returns the one that comes with the next byte on a Unix socket.
+func ReceiveDescriptor(conn *net.UnixConn) (int, error) {
+	control := make([]byte, unix.CmsgSpace(4))
+	_, size, _, _, err := conn.ReadMsgUnix(make([]byte, 1), control)
+	if err != nil {
+		return 0, err
+	}
+	if messages, _ := unix.ParseSocketControlMessage(control[:size]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			return fds[0], nil
+		}
+	}
+	return 0, errors.New("none came; the node may be out of descriptors")
+}

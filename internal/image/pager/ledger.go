@@ -1,0 +1,80 @@
+package pager
+
+import (
+	"errors"
+	"slices"
+)
+
+// ErrUnsure ends a process tree that might otherwise read a wrong page.
+var ErrUnsure = errors.New("it freed memory while it forked, and the kernel does not say which came first")
+
+// A ledger says which of a process's missing pages hold the snapshot's memory.
+//
+// The kernel reports a change to the memory map after it has let other threads
+// make theirs, so events come in any order. Extents therefore never move, and
+// are never added: each event only takes some away, which gives one result in
+// every order. Pages are filled before the process may move them (see Intercept).
+//
+// Only a fork cares about order, and only among the events since the ledger last settled.
+type ledger struct {
+	extents Extents
+
+	busy, forked bool    // there has been an event, or a fork, since the ledger settled
+	doubted      Extents // what a child forked meanwhile may or may not have
+	// contested is what a shared mapping has been free to grow over, had it been
+	// unmapped just before.
+	contested Extents
+	immovable Extents // unsure pages that a call has been free to move
+}
+
+// settle says that every change so far has been reported.
+func (l *ledger) settle() { l.busy, l.forked, l.doubted = false, false, nil }
+
+func (l *ledger) doubt(start, end uint64) {
+	l.busy, l.doubted = true, l.doubted.with(l.extents.Within(start, end))
+}
+
+// remove notes that pages read as zeros from now on.
+func (l *ledger) remove(start, end uint64) {
+	l.doubt(start, end)
+	l.forget(start, end)
+}
+
+// forget drops pages that will not be asked for.
+func (l *ledger) forget(start, end uint64) {
+	l.extents, l.contested = l.extents.Without(start, end), l.contested.Without(start, end)
+}
+
+// unmap fails if a child may have been given these pages in place of another
+// mapping's zeros.
+func (l *ledger) unmap(start, end uint64) error {
+	if l.forked && len(l.contested.Within(start, end)) > 0 {
+		return ErrUnsure
+	}
+	l.remove(start, end)
+	return nil
+}
+
+// remap notes a move of filled pages. The mapping may now be as long as grown.
+// What lay there before is gone, though that may not have been reported yet.
+func (l *ledger) remap(from, to, length, grown uint64) error {
+	if len(l.immovable.Within(from, from+length)) > 0 {
+		return ErrUnsure
+	}
+	l.remove(from, from+length)
+	l.remove(to, to+length)
+	l.doubt(to, to+grown)
+	return nil
+}
+
+// fork returns a child's extents. Events that are reported later need no such
+// doubt: pages are removed only once that has been reported, and where they were
+// unmapped the child has no mapping.
+func (l *ledger) fork() Extents {
+	l.busy, l.forked = true, true
+	doubted := slices.Clone(l.doubted)
+	for i := range doubted {
+		doubted[i].unsure = true
+	}
+	return l.extents.with(doubted)
+}

@@ -1,0 +1,6 @@
+name: remapper
+runtime: process
+build: cc -O1 -Wall -Werror -pthread -o server server.c
+command: [./server]
+port: 8080
+ready: /
