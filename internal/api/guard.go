@@ -1,11 +1,14 @@
 package api
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/hex"
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"strings"
+	"time"
 )
 
 const dashboardPath = "/dashboard/"
@@ -14,19 +17,19 @@ const dashboardPath = "/dashboard/"
 //
 // Browsers send a host's cookies to all its ports, the gateway's included. So
 // the dashboard's cookie is confined to a path that no function has, and holds
-// not the token but a key derived from it, which can only look.
+// not the token but a key that can only look. The key ends with the process, so
+// it is of no use to whoever binds a dead node's port.
 type guard struct {
-	token      string
-	cookieName string // differs between clusters on one host
-	viewerKey  string
+	token     string
+	viewerKey string
+	tickets   *tickets
 }
 
-func newGuard(token string) guard {
-	derive := func(purpose string) string {
-		sum := sha256.Sum256([]byte(purpose + "\x00" + token))
-		return hex.EncodeToString(sum[:])
-	}
-	return guard{token: token, cookieName: "forktree-" + derive("cookie name")[:8], viewerKey: derive("dashboard viewer")}
+func newGuard(token string) guard { return guard{token, rand.Text(), &tickets{}} }
+
+// cookieName differs between the ports of one host.
+func cookieName(r *http.Request) string {
+	return fmt.Sprintf("forktree-%08x", crc32.ChecksumIEEE([]byte(r.Host)))
 }
 
 // operators admits requests with the token in their Authorization header.
@@ -40,17 +43,17 @@ func (g guard) operators(next http.Handler) http.Handler {
 	})
 }
 
-// viewers also admits the token in the URL, and the cookie given in return.
+// viewers also admits a ticket in the URL, and the cookie given in return.
 func (g guard) viewers(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		cookie, _ := r.Cookie(g.cookieName)
+		cookie, _ := r.Cookie(cookieName(r))
 		switch {
-		case g.isToken(r.URL.Query().Get("token")):
+		case g.tickets.redeem(r.URL.Query().Get("ticket"), time.Now()):
 			http.SetCookie(w, &http.Cookie{
-				Name: g.cookieName, Value: g.viewerKey, Path: dashboardPath,
+				Name: cookieName(r), Value: g.viewerKey, Path: dashboardPath,
 				HttpOnly: true, Secure: r.TLS != nil, SameSite: http.SameSiteStrictMode,
 			})
-		case g.hasBearer(r), cookie != nil && g.token != "" && sameSecret(cookie.Value, g.viewerKey):
+		case g.hasBearer(r), cookie != nil && sameSecret(cookie.Value, g.viewerKey):
 		default:
 			refuse(w)
 			return
@@ -61,10 +64,8 @@ func (g guard) viewers(next http.Handler) http.Handler {
 
 func (g guard) hasBearer(r *http.Request) bool {
 	token, ok := strings.CutPrefix(r.Header.Get("Authorization"), "Bearer ")
-	return ok && g.isToken(token)
+	return ok && g.token != "" && sameSecret(token, g.token)
 }
-
-func (g guard) isToken(given string) bool { return g.token != "" && sameSecret(given, g.token) }
 
 // sameSecret compares hashes, so that its time gives away not even the length.
 func sameSecret(a, b string) bool {
@@ -74,6 +75,6 @@ func sameSecret(a, b string) bool {
 
 func refuse(w http.ResponseWriter) {
 	w.Header().Set("WWW-Authenticate", `Bearer realm="forktree"`)
-	http.Error(w, "This needs the API token, which `forktree token api` prints. "+
-		"Send it as `Authorization: Bearer TOKEN`, or open the dashboard as /?token=TOKEN.", http.StatusUnauthorized)
+	http.Error(w, "Run `forktree dashboard` for a fresh link to the dashboard. The API needs the token that "+
+		"`forktree token api` prints, as `Authorization: Bearer TOKEN`.", http.StatusUnauthorized)
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 )
 
 var welcome = http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
@@ -20,7 +21,7 @@ func admits(handler http.Handler, query string, header http.Header) bool {
 func TestDashboardCookieCanOnlyLook(t *testing.T) {
 	g := newGuard("secret")
 	response := httptest.NewRecorder()
-	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?token=secret", nil))
+	g.viewers(welcome).ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?ticket="+g.tickets.issue(time.Now()), nil))
 	cookie := response.Result().Cookies()[0]
 	if strings.Contains(cookie.String(), "secret") || cookie.Path != dashboardPath || !cookie.HttpOnly {
 		t.Errorf("cookie = %v", cookie)
@@ -38,10 +39,27 @@ func TestDashboardCookieCanOnlyLook(t *testing.T) {
 	}
 }
 
+func TestDashboardLinkDoesNotLast(t *testing.T) {
+	g := newGuard("secret")
+	page := g.viewers(welcome)
+	fresh, old := "ticket="+g.tickets.issue(time.Now()), "ticket="+g.tickets.issue(time.Now().Add(-ticketLife))
+	if admits(g.operators(welcome), fresh, http.Header{}) {
+		t.Error("a ticket opened the API")
+	}
+	if !admits(page, fresh, http.Header{}) {
+		t.Error("a fresh ticket did not open the dashboard")
+	}
+	for _, query := range []string{fresh, old, "token=secret", "ticket=secret"} {
+		if admits(page, query, http.Header{}) {
+			t.Errorf("%s opened the dashboard", query)
+		}
+	}
+}
+
 func FuzzGuard(f *testing.F) {
 	f.Add("", "", "")
-	f.Add("token=", "Bearer ", "=")
-	f.Add("token=wrong;%", "Basic eDp5", newGuard("").cookieName+"="+newGuard("").viewerKey)
+	f.Add("ticket=", "Bearer ", "=")
+	f.Add("ticket=wrong;%", "Basic eDp5", cookieName(httptest.NewRequest(http.MethodGet, "/", nil))+"="+newGuard("").viewerKey)
 	f.Fuzz(func(t *testing.T, query, authorization, cookie string) {
 		header := http.Header{"Authorization": {authorization}, "Cookie": {cookie}}
 		// A server that was given no token admits nobody.

@@ -51,6 +51,7 @@ type Config struct {
 type Server struct {
 	config  Config
 	started time.Time
+	guard   guard
 	deploys turnstile
 	scales  turnstile
 	sweeper sweeper
@@ -61,7 +62,7 @@ type Server struct {
 
 // NewServer returns a server that runs nothing until its handlers are called.
 func NewServer(config Config) *Server {
-	return &Server{config: config, started: time.Now(), deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts)}
+	return &Server{config: config, started: time.Now(), guard: newGuard(config.Token), deploys: make(turnstile, maxDeploys), scales: make(turnstile, maxScaleOuts)}
 }
 
 // Control is the handler for the control port. Nothing on it works without the token.
@@ -78,14 +79,13 @@ func (s *Server) Control() http.Handler {
 	private.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	private.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
-	guard := newGuard(s.config.Token)
 	mux := http.NewServeMux()
-	mux.Handle("/", guard.operators(private))
+	mux.Handle("/", s.guard.operators(private))
 	if page := s.config.Dashboard; page != nil {
-		mux.Handle("GET /{$}", guard.viewers(page))
-		mux.Handle("GET "+dashboardPath+"{$}", guard.viewers(page))
-		mux.Handle("GET "+dashboardPath+"status", guard.viewers(answerJSON(s.overview)))
-		mux.Handle("GET "+dashboardPath+"story", guard.viewers(answerJSON(s.story)))
+		mux.Handle("GET /{$}", s.guard.viewers(page))
+		mux.Handle("GET "+dashboardPath+"{$}", s.guard.viewers(page))
+		mux.Handle("GET "+dashboardPath+"status", s.guard.viewers(answerJSON(s.overview)))
+		mux.Handle("GET "+dashboardPath+"story", s.guard.viewers(answerJSON(s.story)))
 	}
 	return mux
 }

@@ -78,7 +78,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 		newCommand(), deployCommand(), invokeCommand(), scaleCommand(),
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
-		treeCommand(), explainCommand(), statusCommand(),
+		treeCommand(), explainCommand(), statusCommand(), dashboardCommand(),
 		node, tokenCommand(), loginCommand(), doctorCommand(), schemaCommand(), versionCommand(),
 	)
 	return root

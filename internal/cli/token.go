@@ -34,7 +34,7 @@ func tokenCommand() *cobra.Command {
 	var file string
 	api := &cobra.Command{
 		Use:     "api",
-		Short:   "Print the token for the control API and the dashboard",
+		Short:   "Print the token for the control API",
 		Long:    "Print the API token that belongs to a join token, or else that of the cluster in " + homeEnv + ".",
 		Example: "  forktree token api --token-file join-token",
 		Args:    cobra.NoArgs,

@@ -68,10 +68,14 @@ If the cluster exists but some nodes are dead, they are restarted with their dat
 		if err != nil {
 			return err
 		}
-		if *asJSON {
-			err = printJSON(cmd.OutOrStdout(), describeCluster(cluster))
-		} else {
-			printCluster(cmd.OutOrStdout(), cluster)
+		dashboard, err := cluster.Client().DashboardLink(cmd.Context())
+		switch {
+		case err != nil:
+			err = fmt.Errorf("the cluster has started, but gave no link to its dashboard: %w", err)
+		case *asJSON:
+			err = printJSON(cmd.OutOrStdout(), describeCluster(cluster, dashboard))
+		default:
+			printCluster(cmd.OutOrStdout(), cluster, dashboard)
 		}
 		if o.detach {
 			return err
@@ -107,7 +111,7 @@ func (o upOptions) siteRTT(a, b string) time.Duration {
 	return o.minSiteRTT + time.Duration(share*float64(o.maxSiteRTT-o.minSiteRTT))
 }
 
-func describeCluster(cluster *local.Cluster) any {
+func describeCluster(cluster *local.Cluster, dashboard string) any {
 	type node struct {
 		Name    string `json:"name"`
 		Site    string `json:"site"`
@@ -125,17 +129,17 @@ func describeCluster(cluster *local.Cluster) any {
 		Gateways  []string `json:"gateways"`
 		Dashboard string   `json:"dashboard"`
 		Nodes     []node   `json:"nodes"`
-	}{cluster.Gateways(), cluster.DashboardURL(), nodes}
+	}{cluster.Gateways(), dashboard, nodes}
 }
 
-func printCluster(w io.Writer, cluster *local.Cluster) {
+func printCluster(w io.Writer, cluster *local.Cluster, dashboard string) {
 	table := newTable(w)
 	fmt.Fprintln(table, "NODE\tGATEWAY\tPID\tLOG")
 	for _, n := range cluster.Nodes {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", n.Name, n.GatewayURL(), n.PID(), n.LogPath())
 	}
 	table.Flush()
-	fmt.Fprintf(w, "\nDashboard: %s\nNext: forktree deploy examples/checkout\n", cluster.DashboardURL())
+	fmt.Fprintf(w, "\nDashboard: %s\n  That link works once; `forktree dashboard` prints another.\nNext: forktree deploy examples/checkout\n", dashboard)
 }
 
 // watchCluster reports nodes that die, until ctx ends or the cluster is deleted.

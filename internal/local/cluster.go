@@ -41,7 +41,7 @@ func (c *Cluster) Node(name string) *Node {
 // JoinToken is the secret that lets a node join.
 func (c *Cluster) JoinToken() string { return c.joinToken }
 
-// APIToken opens the control API and the dashboard.
+// APIToken opens the control API.
 func (c *Cluster) APIToken() string { return identity.APIToken(c.joinToken) }
 
 // Client talks to whichever node answers. It prefers the nodes named.
@@ -65,11 +65,6 @@ func (c *Cluster) Gateways() []string {
 		urls = append(urls, node.GatewayURL())
 	}
 	return urls
-}
-
-// DashboardURL includes the API token.
-func (c *Cluster) DashboardURL() string {
-	return c.Nodes[0].ControlURL() + "/?token=" + c.APIToken()
 }
 
 // LinkModelPath is the file for linkmodel.Open, or empty if the model is off.

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
@@ -100,18 +99,6 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server) {
 	n.drainer.leave(draining)
 	control.AwaitCalls(draining)
 	front.Drain(closing)
-}
-
-func (n *node) listenControl() (net.Listener, error) {
-	config, err := identity.APIServerTLS(n.Token)
-	if err != nil {
-		return nil, err
-	}
-	listener, err := transport.TCP{}.Listen(n.ControlListen)
-	if err != nil || isLoopback(n.ControlListen) {
-		return listener, err
-	}
-	return tls.NewListener(listener, config), nil
 }
 
 // Drain and Resume implement api.Backend.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -88,7 +89,8 @@ func TestUpRevivesACrashedCluster(t *testing.T) {
 	}
 	sh.fails("forktree up", "status")
 	sh.fails("stopped cluster", "up", "--sites", "3", "--detach")
-	if after, _ := sh.up(2, 2); after.Dashboard != before.Dashboard {
+	address := func(link string) string { return strings.Split(link, "?")[0] } // each link has a ticket of its own
+	if after, _ := sh.up(2, 2); address(after.Dashboard) != address(before.Dashboard) {
 		t.Errorf("the dashboard moved from %s to %s", before.Dashboard, after.Dashboard)
 	}
 	mustContain(t, sh.run("invoke", "checkout"), `"key":42`)

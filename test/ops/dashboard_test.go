@@ -13,12 +13,19 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api"
+	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/web"
 )
+
+func dashboardLink(t *testing.T, tr *trial.Trial, node *local.Node) string {
+	link, err := client.New(tr.APIToken(), node.ControlURL()).DashboardLink(t.Context())
+	must(t, err)
+	return link
+}
 
 func TestDashboardFollowsARealCluster(t *testing.T) {
 	t.Parallel()
@@ -27,10 +34,10 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 		Config:    local.Config{Sites: []int{3, 3, 3}, Args: []string{"--room=4"}},
 		Functions: []trial.Function{{Name: checkout, Quota: 24, HeapMB: 8}},
 	})
-	b := openBrowser(t, tr.Nodes[0].ControlURL(), tr.DashboardURL())
+	b := openBrowser(t, tr.Nodes[0].ControlURL(), dashboardLink(t, tr, tr.Nodes[0]))
 	b.awaitText("tree-note", "No function yet")
 	b.awaitText("health", "9 nodes up")
-	b.await(`!location.href.includes("token")`)
+	b.await(`!location.href.includes("ticket")`)
 
 	tr.Deploy(checkout)
 	buyers := tr.Offer(checkout, 200)
@@ -72,7 +79,7 @@ func TestDashboardMarksARealOrphan(t *testing.T) {
 	})
 	stored := tr.Deploy(checkout).StoredOn
 	child := tr.Node(slices.DeleteFunc(tr.Names(), func(name string) bool { return slices.Contains(stored, name) })[0])
-	b := openBrowser(t, child.ControlURL(), child.ControlURL()+"/?token="+tr.APIToken())
+	b := openBrowser(t, child.ControlURL(), dashboardLink(t, tr, child))
 	fork := fmt.Sprintf("tree.forks.get(%q)", child.Name)
 
 	must(t, tr.Links.SetNodeRate(child.Name, 20))

@@ -53,6 +53,8 @@ const (
 	FleetServiceMembersProcedure = "/forktree.v1.FleetService/Members"
 	// FleetServiceStatusProcedure is the fully-qualified name of the FleetService's Status RPC.
 	FleetServiceStatusProcedure = "/forktree.v1.FleetService/Status"
+	// FleetServiceDashboardProcedure is the fully-qualified name of the FleetService's Dashboard RPC.
+	FleetServiceDashboardProcedure = "/forktree.v1.FleetService/Dashboard"
 	// FleetServiceRemoveNodeProcedure is the fully-qualified name of the FleetService's RemoveNode RPC.
 	FleetServiceRemoveNodeProcedure = "/forktree.v1.FleetService/RemoveNode"
 )
@@ -82,6 +84,8 @@ type FleetServiceClient interface {
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
 	// Status asks every node how it is.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Dashboard returns a path on this node that opens the dashboard once, soon.
+	Dashboard(context.Context, *DashboardRequest) (*DashboardResponse, error)
 	// RemoveNode forgets a node that is gone for good, and takes its rights back.
 	// It refuses a node that answers.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
@@ -158,6 +162,12 @@ func NewFleetServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(fleetServiceMethods.ByName("Status")),
 			connect.WithClientOptions(opts...),
 		),
+		dashboard: connect.NewClient[DashboardRequest, DashboardResponse](
+			httpClient,
+			baseURL+FleetServiceDashboardProcedure,
+			connect.WithSchema(fleetServiceMethods.ByName("Dashboard")),
+			connect.WithClientOptions(opts...),
+		),
 		removeNode: connect.NewClient[RemoveNodeRequest, RemoveNodeResponse](
 			httpClient,
 			baseURL+FleetServiceRemoveNodeProcedure,
@@ -179,6 +189,7 @@ type fleetServiceClient struct {
 	functions   *connect.Client[FunctionsRequest, FunctionsResponse]
 	members     *connect.Client[MembersRequest, MembersResponse]
 	status      *connect.Client[StatusRequest, StatusResponse]
+	dashboard   *connect.Client[DashboardRequest, DashboardResponse]
 	removeNode  *connect.Client[RemoveNodeRequest, RemoveNodeResponse]
 }
 
@@ -268,6 +279,15 @@ func (c *fleetServiceClient) Status(ctx context.Context, req *StatusRequest) (*S
 	return nil, err
 }
 
+// Dashboard calls forktree.v1.FleetService.Dashboard.
+func (c *fleetServiceClient) Dashboard(ctx context.Context, req *DashboardRequest) (*DashboardResponse, error) {
+	response, err := c.dashboard.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // RemoveNode calls forktree.v1.FleetService.RemoveNode.
 func (c *fleetServiceClient) RemoveNode(ctx context.Context, req *RemoveNodeRequest) (*RemoveNodeResponse, error) {
 	response, err := c.removeNode.CallUnary(ctx, connect.NewRequest(req))
@@ -302,6 +322,8 @@ type FleetServiceHandler interface {
 	Members(context.Context, *MembersRequest) (*MembersResponse, error)
 	// Status asks every node how it is.
 	Status(context.Context, *StatusRequest) (*StatusResponse, error)
+	// Dashboard returns a path on this node that opens the dashboard once, soon.
+	Dashboard(context.Context, *DashboardRequest) (*DashboardResponse, error)
 	// RemoveNode forgets a node that is gone for good, and takes its rights back.
 	// It refuses a node that answers.
 	RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error)
@@ -374,6 +396,12 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(fleetServiceMethods.ByName("Status")),
 		connect.WithHandlerOptions(opts...),
 	)
+	fleetServiceDashboardHandler := connect.NewUnaryHandlerSimple(
+		FleetServiceDashboardProcedure,
+		svc.Dashboard,
+		connect.WithSchema(fleetServiceMethods.ByName("Dashboard")),
+		connect.WithHandlerOptions(opts...),
+	)
 	fleetServiceRemoveNodeHandler := connect.NewUnaryHandlerSimple(
 		FleetServiceRemoveNodeProcedure,
 		svc.RemoveNode,
@@ -402,6 +430,8 @@ func NewFleetServiceHandler(svc FleetServiceHandler, opts ...connect.HandlerOpti
 			fleetServiceMembersHandler.ServeHTTP(w, r)
 		case FleetServiceStatusProcedure:
 			fleetServiceStatusHandler.ServeHTTP(w, r)
+		case FleetServiceDashboardProcedure:
+			fleetServiceDashboardHandler.ServeHTTP(w, r)
 		case FleetServiceRemoveNodeProcedure:
 			fleetServiceRemoveNodeHandler.ServeHTTP(w, r)
 		default:
@@ -451,6 +481,10 @@ func (UnimplementedFleetServiceHandler) Members(context.Context, *MembersRequest
 
 func (UnimplementedFleetServiceHandler) Status(context.Context, *StatusRequest) (*StatusResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.FleetService.Status is not implemented"))
+}
+
+func (UnimplementedFleetServiceHandler) Dashboard(context.Context, *DashboardRequest) (*DashboardResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.FleetService.Dashboard is not implemented"))
 }
 
 func (UnimplementedFleetServiceHandler) RemoveNode(context.Context, *RemoveNodeRequest) (*RemoveNodeResponse, error) {

@@ -1720,6 +1720,86 @@ func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
 	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
+type DashboardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DashboardRequest) Reset() {
+	*x = DashboardRequest{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DashboardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DashboardRequest) ProtoMessage() {}
+
+func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
+func (*DashboardRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+}
+
+type DashboardResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DashboardResponse) Reset() {
+	*x = DashboardResponse{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DashboardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DashboardResponse) ProtoMessage() {}
+
+func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
+func (*DashboardResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *DashboardResponse) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 var File_forktree_v1_fleet_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_fleet_proto_rawDesc = "" +
@@ -1843,7 +1923,10 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x14\n" +
-	"\x12RemoveNodeResponse2\x9b\x06\n" +
+	"\x12RemoveNodeResponse\"\x12\n" +
+	"\x10DashboardRequest\"'\n" +
+	"\x11DashboardResponse\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path2\xe7\x06\n" +
 	"\fFleetService\x12>\n" +
 	"\x05Begin\x12\x19.forktree.v1.BeginRequest\x1a\x1a.forktree.v1.BeginResponse\x12M\n" +
 	"\n" +
@@ -1855,7 +1938,8 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\aExplain\x12\x1b.forktree.v1.ExplainRequest\x1a\x1c.forktree.v1.ExplainResponse\x12J\n" +
 	"\tFunctions\x12\x1d.forktree.v1.FunctionsRequest\x1a\x1e.forktree.v1.FunctionsResponse\x12D\n" +
 	"\aMembers\x12\x1b.forktree.v1.MembersRequest\x1a\x1c.forktree.v1.MembersResponse\x12A\n" +
-	"\x06Status\x12\x1a.forktree.v1.StatusRequest\x1a\x1b.forktree.v1.StatusResponse\x12M\n" +
+	"\x06Status\x12\x1a.forktree.v1.StatusRequest\x1a\x1b.forktree.v1.StatusResponse\x12J\n" +
+	"\tDashboard\x12\x1d.forktree.v1.DashboardRequest\x1a\x1e.forktree.v1.DashboardResponse\x12M\n" +
 	"\n" +
 	"RemoveNode\x12\x1e.forktree.v1.RemoveNodeRequest\x1a\x1f.forktree.v1.RemoveNodeResponseB1Z/github.com/forktree/forktree/internal/api/apiv1b\x06proto3"
 
@@ -1871,7 +1955,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -1901,32 +1985,34 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*StrandedRights)(nil),        // 25: forktree.v1.StrandedRights
 	(*RemoveNodeRequest)(nil),     // 26: forktree.v1.RemoveNodeRequest
 	(*RemoveNodeResponse)(nil),    // 27: forktree.v1.RemoveNodeResponse
-	(*durationpb.Duration)(nil),   // 28: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 29: google.protobuf.Timestamp
-	(*Instance)(nil),              // 30: forktree.v1.Instance
-	(*Image)(nil),                 // 31: forktree.v1.Image
-	(*Event)(nil),                 // 32: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 33: forktree.v1.NodeStatusResponse
+	(*DashboardRequest)(nil),      // 28: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 29: forktree.v1.DashboardResponse
+	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
+	(*Instance)(nil),              // 32: forktree.v1.Instance
+	(*Image)(nil),                 // 33: forktree.v1.Image
+	(*Event)(nil),                 // 34: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 35: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	28, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	28, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	30, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	30, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	28, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	29, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	30, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	31, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	30, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	31, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	32, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	33, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	32, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	30, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	34, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	32, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
 	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	33, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	35, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
 	25, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
@@ -1941,20 +2027,22 @@ var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	18, // 29: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
 	21, // 30: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
 	23, // 31: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	26, // 32: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 33: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 34: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 35: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 36: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 37: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 38: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 39: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 40: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 41: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 42: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	27, // 43: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	33, // [33:44] is the sub-list for method output_type
-	22, // [22:33] is the sub-list for method input_type
+	28, // 32: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	26, // 33: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 34: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 35: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 36: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 37: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 38: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 39: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 40: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 41: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 42: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 43: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	29, // 44: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	27, // 45: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	34, // [34:46] is the sub-list for method output_type
+	22, // [22:34] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -1973,7 +2061,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -122,6 +123,14 @@ func (c *Client) Members(ctx context.Context) (*apiv1.MembersResponse, error) {
 func (c *Client) Status(ctx context.Context) (*apiv1.StatusResponse, error) {
 	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.StatusResponse, error) {
 		return n.Status(ctx, &apiv1.StatusRequest{})
+	})
+}
+
+// DashboardLink returns an address that opens the dashboard once, within minutes.
+func (c *Client) DashboardLink(ctx context.Context) (string, error) {
+	return anyNode(ctx, c, func(ctx context.Context, n *Node) (string, error) {
+		response, err := n.Dashboard(ctx, &apiv1.DashboardRequest{})
+		return strings.TrimSuffix(n.URL, "/") + response.GetPath(), err
 	})
 }
 

@@ -53,7 +53,7 @@ func (c *Client) pick(ctx context.Context) (*Node, error) {
 			switch {
 			case r.stopping:
 				lastResort = r.node
-			case r.err == nil || connect.CodeOf(r.err) == connect.CodeUnauthenticated:
+			case r.err == nil || connect.CodeOf(r.err) == connect.CodeUnauthenticated || errors.Is(r.err, ErrNotAToken):
 				return r.node, r.err
 			default:
 				failure = fmt.Errorf("%s: %w", r.node.URL, r.err)

@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net"
 	"net/http"
-	"strings"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -21,10 +23,10 @@ type Node struct {
 	apiv1.OperatorServiceClient
 }
 
-// NewNode returns a client of the control port at url. Over https it accepts
-// only the cluster that the token belongs to.
+// NewNode returns a client of the control port at url. It speaks TLS whatever
+// the scheme, and sends the token only to a node of that token's cluster.
 func NewNode(url, apiToken string) *Node {
-	httpClient := &http.Client{Transport: newBearer(url, apiToken)}
+	httpClient := &http.Client{Transport: bearer{apiToken, transportFor(apiToken)}}
 	return &Node{
 		URL:                   url,
 		FleetServiceClient:    apiv1.NewFleetServiceClient(httpClient, url),
@@ -49,28 +51,36 @@ type bearer struct {
 	next  http.RoundTripper
 }
 
-// plain is shared, so that idle connections do not pile up. It ignores proxy
-// settings, since a proxy would see the token.
-var plain = &http.Transport{
-	DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-	MaxIdleConnsPerHost: 4,
-	IdleConnTimeout:     30 * time.Second,
-}
+// ErrNotAToken means that nothing was sent, since no node could be recognised by the token.
+var ErrNotAToken = errors.New("refused the API token without sending it")
 
-func newBearer(url, token string) bearer {
-	if !strings.HasPrefix(url, "https:") {
-		return bearer{token, plain}
+// transports holds one for each token, so that idle connections do not pile up.
+var transports sync.Map
+
+// transportFor ignores proxy settings: the control port is on a private network.
+func transportFor(token string) http.RoundTripper {
+	if shared, ok := transports.Load(token); ok {
+		return shared.(http.RoundTripper)
 	}
-	secure := plain.Clone()
+	t := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+		TLSHandshakeTimeout: time.Minute, // a dial outlives the call that began it
+		MaxIdleConnsPerHost: 4,
+		IdleConnTimeout:     30 * time.Second,
+	}
 	var err error
-	if secure.TLSClientConfig, err = identity.APIClientTLS(token); err != nil {
-		secure.DialContext = func(context.Context, string, string) (net.Conn, error) { return nil, err }
+	if t.TLSClientConfig, err = identity.APIClientTLS(token); err != nil {
+		t.DialContext = func(context.Context, string, string) (net.Conn, error) {
+			return nil, fmt.Errorf("%w: %w", ErrNotAToken, err)
+		}
 	}
-	return bearer{token, secure}
+	transports.Store(token, t)
+	return t
 }
 
 func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
+	r.URL.Scheme = "https"
 	r.Header.Set("Authorization", "Bearer "+b.token)
 	return b.next.RoundTrip(r)
 }

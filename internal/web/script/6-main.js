@@ -42,7 +42,7 @@ async function poll() {
   setTimeout(poll, shown.overview?.period_ms ?? 1000);
 }
 
-history.replaceState(null, "", "/dashboard/"); // takes the token out of the address bar
+history.replaceState(null, "", "/dashboard/"); // takes the spent ticket out of the address bar
 byId("tree").onclick = (event) => shown.overview && choose(forkAt(event));
 byId("tree").onpointermove = (event) => {
   showTip(event, forkAt(event));
