@@ -21,8 +21,8 @@ func init() {
 
 func deadlineIn(d time.Duration) int64 { return goruntime.Now() + int64(d) }
 
-// run runs hooks in a goroutine of their own, and waits until the program is at
-// rest. The host limits how long that may take.
+// run runs hooks in a goroutine of their own, beside all others. The host limits
+// how long that may take.
 func run(hooks ...func()) {
 	done := false
 	go func() {
@@ -31,7 +31,7 @@ func run(hooks ...func()) {
 		}
 		done = true
 	}()
-	host.RunUntil(goruntime.Never, func() bool { return done && atRest() })
+	host.RunUntil(goruntime.Never, func() bool { return done })
 }
 
 //go:wasmexport forktree_start
@@ -95,6 +95,7 @@ func refresh(size uint32) {
 	release := holdTimers() // they fire in the clones, as they would have
 	var err error
 	run(func() { err = runRefreshHooks(input) })
+	restOrFail("its refresh hooks")
 	release()
 	background.addPresent()
 	if err != nil {
@@ -110,6 +111,7 @@ func afterClone(size uint32) {
 	if len(function.afterClone) > 0 {
 		release := holdTimers() // the hooks renew what timers may use
 		run(function.afterClone...)
+		host.RunUntil(goruntime.Never, atRest)
 		background.addAll()
 		release()
 	}

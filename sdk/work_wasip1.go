@@ -109,7 +109,7 @@ func awaitTimers(timers []*goruntime.Timer, deadline int64) bool {
 // catchUp lets a new life's overdue timers fire, and waits for what follows from
 // them, which may include one pause such as a reload's jitter.
 func catchUp(deadline int64) {
-	awaitTimers(nil, goruntime.Never)
+	host.RunUntil(goruntime.Never, atRest)
 	pauses := timersWhere(func(t *goruntime.Timer) bool { return isWork(t) && t.When() < deadline && !isDeadline(t) })
 	if len(pauses) > 0 {
 		awaitTimers(pauses, goruntime.Never)

@@ -77,7 +77,7 @@ func (p *Pool) fork(source Source) {
 	if p.starting++; p.ready+p.starting == 1 {
 		p.firstAt = in.Started
 	}
-	go p.live(in, source.Function)
+	p.lives.Go(func() { p.live(in, source.Function) })
 }
 
 // live is an instance's whole life.
@@ -188,7 +188,9 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	if !p.isCanary(in) {
 		p.forkedFor = in.snapshot
 	}
-	if in.held = p.mustWait(in); in.held {
+	if p.stopping {
+		p.retire(in, nodeStops)
+	} else if in.held = p.mustWait(in); in.held {
 		p.reconcile()
 	} else {
 		p.offer(in)

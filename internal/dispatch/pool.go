@@ -82,6 +82,7 @@ type Pool struct {
 	cancel   context.CancelFunc
 	born     time.Time
 	executed atomic.Uint64
+	lives    sync.WaitGroup // one for each instance
 
 	mu        sync.Mutex
 	sizer     pool.Sizer
@@ -93,7 +94,8 @@ type Pool struct {
 	instances []*instance // everything that holds a right
 	idle      []*instance // those with a free lane
 	ceiling   *int
-	lanes     int // of the instance that answered last
+	stopping  bool // the node is about to exit
+	lanes     int  // of the instance that answered last
 	ready     int
 	starting  int
 	lined     int       // requests that wait at a busy instance
@@ -115,12 +117,28 @@ func New(node *Node, function string) *Pool {
 // Close kills every instance.
 func (p *Pool) Close() { p.cancel() }
 
+// Shutdown starts no further instance, and returns once each has answered its
+// requests and finished its work.
+func (p *Pool) Shutdown() {
+	p.mu.Lock()
+	p.stopping = true
+	p.retireAll(nodeStops)
+	p.mu.Unlock()
+	p.lives.Wait()
+}
+
+const nodeStops = "the node is stopping"
+
 // Dismiss forgets every source, and ends each instance as soon as it has
 // answered the request that it has. The pool can be given a source again.
 func (p *Pool) Dismiss(why string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.source, p.canary, p.sizer.Target, p.sizer.Keep = nil, nil, 0, 0
+	p.retireAll(why)
+}
+
+func (p *Pool) retireAll(why string) {
 	for _, in := range p.instances {
 		if in.Ready {
 			p.retire(in, why)
@@ -205,6 +223,9 @@ func (p *Pool) SetCeiling(instances *int) {
 
 // allowed is the most instances that rights, room and the ceiling permit.
 func (p *Pool) allowed() int {
+	if p.stopping {
+		return 0
+	}
 	if time.Now().Before(p.forkAt) {
 		return min(p.purse.Usable(), len(p.instances))
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/api"
@@ -12,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/publish"
 	"github.com/forktree/forktree/internal/transport"
@@ -99,6 +101,25 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server) {
 	n.drainer.leave(draining)
 	control.AwaitCalls(draining)
 	front.Drain(closing)
+	n.finishInstances()
+}
+
+// finishInstances gives their grace to the instances that a drain has left, as
+// it does when no other node can take over.
+func (n *node) finishInstances() {
+	var pools sync.WaitGroup
+	for _, f := range *n.loop.functions.Load() {
+		pools.Go(f.pool.Shutdown)
+	}
+	finished := make(chan struct{})
+	go func() {
+		pools.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(manifest.MaxGrace + time.Second):
+	}
 }
 
 // Drain and Resume implement api.Backend.

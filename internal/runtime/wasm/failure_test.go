@@ -36,7 +36,7 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 		{"/trap", runtime.ErrCrashed, "out of bounds"},
 		{"/exit", runtime.ErrCrashed, "exited with status 3"},
 		{"/hog", runtime.ErrCrashed, "wasm trap"},
-		{"/recurse", runtime.ErrCrashed, "stack"},
+		{"/recurse", runtime.ErrCrashed, "wasm trap"}, // the native stack ends first, or Go's if it is preempted
 	} {
 		t.Run(c.uri[1:], func(t *testing.T) {
 			s := s

@@ -5,8 +5,10 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
-// /crumbs, /collect, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other
+// /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other
 // path echoes the request.
+//
+// work.go has the paths that leave work behind, and background work.
 //
 // START=panic, spin or hog spoils the warm-up, START=bad-clone the after-clone
 // hook, and START=holes leaves a heap full of small gaps.
@@ -81,6 +83,7 @@ func init() {
 	if misdeed := misdeeds[os.Getenv("START")]; misdeed != nil {
 		misdeed()
 	}
+	startBackground(os.Getenv("BACKGROUND"), os.Getenv("URL"))
 	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot
 	sdk.BeforeSnapshot(func() { snapshotAt, requests = time.Now(), 0 })
 	sdk.AfterClone(func() {
@@ -123,6 +126,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 	case "sleep":
 		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
+	case "cancelled":
+		time.Sleep(time.Millisecond)
+		fmt.Fprint(w, r.Context().Err())
 	case "forge":
 		w.Header().Set("Forktree-Instance", "forged")
 		w.Header().Set("Forktree-Request-Id", "forged")
@@ -137,6 +143,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	default:
 		if misdeed := misdeeds[name]; misdeed != nil {
 			misdeed()
+		}
+		if task := tasks[name]; task != nil {
+			task(r, time.Duration(number("ms"))*time.Millisecond)
 		}
 		w.Header()["Echo"] = r.Header["Echo"]
 		fmt.Fprintln(w, r.Method, r.Host, r.URL)

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"os/signal"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/sdk"
+)
+
+// tasks are paths that take ?ms=N and perhaps &url=U.
+var tasks = map[string]func(*http.Request, time.Duration){
+	// These call U after N ms, each with another kind of timer.
+	"after": func(r *http.Request, wait time.Duration) {
+		url := r.FormValue("url")
+		time.AfterFunc(wait, func() { call(url) })
+	},
+	"after-sleep": func(r *http.Request, wait time.Duration) {
+		go func(url string) { time.Sleep(wait); call(url) }(r.FormValue("url"))
+	},
+	"after-select": func(r *http.Request, wait time.Duration) {
+		go func(url string) { <-time.After(wait); call(url) }(r.FormValue("url"))
+	},
+	"after-deadline": func(r *http.Request, wait time.Duration) {
+		ctx, cancel := context.WithTimeout(context.Background(), wait)
+		go func(url string) { <-ctx.Done(); cancel(); call(url) }(r.FormValue("url"))
+	},
+
+	"park":   func(*http.Request, time.Duration) { go func() { select {} }() },
+	"buffer": func(*http.Request, time.Duration) { buffered++ },
+	"hang-up": func(r *http.Request, _ time.Duration) {
+		call(r.FormValue("url"))
+		<-r.Context().Done()
+	},
+	"wear-later": func(_ *http.Request, wait time.Duration) {
+		time.AfterFunc(wait, func() { fill(make([]byte, 100<<20)) })
+	},
+
+	// compute returns only if goroutines that never wait are interrupted.
+	"compute": func(r *http.Request, limit time.Duration) {
+		ctx, cancel := context.WithTimeout(r.Context(), limit)
+		defer cancel()
+		for ctx.Err() == nil {
+			var all sync.WaitGroup
+			for i := range 4 {
+				all.Go(func() {
+					if growStack(200, byte(i)) != byte(i) {
+						panic("a stack was overwritten")
+					}
+				})
+			}
+			all.Wait()
+		}
+		inner, cancel := context.WithTimeout(r.Context(), time.Millisecond)
+		defer cancel()
+		for inner.Err() == nil {
+		}
+	},
+}
+
+func fill(memory []byte) {
+	for i := range memory {
+		memory[i] = 1
+	}
+}
+
+// growStack has a frame large enough for Go's stack check to wrap around.
+func growStack(depth int, mark byte) byte {
+	var frame [20 << 10]byte
+	for i := range frame {
+		frame[i] = mark
+	}
+	if depth > 0 && growStack(depth-1, mark) != mark {
+		return ^mark
+	}
+	for i := range frame {
+		if frame[i] != mark {
+			return ^mark
+		}
+	}
+	return mark
+}
+
+func call(url string) {
+	if response, err := http.Get(url); err == nil {
+		response.Body.Close()
+	}
+}
+
+// buffered counts the requests to /buffer that have not been reported.
+var buffered int
+
+const period = 50 * time.Millisecond
+
+// startBackground starts a loop that calls url, or reports what is buffered to it.
+func startBackground(kind, url string) {
+	forever := func(wait, work func()) {
+		go func() {
+			for {
+				wait()
+				work()
+			}
+		}()
+	}
+	reload := func() { call(url) }
+	report := func() {
+		if count := buffered; count > 0 {
+			buffered = 0
+			call(url + "?buffered=" + strconv.Itoa(count))
+		}
+	}
+	tick := func(period time.Duration) func() {
+		ticker := time.NewTicker(period)
+		return func() { <-ticker.C }
+	}
+	switch kind {
+	case "ticker":
+		forever(tick(period), reload)
+	case "sleep":
+		forever(func() { time.Sleep(period) }, reload)
+	case "select":
+		forever(func() { <-time.After(period) }, reload)
+	case "function":
+		var again func()
+		again = func() { reload(); time.AfterFunc(period, again) }
+		time.AfterFunc(period, again)
+	case "jitter":
+		forever(tick(time.Second), func() { time.Sleep(period); reload() })
+	case "after-clone":
+		sdk.AfterClone(func() { reload(); forever(func() { time.Sleep(period) }, reload) })
+	case "daily":
+		forever(tick(24*time.Hour), reload)
+	case "batch":
+		forever(tick(4*time.Second), report)
+	case "flush":
+		buffered++
+		sdk.OnFlush(func(context.Context) { report() })
+	case "init":
+		reload()
+	case "signal":
+		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	}
+}
