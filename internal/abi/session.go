@@ -48,3 +48,37 @@ func ParseSessionCall(b []byte) (SessionCall, error) {
 	}
 	return c, nil
 }
+
+// MessageHeaderBytes is the length of the kind and the size that begin each of
+// PostgreSQL's messages. The size counts its own four bytes.
+const MessageHeaderBytes = 5
+
+// A Stream finds those messages in bytes that arrive in any pieces, and keeps none.
+type Stream struct {
+	header [MessageHeaderBytes]byte
+	have   int    // of the header
+	left   uint32 // of the body
+}
+
+// Scan calls ended with the kind and the last byte of each message that ends in data.
+func (s *Stream) Scan(data []byte, ended func(kind, last byte)) {
+	for len(data) > 0 {
+		var n int
+		if s.have < MessageHeaderBytes {
+			n = copy(s.header[s.have:], data)
+			s.have += n
+			s.left = binary.BigEndian.Uint32(s.header[1:]) - 4 // a size below 4 leaves the stream inside a message
+		} else {
+			n = int(min(s.left, uint32(len(data))))
+			s.left -= uint32(n)
+		}
+		if s.have == MessageHeaderBytes && s.left == 0 {
+			s.have = 0
+			ended(s.header[0], data[n-1])
+		}
+		data = data[n:]
+	}
+}
+
+// InMessage reports whether a message has begun and not ended.
+func (s *Stream) InMessage() bool { return s.have > 0 }

@@ -2,7 +2,6 @@ package pgpool
 
 import (
 	"bytes"
-	"encoding/binary"
 	"encoding/hex"
 	"unicode"
 
@@ -11,46 +10,15 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 )
 
-// headerBytes is the length of a message's kind and size. The size counts its
-// own four bytes.
-const headerBytes = 5
-
-// A stream finds the messages in bytes that arrive in any pieces, and keeps none.
-type stream struct {
-	header [headerBytes]byte
-	have   int    // of the header
-	left   uint32 // of the body
-}
-
-// scan calls ended with the kind and the last byte of each message that ends in data.
-func (s *stream) scan(data []byte, ended func(kind, last byte)) {
-	for len(data) > 0 {
-		var n int
-		if s.have < headerBytes {
-			n = copy(s.header[s.have:], data)
-			s.have += n
-			s.left = binary.BigEndian.Uint32(s.header[1:]) - 4 // a false size leaves the stream inside a message
-		} else {
-			n = int(min(s.left, uint32(len(data))))
-			s.left -= uint32(n)
-		}
-		if s.have == headerBytes && s.left == 0 {
-			s.have = 0
-			ended(s.header[0], data[n-1])
-		}
-		data = data[n:]
-	}
-}
-
 // A sentStream follows what a guest says to the server.
 type sentStream struct {
-	stream
+	abi.Stream
 	asked   int  // messages that the server answers with ReadyForQuery
 	unended bool // others have followed the last of them
 }
 
 func (s *sentStream) follow(data []byte) {
-	s.scan(data, func(kind, _ byte) {
+	s.Scan(data, func(kind, _ byte) {
 		switch kind {
 		case 'Q', 'S': // Query, Sync
 			s.asked++
@@ -64,13 +32,13 @@ func (s *sentStream) follow(data []byte) {
 
 // A receivedStream follows what the server says to a guest.
 type receivedStream struct {
-	stream
+	abi.Stream
 	answered int  // ReadyForQuery messages
 	status   byte // in the last of them
 }
 
 func (s *receivedStream) follow(data []byte) {
-	s.scan(data, func(kind, last byte) {
+	s.Scan(data, func(kind, last byte) {
 		if kind == 'Z' {
 			s.answered++
 			s.status = last
@@ -80,7 +48,7 @@ func (s *receivedStream) follow(data []byte) {
 
 func conditionAfter(sent sentStream, received receivedStream) condition {
 	switch {
-	case sent.have > 0 || received.have > 0 || sent.unended || sent.asked != received.answered:
+	case sent.InMessage() || received.InMessage() || sent.unended || sent.asked != received.answered:
 		return inDoubt
 	case sent.asked > 0 && received.status != outsideTx:
 		return inTransaction
@@ -90,8 +58,8 @@ func conditionAfter(sent sentStream, received receivedStream) condition {
 }
 
 func beginsTransaction(data []byte) bool {
-	const begin = "begin"
-	return len(data) > headerBytes+len(begin) && data[0] == 'Q' && bytes.EqualFold(data[headerBytes:][:len(begin)], []byte(begin))
+	const begin, text = "begin", abi.MessageHeaderBytes
+	return len(data) > text+len(begin) && data[0] == 'Q' && bytes.EqualFold(data[text:text+len(begin)], []byte(begin))
 }
 
 // ping is the statement with which pgx checks a connection.

@@ -1,4 +1,4 @@
-// Package postgres is a database/sql driver for functions. The connections
+// Package postgres gives a function PostgreSQL, through pgx. The connections
 // belong to the node, which shares a few among all its clones.
 //
 //	var db = postgres.Open("orders") // the manifest has "databases: [orders]"
@@ -6,21 +6,26 @@
 // The name is that of a secret, which holds the database's address. The
 // function never sees it. Opening connects to nothing, so do it at start-up.
 //
-// A transaction lasts for one request at most: the node rolls it back when the
-// handler returns or the instance dies. While it is open, use the database only
-// through it. Any other statement may get any connection, so settings, advisory
-// locks and temporary tables need a transaction.
+// pgx itself runs in the function, so arguments, results and errors are pgx's.
+// The node lends it a session for one statement, or for as long as a transaction
+// or a Conn is held, and cleans the session afterwards. Settings, advisory locks,
+// temporary tables and LISTEN therefore need a transaction or a Conn.
+// docs/databases.md has the rest.
 //
-// Arguments are $1, $2 and so on. A []byte is sent as binary, which suits bytea;
-// pass JSON and arrays as strings. A call blocks all goroutines.
-//
-// Outside forktree every call fails. Give tests a *sql.DB from another driver.
+// Outside forktree every call fails. Give tests a *sql.DB or a pool of pgx's own.
 package postgres
 
 import (
 	"context"
 	"database/sql"
-	"database/sql/driver"
+	"errors"
+	"net"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/multitracer"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
+	"github.com/jackc/pgx/v5/pgxpool"
 )
 
 // DriverName is the name for sql.Open.
@@ -28,26 +33,86 @@ const DriverName = "forktree-postgres"
 
 func init() { sql.Register(DriverName, nodeDriver{}) }
 
+// An Error is the database's refusal of a statement or a commit. The node's own
+// failures have the severity FATAL and the code 08006, and say whether the
+// statement may have run.
+type Error = pgconn.PgError
+
 // Open returns the database that the manifest lists under that name.
 func Open(database string) *sql.DB { return sql.OpenDB(connector(database)) }
 
-// An Error is the database's refusal of a statement or a commit, which then had
-// no effect. After any other error, only its text says whether it had.
-type Error struct {
-	Code    string // the SQLSTATE, such as 23505 for a unique violation
-	Message string
+// OpenPool is Open for code that uses pgx's own interface. The options may set
+// limits, hooks and a tracer, but nothing of the address. AfterConnect runs at
+// every Acquire, since each gets a clean session.
+func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool, error) {
+	config, err := pgxpool.ParseConfig(noAddress)
+	if err != nil {
+		return nil, err
+	}
+	for _, option := range options {
+		option(config)
+	}
+	if err := connectToNode(config.ConnConfig, database); err != nil {
+		return nil, err
+	}
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false } // the node does
+
+	own := *config
+	config.AfterConnect = nil
+	config.PrepareConn = func(ctx context.Context, conn *pgx.Conn) (bool, error) {
+		if own.AfterConnect != nil {
+			if err := own.AfterConnect(ctx, conn); err != nil {
+				return false, err
+			}
+		}
+		if own.PrepareConn != nil {
+			ok, err := own.PrepareConn(ctx, conn)
+			return ok && err == nil, err // after an error the pool would not call AfterRelease
+		}
+		return own.BeforeAcquire == nil || own.BeforeAcquire(ctx, conn), nil
+	}
+	config.AfterRelease = func(conn *pgx.Conn) bool {
+		return (own.AfterRelease == nil || own.AfterRelease(conn)) && giveBack(conn)
+	}
+	return pgxpool.NewWithConfig(context.Background(), config)
 }
 
-func (e *Error) Error() string { return e.Message + " (SQLSTATE " + e.Code + ")" }
+// noAddress keeps pgx from looking for files and certificates.
+const noAddress = "host=node user=function sslmode=disable password=none"
 
-// SQLState returns Code, under the name that other drivers' errors use.
-func (e *Error) SQLState() string { return e.Code }
+func connectToNode(config *pgx.ConnConfig, database string) error {
+	if len(config.RuntimeParams) > 0 {
+		return errors.New("the node opens the connections, so put run-time parameters in the address that the secret " + database + " holds")
+	}
+	config.Database, config.Fallbacks, config.TLSConfig, config.AfterNetConnect = database, nil, nil, nil
+	config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }
+	config.DialFunc = func(_ context.Context, network, _ string) (net.Conn, error) {
+		if network == (nodeAddress{}).Network() { // pgx has read it from an open socket
+			return nil, errors.New("to cancel a statement, end its context")
+		}
+		return newSocket(database), nil
+	}
+	config.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
+		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn()}
+	}
+	// Nothing is cached. A prepared statement would be gone from the next session,
+	// and a description in the snapshot would outlive a change to the schema.
+	config.StatementCacheCapacity, config.DescriptionCacheCapacity = 0, 0
+	if mode := config.DefaultQueryExecMode; mode == pgx.QueryExecModeCacheStatement || mode == pgx.QueryExecModeCacheDescribe {
+		config.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
+	}
+	if config.Tracer == nil {
+		config.Tracer = guard{}
+	} else {
+		config.Tracer = multitracer.New(config.Tracer, guard{})
+	}
+	return nil
+}
 
-type nodeDriver struct{}
+// giveBack returns the connection's session to the node. If it reports false, the
+// connection must be closed instead.
+func giveBack(conn *pgx.Conn) bool {
+	return !conn.IsClosed() && !conn.PgConn().IsBusy() && conn.PgConn().TxStatus() == 'I' && socketOf(conn).giveBack()
+}
 
-func (nodeDriver) Open(database string) (driver.Conn, error) { return &conn{database: database}, nil }
-
-type connector string
-
-func (c connector) Connect(context.Context) (driver.Conn, error) { return c.Driver().Open(string(c)) }
-func (connector) Driver() driver.Driver                          { return nodeDriver{} }
+func socketOf(conn *pgx.Conn) *socket { return conn.PgConn().Conn().(*socket) }

@@ -1,0 +1,232 @@
+package postgres
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/host"
+)
+
+// callNode is replaced by tests.
+var callNode = host.Call
+
+// lastLoan is in the snapshot, so no clone reuses the number of a loan that was
+// open then.
+var lastLoan atomic.Uint32
+
+// Two of PostgreSQL's messages, whole.
+var (
+	syncMessage      = []byte("S\x00\x00\x00\x04")
+	terminateMessage = []byte("X\x00\x00\x00\x04")
+)
+
+// A socket is the net.Conn that pgx speaks on. It borrows a session from the node
+// at its first write, and keeps it until giveBack or Close.
+//
+// Calls run in goroutines of their own, so that a deadline can interrupt a Read
+// and lose no bytes. One that sends and one that receives may be open at once.
+type socket struct {
+	database string
+	ctx      context.Context // of its calls; ends at Close
+	cancel   context.CancelFunc
+
+	mu        sync.Mutex
+	changed   sync.Cond
+	greeted   bool
+	loan      uint32   // 0 while it holds no session
+	open      abi.Step // of the open calls together
+	unread    []byte
+	read      abi.Stream
+	err       error // Read reports it once nothing is unread
+	singleUse bool
+	deadline  time.Time
+	timer     *time.Timer // for the deadline
+}
+
+func newSocket(database string) *socket {
+	s := &socket{database: database}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.changed.L = &s.mu
+	return s
+}
+
+// Write leaves a call's failure for Read to report. database/sql would take a
+// failed write for a stale connection, try others, and lose the reason.
+func (s *socket) Write(message []byte) (written int, err error) {
+	if bytes.Equal(message, terminateMessage) {
+		return len(message), s.Close()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.greeted { // the start-up message, for which the node has one of its own
+		s.greeted = true
+		s.start(abi.Greet, nil)
+		return len(message), nil
+	}
+	for piece := range slices.Chunk(message, abi.MaxSessionBytes) {
+		for s.open&abi.Send != 0 && s.interrupted() == nil {
+			s.changed.Wait()
+		}
+		if err := s.interrupted(); err != nil {
+			return written, err
+		}
+		written += len(piece)
+		if s.err != nil {
+			continue
+		}
+		steps := abi.Send
+		if s.loan == 0 {
+			s.loan, steps = lastLoan.Add(1), steps|abi.Borrow
+		}
+		if written == len(message) && getsAnswer(message) && s.open&abi.Receive == 0 && len(s.unread) == 0 {
+			steps |= abi.Receive // which saves Read a call
+		}
+		s.start(steps, piece)
+	}
+	return written, nil
+}
+
+// getsAnswer reports whether the server is sure to answer these messages with no
+// more from the client: they begin with a Query, or end in a Sync and are not CopyData.
+func getsAnswer(messages []byte) bool {
+	return messages[0] == 'Q' || messages[0] != 'd' && bytes.HasSuffix(messages, syncMessage)
+}
+
+func (s *socket) Read(into []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.unread) == 0 {
+		switch err := s.interrupted(); {
+		case err != nil:
+			return 0, err
+		case s.err != nil && s.read.InMessage():
+			return 0, s.err
+		case s.err != nil:
+			// Said as a server would, since pgx turns most failed reads into "conn closed".
+			const connectionFailure = "08006"
+			s.unread, _ = (&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: connectionFailure, Message: s.err.Error()}).Encode(nil)
+		case s.loan != 0 && s.open&(abi.Borrow|abi.Receive) == 0:
+			s.start(abi.Receive, nil)
+		default:
+			s.changed.Wait()
+		}
+	}
+	n := copy(into, s.unread)
+	s.read.Scan(into[:n], func(_, _ byte) {})
+	s.unread = s.unread[n:]
+	return n, nil
+}
+
+func (s *socket) interrupted() error {
+	switch {
+	case s.ctx.Err() != nil:
+		return net.ErrClosed
+	case !s.deadline.IsZero() && !time.Now().Before(s.deadline):
+		return os.ErrDeadlineExceeded
+	}
+	return nil
+}
+
+// start needs the lock.
+func (s *socket) start(steps abi.Step, data []byte) {
+	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
+	s.open |= steps
+	go func() {
+		answer, err := callNode(s.ctx, host.Database, payload)
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.open &^= steps
+		if s.err == nil && len(answer) > 0 { // then nothing is unread, or it would not have been asked for
+			s.unread = answer
+		}
+		s.err = cmp.Or(s.err, err)
+		s.changed.Broadcast()
+	}()
+}
+
+// fail makes the socket send nothing more.
+func (s *socket) fail(err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.err = cmp.Or(s.err, err)
+}
+
+// useOnce makes giveBack refuse.
+func (s *socket) useOnce() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.singleUse = true
+}
+
+// giveBack ends the loan, unless something of it would be left in the socket.
+func (s *socket) giveBack() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open != 0 || len(s.unread) > 0 || s.err != nil || s.singleUse {
+		return false
+	}
+	s.endLoan()
+	return true
+}
+
+// endLoan needs the lock.
+func (s *socket) endLoan() {
+	if s.loan != 0 {
+		// If this fails, the node takes the session back when this life ends.
+		_, _ = callNode(context.Background(), host.Database, abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: s.loan, Database: s.database}))
+		s.loan = 0
+	}
+}
+
+// Close has the node cancel a running statement, and roll back a transaction.
+func (s *socket) Close() error {
+	s.cancel()
+	_ = s.SetDeadline(time.Time{}) // stops the timer, and wakes Read and Write
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for s.open != 0 { // or the end of the loan could overtake its beginning
+		s.changed.Wait()
+	}
+	s.endLoan()
+	return nil
+}
+
+func (s *socket) SetDeadline(deadline time.Time) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.timer != nil {
+		s.timer.Stop()
+	}
+	s.deadline = deadline
+	if left := time.Until(deadline); left > 0 && s.ctx.Err() == nil {
+		s.timer = time.AfterFunc(left, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.changed.Broadcast()
+		})
+	}
+	s.changed.Broadcast()
+	return nil
+}
+
+// pgx sets both deadlines together.
+func (s *socket) SetReadDeadline(deadline time.Time) error  { return s.SetDeadline(deadline) }
+func (s *socket) SetWriteDeadline(deadline time.Time) error { return s.SetDeadline(deadline) }
+
+func (*socket) LocalAddr() net.Addr  { return nodeAddress{} }
+func (*socket) RemoteAddr() net.Addr { return nodeAddress{} }
+
+type nodeAddress struct{}
+
+func (nodeAddress) Network() string { return "forktree" }
+func (nodeAddress) String() string  { return "node" }
