@@ -13,7 +13,7 @@ import (
 )
 
 var errBare = errors.New("the statement was not sent: its session would be cleaned as soon as it had run; " +
-	"run it, and what relies on it, in one transaction or on one Conn, or put a setting in the database's address")
+	"run it, and what relies on it, in a transaction from BeginTx or on one Conn, or put a setting in the database's address")
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that
 // pgx has there.

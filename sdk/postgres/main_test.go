@@ -43,7 +43,7 @@ func TestMain(m *testing.M) {
 	}
 	if database.Installed() {
 		var err error
-		if server, err = database.Start(context.Background(), "CREATE TABLE notes (note text PRIMARY KEY); CREATE ROLE teller"); err != nil {
+		if server, err = database.Start(context.Background(), "CREATE ROLE teller"); err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}
@@ -52,7 +52,7 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// A node has one function.
+// A node has one function, with a schema of its own.
 type node struct {
 	t     *testing.T
 	pools *pgpool.Pools
@@ -62,9 +62,12 @@ type node struct {
 func newNode(t *testing.T, connections int) *node {
 	testenv.Need(t, server != nil, database.Needs)
 	t.Parallel()
-	n := &node{t: t, pools: pgpool.New("node", func(string) ([]byte, error) { return []byte(server.Address), nil })}
+	name := fmt.Sprint("f", named.Add(1))
+	_, err := server.Exec(t.Context(), "CREATE SCHEMA "+name+" CREATE TABLE notes (note text PRIMARY KEY)")
+	must(t, err)
+	n := &node{t: t, pools: pgpool.New("node", func(string) ([]byte, error) { return []byte(server.Address + "&search_path=" + name), nil })}
 	n.fn = manifest.Function{
-		Name: fmt.Sprint("f", named.Add(1)), Databases: []string{"db"}, DatabaseConnections: connections,
+		Name: name, Databases: []string{"db"}, DatabaseConnections: connections,
 		Timeout: 2 * time.Minute, MaxBodyBytes: 1 << 20,
 	}
 	t.Cleanup(n.pools.Close)
@@ -147,7 +150,7 @@ func run(t *testing.T, q querier, text string, arguments ...any) {
 	must(t, err)
 }
 
-func noted(t *testing.T, note string) (found bool) {
-	must(t, server.QueryRow(t.Context(), "SELECT EXISTS (SELECT FROM notes WHERE note = $1)", note).Scan(&found))
+func (n *node) noted(note string) (found bool) {
+	must(n.t, server.QueryRow(n.t.Context(), "SELECT EXISTS (SELECT FROM "+n.fn.Name+".notes WHERE note = $1)", note).Scan(&found))
 	return found
 }

@@ -118,7 +118,7 @@ func TestWhatASnapshotHoldsWorksOrFailsLoudly(t *testing.T) {
 		t.Errorf("after a migration, a prepared statement reads %s", cents)
 	}
 	mustFail(t, tx.Commit(), "open at the snapshot")
-	if noted(t, "warm-up") {
+	if n.noted("warm-up") {
 		t.Error("the warm-up's transaction was committed")
 	}
 }
@@ -182,7 +182,7 @@ func TestCancellingReachesTheServer(t *testing.T) {
 		t.Errorf("cancelling gave %v", err)
 	}
 	n.await(0, "wait_event = 'PgSleep'")
-	if must(t, l.Ping()); noted(t, "slow") || noted(t, "queued") {
+	if must(t, l.Ping()); n.noted("slow") || n.noted("queued") {
 		t.Error("a cancelled statement ran")
 	}
 }

@@ -29,7 +29,7 @@ func TestQueriesBesideTransactionsDoNotDeadlock(t *testing.T) {
 		})
 	}
 	instances.Wait()
-	if !noted(t, "beside11 9") || noted(t, "undone11 9") {
+	if !n.noted("beside11 9") || n.noted("undone11 9") {
 		t.Error("a statement beside a transaction was part of it")
 	}
 }
@@ -116,7 +116,7 @@ func TestTheBlockingImportGetsCleanSessions(t *testing.T) {
 		if !commit {
 			client.EndRequest()
 		}
-		if _, err = do(abi.Commit, began.Message, ""); (err == nil) != commit || noted(t, "legacy") != commit {
+		if _, err = do(abi.Commit, began.Message, ""); (err == nil) != commit || n.noted("legacy") != commit {
 			t.Errorf("committing gave %v", err)
 		}
 	}

@@ -133,7 +133,7 @@ func (r *rush) awaitPurchases(more int) {
 func killSeller(t *testing.T, db *database, cluster *local.Cluster, moment string) *local.Node {
 	var victim *local.Node
 	clustertest.Eventually(t, func() error {
-		nodes := db.connections("backend_xid IS NOT NULL AND query LIKE '" + moment + "%'")
+		nodes := db.connections("backend_xid IS NOT NULL AND query ILIKE '" + moment + "%'")
 		if len(nodes) == 0 {
 			return fmt.Errorf("no node is in a %s", moment)
 		}

@@ -166,12 +166,14 @@ func TestPostgres(t *testing.T) {
 	sh.run("scale", "curious", "1", "--nodes", "s0-n1")
 	c := clerk{sh, db, cluster.Node("s0-n1")}
 
-	c.expect(500, "cannot outlive", "/commit-kept", "", "") // the one in the snapshot
+	c.expect(500, "open at the snapshot", "/commit-kept", "", "") // the one in the snapshot
 	c.checkStatements()
+	c.expect(200, "", "/insert", "kept", "keep")
+	c.expect(200, "", "/commit-kept", "", "") // a transaction may outlive its request
 	c.checkRollbacks()
 	c.checkBound()
 	c.checkNewAddress(cluster)
-	if notes := db.texts("SELECT note FROM notes"); fmt.Sprint(notes) != "[committed]" {
+	if notes := db.texts("SELECT note FROM notes ORDER BY 1"); fmt.Sprint(notes) != "[beside committed kept]" {
 		t.Errorf("the database holds %q", notes)
 	}
 	sh.run("delete", "curious")
@@ -183,7 +185,7 @@ func (c clerk) checkStatements() {
 	c.expect(200, "", "/insert", "committed", "commit")
 	c.expect(200, "committed", "/query", "SELECT note FROM notes", "")
 	c.expect(500, "42601", "/query", "SELEKT", "")
-	c.expect(500, "max_body_kb", "/query", "SELECT repeat('x', 1000) FROM generate_series(1, 2000)", "")
+	c.expect(200, "xxx", "/query", "SELECT repeat('x', 1000) FROM generate_series(1, 2000)", "")
 	c.expect(500, "BeginTx", "/query", "BEGIN", "")
 	c.expect(200, "true", "/hurry", "SELECT pg_sleep(60)", "")
 	c.expect(500, "add it to databases", "/other", "elsewhere", "")
@@ -196,8 +198,8 @@ func (c clerk) checkRollbacks() {
 		status int
 		says   string
 	}{
-		{"rollback", 200, ""}, {"outside", 500, "a transaction is open"}, {"ignore-failure", 500, "rolled back"},
-		{"wear", 200, ""}, {"panic", 502, "instance_failed"}, {"keep", 200, ""}, {"hang", 504, "function_timeout"},
+		{"rollback", 200, ""}, {"outside", 200, ""}, {"ignore-failure", 500, "rollback"},
+		{"wear", 200, ""}, {"panic", 502, "instance_failed"}, {"hang", 504, "function_timeout"},
 	} {
 		// Only for the last of these may the server's own timer be the quicker.
 		if log, err := os.ReadFile(filepath.Join(c.db.dir, "db/log")); err != nil || strings.Contains(string(log), "idle-in-transaction") {

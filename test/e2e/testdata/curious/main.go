@@ -119,7 +119,8 @@ func insert(note, then string) (any, error) {
 	case "rollback":
 		return "", tx.Rollback()
 	case "outside":
-		return "", db.Ping()
+		_, err := db.Exec("INSERT INTO notes VALUES ('beside')")
+		return "", errors.Join(err, tx.Rollback())
 	case "ignore-failure":
 		_, err := tx.Exec("INSERT INTO notes VALUES ($1)", note)
 		if refusal, ok := errors.AsType[*postgres.Error](err); !ok || refusal.Code != "23505" {
@@ -137,7 +138,7 @@ func roundTrips() error {
 	}{
 		{"bigint", int64(math.MinInt64)}, {"float8", 0.1}, {"float8", math.Inf(-1)}, {"boolean", true}, {"boolean", false},
 		{"text", "it's \"é\"\\"}, {"text", ""}, {"text", nil}, {"bytea", []byte{0, '\\', 255}}, {"bytea", []byte{}},
-		{"numeric", "12345678901234567890.05"}, {"jsonb", `{"a": [1]}`}, {"timestamptz", at}, {"date", time.Date(2030, 3, 1, 0, 0, 0, 0, time.UTC)},
+		{"numeric", "12345678901234567890.05"}, {"jsonb", []byte(`{"a": [1]}`)}, {"timestamptz", at}, {"date", time.Date(2030, 3, 1, 0, 0, 0, 0, time.UTC)},
 	} {
 		statement, err := db.Prepare("SELECT $1::" + c.kind)
 		if err != nil {
@@ -161,10 +162,7 @@ func roundTrips() error {
 	if modes != "serializableon" {
 		return fmt.Errorf("the transaction's modes are %q (%v)", modes, err)
 	}
-	if err := db.QueryRow("SELECT 1").Err(); err == nil {
-		return errors.New("a statement ran beside an open transaction")
-	}
-	return errors.Join(tx.Commit(), expectNoRows())
+	return errors.Join(expectNoRows(), tx.Commit())
 }
 
 func expectNoRows() error {
