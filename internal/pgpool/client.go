@@ -3,13 +3,16 @@ package pgpool
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
-var errNoLoan = errors.New("the session has ended; a transaction, Rows or Conn that was open at the snapshot cannot be used in a clone")
+var errNoLoan = errors.New("the session has ended; its transaction was idle for longer than timeout and grace together, " +
+	"or its Tx, Rows or Conn was open at the snapshot")
 
 // A Client is the use of the pools by one life of one instance. Its errors are
 // fit for the guest, since they hold nothing of a database's address.
@@ -83,6 +86,8 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	answer, err := l.do(ctx, call)
 	if err != nil {
 		c.end(call.Loan)
+	} else if call.Steps&abi.Receive != 0 && l.serverWillGiveUp() {
+		l.abandoned.Reset(c.tenant.idleLimit)
 	}
 	return answer, err
 }
@@ -130,7 +135,8 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 		pool.giveBack(s, untouched)
 		return errNoLoan
 	}
-	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn()}
+	abandoned := time.AfterFunc(math.MaxInt64, func() { c.end(call.Loan) })
+	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn(), abandoned: abandoned}
 	return nil
 }
 
@@ -141,6 +147,7 @@ func (c *Client) enter(number uint32) *loan {
 	l := c.loans[number]
 	if l != nil {
 		l.calls.Add(1)
+		l.abandoned.Stop()
 	}
 	return l
 }

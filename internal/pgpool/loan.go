@@ -23,6 +23,9 @@ type loan struct {
 	conn   net.Conn
 	calls  sync.WaitGroup
 	broken atomic.Bool
+	// abandoned ends the loan when the server gives up on its idle transaction.
+	// One that a guest has leaked would otherwise keep its slot for a whole life.
+	abandoned *time.Timer
 
 	sendMu    sync.Mutex
 	sent      sentStream
@@ -70,6 +73,13 @@ func (l *loan) receive() ([]byte, error) {
 	return bytes.Clone(buffer[:n]), nil // an error will come again
 }
 
+// serverWillGiveUp reports whether the session's guard ends it if it stays idle.
+func (l *loan) serverWillGiveUp() bool {
+	l.receiveMu.Lock()
+	defer l.receiveMu.Unlock()
+	return l.slot.session.guard != "" && l.received.inTransaction()
+}
+
 // end interrupts the loan's calls, of which no more may begin, and gives the
 // session back once they have returned.
 func (l *loan) end() {
@@ -77,6 +87,7 @@ func (l *loan) end() {
 	l.pool.disown(l.slot)
 	go func() {
 		l.calls.Wait()
+		l.abandoned.Stop()
 		left := conditionAfter(l.sent, l.received)
 		if l.broken.Load() {
 			left = inDoubt

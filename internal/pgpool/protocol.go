@@ -46,11 +46,13 @@ func (s *receivedStream) follow(data []byte) {
 	})
 }
 
+func (s *receivedStream) inTransaction() bool { return s.answered > 0 && s.status != outsideTx }
+
 func conditionAfter(sent sentStream, received receivedStream) condition {
 	switch {
 	case sent.InMessage() || received.InMessage() || sent.unended || sent.asked != received.answered:
 		return inDoubt
-	case sent.asked > 0 && received.status != outsideTx:
+	case received.inTransaction():
 		return inTransaction
 	default:
 		return used

@@ -44,6 +44,17 @@ func TestAPoolThatIsTooSmallSaysSo(t *testing.T) {
 	must(t, tx.Commit())
 }
 
+func TestALeakedTransactionGivesUpItsSession(t *testing.T) {
+	n := newNode(t, 1)
+	n.fn.Timeout = time.Second
+	l := n.start("r", false)
+	n.fn.Timeout = 2 * time.Minute // for the waits; the limit on idle transactions is taken by now
+	tx, err := l.Begin()
+	must(t, err)
+	must(t, l.Ping())
+	mustFail(t, tx.Commit(), "idle for longer")
+}
+
 func TestReleasesAndWarmupsShareTheBoundButNoSession(t *testing.T) {
 	n := newNode(t, 2)
 	n.pools.Prepare(t.Context(), &n.fn, "old")

@@ -113,7 +113,8 @@ func insert(note, then string) (any, error) {
 		garbage = []byte(strings.Repeat("x", 32<<20))
 		return "", nil
 	case "panic":
-		panic("as asked")
+		go func() { panic("as asked") }() // one in a handler would not end the instance
+		fallthrough
 	case "hang":
 		time.Sleep(time.Hour)
 	case "rollback":
