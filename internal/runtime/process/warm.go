@@ -109,12 +109,9 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
-	warnings, err := reseed.Examine(parent.cell.Path, slices.Collect(maps.Keys(checkpoint.Extents)), w.fn.AfterClone != "")
-	if err != nil {
+	server := reseed.Server{Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
+	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
 		return err
-	}
-	for _, warning := range warnings {
-		runtime.Warner(w.progress)(warning)
 	}
 	return w.packCode(j, parent.cell, checkpoint)
 }

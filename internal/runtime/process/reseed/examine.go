@@ -3,12 +3,15 @@ package reseed
 import (
 	"bytes"
 	"debug/elf"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/forktree/forktree/internal/runtime/preflight"
 )
 
 // A source is a kind of generator, as a file that a process maps shows it.
@@ -27,7 +30,7 @@ const (
 var byExport = map[string]source{
 	"RAND_set_rand_method":  {library, "OpenSSL's generators, and so TLS keys", keepEnvironment},
 	"napi_get_node_version": {activeMark, "Node.js's Math.random, randomUUID and randomInt", keepEnvironment},
-	"Py_Initialize":         {activeMark, "Python's module random", keepEnvironment + ", and without -E, -I or -S"},
+	"Py_Initialize":         {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S"},
 	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators", keepEnvironment + ", with the launcher java and the module java.instrument"},
 	"PyInit_mtrand":         {"", "NumPy's generators", "if requests draw from one, " + useHook},
 	"ruby_init":             {"", "Ruby's rand, sample and shuffle", "use SecureRandom, or call srand in an after_clone hook"},
@@ -40,16 +43,32 @@ var hiddenOpenSSL = source{"", "a private copy of OpenSSL, for keys and padding"
 // from the runtime's generators. Only a change to its memory could renew them.
 var goDraws = regexp.MustCompile(`math/rand(/v2)?\.((Int|Uint|Float|NormFloat|ExpFloat)\w*|N\[[^\x00]*|Perm|Shuffle|Read)\x00`)
 
-// Examine returns a warning for each generator that it finds in a server's
-// stopped processes, and that clones will share. outside gives the node's name
-// for a path that the server sees. hooked says that it has an after-clone hook.
-func Examine(outside func(string) string, pids []int, hooked bool) ([]string, error) {
+// A Server is one that has just been checkpointed.
+type Server struct {
+	Proc   string // its /proc, where its processes still are
+	PIDs   []int
+	Memory io.ReaderAt // the snapshot's
+	Hooked bool        // it has an after-clone hook
+}
+
+// Examine warns of each generator that it finds, and that clones will share.
+func Examine(server Server, warn func(string)) error {
 	var warnings []string
+	note := func(warning string) { warnings = append(warnings, warning) }
+	err := errors.Join(examineFiles(server, note), examineMemory(server.Memory, note))
+	slices.Sort(warnings)
+	for _, warning := range slices.Compact(warnings) {
+		warn(warning)
+	}
+	return err
+}
+
+func examineFiles(server Server, warn func(string)) error {
 	known := map[string][]source{}
-	for _, pid := range pids {
-		maps, err := os.ReadFile(outside(fmt.Sprintf("/proc/%d/maps", pid)))
+	for _, pid := range server.PIDs {
+		maps, err := os.ReadFile(fmt.Sprintf("%s/%d/maps", server.Proc, pid))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for line := range strings.Lines(string(maps)) {
 			var start, end uint64
@@ -61,21 +80,20 @@ func Examine(outside func(string) string, pids []int, hooked bool) ([]string, er
 			name := strings.TrimSpace(line[at:])
 			if _, done := known[name]; !done {
 				// The node opens a mapping's own file, since a path could lead it anywhere.
-				known[name] = sourcesIn(outside(fmt.Sprintf("/proc/%d/map_files/%x-%x", pid, start, end)), hooked)
+				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), server.Hooked, warn)
 			}
 			for _, s := range known[name] {
 				if s.renewedWith == "" || !bytes.Contains(maps, []byte(" "+s.renewedWith+"\n")) {
-					warnings = append(warnings, fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
+					warn(fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
 				}
 			}
 		}
 	}
-	slices.Sort(warnings)
-	return slices.Compact(warnings), nil
+	return nil
 }
 
 // sourcesIn finds nothing in a file that is not a sound program or library.
-func sourcesIn(path string, hooked bool) (found []source) {
+func sourcesIn(path string, hooked bool, warn func(string)) (found []source) {
 	file, err := elf.Open(path)
 	if err != nil {
 		return nil
@@ -93,6 +111,7 @@ func sourcesIn(path string, hooked bool) (found []source) {
 	if seeds && !replaceable && bytes.Contains(section(file, ".rodata"), []byte("CTR-DRBG")) {
 		found = append(found, hiddenOpenSSL)
 	}
+	preflight.WarnOfLibraries(section(file, ".go.buildinfo"), warn)
 	return append(found, goSources(section(file, ".gopclntab"), hooked)...)
 }
 

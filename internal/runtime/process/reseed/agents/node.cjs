@@ -9,7 +9,7 @@ process.dlopen(addon, `${__dirname}/preload.so`);
 
 // Numbers drawn ahead, and how many are left. A new clone finds none left.
 const left = new Int32Array(addon.exports, 0, 1);
-const stock = new Uint32Array(addon.exports, 4);
+const stock = new Uint32Array(addon.exports, 8);
 const { randomFillSync } = crypto;
 
 // Returns 32 random bits, and 21 more above them.
@@ -30,8 +30,12 @@ function replace(owner, name, wrap) {
 if (!process.execArgv.some((flag) => /^--random[-_]seed\b/.test(flag))) {
   const random = () => bits53() / 2 ** 53;
   Math.random = random;
-  // The context gets a function of its own, which does not lead back to ours.
-  const install = new vm.Script('(draw) => { if (/native code/.test(Math.random)) Math.random = { random: () => draw() }.random; }');
+  // A context gets a function and errors of its own, which do not lead back to ours.
+  // It may have been given another Math, or none.
+  const install = new vm.Script(`(draw) => {
+    const random = () => { try { return draw(); } catch { throw new RangeError('Math.random failed'); } };
+    try { if (\`\${Math.random}\`.includes('[native code]')) Math.random = random; } catch {}
+  }`);
   const seen = new WeakSet();
   replace(vm.Script.prototype, 'runInContext', (original) => function (context, ...rest) {
     if (Object(context) === context && vm.isContext(context) && !seen.has(context)) {
@@ -51,7 +55,8 @@ for (const name of ['randomUUID', 'randomUUIDv7']) {
   });
 }
 const { randomUUID } = crypto;
-replace(crypto.webcrypto && Object.getPrototypeOf(crypto.webcrypto), 'randomUUID', () => () => randomUUID());
+const webcrypto = crypto.webcrypto && Object.getPrototypeOf(crypto.webcrypto);
+replace(webcrypto, 'randomUUID', () => () => randomUUID());
 
 function below(limit) {
   for (const whole = 2 ** 53 - (2 ** 53 % limit); ;) {
@@ -67,5 +72,27 @@ replace(crypto, 'randomInt', (original) => (...args) => {
   original(...args);
   return callback ? undefined : min + below(max - min);
 });
+
+// Some libraries draw in bulk, and make ids from that later. Their stock cannot be
+// told from data, so it is left alone. A deploy finds these notes in memory, and warns.
+const isParent = new Int32Array(addon.exports, 4, 1).fill(1);
+const notes = new Map();
+let looks = 1000; // each costs a stack trace
+
+function noteCaller(bytes, callee) {
+  if (!(isParent[0] && bytes >= 256 && bytes <= 65536 && looks-- > 0)) return;
+  const trace = {};
+  Error.captureStackTrace(trace, callee);
+  const [, file] = /(\/[^\s():]+):\d+/.exec(trace.stack) || [];
+  if (file) notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
+}
+
+for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync'], [webcrypto, 'getRandomValues']]) {
+  replace(owner, name, (original) => function draw(...args) {
+    const result = original.apply(this, args);
+    noteCaller(result && result.byteLength, draw);
+    return result;
+  });
+}
 
 require('module').syncBuiltinESMExports();

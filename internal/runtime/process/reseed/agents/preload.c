@@ -122,7 +122,7 @@ void Java_forktree_Agent_showActive(void *env, void *class) { show_active(); }
 // The environment. It is set here, in the interpreter's own process, because
 // the scripts that start servers often overwrite these variables.
 
-WEAK void Py_Initialize(void);
+WEAK int Py_BytesMain(void); // since Python 3.8, as is the madvise that its agent needs
 WEAK void JLI_Launch(void);
 
 static void prepend(const char *name, const char *ours, const char *separator)
@@ -156,7 +156,7 @@ __attribute__((constructor)) static void bring_agents(void)
 {
 	if (napi_create_external_arraybuffer)
 		prepend("NODE_OPTIONS", "--require " DIR "/node.cjs", " ");
-	if (Py_Initialize)
+	if (Py_BytesMain)
 		prepend("PYTHONPATH", DIR "/python", ":");
 	if (JLI_Launch && java_takes_agents())
 		prepend("JAVA_TOOL_OPTIONS", "-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar", " ");
