@@ -3,6 +3,7 @@
 'use strict';
 const crypto = require('crypto');
 const vm = require('vm');
+const threads = require('worker_threads');
 
 const addon = { exports: {} };
 process.dlopen(addon, `${__dirname}/preload.so`);
@@ -94,5 +95,15 @@ for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync']
     return result;
   });
 }
+
+// A worker that is given an environment of its own would not load this file.
+threads.Worker = new Proxy(threads.Worker, {
+  construct(Worker, [file, options], target) {
+    if (options && options.env && typeof options.env === 'object') {
+      options = { ...options, env: { ...options.env, NODE_OPTIONS: `--require ${__filename} ${options.env.NODE_OPTIONS || ''}` } };
+    }
+    return Reflect.construct(Worker, [file, options], target);
+  },
+});
 
 require('module').syncBuiltinESMExports();

@@ -51,7 +51,7 @@ if (!isMainThread) {
     }, 20);
   });
 
-  const thread = new Worker(new URL(import.meta.url));
+  const thread = new Worker(new URL(import.meta.url), { env: {}, execArgv: [] });
   let turn = Promise.resolve();
   const drawInThread = () => (turn = turn.then(async () => {
     thread.postMessage(null);
