@@ -126,3 +126,9 @@ func TestSharedGeneratorThatTheProgramSeededIsLeftAlone(t *testing.T) {
 		}
 	})
 }
+
+// CRIU restores locked pages itself, and not through the pager.
+func TestLockedPageThatForksDoNotInheritIsWipedToo(t *testing.T) {
+	s := warmUnruly(t, "call('madvise', base + PAGE, 2 * PAGE, 18); call('mlock', base, 4 * PAGE)")
+	expect(t, s.clone(s.whole()), "answer = look(0, 1), look(1, 2), look(3, 9)", "('intact', 'zeros', 'intact')")
+}

@@ -164,7 +164,7 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		lazy[i].Offset, s.size = s.size, s.size+e.End-e.Start
 	}
 	return lazy, errors.Join(
-		s.rewrite(pagesName, func(f *os.File) error { return gather(f, pages, eager) }),
+		s.rewrite(pagesName, func(f *os.File) error { return errors.Join(gather(f, pages, eager), wipe(f, eager, wiped)) }),
 		s.encode(name, index),
 	)
 }
@@ -177,6 +177,21 @@ func gather(to io.Writer, pages *os.File, extents pager.Extents) error {
 		}
 	}
 	return nil
+}
+
+// wipe zeroes the areas in a file that holds the extents one after another. It is
+// for the pages that CRIU restores itself, such as locked ones.
+func wipe(file *os.File, extents pager.Extents, areas []pager.Extent) (err error) {
+	var offset uint64
+	for _, e := range extents {
+		for _, area := range areas {
+			if start, end := max(e.Start, area.Start), min(e.End, area.End); start < end {
+				err = errors.Join(err, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, int64(offset+start-e.Start), int64(end-start)))
+			}
+		}
+		offset += e.End - e.Start
+	}
+	return err
 }
 
 func (s *splitter) rewrite(name string, write func(*os.File) error) error {
