@@ -184,7 +184,7 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 		if httpguts.ValidHeaderFieldName(field.Name) && httpguts.ValidHeaderFieldValue(field.Value) &&
 			passesThrough(field.Name) && !strings.EqualFold(field.Name, "Date") {
 			out = appendField(out, field.Name, field.Value)
-			typed = typed || strings.EqualFold(field.Name, "Content-Type")
+			typed = typed || strings.EqualFold(field.Name, "Content-Type") || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
 		}
 	}
 	for _, field := range own {

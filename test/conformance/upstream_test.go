@@ -56,6 +56,8 @@ func (u *upstream) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		u.barrier.Wait()
 		fmt.Fprint(w, "met")
 	case "/echo":
+		r.Header.Del("Referer")    // it has the port
+		r.Header.Del("Connection") // the node's connections are its own matter
 		w.Header()["Twice"] = []string{"a", "b"}
 		fmt.Fprint(w, r.Method, " ", strings.Replace(r.Host, u.Listener.Addr().String(), "upstream", 1), " ", r.ContentLength, " ", r.Header, " ", string(body))
 	case "/redirect":

@@ -30,7 +30,6 @@ var _ = route("/ids", func(*http.Request) []any { return []any{cryptorand.Text()
 // outbound describes the upstream's answer, which for /echo describes the call.
 var _ = route("/outbound", func(r *http.Request) []any {
 	call, _ := http.NewRequest(r.FormValue("method"), upstream+r.FormValue("path"), strings.NewReader(r.FormValue("body")))
-	call.Host = r.FormValue("host")
 	if coding := r.FormValue("coding"); coding != "" {
 		call.Header.Set("Accept-Encoding", coding)
 	}
@@ -45,7 +44,7 @@ var _ = route("/outbound", func(r *http.Request) []any {
 
 func init() {
 	target, _ := url.Parse(upstream)
-	mux.Handle("/cut", httputil.NewSingleHostReverseProxy(target))
+	mux.Handle("/cut", &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }})
 	for path, handler := range map[string]http.HandlerFunc{
 		"/short": func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Content-Length", "100000")
