@@ -10,12 +10,17 @@ import (
 	"strconv"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
+
+const noSockets = "a WebAssembly function has no sockets: for HTTP use http.DefaultTransport itself, as an http.Client does whose Transport is nil; " +
+	"for PostgreSQL use github.com/forktree/forktree/sdk/postgres; for Redis or anything else deploy an ordinary server, with runtime: process"
 
 // newTransport keeps http.DefaultTransport the value that it was, since packages
 // that were initialised earlier may hold it, and others assert its type.
 func newTransport() http.RoundTripper {
+	goruntime.ExplainSockets(noSockets)
 	t := http.DefaultTransport.(*http.Transport)
 	t.TLSNextProto = map[string]func(string, *tls.Conn) http.RoundTripper{} // HTTP/2 would claim "https"
 	t.RegisterProtocol("http", nodeTransport{t})
@@ -53,24 +58,36 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	answer, err := host.Call(ctx, host.HTTP, abi.AppendRequest(nil, method, r.URL.String(), r.Host, r.Header, body))
 	if err != nil && ctx.Err() != nil {
-		err = context.Cause(ctx) // as net/http does
+		return nil, context.Cause(ctx) // as net/http does
 	}
 	if err != nil {
-		return nil, err
+		return nil, callError(err.Error())
 	}
 	response, err := abi.ParseResponse(answer)
 	if err != nil {
 		return nil, err
 	}
+	header := abi.HTTPHeader(response.Header)
 	return &http.Response{
 		Status:        strconv.Itoa(response.Status) + " " + http.StatusText(response.Status),
 		StatusCode:    response.Status,
 		Proto:         "HTTP/1.1",
 		ProtoMajor:    1,
 		ProtoMinor:    1,
-		Header:        abi.HTTPHeader(response.Header),
+		Header:        header,
 		Body:          io.NopCloser(bytes.NewReader(response.Body)),
-		ContentLength: int64(len(response.Body)),
+		ContentLength: contentLength(method, response.Status, header),
 		Request:       r,
 	}, nil
+}
+
+// contentLength is what the host announced, or -1. After HEAD it is not the body's.
+func contentLength(method string, status int, header http.Header) int64 {
+	if method != http.MethodHead && (status == http.StatusNoContent || status == http.StatusNotModified) {
+		return 0
+	}
+	if length, err := strconv.ParseInt(header.Get("Content-Length"), 10, 64); err == nil {
+		return length
+	}
+	return -1
 }
