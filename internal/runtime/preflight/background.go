@@ -27,6 +27,7 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 	var worked, pinged []string
 	for _, call := range calls {
 		switch {
+		case call.To == "": // the node refuses such a call
 		case slices.Contains(fn.BackgroundHosts, call.To), !call.Database && outbound.Lists(fn.BackgroundHosts, call.To):
 		case call.Idle:
 			pinged = appendNew(pinged, spelling(fn, call))

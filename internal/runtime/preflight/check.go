@@ -3,6 +3,7 @@ package preflight
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -31,8 +32,7 @@ func Step(fn manifest.Function) string {
 }
 
 // Check returns an error if clones would multiply a call that no request asked
-// for, or give out the same ids. It runs three trial clones, one after another,
-// and none of them may be reborn.
+// for, or give out the same ids. It runs three trial clones, one after another.
 func Check(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
 	// This comes first, because the other two clones' calls reach their hosts.
 	calls, err := watchBackground(ctx, start)
@@ -130,6 +130,8 @@ func watchBackground(ctx context.Context, start Starter) ([]Call, error) {
 	return nil, err
 }
 
+var errWorn = errors.New("it had used up its memory")
+
 // sample returns the exchanges that a new clone got through before any error.
 func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges []exchange, err error) {
 	var calls recorder
@@ -148,6 +150,9 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 			return exchanges, err
 		}
 		exchanges = append(exchanges, exchange{answer, calls.take()})
+		if rester, ok := clone.(runtime.Rester); ok && rester.Resting() != nil || poll.Closed(clone.Retiring()) {
+			return exchanges, errWorn // a new life would begin its ids again
+		}
 	}
 	return exchanges, context.Cause(ctx)
 }

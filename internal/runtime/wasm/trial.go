@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -13,11 +14,17 @@ import (
 // trialSkip makes even a yearly timer due.
 const trialSkip = 400 * 24 * time.Hour
 
+// trialBudget puts off a trial clone's rebirth. One that began every request afresh
+// would give the same id each time, which looks like a constant.
+const trialBudget = 512 << 20
+
 // examine returns the capture's contents if its trial clones pass. No clone's
 // calls are let through before its background calls are known to be allowed.
 func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	progress(preflight.Step(w.fn))
-	err := preflight.Check(w.ctx, w.fn, w.startTrial, runtime.Warner(progress))
+	secrets := w.secrets() // the checks name hosts and fields, which are the guest's own words
+	warn := func(warning string) { runtime.Warner(progress)(secrets.Redact(warning)) }
+	err := secrets.RedactError(preflight.Check(w.ctx, w.fn, w.startTrial, warn))
 	if err == nil {
 		err = w.inNewProcess(w.findHotMemory)
 	}
@@ -27,9 +34,22 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	return w.contents()
 }
 
+func (w *warmup) secrets() *output.Redactor {
+	var secrets output.Redactor
+	for _, name := range w.fn.Secrets {
+		if lookUp := w.runtime.services.Secret; lookUp != nil {
+			value, _ := lookUp(name) // a clone cannot read it either
+			secrets.Hide(value)
+		}
+	}
+	return &secrets
+}
+
 // startTrial is a preflight.Starter.
 func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
-	in, err := w.runtime.newInstance(fmt.Sprint("trial-", w.trials.Add(1)), w.fn, nil)
+	fn := w.fn
+	fn.DirtyBudgetBytes = max(fn.DirtyBudgetBytes, min(trialBudget, (fn.MemoryLimitBytes-w.state.MemoryBytes)/2))
+	in, err := w.runtime.newInstance(fmt.Sprint("trial-", w.trials.Add(1)), fn, nil)
 	if err != nil {
 		return nil, err
 	}

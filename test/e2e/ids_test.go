@@ -1,0 +1,84 @@
+package e2e
+
+import (
+	"encoding/json"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+)
+
+// withLibraries builds a function that uses other people's libraries.
+func withLibraries(t *testing.T, name string) []byte {
+	module, err := wasm.Build(t.Context(), filepath.Join("testdata", "libraries", name), manifest.New(name))
+	must(t, err)
+	return module
+}
+
+func TestRepeatingIDsRefuseADeploy(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up(1, 2)
+	module := withLibraries(t, "ids")
+	const settings = "name: ids\nmodule: module.wasm\ndeadline: 5s\n"
+	folder := sh.function(settings, module)
+
+	for _, generator := range []string{"xid", "ulid", "pooled uuid", "own source"} {
+		_, said := sh.exits(1, "deploy", folder, "--env", "ID="+generator)
+		mustContain(t, said, `the field "order_id" of the answer`, "crypto/rand", "repeating_ids: [order_id]", "GET /")
+	}
+	deploy := func(folder, generator string) (ofIDs []string) {
+		var published struct{ Warnings []string }
+		answer, said := sh.exits(0, "deploy", folder, "--env", "ID="+generator, "--wait", "0", "--json")
+		decode(t, answer, &published)
+		mustContain(t, said, published.Warnings...)
+		mustContain(t, strings.Join(published.Warnings, "\n"), "github.com/rs/xid", "github.com/oklog/ulid")
+		return published.Warnings[2:]
+	}
+	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand"} {
+		if warnings := deploy(folder, generator); len(warnings) > 0 {
+			t.Errorf("%s: %q", generator, warnings)
+		}
+	}
+	mustContain(t, strings.Join(deploy(folder, "uuid v1"), "\n"), "order_id")
+	if warnings := deploy(sh.function(settings+"repeating_ids: [order_id]\n", module), "xid"); len(warnings) > 0 {
+		t.Errorf("once it was listed: %q", warnings)
+	}
+}
+
+func TestFrameworksDeployUnchanged(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	up, _ := sh.up(1, 2)
+	folder := sh.function("name: shop\nmodule: module.wasm\nquota: 1\ndeadline: 5s\nwarmup_timeout: 10m\nsample: {path: /seats/A1}\n", withLibraries(t, "frameworks"))
+	for _, name := range []string{"chi", "gin", "echo"} {
+		sh.run("deploy", folder, "--name", name, "--env", "FRAMEWORK="+name)
+		base := up.Gateways[0] + "/function/" + name
+		for path, want := range map[string]int{"/panic": http.StatusInternalServerError, "/nothing": http.StatusNotFound} {
+			if response, body := clustertest.Get(t, base+path); response.StatusCode != want {
+				t.Errorf("%s: %s gave %d: %s", name, path, response.StatusCode, body)
+			}
+		}
+		seen := map[string]bool{"": true}
+		for range 3 {
+			request, _ := http.NewRequest("GET", base+"/seats/B7", nil)
+			request.Header.Set("Origin", "https://tickets.example")
+			response, err := http.DefaultClient.Do(request)
+			must(t, err)
+			var got struct {
+				Seat, Client string
+				RequestID    string `json:"request_id"`
+			}
+			must(t, json.NewDecoder(response.Body).Decode(&got))
+			response.Body.Close()
+			if got.Seat != "B7" || !strings.HasPrefix(got.Client, "127.0.0.1") || seen[got.RequestID] || !response.Uncompressed || response.Header.Get("Access-Control-Allow-Origin") != "*" {
+				t.Errorf("%s: got %+v, with %v", name, got, response.Header)
+			}
+			seen[got.RequestID] = true
+		}
+	}
+}
