@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -37,6 +38,11 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	}
 	if err := p.checkQuota(ctx, fn, progress); err != nil {
 		return catalog.Function{}, err
+	}
+	if preparer, able := p.config.Runtime.(runtime.Preparer); able {
+		if err := preparer.Prepare(ctx, fn, artifact, func(step string) { progress(step, 0, 0) }); err != nil {
+			return catalog.Function{}, err
+		}
 	}
 	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
 		return p.config.Runtime.Warm(ctx, fn, artifact, step)

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"bufio"
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/clustertest"
@@ -27,4 +30,28 @@ func TestOneRequestCannotPassTheNodesMemoryLimit(t *testing.T) {
 		}
 	}
 	mustContain(t, sh.run("events"), "raise --memory-limit-mb")
+}
+
+func TestACostlyModuleHoldsUpNoOtherDeploy(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up(1, 2)
+	checkout := sh.smallCheckout("checkout", 1)
+	sh.run("deploy", checkout) // so that it needs no compiling below
+
+	costly := sh.command("deploy", sh.function("name: costly\nmodule: module.wasm\n", wasmtest.CostlyToCompile(t)))
+	said, err := costly.StderrPipe()
+	must(t, err)
+	must(t, costly.Start())
+	defer costly.Wait()
+	steps := bufio.NewReader(said)
+	for step := ""; !strings.Contains(step, "compiling"); {
+		step, err = steps.ReadString('\n')
+		must(t, err)
+	}
+	if _, steps := sh.exits(0, "deploy", checkout); strings.Contains(steps, "waiting for another deploy") {
+		t.Error(steps)
+	}
+	rest, _ := io.ReadAll(steps)
+	mustContain(t, string(rest), "the compiler needed over")
 }

@@ -7,7 +7,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -111,12 +110,12 @@ func (in *instance) nextReport(patience time.Duration) (finished bool, err error
 		case err != nil:
 			return false, err
 		case kind == wire.Failed:
-			return false, failure(report[:min(len(report), output.MaxLineBytes)])
+			return false, in.failure(report)
 		case kind == wire.Finishing:
 			in.cutOff.Store(new("work that it was still finishing"))
 			return false, nil
 		case kind == wire.Finished:
-			in.cutOff.Store(new(string(report[:min(len(report), output.MaxLineBytes)])))
+			in.cutOff.Store(new(in.quote(report)))
 			return true, nil
 		}
 		// Anything else is the late answer to a request that was abandoned.

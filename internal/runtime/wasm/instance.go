@@ -157,7 +157,7 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 			}
 			err = errors.New("it answered out of turn")
 		case kind == wire.Failed:
-			err = failure(report[:min(len(report), output.MaxLineBytes)])
+			err = in.failure(report)
 		case kind == wire.Faults && order == wire.Restore && len(report) == 8 && in.image != nil:
 			err = in.watch(uintptr(binary.LittleEndian.Uint64(report)))
 		default:
@@ -179,6 +179,14 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 type failure string
 
 func (f failure) Error() string { return string(f) }
+
+func (in *instance) failure(report []byte) failure { return failure(in.quote(report)) }
+
+// quote makes a guest's words fit for an error or a log.
+func (in *instance) quote(words []byte) string {
+	text := in.output.Redact(string(words))
+	return text[:min(len(text), output.MaxLineBytes)]
+}
 
 // fail kills the process, and explains err as well as it can.
 func (in *instance) fail(outcome, err error) error {

@@ -44,11 +44,12 @@ type Services struct {
 var errClosed = errors.New("the runtime is closed")
 
 type wasmRuntime struct {
-	log      *slog.Logger
-	outbound *outbound.Pool
-	services Services
-	code     codeCache
-	waiting  chan *process // each keeper offers one
+	log       *slog.Logger
+	outbound  *outbound.Pool
+	services  Services
+	code      codeCache
+	compilers chan struct{} // holds one value for each Prepare that runs
+	waiting   chan *process // each keeper offers one
 
 	ctx     context.Context // ends at Close, and every process with it
 	cancel  context.CancelFunc
@@ -62,6 +63,7 @@ func New(config Config) (runtime.Runtime, error) {
 		return nil, errors.New("the number of waiting processes cannot be negative")
 	}
 	r := &wasmRuntime{log: cmp.Or(config.Log, slog.Default()), outbound: outbound.NewPool(), services: config.Services, waiting: make(chan *process)}
+	r.compilers = make(chan struct{}, compilers)
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	if !sandbox.HasLandlock() {
 		r.log.Warn("this kernel has no Landlock, so instances are confined by seccomp alone; add landlock to the lsm= boot parameter")

@@ -112,7 +112,7 @@ func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
 		err = fmt.Errorf("status %d", response.Status)
 	}
 	if err != nil {
-		l.failures[call.To] = fmt.Errorf("%s: %w", call.To, err)
+		l.failures[call.To] = l.in.output.RedactError(fmt.Errorf("%s: %w", call.To, err))
 	} else if !call.Idle {
 		delete(l.failures, call.To)
 	}

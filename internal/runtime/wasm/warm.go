@@ -101,14 +101,6 @@ func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload
 	return result, err
 }
 
-func (w *warmup) compile(in *instance) (err error) {
-	const maxCodeBytes, maxCompileTime = 1 << 30, 10 * time.Minute
-	w.code, err = w.runtime.code.open(w.module, func() ([]byte, error) {
-		return in.order(time.Now().Add(maxCompileTime), maxCodeBytes, wire.Compile, w.module)
-	})
-	return err
-}
-
 // coldStart leaves the guest's memory in w.memory. The guest answers the sample
 // first, so that whatever it sets up on first use is in the snapshot too.
 func (w *warmup) coldStart(in *instance) error {
@@ -170,7 +162,7 @@ func (w *warmup) sample(in *instance, deadline time.Time) error {
 		return fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
 	}
 	if response.Status >= 500 {
-		return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest", response.Status, response.Body)
+		return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest", response.Status, in.output.Redact(string(response.Body)))
 	}
 	return nil
 }

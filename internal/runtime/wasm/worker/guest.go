@@ -29,8 +29,13 @@ const (
 )
 
 const (
-	wasmPageBytes    = 64 << 10
-	maxTableElements = 1 << 20
+	wasmPageBytes = 64 << 10
+
+	// Tables lie outside linear memory. Together they may take one part in tableShare
+	// of its limit again. Compilers emit one, with an element for each function.
+	maxTables, tableShare = 4, 8
+	maxTableElements      = 1 << 20
+	tableElementBytes     = 8
 )
 
 // A guest is one wasmtime instance. Its linear memory never moves: wasmtime
@@ -50,7 +55,7 @@ type guest struct {
 
 func (w *worker) instantiate() (*guest, error) {
 	store := wasmtime.NewStore(w.engine)
-	store.Limiter(w.setup.MemoryLimitBytes, maxTableElements, 1, 16, 1)
+	store.Limiter(w.setup.MemoryLimitBytes, min(maxTableElements, w.setup.MemoryLimitBytes/tableShare/maxTables/tableElementBytes), 1, maxTables, 1)
 	instance, err := w.linker.Instantiate(store, w.module)
 	if err != nil {
 		return nil, fmt.Errorf("the module does not fit memory_limit_mb or docs/guest-interface.md: %w", err)

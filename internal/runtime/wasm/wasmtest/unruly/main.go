@@ -5,8 +5,9 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
-// /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U and /file. Any other
-// path echoes the request.
+// /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U, /head?url=U,
+// /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key") and
+// /file. Any other path echoes the request.
 //
 // work.go has the paths that leave work behind, and background work.
 //
@@ -16,17 +17,20 @@ package main
 
 import (
 	cryptorand "crypto/rand"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"io"
 	oldrand "math/rand"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"strconv"
 	"strings"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -137,6 +141,24 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		w.Write(make([]byte, number("n")))
 	case "fetch":
 		fetch(w, r.FormValue("url"), time.Duration(number("ms"))*time.Millisecond)
+	case "head":
+		response, err := http.Head(r.FormValue("url"))
+		if fmt.Fprintln(w, errors.Is(err, syscall.ECONNREFUSED), err); err == nil {
+			fmt.Fprintln(w, response.ContentLength)
+		}
+	case "dial":
+		conn, err := net.Dial(r.FormValue("network"), r.FormValue("address"))
+		if err == nil {
+			_, err = conn.Write([]byte("PING"))
+		}
+		fmt.Fprint(w, err)
+	case "transport":
+		_, err := (&http.Client{Transport: &http.Transport{}}).Get(r.FormValue("url"))
+		fmt.Fprint(w, err)
+	case "blab":
+		if secret, err := sdk.Secret("key"); err == nil {
+			http.Error(w, strings.Repeat(".", number("after"))+secret, http.StatusInternalServerError)
+		}
 	case "file":
 		_, err := os.ReadFile("/etc/passwd")
 		fmt.Fprint(w, err)
