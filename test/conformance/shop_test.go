@@ -121,7 +121,7 @@ func startFunction(t *testing.T) *shop {
 var client = &http.Client{Transport: &http.Transport{DisableCompression: true, DisableKeepAlives: true}}
 
 // send describes a response. One that does not arrive whole is "broken", and so is
-// the error that the platform gives in its place. Every third request wears a
+// the 502 that a function gives in its place. Every third request wears a
 // clone out.
 func (s *shop) send(ctx context.Context, method, uri, body string, header ...string) string {
 	request, _ := http.NewRequestWithContext(ctx, method, s.url+uri, strings.NewReader(body))
@@ -137,7 +137,7 @@ func (s *shop) send(ctx context.Context, method, uri, body string, header ...str
 	}
 	defer response.Body.Close()
 	answer, err := io.ReadAll(response.Body)
-	if err != nil || strings.Contains(string(answer), `"bad_response"`) {
+	if err != nil || response.StatusCode == http.StatusBadGateway {
 		return "broken"
 	}
 	s.lives.Store(response.Header.Get("Life"), true)
