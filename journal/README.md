@@ -48,6 +48,7 @@ Read these first, in this order.
 - [revisions](revisions.md): splits, rollbacks and known on-sales
 - [refresh](refresh.md): changing prices without moving the heap
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
+- [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
 - [pools](pools.md): database connections belong to the node
 - [secrets](secrets.md): asked for at each use, and never before a snapshot
 
