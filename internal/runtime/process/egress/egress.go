@@ -5,27 +5,12 @@
 package egress
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"net/url"
 	"slices"
 	"strconv"
-	"sync"
-	"time"
-
-	"golang.org/x/time/rate"
-)
-
-const (
-	// A node opens at most so many connections a second to one host, after a
-	// burst, however many clones have just found theirs dead.
-	dialsPerSecond, dialBurst = 100, 10
-
-	maxConnections = 256 // from one instance to one host
-	dialTimeout    = 10 * time.Second
 )
 
 // A Route leads from an address in the function's network to a real host.
@@ -33,6 +18,9 @@ type Route struct {
 	Inside netip.AddrPort
 	Host   string
 }
+
+// Target is the real host and its port.
+func (r Route) Target() string { return net.JoinHostPort(r.Host, fmt.Sprint(r.Inside.Port())) }
 
 // Routes returns those for a manifest's allow_hosts. They depend on nothing
 // else, so an address that the parent has looked up is right in every clone.
@@ -68,71 +56,4 @@ func HostsFile(routes []Route) []byte {
 		}
 	}
 	return text
-}
-
-// A Relay carries the connections of all of a node's instances. The zero value works.
-type Relay struct {
-	mu    sync.Mutex
-	paces map[string]*rate.Limiter // by host and port
-}
-
-func (r *Relay) pace(target string) *rate.Limiter {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.paces == nil {
-		r.paces = map[string]*rate.Limiter{}
-	}
-	if r.paces[target] == nil {
-		r.paces[target] = rate.NewLimiter(dialsPerSecond, dialBurst)
-	}
-	return r.paces[target]
-}
-
-// Serve relays what comes to the route's listener. When ctx ends it closes the
-// listener and every connection.
-func (r *Relay) Serve(ctx context.Context, listener *net.TCPListener, route Route) {
-	context.AfterFunc(ctx, func() { listener.Close() })
-	target := net.JoinHostPort(route.Host, fmt.Sprint(route.Inside.Port()))
-	places := make(chan struct{}, maxConnections)
-	for ctx.Err() == nil {
-		places <- struct{}{}
-		inside, err := listener.AcceptTCP()
-		if err != nil {
-			<-places
-			time.Sleep(10 * time.Millisecond) // out of descriptors, or closed
-			continue
-		}
-		go func() {
-			defer func() { <-places }()
-			defer inside.Close()
-			r.carry(ctx, inside, target)
-		}()
-	}
-}
-
-func (r *Relay) carry(ctx context.Context, inside *net.TCPConn, target string) {
-	dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	var conn net.Conn
-	err := r.pace(target).Wait(dialing)
-	if err == nil {
-		conn, err = new(net.Dialer).DialContext(dialing, "tcp", target)
-	}
-	if err != nil {
-		_ = inside.SetLinger(0) // a reset is the nearest thing to a refusal
-		return
-	}
-	outside := conn.(*net.TCPConn)
-	defer outside.Close()
-	hangUp := func() { inside.Close(); outside.Close() }
-	defer context.AfterFunc(ctx, hangUp)()
-	pour := func(to, from *net.TCPConn) {
-		if _, err := io.Copy(to, from); err != nil || to.CloseWrite() != nil {
-			hangUp()
-		}
-	}
-	var both sync.WaitGroup
-	both.Go(func() { pour(inside, outside) })
-	pour(outside, inside)
-	both.Wait()
 }

@@ -1,0 +1,192 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// New clones all find their connections dead. So a node opens each instance's
+	// first pacedDials to a host at no more than this rate, after a burst.
+	dialsPerSecond, dialBurst, pacedDials = 100, 10, 64
+	// A SYN that would wait longer than synRetry for its turn is ignored. The
+	// server's kernel sends it again after that long, if it is still wanted.
+	synRetry = time.Second
+
+	maxConnections = 256 // from one instance to one host
+	dialTimeout    = 10 * time.Second
+	// drainTime is for what an instance wrote just before it ended to reach its host.
+	drainTime = 2 * time.Second
+)
+
+// A Relay carries the connections of all of a node's instances. The zero value works.
+type Relay struct {
+	mu    sync.Mutex
+	paces map[string]*rate.Limiter // by host and port
+}
+
+func (r *Relay) pace(target string) *rate.Limiter {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.paces == nil {
+		r.paces = map[string]*rate.Limiter{}
+	}
+	if r.paces[target] == nil {
+		r.paces[target] = rate.NewLimiter(dialsPerSecond, dialBurst)
+	}
+	return r.paces[target]
+}
+
+// A Tap lets a deploy see a trial clone's connections. The zero value is none.
+type Tap struct {
+	// Copy returns a function that is given all that is sent on one connection.
+	Copy func(target string) func(sent []byte)
+	// StandIn is given each connection in place of its host, which is never dialled.
+	// It must return once the connection is closed.
+	StandIn func(target string, conn net.Conn)
+}
+
+// A Session is one instance's connections.
+type Session struct {
+	relay *Relay
+	tap   Tap
+	ctx   context.Context // ends with the instance
+
+	mu    sync.Mutex
+	conns map[ends]*connection
+}
+
+type ends struct{ from, to netip.AddrPort }
+
+// NewSession returns one that lasts until ctx ends.
+func (r *Relay) NewSession(ctx context.Context, tap Tap) *Session {
+	s := &Session{relay: r, tap: tap, ctx: ctx, conns: map[ends]*connection{}}
+	s.afterDrain(func() { s.each((*connection).close) })
+	return s
+}
+
+func (s *Session) afterDrain(f func()) {
+	context.AfterFunc(s.ctx, func() { time.AfterFunc(drainTime, f) })
+}
+
+func (s *Session) each(f func(*connection)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.conns {
+		f(c)
+	}
+}
+
+// Listen opens a route. It must run in the function's network.
+func (s *Session) Listen(route Route) error {
+	g, err := openGate(route.Inside)
+	if err != nil {
+		return err
+	}
+	context.AfterFunc(s.ctx, func() { g.raw.Close() })
+	s.afterDrain(func() { g.listener.Close() })
+	go s.dialAll(g, route)
+	go s.acceptAll(g, route)
+	return nil
+}
+
+func (s *Session) dialAll(g *gate, route Route) {
+	places := make(chan struct{}, maxConnections)
+	for dials := 0; ; {
+		first, err := g.next()
+		if err != nil {
+			return
+		}
+		key := ends{first.from(), route.Inside}
+		if s.find(key) != nil || len(places) == cap(places) {
+			continue
+		}
+		var wait time.Duration
+		if dials < pacedDials && s.tap.StandIn == nil {
+			turn := s.relay.pace(route.Target()).Reserve()
+			if wait = turn.Delay(); wait > synRetry {
+				turn.Cancel()
+				continue
+			}
+		}
+		dials++
+		places <- struct{}{}
+		c := &connection{accepted: make(chan *net.TCPConn, 1)}
+		s.mu.Lock()
+		s.conns[key] = c
+		s.mu.Unlock()
+		time.AfterFunc(wait, func() {
+			s.serve(c, g, first, route.Target())
+			s.mu.Lock()
+			delete(s.conns, key)
+			s.mu.Unlock()
+			c.close()
+			<-places
+		})
+	}
+}
+
+func (s *Session) find(key ends) *connection {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.conns[key]
+}
+
+func (s *Session) acceptAll(g *gate, route Route) {
+	for {
+		inside, err := g.listener.AcceptTCP()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(10 * time.Millisecond) // out of descriptors
+			continue
+		}
+		from := inside.RemoteAddr().(*net.TCPAddr).AddrPort()
+		s.mu.Lock()
+		c := s.conns[ends{netip.AddrPortFrom(from.Addr().Unmap(), from.Port()), route.Inside}]
+		if c != nil && c.inside.CompareAndSwap(nil, inside) {
+			c.accepted <- inside
+		} else {
+			reset(inside)
+		}
+		s.mu.Unlock()
+	}
+}
+
+func (s *Session) serve(c *connection, g *gate, first syn, target string) {
+	if s.tap.StandIn == nil {
+		outside, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", target)
+		if err != nil {
+			g.refuse(first)
+			return
+		}
+		c.outside.Store(outside.(*net.TCPConn))
+	}
+	g.admit(first)
+	select {
+	case inside := <-c.accepted:
+		if s.tap.StandIn != nil {
+			s.tap.StandIn(target, inside)
+		} else if s.tap.Copy != nil {
+			c.carry(s.tap.Copy(target))
+		} else {
+			c.carry(func([]byte) {})
+		}
+	case <-time.After(synRetry): // the server has given up
+	}
+}
+
+// Busy reports whether the instance seems to be waiting for a host.
+func (s *Session) Busy() (busy bool) {
+	s.each(func(c *connection) { busy = busy || c.busy() })
+	return busy
+}
+
+// Sever ends every connection, as a host does that restarts.
+func (s *Session) Sever() { s.each((*connection).close) }
