@@ -7,12 +7,13 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/pager"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -36,40 +37,63 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err != nil {
 		return nil, err
 	}
-	in, err := r.restore(ctx, t, spec.ID, spec.Function, img, jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()})
-	if err != nil {
+	in := r.newInstance(spec.ID, spec.Function)
+	if err := in.start(ctx, t, birth{memory: img, files: jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()}}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(spec, t.checkpoint.CopyBytes)
+	go in.watchFiles()
 	return in, nil
 }
 
-// restore returns a clone whose hook has run. One without a mark is a trial.
-func (r *processRuntime) restore(ctx context.Context, t *template, id string, fn manifest.Function, memory pager.Source, files jail.Files) (*instance, error) {
-	in := r.newInstance(id, fn)
-	pages, err := pager.New(memory, func(err error) { in.cell.Kill(fmt.Errorf("its pages cannot be had: %w", err)) })
-	if err != nil {
-		return nil, err
-	}
-	files.Anchor = pages.Anchor()
-	if err := in.open(t.jail, files, pages.Close); err != nil {
-		return nil, err
+// A birth says what a clone is restored from. One without a mark is a trial, and
+// only a trial has the rest.
+type birth struct {
+	memory pager.Source
+	files  jail.Files
+
+	tap          egress.Tap
+	ahead        time.Duration
+	whileStopped func()
+}
+
+// start returns once the clone has had its hook and run its overdue timers, so that
+// no request finds what they were to replace. After an error no process is left.
+func (in *instance) start(ctx context.Context, t *template, b birth) error {
+	if err := in.restore(ctx, t, b); err != nil {
+		return err
 	}
 	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })()
+	err := in.afterClone()
+	if err == nil && !in.awaitRest(ctx, restLimit) {
+		if err = cmp.Or(in.cell.Err(), context.Cause(ctx)); err == nil {
+			fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
+		}
+	}
+	if err != nil {
+		return in.postMortem("starting a clone", err)
+	}
+	return nil
+}
+
+func (in *instance) restore(ctx context.Context, t *template, b birth) error {
+	pages, err := pager.New(b.memory, func(err error) { in.cell.Kill(fmt.Errorf("its pages cannot be had: %w", err)) })
+	if err != nil {
+		return err
+	}
+	b.files.Anchor = pages.Anchor()
+	if err := in.open(t.jail, b.files, b.tap, pages.Close); err != nil {
+		return err
+	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
-		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Trial: files.Mark == nil,
-		SetUp: warden.Order{MemoryLimit: fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: files.Mark != nil},
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Trial: b.files.Mark == nil, Ahead: b.ahead, WhileStopped: b.whileStopped,
+		SetUp: warden.Order{MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
 	})
 	if err != nil {
-		err = fmt.Errorf("restoring: %w", err)
-	} else {
-		err = in.afterClone()
-	}
-	if err != nil {
 		in.end()
-		return nil, err
+		return fmt.Errorf("restoring: %w", err)
 	}
-	return in, nil
+	return nil
 }
 
 func (in *instance) afterClone() error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -28,6 +27,7 @@ type instance struct {
 	cell    *jail.Cell
 	pid     int
 	client  client
+	calls   *egress.Session
 	missed  atomic.Int64 // requests in a row that it left unanswered
 	gone    chan struct{}
 
@@ -57,7 +57,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 
 // open makes the instance's cell and its ways out. afterwards is called once no
 // process is left, or if there never is one.
-func (in *instance) open(j *jail.Jail, files jail.Files, afterwards func()) (err error) {
+func (in *instance) open(j *jail.Jail, files jail.Files, tap egress.Tap, afterwards func()) (err error) {
 	if in.cell, err = j.Open(in.output, files); err != nil {
 		afterwards()
 		return err
@@ -74,14 +74,15 @@ func (in *instance) open(j *jail.Jail, files jail.Files, afterwards func()) (err
 		afterwards()
 		close(in.gone)
 	})
-	if err := in.openRoutes(ctx); err != nil {
+	in.calls = in.runtime.relay.NewSession(ctx, tap)
+	if err := in.openRoutes(); err != nil {
 		in.end()
 		return err
 	}
 	return nil
 }
 
-func (in *instance) openRoutes(ctx context.Context) error {
+func (in *instance) openRoutes() error {
 	added := map[netip.Addr]bool{}
 	for _, route := range egress.Routes(in.fn.AllowHosts) {
 		var err error
@@ -90,13 +91,7 @@ func (in *instance) openRoutes(ctx context.Context) error {
 			err = in.cell.AddAddress(len(added), addr)
 		}
 		if err == nil {
-			err = in.cell.InNetwork(func() error {
-				listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(route.Inside))
-				if err == nil {
-					go in.runtime.relay.Serve(ctx, listener, route)
-				}
-				return err
-			})
+			err = in.cell.InNetwork(func() error { return in.calls.Listen(route) })
 		}
 		if err != nil {
 			return fmt.Errorf("opening the way to %s: %w", route.Host, err)

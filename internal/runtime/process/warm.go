@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +32,12 @@ import (
 
 const (
 	readyPeriod = 10 * time.Millisecond
-	// settleTime lets the server notice that the node's connections have closed.
+	// settleTime lets the server notice that its connections have closed.
 	settleTime = 100 * time.Millisecond
+	// parentRestLimit is how long the parent may go on working after its last request.
+	parentRestLimit = 15 * time.Second
+	// warmupPath is a file that only the parent has.
+	warmupPath = "etc/forktree-warmup"
 	// captureTries allows for criu.ErrNothingLazy, which strikes one in some hundreds.
 	captureTries = 4
 )
@@ -46,6 +51,9 @@ type warmup struct {
 	code   bytes.Buffer
 	memory *os.File
 	state  []byte
+
+	rested      bool             // the parent was at rest at its checkpoint
+	connections []heldConnection // that it held then
 
 	mu  sync.Mutex // guards hot
 	hot []int64
@@ -71,7 +79,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 		}
 	}
 	if err == nil {
-		err = w.tryClone(ctx)
+		err = w.tryClones(ctx)
 	}
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := errors.Join(err, seekErr); err != nil {
@@ -79,7 +87,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 		return snapshot.Contents{}, nil, err
 	}
 	return snapshot.Contents{
-		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.hot,
+		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.takeHot(),
 		Code: io.NewSectionReader(bytes.NewReader(w.code.Bytes()), 0, int64(w.code.Len())), Memory: io.NewSectionReader(w.memory, 0, size),
 	}, w.memory, nil
 }
@@ -100,8 +108,15 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	defer parent.end()
-	if err := w.exercise(ctx, parent); err != nil {
+	files := tmpFiles(parent.cell)
+	if err = w.exercise(ctx, parent); err == nil {
+		err = w.settle(ctx, parent)
+	}
+	if err != nil {
 		return parent.postMortem("warming up", err)
+	}
+	if names := stateFiles(parent.cell, files); len(names) > 0 {
+		w.warn(filesWarning(names))
 	}
 	w.progress("checkpointing")
 	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
@@ -118,7 +133,8 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 
 func (w *warmup) install(j *jail.Jail, artifact []byte) error {
 	err := errors.Join(j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
-		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644))
+		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644),
+		j.Root.WriteFile(warmupPath, nil, 0o644))
 	if err != nil {
 		return err
 	}
@@ -136,7 +152,7 @@ func (w *warmup) install(j *jail.Jail, artifact []byte) error {
 // environment also installs the agents that it names.
 func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	env := map[string]string{
-		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port),
+		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port), "FORKTREE_WARMUP": "/" + warmupPath,
 		// CRIU can save neither Go's multipath sockets nor libuv's io_uring.
 		"GODEBUG": "multipathtcp=0", "UV_USE_IO_URING": "0",
 	}
@@ -162,7 +178,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		return nil, 0, err
 	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
-	if err := parent.open(j, jail.Files{}, func() {}); err != nil {
+	if err := parent.open(j, jail.Files{}, egress.Tap{}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
@@ -184,7 +200,7 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 	return func() { stop(); cancel() }
 }
 
-// exercise leaves the server warm and idle.
+// exercise leaves the server warm.
 func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 	w.progress("warming up")
 	defer w.limit(ctx, parent, "lower warmup_requests")()
@@ -198,9 +214,36 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 			return err
 		})
 	}
-	err := lanes.Wait()
-	time.Sleep(settleTime)
-	return err
+	return lanes.Wait()
+}
+
+// settle lets the server finish what it is doing, or each clone would do the rest.
+// It also ends the server's connections, which would be dead in a clone: a pool
+// that notices now does not hand one to a clone's first overdue timer.
+func (w *warmup) settle(ctx context.Context, parent *instance) error {
+	defer w.limit(ctx, parent, "see what it does when it has no request")()
+	if w.rested = parent.awaitRest(ctx, parentRestLimit); w.rested {
+		parent.calls.Sever()
+		time.Sleep(settleTime)
+		w.rested = parent.awaitRest(ctx, parentRestLimit)
+	}
+	if err := parent.cell.Err(); err != nil {
+		return fmt.Errorf("while it came to rest and its connections were closed: %w", err)
+	}
+	if !w.rested {
+		w.warn(fmt.Sprintf("the server was still running, or waiting for a host, %v after its last request. Every clone will go on with that work, "+
+			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", parentRestLimit, restLimit))
+	}
+	w.connections = heldConnections(parent.cell, egress.Routes(w.fn.AllowHosts))
+	hosts := map[string]bool{}
+	for _, c := range w.connections {
+		hosts[c.route.Target()] = true
+	}
+	if len(hosts) > 0 {
+		w.warn(fmt.Sprintf("the server holds connections to %s. They are dead in every clone, and so are their locks, LISTENs and settings, and a timer or request that uses one "+
+			"unchecked fails. Use a pool that checks them, or open them in the after_clone hook", strings.Join(slices.Sorted(maps.Keys(hosts)), " and ")))
+	}
+	return nil
 }
 
 func (in *instance) sample() error {
@@ -242,26 +285,14 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 	return archive.Pack(&w.code, j.Root, func(h *tar.Header) { h.Mode &^= 0o022 }, codePaths...)
 }
 
-// tryClone shows that the snapshot works before anyone relies on it, and finds
-// the memory that a new clone needs first.
-func (w *warmup) tryClone(ctx context.Context) error {
-	w.progress("trying a clone")
-	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()))
-	if err != nil {
-		return err
-	}
-	defer t.jail.Close()
-	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout)
-	defer cancel()
-	clone, err := w.runtime.restore(ctx, t, "warm-up", w.fn, w, jail.Files{Memory: w.memory})
-	if err != nil {
-		return fmt.Errorf("trying a clone: %w", err)
-	}
-	defer clone.end()
-	if err := clone.sample(); err != nil {
-		return clone.postMortem("trying a clone", err)
-	}
-	return nil
+func (w *warmup) warn(warning string) { runtime.Warner(w.progress)(warning) }
+
+// takeHot returns the chunks that trial clones have asked for since it was last called.
+func (w *warmup) takeHot() (hot []int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	hot, w.hot = w.hot, nil
+	return hot
 }
 
 // Whole implements pager.Source. It never is, so each chunk is asked for.

@@ -114,9 +114,9 @@ func (t *Tool) order(args ...string) warden.Order {
 }
 
 // imageOrder is an order that works on the checkpoint, and logs in work.
-func (t *Tool) imageOrder(action, work string, args ...string) warden.Order {
+func (t *Tool) imageOrder(action, images, work string, args ...string) warden.Order {
 	return t.order(append([]string{
-		action, "--images-dir", "/" + Images, "--work-dir", "/" + work, "--log-file", logName, "-v1",
+		action, "--images-dir", "/" + images, "--work-dir", "/" + work, "--log-file", logName, "-v1",
 		"--manage-cgroups=ignore", "--file-locks", "--tcp-close",
 	}, args...)...)
 }

@@ -33,6 +33,7 @@ type Checkpoint struct {
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
 	CopyBytes int64
 	Files     []string // regular files that are open or mapped
+	Timed     []string // the images in which a timer of the kernel's is set
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
@@ -51,7 +52,7 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if err := errors.Join(err, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
 		return c, err
 	}
-	order := t.imageOrder("dump", work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
+	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
 	if err := run(ctx, j, cell, order, work); err != nil && strings.Contains(err.Error(), "get rlimit") {
 		return c, fmt.Errorf("the server cannot be checkpointed: %w; give the node CAP_SYS_RESOURCE", err)
 	} else if err != nil {
@@ -78,6 +79,9 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		}
 	}
 	c.CopyBytes = s.allBytes - c.sharedBytes()
+	if c.Timed, err = s.prepareTimers(); err != nil {
+		return c, err
+	}
 	c.Files, err = s.files()
 	return c, err
 }

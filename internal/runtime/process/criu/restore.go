@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -28,6 +29,11 @@ type Restoration struct {
 	Pager *pager.Pager // it is CRIU's lazy-pages daemon
 	SetUp warden.Order // the settings of the cell's first order
 	Trial bool         // check what needs checking only once for a snapshot
+
+	// The clone's monotonic clocks show the checkpoint's age, and Ahead more.
+	Ahead time.Duration
+	// WhileStopped, unless nil, is called just before the clone first runs.
+	WhileStopped func()
 
 	firstUffd int // the first process's; a duplicate, or 0
 }
@@ -54,6 +60,9 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 			return 0, err
 		}
 	}
+	if r.WhileStopped != nil {
+		r.WhileStopped()
+	}
 	_, err = r.Cell.Run(ctx, warden.Order{Resume: true})
 	return pid, err
 }
@@ -64,6 +73,10 @@ func (t *Tool) restoreStopped(ctx context.Context, r *Restoration) error {
 		return err
 	}
 	defer r.Jail.Root.RemoveAll(work)
+	images := work + "/images"
+	if err := ageImages(r.Jail.Root, images, r.Timed, r.Ahead); err != nil {
+		return err
+	}
 	dir, err := r.Jail.Root.Open(work)
 	if err != nil {
 		return err
@@ -87,7 +100,7 @@ func (t *Tool) restoreStopped(ctx context.Context, r *Restoration) error {
 		received <- err
 	}()
 
-	order := t.imageOrder("restore", work, "--restore-detached", "--leave-stopped", "--lazy-pages",
+	order := t.imageOrder("restore", images, work, "--restore-detached", "--leave-stopped", "--lazy-pages",
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.OutputFD, r.Output),
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.AnchorFD, warden.AnchorPath),
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.MemoryFD, memoryPath))

@@ -45,8 +45,8 @@ func (r *Relay) pace(target string) *rate.Limiter {
 
 // A Tap lets a deploy see a trial clone's connections. The zero value is none.
 type Tap struct {
-	// Copy returns a function that is given all that is sent on one connection.
-	Copy func(target string) func(sent []byte)
+	// Copy is shown all that is sent.
+	Copy func(target string, sent []byte)
 	// StandIn is given each connection in place of its host, which is never dialled.
 	// It must return once the connection is closed.
 	StandIn func(target string, conn net.Conn)
@@ -173,11 +173,13 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	case inside := <-c.accepted:
 		if s.tap.StandIn != nil {
 			s.tap.StandIn(target, inside)
-		} else if s.tap.Copy != nil {
-			c.carry(s.tap.Copy(target))
-		} else {
-			c.carry(func([]byte) {})
+			return
 		}
+		c.carry(func(sent []byte) {
+			if s.tap.Copy != nil {
+				s.tap.Copy(target, sent)
+			}
+		})
 	case <-time.After(synRetry): // the server has given up
 	}
 }

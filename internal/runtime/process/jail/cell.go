@@ -10,8 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -143,18 +141,3 @@ func (c *Cell) Err() error {
 func (c *Cell) Path(inside string) string { return c.proc("root" + inside) }
 
 func (c *Cell) proc(name string) string { return fmt.Sprintf("/proc/%d/%s", c.cmd.Process.Pid, name) }
-
-// OuterPID returns the machine's number for one of the warden's children.
-func (c *Cell) OuterPID(inner int) (int, error) {
-	lists, _ := filepath.Glob(c.proc("task/*/children"))
-	for _, list := range lists {
-		children, _ := os.ReadFile(list)
-		for child := range strings.FieldsSeq(string(children)) {
-			status, _ := os.ReadFile("/proc/" + child + "/status")
-			if strings.Contains(string(status), fmt.Sprintf("\t%d\nNSpgid:", inner)) {
-				return strconv.Atoi(child)
-			}
-		}
-	}
-	return 0, errors.New("the server has ended")
-}

@@ -1,10 +1,14 @@
 package jail
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // processes returns the folders under /proc of all but the warden.
@@ -42,4 +46,72 @@ func (c *Cell) PrivateBytes() (total int64) {
 		total += (resident - shared) * int64(os.Getpagesize())
 	}
 	return total
+}
+
+// Busy reports whether a thread in the cell is running, or waits for a core, a disk
+// or a page.
+func (c *Cell) Busy() bool {
+	for _, process := range c.processes() {
+		for _, thread := range list(process + "/task") {
+			folder := process + "/task/" + thread
+			stat := read(folder, "stat") // a name may hold anything, but the state follows the last bracket
+			state := strings.TrimSpace(stat[strings.LastIndexByte(stat, ')')+1:])
+			if strings.HasPrefix(state, "R") || strings.HasPrefix(state, "D") || read(folder, "wchan") == "handle_userfault" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// A Descriptor is one of a process's. Its numbers are the same in every clone.
+type Descriptor struct{ PID, Number int }
+
+// EachFile gives use a duplicate of each descriptor that the cell's processes hold,
+// and its name as /proc has it.
+func (c *Cell) EachFile(use func(d Descriptor, duplicate int, name string)) {
+	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
+		process, err := unix.PidfdOpen(pids[0], 0)
+		if err != nil {
+			continue // it has ended
+		}
+		folder, inner := fmt.Sprintf("/proc/%d/fd/", pids[0]), innerPID(pids[0])
+		for _, entry := range list(folder) {
+			number, _ := strconv.Atoi(entry)
+			name, _ := os.Readlink(folder + entry)
+			if fd, err := unix.PidfdGetfd(process, number, 0); err == nil {
+				use(Descriptor{inner, number}, fd, name)
+				unix.Close(fd)
+			}
+		}
+		unix.Close(process)
+	}
+}
+
+// children takes and returns the machine's numbers for processes.
+func children(pid int) (pids []int) {
+	threads := fmt.Sprintf("/proc/%d/task/", pid)
+	for _, thread := range list(threads) {
+		for word := range strings.FieldsSeq(read(threads+thread, "children")) {
+			child, _ := strconv.Atoi(word)
+			pids = append(pids, child)
+		}
+	}
+	return pids
+}
+
+func innerPID(outer int) int {
+	before, _, _ := strings.Cut(read(fmt.Sprint("/proc/", outer), "status"), "\nNSpgid:")
+	inner, _ := strconv.Atoi(before[strings.LastIndexByte(before, '\t')+1:])
+	return inner
+}
+
+// OuterPID returns the machine's number for one of the warden's children.
+func (c *Cell) OuterPID(inner int) (int, error) {
+	for _, child := range children(c.cmd.Process.Pid) {
+		if innerPID(child) == inner {
+			return child, nil
+		}
+	}
+	return 0, errors.New("the server has ended")
 }

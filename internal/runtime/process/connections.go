@@ -1,0 +1,64 @@
+package process
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+)
+
+// A heldConnection is one to an allowed host that the parent had at its checkpoint.
+type heldConnection struct {
+	jail.Descriptor
+	port  int // its own
+	route egress.Route
+}
+
+func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnection) {
+	cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
+		own, _ := unix.Getsockname(fd) // nil if it is no socket
+		peer, _ := unix.Getpeername(fd)
+		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == addressOf(peer) }); i >= 0 {
+			held = append(held, heldConnection{d, int(addressOf(own).Port()), routes[i]})
+		}
+	})
+	return held
+}
+
+// reconnect leads a stopped trial clone's dead connections back to the node, from the
+// ports that they had. A timer's call on one would otherwise fail unseen.
+func reconnect(cell *jail.Cell, held []heldConnection) {
+	cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
+		i := slices.IndexFunc(held, func(c heldConnection) bool { return c.Descriptor == d })
+		if i < 0 {
+			return
+		}
+		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+		at := func(port int) unix.Sockaddr {
+			if family == unix.AF_INET6 {
+				return &unix.SockaddrInet6{Port: port, Addr: held[i].route.Inside.Addr().As16()}
+			}
+			return &unix.SockaddrInet4{Port: port, Addr: held[i].route.Inside.Addr().As4()}
+		}
+		// A socket that has listened and stopped is as new. Binding fails if another
+		// descriptor has led here already.
+		if unix.Bind(fd, at(held[i].port)) == nil && unix.Listen(fd, 0) == nil && unix.Shutdown(fd, unix.SHUT_RD) == nil &&
+			unix.Connect(fd, at(int(held[i].route.Inside.Port()))) == unix.EINPROGRESS {
+			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(time.Second.Milliseconds()))
+		}
+	})
+}
+
+func addressOf(address unix.Sockaddr) netip.AddrPort {
+	switch a := address.(type) {
+	case *unix.SockaddrInet4:
+		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
+	case *unix.SockaddrInet6: // Java's, even for IPv4
+		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
+	}
+	return netip.AddrPort{}
+}

@@ -1,0 +1,144 @@
+package criu
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/checkpoint-restore/go-criu/v7/crit"
+	core "github.com/checkpoint-restore/go-criu/v7/crit/images/criu-core"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/fdinfo"
+	"github.com/checkpoint-restore/go-criu/v7/crit/images/timens"
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+)
+
+// CRIU would have a clone's monotonic clocks, and the kernel's timers, go on from
+// where the checkpoint left them. So each restore gets images of its own, in which
+// the time since then has passed.
+
+// clocksImage holds the monotonic clocks. CRIU writes it as it reads them, so the
+// file's time is the checkpoint's.
+const clocksImage = "timens-0.img"
+
+// ageImages fills a new folder with the checkpoint's images as they would be now,
+// or ahead of now.
+func ageImages(root *os.Root, folder string, timed []string, ahead time.Duration) error {
+	clocks, err := root.Stat(path.Join(Images, clocksImage))
+	if err != nil {
+		return fmt.Errorf("the checkpoint has no clocks (%w); deploy it through a node whose kernel has time namespaces", err)
+	}
+	age := max(time.Since(clocks.ModTime()), 0) + ahead
+	all, err := fs.ReadDir(root.FS(), Images)
+	err = errors.Join(err, root.Mkdir(folder, 0o700))
+	s := splitter{root: root}
+	for _, entry := range all {
+		name := entry.Name()
+		if err != nil {
+			break
+		}
+		if name != clocksImage && !slices.Contains(timed, name) {
+			err = root.Link(path.Join(Images, name), path.Join(folder, name))
+			continue
+		}
+		var image *crit.CriuImage
+		if image, err = s.decode(name, entryOf(name)); err == nil {
+			advance(image, age)
+			err = s.rewrite(path.Join(folder, name), func(f *os.File) error { return crit.New(nil, f, "", false, false).Encode(image) })
+		}
+	}
+	return err
+}
+
+func entryOf(name string) proto.Message {
+	switch name {
+	case clocksImage:
+		return &timens.TimensEntry{}
+	case "files.img":
+		return &fdinfo.FileEntry{}
+	}
+	return &core.CoreEntry{}
+}
+
+// advance lets time pass in an image, and reports whether any timer is set there.
+func advance(image *crit.CriuImage, by time.Duration) (timed bool) {
+	// A timer with nothing left is off, so one that is overdue keeps the least.
+	countDown := func(seconds, parts *uint64, part time.Duration) {
+		if left := time.Duration(*seconds)*time.Second + time.Duration(*parts)*part; left > 0 {
+			left, timed = max(left-by, part), true
+			*seconds, *parts = uint64(left/time.Second), uint64(left%time.Second/part)
+		}
+	}
+	for _, entry := range image.Entries {
+		switch e := entry.Message.(type) {
+		case *timens.TimensEntry:
+			for _, clock := range []*timens.Timespec{e.Monotonic, e.Boottime} {
+				now := time.Unix(int64(*clock.TvSec), int64(*clock.TvNsec)).Add(by)
+				*clock.TvSec, *clock.TvNsec = uint64(now.Unix()), uint64(now.Nanosecond())
+			}
+		case *fdinfo.FileEntry:
+			if t := e.Tfd; t != nil {
+				countDown(t.Vsec, t.Vnsec, time.Nanosecond)
+			}
+		case *core.CoreEntry:
+			if t := e.GetTc().GetTimers().GetReal(); t != nil {
+				if countDown(t.Vsec, t.Vusec, time.Microsecond); *t.Vsec+*t.Vusec > 0 && *t.Isec+*t.Iusec == 0 {
+					*t.Isec = math.MaxInt32 // CRIU 3.17 restores only an alarm that repeats
+				}
+			}
+			for _, t := range e.GetTc().GetTimers().GetPosix() {
+				if clock := int32(t.GetClockId()); clock == unix.CLOCK_REALTIME || clock == unix.CLOCK_MONOTONIC || clock == unix.CLOCK_BOOTTIME {
+					countDown(t.Vsec, t.Vnsec, time.Nanosecond)
+				}
+			}
+		}
+	}
+	return timed
+}
+
+// prepareTimers returns the images that have timers set, and interrupts the waits
+// that would not notice the clock.
+func (s *splitter) prepareTimers() (timed []string, err error) {
+	paths, err := fs.Glob(s.root.FS(), path.Join(Images, "core-*.img"))
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range append(paths, "files.img") {
+		name = path.Base(name)
+		image, err := s.decode(name, entryOf(name))
+		if err != nil {
+			return nil, err
+		}
+		if advance(image, 0) {
+			timed = append(timed, name)
+		}
+		if thread, ok := image.Entries[0].Message.(*core.CoreEntry); ok && interruptWait(thread) {
+			if err := s.encode(name, image); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return timed, nil
+}
+
+// interruptWait has a select or ppoll with a timeout fail with EINTR, as CRIU has
+// poll, epoll_wait and nanosleep do, so that its caller reads the clock again. CRIU
+// would restart these with the time that they had left.
+func interruptWait(thread *core.CoreEntry) bool {
+	const sysSelect, sysPselect, sysPpoll, syscallBytes = 23, 270, 271, 2 // on x86-64
+	r := thread.GetThreadInfo().GetGpregs()
+	call := r.GetOrigAx()
+	timeout := map[uint64]uint64{sysSelect: r.GetR8(), sysPselect: r.GetR8(), sysPpoll: r.GetDx()}[call]
+	// The instruction leaves the address after it in rcx, so this one is to be run again.
+	if timeout == 0 || r.GetIp()+syscallBytes != r.GetCx() {
+		return false
+	}
+	failure := -int64(unix.EINTR)
+	*r.Ax, *r.Ip = uint64(failure), r.GetCx()
+	return true
+}

@@ -1,0 +1,35 @@
+package process
+
+import (
+	"context"
+	"time"
+
+	"github.com/forktree/forktree/internal/poll"
+)
+
+const (
+	// restLimit is how long a new clone may take over its overdue timers.
+	restLimit = 5 * time.Second
+	// Threads are looked at one by one, so work that passes between them can escape
+	// one look. It takes restLooks in a row, restPeriod apart.
+	restLooks, restPeriod = 3, 2 * time.Millisecond
+)
+
+// awaitRest waits until no thread has work and no call waits for its answer. It
+// returns false if the instance ends first, or ctx, or limit.
+func (in *instance) awaitRest(ctx context.Context, limit time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for quiet := 0; in.cell.Err() == nil; {
+		if quiet++; in.calls.Busy() || in.cell.Busy() {
+			quiet = 0
+		}
+		if quiet == restLooks {
+			return true
+		}
+		if !poll.Sleep(ctx, restPeriod) {
+			break
+		}
+	}
+	return false
+}

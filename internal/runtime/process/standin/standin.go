@@ -1,0 +1,98 @@
+// Package standin takes the place of a host whose calls a deploy holds back. It
+// speaks just enough of PostgreSQL's and Redis's protocols to tell a pool that
+// reconnects, or checks a connection, from work. All else that is sent is work,
+// whatever is encrypted included.
+package standin
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const (
+	// A client that is leaving says so in at most goodbyeBytes, and closes within
+	// goodbyeTime.
+	goodbyeBytes, goodbyeTime = 40, 100 * time.Millisecond
+	maxMessageBytes           = 64 << 10
+)
+
+// greeters are the ports of SMTP and MySQL, whose clients say nothing before the host has.
+var greeters = []string{"25", "587", "3306"}
+
+// Serve returns true as soon as the client asks for work, and false if it leaves
+// without. It calls upkeep when the client has opened or checked the connection.
+// An inherited connection was opened before the checkpoint, so it begins midway.
+func Serve(conn net.Conn, target string, inherited bool, upkeep func()) (work bool) {
+	if _, port, _ := net.SplitHostPort(target); !inherited && slices.Contains(greeters, port) {
+		return true
+	} else if !inherited {
+		upkeep()
+	}
+	in := bufio.NewReader(conn)
+	if _, err := in.Peek(1); err != nil {
+		return false
+	}
+	first, _ := in.Peek(in.Buffered())
+	switch {
+	case inherited && postgresMessage.Match(first), !inherited && postgresStart.Match(first):
+		return servePostgres(in, conn, inherited, upkeep)
+	case redisCommand.Match(first):
+		return serveRedis(in, conn, upkeep)
+	case inherited && len(first) <= goodbyeBytes && !isText(first):
+		_ = conn.SetReadDeadline(time.Now().Add(goodbyeTime)) // on a closed connection the read fails too
+		said, err := io.Copy(io.Discard, io.LimitReader(in, goodbyeBytes+1))
+		return err != nil || said > goodbyeBytes
+	}
+	return true
+}
+
+func isText(data []byte) bool {
+	return !bytes.ContainsFunc(data, func(r rune) bool { return r < '\t' || r > '~' })
+}
+
+var (
+	redisCommand = regexp.MustCompile(`^\*\d+\r\n\$`)
+	redisUpkeep  = map[string]string{
+		"PING": "+PONG", "AUTH": "+OK", "SELECT": "+OK", "CLIENT": "+OK", "QUIT": "+OK", "INFO": "$9\r\nloading:0",
+		"SUBSCRIBE": "", "PSUBSCRIBE": "", // the client just goes on waiting
+	}
+)
+
+func serveRedis(in *bufio.Reader, out io.Writer, upkeep func()) (work bool) {
+	number := func() int {
+		line, _ := in.ReadSlice('\n')
+		n, _ := strconv.Atoi(string(bytes.Trim(line, "*$\r\n")))
+		return n
+	}
+	for {
+		if _, err := in.Peek(1); err != nil {
+			return false
+		}
+		var command string
+		for i := range number() {
+			size := number()
+			word, err := in.Peek(size + len("\r\n"))
+			if err != nil || size < 0 {
+				return true
+			}
+			if i == 0 {
+				command = strings.ToUpper(string(word[:size]))
+			}
+			_, _ = in.Discard(len(word)) // they are in the buffer
+		}
+		reply, known := redisUpkeep[command]
+		if !known {
+			return true
+		}
+		if upkeep(); reply != "" {
+			_, _ = io.WriteString(out, reply+"\r\n") // the next read fails too
+		}
+	}
+}
