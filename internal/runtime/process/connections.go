@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -44,13 +45,19 @@ func reconnect(cell *jail.Cell, held []heldConnection) {
 			}
 			return &unix.SockaddrInet4{Port: port, Addr: held[i].route.Inside.Addr().As4()}
 		}
-		// A socket that has listened and stopped is as new. Binding fails if another
+		// Connecting to no address makes a socket as new. Binding fails if another
 		// descriptor has led here already.
-		if unix.Bind(fd, at(held[i].port)) == nil && unix.Listen(fd, 0) == nil && unix.Shutdown(fd, unix.SHUT_RD) == nil &&
+		if unix.Bind(fd, at(held[i].port)) == nil && disconnect(fd) &&
 			unix.Connect(fd, at(int(held[i].route.Inside.Port()))) == unix.EINPROGRESS {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(time.Second.Milliseconds()))
 		}
 	})
+}
+
+func disconnect(fd int) bool {
+	none := unix.RawSockaddr{Family: unix.AF_UNSPEC}
+	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&none)), unsafe.Sizeof(none))
+	return errno == 0
 }
 
 func addressOf(address unix.Sockaddr) netip.AddrPort {
