@@ -200,9 +200,11 @@ func TestFunctionDoesWhatTheServerDoes(t *testing.T) {
 			}
 		})
 	}
-	lives := 0
-	function.lives.Range(func(any, any) bool { lives++; return true })
-	if t.Logf("the function had %d lives", lives); lives < 50 {
-		t.Error("too few requests met a new life")
-	}
+	t.Run("rebirths", func(t *testing.T) {
+		lives := 0
+		function.lives.Range(func(any, any) bool { lives++; return true })
+		if t.Logf("the function had %d lives", lives); lives < 50 {
+			t.Error("too few requests met a new life")
+		}
+	})
 }
