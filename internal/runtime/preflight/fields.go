@@ -27,7 +27,7 @@ import (
 const (
 	maxBodyBytes = 1 << 20 // of a body, once it is decompressed
 	maxWordBytes = 1024    // a longer word is cut
-	maxWords     = 20_000  // of one message
+	maxWords     = 200_000 // of one message
 )
 
 // A field is a place for values, in an answer or in a call.

@@ -82,13 +82,6 @@ func refuseIDs(fn manifest.Function, fields []field, compared string) error {
 
 func sampleName(fn manifest.Function) string { return fn.Sample.Method + " " + fn.Sample.Path }
 
-func historyOf(exchanges []exchange) (h history) {
-	for _, e := range exchanges {
-		h = append(h, e.words())
-	}
-	return h
-}
-
 // excused also takes a field's dotted path, such as order.id, for its name.
 func excused(fn manifest.Function, f field) bool {
 	return slices.ContainsFunc(fn.RepeatingIDs, func(listed string) bool {

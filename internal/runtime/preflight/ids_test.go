@@ -267,6 +267,10 @@ func TestWhatAnIDIsUsedFor(t *testing.T) {
 		{"warned", "a counter and its ETag", func(c clone) exchange {
 			return answer(http.Header{"Etag": {b64(sum(c.n))}}, fmt.Sprint("visitor ", c.n))
 		}},
+		{"refused", "one id after a long catalogue", func(c clone) exchange {
+			return answer(nil, fmt.Sprintf("%s %x", strings.Repeat("seat-in-the-stalls ", 20_000), draw(c.cloned, 16)))
+		}},
+		{"passed", "a megabyte of fresh bytes", func(c clone) exchange { return answer(nil, string(draw(c.own, 1<<20))) }},
 		{"refused", "one id among fresh ones", func(c clone) exchange {
 			return answer(nil, fmt.Sprintf("%x %x %x", draw(c.own, 16), draw(c.cloned, 16), draw(c.own, 16)))
 		}},

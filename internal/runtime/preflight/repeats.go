@@ -9,6 +9,33 @@ const pieceLength = 10
 // A history is the words of each request that one clone answered.
 type history [][]word
 
+// historyOf leaves out what the first two requests agree on, which cannot be an id. Of the
+// rest it keeps the beginning of each message, since every character costs an entry in a map.
+func historyOf(exchanges []exchange) (h history) {
+	const messageBytes, requestBytes = 16 << 10, 48 << 10
+	constant := map[word]bool{}
+	for _, w := range exchanges[0].words() {
+		constant[w] = false
+	}
+	for _, w := range exchanges[1].words() {
+		if _, seen := constant[w]; seen {
+			constant[w] = true
+		}
+	}
+	for _, e := range exchanges {
+		var kept []word
+		spent, total := map[string]int{}, 0
+		for _, w := range e.words() {
+			if !constant[w] && spent[w.message] < messageBytes && total < requestBytes {
+				spent[w.message], total = spent[w.message]+len(w.text), total+len(w.text)
+				kept = append(kept, w)
+			}
+		}
+		h = append(h, kept)
+	}
+	return h
+}
+
 // A repeat is a word of the first clone, of which the second gave a part or all.
 type repeat struct {
 	word, other string
