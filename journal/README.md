@@ -50,6 +50,8 @@ Read these first, in this order.
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
 - [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
 - [pools](pools.md): database connections belong to the node
+- [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
+- [bounds](bounds.md): what one function could take from its node, and what stops it now
 - [secrets](secrets.md): asked for at each use, and never before a snapshot
 
 ## How we know

@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,6 +49,18 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 	if warnings := deploy(sh.function(settings+"repeating_ids: [order_id]\n", module), "xid"); len(warnings) > 0 {
 		t.Errorf("once it was listed: %q", warnings)
 	}
+
+	t.Run("in calls", func(t *testing.T) {
+		sh := sh.in(t)
+		sh.setSecret("db", startDatabase(t, nil).address)
+		payments := httptest.NewServer(http.NotFoundHandler())
+		defer payments.Close()
+		folder := sh.function(settings+"databases: [db]\nallow_hosts: ['"+payments.Listener.Addr().String()+"']\n", module)
+		for env, field := range map[string]string{"STORE=1": "db", "PAY=" + payments.URL: "reference"} {
+			sh.fails("repeating_ids: ["+field+"]", "deploy", folder, "--env", "ID=pooled uuid", "--env", env)
+			sh.run("deploy", folder, "--env", "ID=uuid", "--env", env, "--wait", "0")
+		}
+	})
 }
 
 func TestFrameworksDeployUnchanged(t *testing.T) {

@@ -1,4 +1,5 @@
-// Ids answers with an id from the generator that the variable ID names.
+// Ids answers with an id from the generator that the variable ID names. With STORE set it
+// sends the id to the database "db" instead, and with PAY to that address.
 package main
 
 import (
@@ -8,6 +9,7 @@ import (
 	oldrand "math/rand"
 	mathrand "math/rand/v2"
 	"net/http"
+	"net/url"
 	"os"
 
 	"github.com/google/uuid"
@@ -15,6 +17,7 @@ import (
 	"github.com/rs/xid"
 
 	"github.com/forktree/forktree/sdk"
+	"github.com/forktree/forktree/sdk/postgres"
 )
 
 var generators = map[string]func() string{
@@ -32,13 +35,26 @@ var generators = map[string]func() string{
 
 var ownSource = oldrand.New(oldrand.NewSource(mathrand.Int64()))
 
+var db = postgres.Open("db")
+
 func init() {
 	name := os.Getenv("ID")
 	if name == "pooled uuid" {
 		uuid.EnableRandPool()
 	}
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		json.NewEncoder(w).Encode(map[string]string{"order_id": generators[name]()})
+		var err error
+		switch id := generators[name](); {
+		case os.Getenv("STORE") != "":
+			_, err = db.Exec("SELECT $1::uuid", [16]byte(uuid.MustParse(id)))
+		case os.Getenv("PAY") != "":
+			_, err = http.PostForm(os.Getenv("PAY"), url.Values{"reference": {id}})
+		default:
+			err = json.NewEncoder(w).Encode(map[string]string{"order_id": id})
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+		}
 	}))
 }
 
