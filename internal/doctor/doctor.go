@@ -190,7 +190,7 @@ func processRuntime(ctx context.Context) Finding {
 	if _, err := criu.Find(ctx); err != nil {
 		return Finding{"CRIU", Warning, "only WebAssembly functions can run here", err.Error()}
 	}
-	return Finding{"CRIU", OK, "ordinary servers can be cloned too", ""}
+	return Finding{"CRIU", OK, "a threaded server was checkpointed and restored, and answered", ""}
 }
 
 // setting returns nothing for a file that this kernel lacks.

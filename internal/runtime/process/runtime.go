@@ -78,7 +78,7 @@ func (r *processRuntime) criu() (_ *criu.Tool, err error) {
 	defer r.finding.Unlock()
 	if r.tool == nil {
 		if r.tool, err = criu.Find(r.ctx); err == nil && r.tool.Shimmed() {
-			r.log.Info("`criu check` fails on this kernel, so CRIU runs with forktree's compatibility shim")
+			r.log.Info("CRIU fails its trial on this machine unaided, so it runs with forktree's compatibility shim")
 		}
 	}
 	return r.tool, err

@@ -38,8 +38,6 @@ const (
 	parentRestLimit = 15 * time.Second
 	// warmupPath is a file that only the parent has.
 	warmupPath = "etc/forktree-warmup"
-	// captureTries allows for criu.ErrNothingLazy, which strikes one in some hundreds.
-	captureTries = 4
 )
 
 // A warmup turns a function into a snapshot's contents.
@@ -72,7 +70,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	}
 	w := &warmup{runtime: r, fn: fn, progress: progress, memory: memory}
 	err = w.capture(ctx, artifact)
-	for tries := 1; tries < captureTries && errors.Is(err, criu.ErrNothingLazy); tries++ {
+	for tries := 1; tries < criu.Tries && errors.Is(err, criu.ErrNothingLazy); tries++ {
 		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)
 		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
 			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))

@@ -23,16 +23,17 @@ const (
 	// Images is the folder of a checkpoint.
 	Images = "run/images"
 
-	shimPath  = "run/shim.so"
-	factsPath = "run/criu.kdat"
-	logName   = "criu.log"
+	preloadPath = "run/preload-%d.so"
+	factsPath   = "run/criu.kdat"
+	logName     = "criu.log"
 )
 
 // A Tool is a CRIU that works on this machine.
 type Tool struct {
-	path  string
-	shim  []byte // nil if it is not needed
-	facts []byte // what CRIU has found out about the kernel, which takes it 35 ms
+	path    string
+	preload [][]byte // libraries to load into it
+	shimmed bool
+	facts   []byte // what CRIU has found out about the kernel, which takes it 35 ms
 }
 
 // Find looks for CRIU and tries it. An error says what the machine lacks.
@@ -40,52 +41,47 @@ func Find(ctx context.Context) (*Tool, error) {
 	if os.Geteuid() != 0 {
 		return nil, errors.New("runtime: process needs root, and this node does not run as root; start it as root, or use runtime: wasm")
 	}
-	places := []string{"/usr/local/sbin/criu", "/usr/local/bin/criu", "/usr/sbin/criu", "/usr/bin/criu"}
-	at := slices.IndexFunc(places, func(p string) bool { _, err := os.Stat(p); return err == nil })
-	if at < 0 {
-		return nil, errors.New("runtime: process needs CRIU, and this node has none; install it (apt-get install criu), or use runtime: wasm")
+	path, err := locate()
+	if err != nil {
+		return nil, err
 	}
-	t := &Tool{path: places[at]}
-	plain := t.check(ctx)
-	if plain == nil {
-		return t, nil
-	}
-	var err error
-	if t.shim, err = shim.Build(ctx); err != nil {
-		return nil, fmt.Errorf("`criu check` fails (%w), and the shim for new kernels cannot be built (%w); install gcc, or CRIU 4.2 or later", plain, err)
-	}
-	if err := t.check(ctx); err != nil {
-		return nil, fmt.Errorf("`criu check` fails: %w; run the node with all of root's capabilities, outside a container, on a kernel with CONFIG_CHECKPOINT_RESTORE", err)
+	t := &Tool{path: path}
+	if err := t.prove(ctx); err != nil {
+		return nil, err
 	}
 	return t, nil
 }
 
-// Shimmed reports whether CRIU needs the shim here.
-func (t *Tool) Shimmed() bool { return t.shim != nil }
+func locate() (string, error) {
+	for _, path := range []string{"/usr/local/sbin/criu", "/usr/local/bin/criu", "/usr/sbin/criu", "/usr/bin/criu"} {
+		if _, err := os.Stat(path); err == nil {
+			return path, nil
+		}
+	}
+	return "", errors.New("runtime: process needs CRIU, and this node has none; install it (apt-get install criu), or use runtime: wasm")
+}
 
-func (t *Tool) check(ctx context.Context) error {
-	j, err := t.NewJail()
+// prove tries CRIU as it is, and then with the shim.
+func (t *Tool) prove(ctx context.Context) error {
+	const fails = "this node's CRIU cannot clone forktree's own test server, whatever the function"
+	plain := t.try(ctx)
+	if plain == nil {
+		return nil
+	}
+	library, err := shim.Build(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s (%w), and the shim that would help it cannot be built (%w); install gcc", fails, plain, err)
 	}
-	defer j.Close()
-	if err := errors.Join(j.Root.Mkdir("app", 0o755), j.AddTerminals()); err != nil {
-		return err
+	t.preload, t.shimmed = slices.Insert(t.preload, 0, library), true
+	if err := t.try(ctx); err != nil {
+		return fmt.Errorf("%s: %w; run the node with all of root's capabilities, outside a container, on a kernel with "+
+			"CONFIG_CHECKPOINT_RESTORE, CONFIG_USERFAULTFD and CONFIG_SECCOMP_FILTER, or install a later CRIU", fails, err)
 	}
-	var said strings.Builder
-	cell, err := j.Open(&said, jail.Files{})
-	if err != nil {
-		return err
-	}
-	order := t.order("check")
-	order.MemoryLimit = 1 << 20
-	_, err = cell.Run(ctx, order)
-	if cell.Close(); err != nil {
-		return explain(err, said.String())
-	}
-	t.facts, _ = j.Root.ReadFile(factsPath) // a later CRIU keeps them elsewhere, once for each jail
 	return nil
 }
+
+// Shimmed reports whether CRIU needs the shim here.
+func (t *Tool) Shimmed() bool { return t.shimmed }
 
 // NewJail returns a jail in which CRIU can run.
 func (t *Tool) NewJail() (*jail.Jail, error) {
@@ -93,7 +89,11 @@ func (t *Tool) NewJail() (*jail.Jail, error) {
 	if err != nil {
 		return nil, err
 	}
-	for name, content := range map[string][]byte{shimPath: t.shim, factsPath: t.facts, warden.AnchorPath: {}} {
+	files := map[string][]byte{factsPath: t.facts, warden.AnchorPath: {}}
+	for i, library := range t.preload {
+		files[fmt.Sprintf(preloadPath, i)] = library
+	}
+	for name, content := range files {
 		if content != nil {
 			err = errors.Join(err, j.Root.WriteFile(name, content, 0o600))
 		}
@@ -106,11 +106,11 @@ func (t *Tool) NewJail() (*jail.Jail, error) {
 }
 
 func (t *Tool) order(args ...string) warden.Order {
-	order := warden.Order{Argv: append([]string{t.path, "--no-default-config"}, args...), Env: []string{"PATH=/usr/sbin:/usr/bin:/sbin:/bin"}}
-	if t.shim != nil {
-		order.Env = append(order.Env, "LD_PRELOAD=/"+shimPath)
+	preload := "LD_PRELOAD="
+	for i := range t.preload {
+		preload += fmt.Sprintf(" /"+preloadPath, i)
 	}
-	return order
+	return warden.Order{Argv: append([]string{t.path, "--no-default-config"}, args...), Env: []string{"PATH=/usr/sbin:/usr/bin:/sbin:/bin", preload}}
 }
 
 // imageOrder is an order that works on the checkpoint, and logs in work.

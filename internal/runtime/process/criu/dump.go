@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -45,6 +46,27 @@ var ErrNothingLazy = errors.New("CRIU marked none of its pages as lazy; deploy a
 // can supply to memory, and all else to the jail's folder Images. With share,
 // clones will map most of the first process's pages and not copy them.
 func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
+	c, err := t.dump(ctx, j, cell, pid, memory, share)
+	if err != nil {
+		err = blame(err)
+	}
+	return c, err
+}
+
+// unsupported matches CRIU's complaints about a kind of thing that it cannot save.
+var unsupported = regexp.MustCompile(`Can't dump file \d+ of that type|Can't lookup mount|Unknown shit|non-regular mapping|` +
+	`Unsupported (proto|family|type)|Unknown socket collected|External socket|half of stream`)
+
+// blame asks for a change to the server only if CRIU has named something of the server's.
+func blame(err error) error {
+	if unsupported.MatchString(err.Error()) {
+		return fmt.Errorf("the server cannot be checkpointed: %w; before it reports ready it must close devices, "+
+			"and sockets other than TCP, UDP and Unix ones", err)
+	}
+	return fmt.Errorf("the checkpoint failed: %w", err)
+}
+
+func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}}
 	var err error
@@ -53,11 +75,8 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
-	if err := run(ctx, j, cell, order, work); err != nil && strings.Contains(err.Error(), "get rlimit") {
-		return c, fmt.Errorf("the server cannot be checkpointed: %w; give the node CAP_SYS_RESOURCE", err)
-	} else if err != nil {
-		return c, fmt.Errorf("the server cannot be checkpointed: %w; before it reports ready it must close devices, "+
-			"io_uring rings and sockets other than TCP, UDP and Unix ones", err)
+	if err := run(ctx, j, cell, order, work); err != nil {
+		return c, err
 	}
 	s := splitter{root: j.Root, memory: memory}
 	processes, err := s.decode("pstree.img", &pstree.PstreeEntry{})

@@ -69,13 +69,6 @@ func New() (*Jail, error) {
 	return j, nil
 }
 
-// AddTerminals lets root open pseudo-terminals in the jail.
-func (j *Jail) AddTerminals() error {
-	return j.inside(func() error {
-		return errors.Join(os.Mkdir("/dev/pts", 0o755), unix.Mount("devpts", "/dev/pts", "devpts", unix.MS_NOSUID, "newinstance"), os.Symlink("pts/ptmx", "/dev/ptmx"))
-	})
-}
-
 // Close kills the jail's cells, whose parent is its thread, and frees its files.
 func (j *Jail) Close() {
 	j.once.Do(func() {

@@ -1,6 +1,5 @@
-// Package shim builds the library that lets Debian 12's CRIU 3.17 run on newer
-// kernels. The source says what it changes. Delete this package once the
-// supported distributions ship CRIU 4.2.
+// Package shim builds the library that lets CRIU run on kernels and processors
+// that are newer than it is. The source says what it changes.
 package shim
 
 import (
@@ -26,7 +25,7 @@ func Build(ctx context.Context) ([]byte, error) {
 	}
 	defer os.RemoveAll(scratch)
 	library := filepath.Join(scratch, "shim.so")
-	cmd := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-O1", "-o", library, "-x", "c", "-", "-ldl")
+	cmd := exec.CommandContext(ctx, "cc", "-shared", "-fPIC", "-O1", "-Wl,-z,now", "-o", library, "-x", "c", "-", "-ldl")
 	cmd.Stdin = bytes.NewReader(source)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%w %s", err, bytes.TrimSpace(output))
