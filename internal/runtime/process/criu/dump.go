@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/checkpoint-restore/go-criu/v7/crit"
-	"github.com/checkpoint-restore/go-criu/v7/crit/images/fdinfo"
-	"github.com/checkpoint-restore/go-criu/v7/crit/images/pagemap"
-	"github.com/checkpoint-restore/go-criu/v7/crit/images/pstree"
+	"github.com/checkpoint-restore/go-criu/v8/crit"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/fdinfo"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pagemap"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
@@ -161,7 +161,8 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		if !ok {
 			return false
 		}
-		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + uint64(run.GetNrPages())*uint64(os.Getpagesize()), Offset: offset}
+		count := max(run.GetNrPages(), uint64(run.GetCompatNrPages())) // CRIU 4.2 moved it to the first
+		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + count*uint64(os.Getpagesize()), Offset: offset}
 		offset += e.End - e.Start
 		if run.GetFlags()&lazyFlag == 0 {
 			eager = append(eager, e)
@@ -171,7 +172,7 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		return true
 	})
 	if info, err := pages.Stat(); err != nil || uint64(info.Size()) != offset {
-		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use 3.17")
+		return nil, errors.New("this version of CRIU lays its pages out in an unknown way; use one from 3.17 to 4.2")
 	}
 	if len(lazy) == 0 {
 		return nil, ErrNothingLazy

@@ -10,10 +10,8 @@
 #include <sys/types.h>
 #include <sys/uio.h>
 
-#ifndef SIZE
 #define SIZE 32768 // more than any CRIU has room for
-#endif
-enum { GETREGSET = 0x4204, SETREGSET = 0x4205, TILE = 0x5a };
+enum { GETREGSET = 0x4204, SETREGSET = 0x4205, TILE = 0x5a, TAIL = 4096 };
 
 static long (*next)(int, pid_t, void *, void *);
 __attribute__((constructor)) static void find_next(void) { next = dlsym(RTLD_NEXT, "ptrace"); }
@@ -33,7 +31,7 @@ long ptrace(int request, pid_t pid, void *kind, struct iovec *given)
 		memcpy(given->iov_base, state, given->iov_len);
 		return 0;
 	}
-	if (given->iov_len != SIZE || memcmp(given->iov_base + real.iov_len, state + real.iov_len, SIZE - real.iov_len) != 0) {
+	if (given->iov_len != SIZE || memcmp(given->iov_base + SIZE - TAIL, state + SIZE - TAIL, TAIL) != 0) {
 		errno = EFAULT;
 		return -1;
 	}
