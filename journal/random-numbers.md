@@ -69,3 +69,7 @@ only loaded and called. Other versions of Java, and arm64, were not run.
 nanoid and uuid draw a few hundred bytes or more at once, and hand them out later. Nothing calls us before they do, and refilling any buffer that once
 got random bytes would change keys. So the agent notes who drew in bulk, and the deploy warns, also if the sample request makes no id.
 A list of names would have warned of nearly every server, for uuid, though its usual call is safe since version 9.
+
+With such an id in the sample's answer, the comparison of trial clones refuses nanoid, ObjectId, uuid's version 7 and Ruby's `rand`, warns of
+uuid's version 1, and passes version 4 (`TestIDsOfLibrariesDifferOrTheDeploySaysSo`). We had expected version 7 to pass, but its random
+bits come from that stock.

@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // warmWithWarnings also returns what the deploy warned of.
@@ -131,4 +132,46 @@ func TestSharedGeneratorThatTheProgramSeededIsLeftAlone(t *testing.T) {
 func TestLockedPageThatForksDoNotInheritIsWipedToo(t *testing.T) {
 	s := warmUnruly(t, "call('madvise', base + PAGE, 2 * PAGE, 18); call('mlock', base, 4 * PAGE)")
 	expect(t, s.clone(s.whole()), "answer = look(0, 1), look(1, 2), look(3, 9)", "('intact', 'zeros', 'intact')")
+}
+
+// Libraries' own state cannot be renewed. The sample makes an id with each in turn.
+func TestIDsOfLibrariesDifferOrTheDeploySaysSo(t *testing.T) {
+	for library, want := range map[string]struct{ refusal, warning string }{
+		"nanoid":   {"gave out the same ids", "/app/node_modules/nanoid/index.js drew random bytes in bulk"},
+		"objectid": {"gave out the same ids", "has loaded bson"},
+		"v1":       {"", "node_modules/uuid/"},
+		"v4":       {},
+		"v7":       {"gave out the same ids", "node_modules/uuid/"},
+	} {
+		t.Run(library, func(t *testing.T) {
+			t.Parallel()
+			fn, artifact := processtest.Numbers(t, "node")
+			fn.Command, fn.Sample.Path = []string{"node", "server.js"}, "/library/"+library
+			_, warnings, err := warmWithWarnings(t, fn, artifact)
+			if (err != nil) != (want.refusal != "") || err != nil && !strings.Contains(err.Error(), want.refusal) {
+				t.Errorf("the deploy ended with %v", err)
+			}
+			if !strings.Contains(warnings, want.warning) || want.warning == "" && strings.Contains(warnings, "in bulk") {
+				t.Errorf("the warnings are %q", warnings)
+			}
+		})
+	}
+}
+
+func TestRubysRandIsRefusedAndItsOpenSSLIsRenewed(t *testing.T) {
+	testenv.Tool(t, "ruby")
+	for id, refused := range map[string]bool{"rand(2**128).to_s(16)": true, "OpenSSL::Random.random_bytes(16).unpack1('H*')": false} {
+		fn, artifact := processtest.Unruly(t)
+		fn.Command = []string{"ruby", "-rsocket", "-ropenssl", "-e", `
+			Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
+				nil until client.gets.to_s.strip.empty?
+				id = ` + id + `
+				client.write "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: #{id.size}\r\n\r\n#{id}"
+				client.close
+			end`}
+		_, warnings, err := warmWithWarnings(t, fn, artifact)
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "gave out the same ids") || !strings.Contains(warnings, "Ruby's rand") {
+			t.Errorf("with %s the deploy ended with %v, and warned %q", id, err, warnings)
+		}
+	}
 }

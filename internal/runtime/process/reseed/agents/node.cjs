@@ -84,7 +84,7 @@ function noteCaller(bytes, callee) {
   if (!(isParent[0] && bytes >= 256 && bytes <= 65536 && looks-- > 0)) return;
   const trace = {};
   Error.captureStackTrace(trace, callee);
-  const [, file] = /(\/[^\s():]+):\d+/.exec(trace.stack) || [];
+  const [, file] = /\/*(\/[^\s():]+):\d+/.exec(trace.stack) || [];
   if (file) notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
 }
 
