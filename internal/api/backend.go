@@ -30,8 +30,12 @@ type Backend interface {
 
 // NodeState is what one node knows of itself.
 type NodeState struct {
-	Planner   string // the node that this one takes for its site's planner
-	Leads     bool   // other sites' planners report to this node
+	Planner string // the node that this one takes for its site's planner
+	Leads   bool   // other sites' planners report to this node
+	Lead    string // the one that it reports to as a planner, if it is one
+	// Nodes that it plans with through others, and sites that do not answer it.
+	ReachesThroughOthers, UnreachableSites []string
+
 	Draining  bool
 	Heat      float64         // see heat.Temperature
 	Instances []dispatch.Info // processes that count against their quotas

@@ -20,6 +20,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 	status := &apiv1.NodeStatusResponse{
 		Name: s.config.Name, Site: s.config.Site, Started: timestamppb.New(s.started),
 		Planner: state.Planner, LeadsPlanners: state.Leads, LeadsEtcd: s.config.Catalog.IsLeader(),
+		Lead: state.Lead, ReachesThroughOthers: state.ReachesThroughOthers, UnreachableSites: state.UnreachableSites,
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
 		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
 		Draining:  state.Draining,

@@ -32,6 +32,7 @@ func statusCommand() *cobra.Command {
 			printNodes(cmd.OutOrStdout(), status)
 			printFunctions(cmd.OutOrStdout(), status)
 			printTroubles(cmd.OutOrStdout(), status)
+			printSplits(cmd.OutOrStdout(), status)
 		}
 		if len(status.Unreachable) > 0 || status.CatalogError != "" {
 			return Exit(exitFailed)

@@ -77,7 +77,11 @@ func (p *Pool) openSized() {
 
 func (p *Pool) reconcileMix(want int) {
 	p.openSized()
-	if p.source != nil && p.ctx.Err() == nil {
+	alone := p.canaryAlone()
+	for alone && !p.wasAlone && p.queue.Len() > 0 {
+		p.grant(nil) // they waited for the main revision, which other nodes may have
+	}
+	if p.wasAlone = alone; p.source != nil && p.ctx.Err() == nil {
 		p.changeMix(want)
 	}
 	for p.queue.Len() > 0 && p.ready <= p.purse.Usable() {
@@ -96,6 +100,7 @@ func (p *Pool) changeMix(want int) {
 	if p.split() && now.After(p.canaryAt) {
 		mix.Percent = p.turns.Percent
 	}
+	mix.CanaryIdle = len(p.idle) > 0 && p.nextIdle() < 0
 	for _, in := range p.instances {
 		switch {
 		case in.retired != "":
@@ -107,7 +112,7 @@ func (p *Pool) changeMix(want int) {
 			mix.Outdated++
 		}
 	}
-	change := mix.Next(want)
+	change := p.remixer.Next(now.Sub(p.born), mix, p.state(), want)
 	p.retireSome(-change.Outdated, "another revision took its traffic", func(in *instance) bool { return !isMain(in) && !p.isCanary(in) })
 	p.retireSome(-change.Main, "no longer needed", isMain)
 	p.retireSome(-change.Canary, "no longer needed", p.isCanary)
@@ -162,16 +167,16 @@ func (p *Pool) nextIdle() int {
 			main = i
 		}
 	}
-	// A node that can grow no further puts sales before exact shares.
-	pressed := main < 0 && (p.queue.Len() > p.ready && len(p.instances) >= p.allowed() || !p.runsOtherThanCanary() && p.starting == 0)
-	if canary >= 0 && (p.turns.CanaryDue() || pressed) {
+	if canary >= 0 && (p.turns.CanaryDue() || p.canaryAlone()) {
 		return canary
 	}
 	return main
 }
 
-func (p *Pool) runsOtherThanCanary() bool {
-	return slices.ContainsFunc(p.instances, func(in *instance) bool { return in.Ready && !p.isCanary(in) })
+// canaryAlone says that no other revision runs here or is starting. Such a node
+// keeps only the requests that have nowhere else to go.
+func (p *Pool) canaryAlone() bool {
+	return p.split() && p.ready > 0 && !slices.ContainsFunc(p.instances, func(in *instance) bool { return in.retired == "" && !p.isCanary(in) })
 }
 
 // takeIdle returns an instance for one request, or nil.

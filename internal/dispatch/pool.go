@@ -105,6 +105,9 @@ type Pool struct {
 	backoff   time.Duration
 	forkAt    time.Time
 	canaryAt  time.Time // a canary that fails to start holds back only itself
+
+	remixer  pool.Remixer
+	wasAlone bool // canaryAlone, when it was last looked at
 }
 
 // New returns a pool with no image and no rights.
@@ -184,6 +187,7 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 type Status struct {
 	Serving, Slow        bool
 	Ready, Live, Queued  int
+	Outgoing             int // of Ready, those that are being replaced
 	Rights, Limit        int
 	Leaving              int // the rights that a gift has set aside
 	Capacity             int
@@ -200,7 +204,7 @@ func (p *Pool) Status() Status {
 	defer p.mu.Unlock()
 	s := Status{
 		Serving: p.source != nil, Slow: p.source != nil && !p.source.Whole,
-		Ready: p.ready, Live: len(p.instances), Queued: p.queue.Len() + p.lined,
+		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances), Queued: p.queue.Len() + p.lined,
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
 		Executed: p.executed.Load(),
@@ -259,6 +263,7 @@ func (p *Pool) reconcile() {
 		p.reconcileMix(want)
 		return
 	}
+	p.remixer = pool.Remixer{}
 	for p.ready > want && len(p.idle) > 0 {
 		p.retire(p.idle[0], "no longer needed")
 	}

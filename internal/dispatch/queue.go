@@ -39,7 +39,10 @@ type Answer struct {
 func (p *Pool) Outlook() (wait, service time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.sizer.Wait(p.state()), p.sizer.Pace() * time.Duration(max(p.lanes, 1))
+	if wait = p.sizer.Wait(p.state()); p.canaryAlone() {
+		wait = pool.Never
+	}
+	return wait, p.sizer.Pace() * time.Duration(max(p.lanes, 1))
 }
 
 // Run gives the request to the first instance that is free, if there is one

@@ -20,6 +20,9 @@ const (
 // connection. Requests that still come are served as ever.
 func (g *Gateway) SetDraining(draining bool) { g.draining.Store(draining) }
 
+// SetCutOff fails the readiness check of a node that could answer no request.
+func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
+
 // Balanced reports whether anything has checked readiness lately.
 func (g *Gateway) Balanced() bool {
 	at := time.Duration(g.checkedAt.Load())
@@ -37,6 +40,10 @@ func (g *Gateway) answerHealthCheck(x *Exchange, uri string, id abi.Field) {
 		g.checkedAt.Store(int64(g.now()))
 		if g.draining.Load() {
 			draining.write(x, id)
+			return
+		}
+		if g.cutOff.Load() {
+			cutOff.write(x, id)
 			return
 		}
 	}

@@ -28,6 +28,7 @@ var (
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	draining        = &problem{"draining", http.StatusServiceUnavailable, false, "The node is out of service. Send requests to another."}
+	cutOff          = &problem{"cut_off", http.StatusServiceUnavailable, false, "The node has no instance, can start none, and reaches no node that can."}
 	instanceFailed  = &problem{"instance_failed", http.StatusBadGateway, true, "The instance died while it had the request."}
 	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is missing, too large or not well formed."}
 	nodeLost        = &problem{"node_lost", http.StatusBadGateway, true, "The node that had the request stopped answering."}

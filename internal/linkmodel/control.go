@@ -15,8 +15,9 @@ type PartitionID uint64
 // reach each other. Dials across the cut hang, and data is held until Heal.
 // With oneWay only what the given nodes send is held, though dials hang in both
 // directions because a handshake needs both. Up to 64 partitions may overlap.
-func (m *Model) Partition(nodes []string, oneWay bool) (PartitionID, error) {
-	for _, name := range nodes {
+// Spared nodes go on reaching both sides.
+func (m *Model) Partition(nodes []string, oneWay bool, spared ...string) (PartitionID, error) {
+	for _, name := range slices.Concat(nodes, spared) {
 		if _, err := m.node(name); err != nil {
 			return 0, err
 		}
@@ -35,6 +36,9 @@ func (m *Model) Partition(nodes []string, oneWay bool) (PartitionID, error) {
 	for _, name := range nodes {
 		m.nodes[m.nodeByName[name]].partitions.Or(bit)
 	}
+	for _, name := range spared {
+		m.nodes[m.nodeByName[name]].spared.Or(bit)
+	}
 	m.fleet.cutOutbound.Or(bit)
 	if !oneWay {
 		m.fleet.cutInbound.Or(bit)
@@ -49,13 +53,15 @@ func (m *Model) Heal(id PartitionID) {
 	m.fleet.cutInbound.And(others)
 	for i := range m.nodes {
 		m.nodes[i].partitions.And(others)
+		m.nodes[i].spared.And(others)
 	}
 	m.fleet.allocated.And(others)
 }
 
 func (m *Model) cut(from, to int) bool {
 	sender, receiver := m.nodes[from].partitions.Load(), m.nodes[to].partitions.Load()
-	return sender&^receiver&m.fleet.cutOutbound.Load() != 0 || receiver&^sender&m.fleet.cutInbound.Load() != 0
+	across := sender&^receiver&m.fleet.cutOutbound.Load() | receiver&^sender&m.fleet.cutInbound.Load()
+	return across != 0 && across&^m.nodes[from].spared.Load()&^m.nodes[to].spared.Load() != 0
 }
 
 // SetNodeRate changes a node's link in both directions; 0 restores the Spec's rate.

@@ -36,9 +36,10 @@ type fleetState struct {
 type nodeState struct {
 	duplex
 	partitions    atomic.Uint64
+	spared        atomic.Uint64 // by these it is cut off from neither side
 	lazyLinks     atomic.Int64
 	peakLazyLinks atomic.Int64
-	_             [40]byte
+	_             [32]byte
 }
 
 type duplex struct{ out, in link }

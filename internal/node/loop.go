@@ -32,6 +32,7 @@ type loop struct {
 	ordered   chan struct{} // closed once a planner has said where requests go
 	functions atomic.Pointer[[]*function]
 	roles     atomic.Pointer[roles]
+	cuts      atomic.Pointer[cuts]
 	lastHeat  atomic.Pointer[heat.Report]
 
 	born        time.Time
@@ -51,9 +52,12 @@ type letter struct {
 }
 
 type roles struct {
-	planner string
-	leads   bool
+	planner, lead string
+	leads         bool
 }
+
+// cuts are the nodes and sites that this node cannot reach directly.
+type cuts struct{ nodes, sites []string }
 
 func newLoop(n *node) *loop {
 	l := &loop{
@@ -64,6 +68,7 @@ func newLoop(n *node) *loop {
 	l.markOrdered = sync.OnceFunc(func() { close(l.ordered) })
 	l.functions.Store(&[]*function{})
 	l.roles.Store(&roles{})
+	l.cuts.Store(&cuts{})
 	return l
 }
 
@@ -159,6 +164,7 @@ func (l *loop) run() {
 		if now := l.now(); now >= l.agent.Due() {
 			l.syncCalendar()
 			l.agent.Tick(now, l.observe)
+			l.syncReach()
 		}
 		l.act(l.agent.Take())
 		l.scaleOuts.check()
@@ -184,9 +190,9 @@ func (l *loop) act(actions plan.Actions) {
 		e.Function = plan.FunctionOf(e.Function)
 		l.events.Add(e)
 	}
-	if now := (roles{l.agent.Planner(), l.agent.Leads()}); now != *l.roles.Load() {
+	if now := (roles{l.agent.Planner(), l.agent.Lead(), l.agent.Leads()}); now != *l.roles.Load() {
 		l.roles.Store(&now)
 		l.scaleOuts.sync(l.catalog.View())
-		l.Log.Info("planning", "planner", now.planner, "leads", now.leads)
+		l.Log.Info("planning", "planner", now.planner, "lead", now.lead, "leads", now.leads)
 	}
 }

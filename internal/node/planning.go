@@ -22,7 +22,7 @@ func (l *loop) observe() plan.Observation {
 		private += status.PrivateMemoryCeiling
 		seen.Functions = append(seen.Functions, plan.Local{
 			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
-			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Live: status.Live,
+			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
 			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
 			Service: status.Service, StartTime: status.StartTime,
 			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,

@@ -132,9 +132,10 @@ func (n *node) Resume(ctx context.Context, cmd catalog.Command) error {
 
 // State implements api.Backend.
 func (n *node) State() api.NodeState {
-	roles := n.loop.roles.Load()
+	roles, cuts := n.loop.roles.Load(), n.loop.cuts.Load()
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
+		Lead: roles.lead, ReachesThroughOthers: cuts.nodes, UnreachableSites: cuts.sites,
 		Draining: n.drainer.reached(replacing), Heat: n.heat(),
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}

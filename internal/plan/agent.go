@@ -68,7 +68,8 @@ type Agent struct {
 // NewAgent returns the agent of the named node, which must be in the fleet.
 func NewAgent(self string, fleet *Fleet, policy Policy, random *rand.Rand) *Agent {
 	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}}
-	a.member = member{Agent: a, follower: follow.New(siteSlack), states: map[string]*memberFunction{}}
+	a.member = member{Agent: a, states: map[string]*memberFunction{}}
+	a.member.uplink = uplink{Follower: follow.New(siteSlack), agent: a, role: Planner}
 	a.SetFleet(fleet)
 	return a
 }
@@ -80,17 +81,10 @@ func (a *Agent) SetFleet(fleet *Fleet) {
 		return
 	}
 	a.fleet, a.site = fleet, site
-	a.member.follower.SetCandidates(upToSelf(fleet.nodes[site], a.self))
+	a.member.uplink.setCandidates(fleet.nodes[site], fleet.nodes[site])
 	if a.planner != nil {
-		a.planner.follower.SetCandidates(upToSelf(fleet.leads, a.self))
+		a.planner.uplink.setCandidates(fleet.leads, fleet.relays)
 	}
-}
-
-func upToSelf(candidates []string, self string) []string {
-	if rank := slices.Index(candidates, self); rank >= 0 {
-		return candidates[:rank+1]
-	}
-	return append(slices.Clone(candidates), self)
 }
 
 // SetFunctions replaces the deployed functions. Their order must be stable.
@@ -149,16 +143,45 @@ func (a *Agent) Refuse(now time.Duration, function, reason string) {
 }
 
 // Planner is the node that this one reports to.
-func (a *Agent) Planner() string { return a.member.follower.Leader() }
+func (a *Agent) Planner() string { return a.member.uplink.Leader() }
+
+// Lead is the node that this one reports to as a planner, or "" if it is none.
+func (a *Agent) Lead() string {
+	if a.planner == nil {
+		return ""
+	}
+	return a.planner.uplink.Leader()
+}
+
+// Unreachable names the planners and the lead that this node reaches only through
+// others and, if it is a planner, the sites that do not answer it.
+func (a *Agent) Unreachable() (nodes, sites []string) {
+	for _, u := range a.uplinks() {
+		if len(u.via()) > 0 {
+			nodes = append(nodes, u.Leader())
+		}
+	}
+	if a.planner != nil {
+		sites = a.planner.distances.unreachable
+	}
+	if a.lead != nil {
+		for _, p := range a.lead.planners {
+			if len(p.via) > 0 {
+				nodes = append(nodes, p.node)
+			}
+		}
+	}
+	return nodes, sites
+}
 
 // Leads reports whether any planner reports to this node.
 func (a *Agent) Leads() bool { return a.lead != nil }
 
 // Due is when Tick should next be called.
 func (a *Agent) Due() time.Duration {
-	due := a.member.due
+	due := min(a.member.due, a.member.uplink.Due())
 	if a.planner != nil {
-		due = min(due, a.planner.due)
+		due = min(due, a.planner.due, a.planner.uplink.Due())
 	}
 	if a.lead != nil {
 		due = min(due, a.lead.due)
@@ -168,12 +191,18 @@ func (a *Agent) Due() time.Duration {
 
 // Tick runs the roles that are due. It calls observe only if it needs to.
 func (a *Agent) Tick(now time.Duration, observe func() Observation) {
+	if a.member.uplink.advance(now) {
+		a.member.wake(now)
+	}
 	if now >= a.member.due {
 		a.member.report(now, observe())
 	}
 	if a.planner != nil && a.Planner() != a.self {
 		a.planner.stepDown(now)
 		a.planner = nil
+	}
+	if a.planner != nil && a.planner.uplink.advance(now) {
+		a.planner.greetLead(now)
 	}
 	if a.planner != nil && now >= a.planner.due {
 		a.planner.step(now)
@@ -185,7 +214,15 @@ func (a *Agent) Tick(now time.Duration, observe func() Observation) {
 
 // Receive takes a message.
 func (a *Agent) Receive(now time.Duration, from string, m *Message) {
-	site, known := a.fleet.siteOf[from]
+	if m.Relayed != nil {
+		a.relay(now, from, m.Relayed)
+		return
+	}
+	a.receive(now, sender{node: from}, m)
+}
+
+func (a *Agent) receive(now time.Duration, from sender, m *Message) {
+	site, known := a.fleet.siteOf[from.node]
 	switch {
 	case !known:
 	case m.Report != nil && site == a.site && a.Planner() == a.self:
@@ -218,24 +255,25 @@ func (a *Agent) Take() Actions {
 	return out
 }
 
-func (a *Agent) hearProbe(now time.Duration, from, site string, probe Probe) {
+func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe Probe) {
 	switch {
 	case !probe.Answer:
-		if probe.For != Planner || a.Planner() == a.self {
+		// A node that follows another planner would drop the asker's reports.
+		if probe.For != Planner || a.Planner() == a.self || a.member.uplink.Searching() {
 			probe.Answer = true
-			a.send(now, from, &Message{Probe: &probe})
+			a.send(now, from.node, &Message{Probe: &probe}, from.via...)
 		}
 	case probe.For == Planner:
-		if a.member.follower.Heard(now, from, siteSlack) {
+		if _, anew := a.member.uplink.hear(now, from, siteSlack); anew {
 			a.member.wake(now)
 		}
 	case a.planner == nil:
 	case probe.For == Lead:
-		if a.planner.follower.Heard(now, from, fleetSlack) {
-			a.planner.reportSoon(now)
+		if _, anew := a.planner.uplink.hear(now, from, fleetSlack); anew {
+			a.planner.greetLead(now)
 		}
 	default:
-		a.planner.distances.hear(now, from, site, probe)
+		a.planner.distances.hear(now, from.node, site, probe)
 	}
 }
 
@@ -253,12 +291,17 @@ func (a *Agent) learn(now time.Duration, offered []Hold) {
 	}
 }
 
-func (a *Agent) send(now time.Duration, to string, m *Message) {
-	if to == a.self {
+// send passes a message to a node, through the others if any are named.
+func (a *Agent) send(now time.Duration, to string, m *Message, via ...string) {
+	switch {
+	case to == a.self:
 		a.Receive(now, a.self, m)
-		return
+	case len(via) == 0:
+		a.out.Send = append(a.out.Send, Envelope{to, m})
+	default:
+		ahead := append(slices.Clone(via[1:]), to)
+		a.out.Send = append(a.out.Send, Envelope{via[0], &Message{Relayed: &Relayed{Ahead: ahead, Message: m}}})
 	}
-	a.out.Send = append(a.out.Send, Envelope{to, m})
 }
 
 func (a *Agent) log(e event.Event) { a.out.Events = append(a.out.Events, e) }

@@ -5,16 +5,17 @@ import (
 	"time"
 )
 
-// leadCandidates is how many sites offer a node to lead the fleet. A site that
-// reaches none of them leads itself.
-const leadCandidates = 5
+// spareLeads is how many sites offer a node that is unlikely to be a planner
+// too. Those come first in the order of succession as lead.
+const spareLeads = 5
 
 // A Fleet is the membership, live or not. It never changes; agents may share one.
 type Fleet struct {
 	sites  []string            // sorted
 	nodes  map[string][]string // by site, sorted: the order of succession as planner
 	siteOf map[string]string
-	leads  []string
+	leads  []string // every node, in the order of succession as lead
+	relays []string // every node, beginning with the sites' planners, which are connected to each other
 }
 
 // NewFleet takes each node's site. Nodes that are draining come last for every role.
@@ -31,11 +32,27 @@ func NewFleet(siteOf map[string]string, draining ...string) *Fleet {
 		nodes := f.nodes[site]
 		slices.Sort(nodes)
 		staying := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(draining, node) })
-		if len(f.leads) < leadCandidates && len(staying) > 0 {
-			f.leads = append(f.leads, staying[len(staying)-1]) // the least likely to be a planner too
+		if len(f.leads) < spareLeads && len(staying) > 0 {
+			f.leads = append(f.leads, staying[len(staying)-1])
 		}
 		leaving := slices.DeleteFunc(nodes, func(node string) bool { return !slices.Contains(draining, node) })
 		f.nodes[site] = append(staying, leaving...)
+	}
+	// A node of each site in turn, so that a dead site takes few candidates in a row.
+	for rank := 0; len(f.relays) < len(siteOf); rank++ {
+		for _, site := range f.sites {
+			if nodes := f.nodes[site]; rank < len(nodes) {
+				f.relays = append(f.relays, nodes[rank])
+			}
+		}
+	}
+	spares := slices.Clone(f.leads)
+	for _, leaving := range []bool{false, true} {
+		for _, node := range f.relays {
+			if slices.Contains(draining, node) == leaving && !slices.Contains(spares, node) {
+				f.leads = append(f.leads, node)
+			}
+		}
 	}
 	return f
 }

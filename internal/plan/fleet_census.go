@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -14,6 +15,7 @@ type fleetFunction struct {
 	stranded      int // rights that no site reported at the last rebalancing
 	reach         rightsInReach
 	surplusSince  time.Duration // or since some was last ordered destroyed; zero without a surplus
+	servableAt    time.Duration
 	floorTotal    int
 	floorMetAt    time.Duration // or when floorTotal was set
 	awaitingSince time.Duration // the floor has been short, with images on their way
@@ -44,10 +46,11 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 	f := l.states[fn.Name]
 	if f == nil || f.snapshot != fn.Snapshot {
 		reach := rightsInReach{fn.Minted, now} // a new lead cannot tell since when any are missing
+		servableAt := now
 		if f != nil {
-			reach = f.reach
+			reach, servableAt = f.reach, f.servableAt
 		}
-		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}, reach: reach}
+		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}, reach: reach, servableAt: servableAt}
 		l.states[fn.Name] = f
 	}
 	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}
@@ -60,6 +63,8 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		s := &p.report.Functions[at]
 		c.counted = append(c.counted, &counted{SiteSummary: s, name: p.site, index: i})
 		c.outlook.FleetReady += s.Ready
+		c.outlook.Outgoing += s.Outgoing
+		c.outlook.Refusal = cmp.Or(c.outlook.Refusal, s.Refusal)
 		c.outlook.FleetRoom += s.Room
 		c.outlook.FleetHeld += s.Rights
 		service.add(s.Ready+s.Elsewhere, s.Service)
@@ -67,7 +72,19 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 	}
 	c.outlook.Service, c.calmService = service.mean(), calmService.mean()
 	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted)
+	c.noteServable()
 	return c
+}
+
+// noteServable waits out the time in which a site may be missing from the count,
+// or may not yet have heard of a deploy.
+func (c *census) noteServable() {
+	c.outlook.NoCopy = !slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Copy == Whole || s.Outdated })
+	running := slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Live > 0 })
+	if running || !c.outlook.NoCopy && c.outlook.FleetHeld > 0 && c.outlook.FleetRoom > 0 {
+		c.servableAt = c.now
+	}
+	c.outlook.Unservable = c.now > c.servableAt+missedWithin
 }
 
 // decide adds the function's plan to those of each site.

@@ -66,7 +66,7 @@ func (c *census) planImports(hold Hold) {
 		}
 	}
 	request := tree.Request{Stripes: c.policy.Stripes, Transfer: c.fn.transfer(), RoundTrip: func(from, to string) time.Duration {
-		return c.roundTrips[byName[from].index][byName[to].index]
+		return c.distances[byName[from].index][byName[to].index]
 	}}
 	for _, s := range c.counted {
 		switch {
@@ -77,6 +77,7 @@ func (c *census) planImports(hold Hold) {
 			request.Joiners = append(request.Joiners, tree.Member{Name: s.name})
 		}
 	}
+	request.Joiners = c.bridge(request, byName)
 	if len(request.Joiners) > 0 {
 		c.record(c.policy.Sites(request), byName, streams, hold)
 	}
@@ -92,6 +93,28 @@ func (c *census) planImports(hold Hold) {
 			}
 		}
 	}
+}
+
+// bridge replaces each joiner that reaches no source by the nearest site that
+// reaches both. That site is a source in the next step.
+func (c *census) bridge(request tree.Request, byName map[string]*counted) (joiners []tree.Member) {
+	fed := func(site string) bool {
+		return slices.ContainsFunc(request.Sources, func(from tree.Member) bool { return request.RoundTrip(from.Name, site) < cutOff })
+	}
+	for _, j := range request.Joiners {
+		if index := byName[j.Name].index; !fed(j.Name) {
+			if at := slices.IndexFunc(c.nearest[index], func(near int) bool {
+				s := byName[c.sites[near].site]
+				return s != nil && len(s.Doors) > 0 && c.distances[index][near] < cutOff && fed(s.name)
+			}); at >= 0 {
+				j.Name = c.sites[c.nearest[index][at]].site
+			}
+		}
+		if !slices.Contains(joiners, j) {
+			joiners = append(joiners, j)
+		}
+	}
+	return joiners
 }
 
 func (c *census) needsCopy(s *counted) bool {

@@ -20,7 +20,7 @@ func (c *census) match(level float64, load, capacity func(*counted) float64) ([]
 		sites[i] = spill.Site{Load: load(s), Capacity: level * capacity(s)}
 	}
 	return sites, spill.Match(sites, func(from, to int) time.Duration {
-		return c.roundTrips[c.counted[from].index][c.counted[to].index]
+		return c.distances[c.counted[from].index][c.counted[to].index]
 	})
 }
 

@@ -9,6 +9,9 @@ import (
 const (
 	// leadWarmUp is how long a new lead waits for the other sites to report.
 	leadWarmUp = 250 * time.Millisecond
+	// cutOff is the distance between sites that cannot reach each other. Any other
+	// site is nearer, but the pair is still tried when there is no other.
+	cutOff = time.Minute
 	// unknownRoundTrip stands in for one that has not been measured.
 	unknownRoundTrip = 50 * time.Millisecond
 )
@@ -27,12 +30,14 @@ type lead struct {
 	// The live sites as of the last step, and the distances between them.
 	sites      []*plannerState
 	roundTrips [][]time.Duration
-	nearest    [][]int // for each site, the others by distance
+	distances  [][]time.Duration // the same, or cutOff
+	nearest    [][]int           // for each site, the others by distance
 	remeasure  time.Duration
 }
 
 type plannerState struct {
 	node, site string
+	via        []string // the way that its last report came
 	report     *SiteReport
 	heardAt    time.Duration
 	roundTrips map[string]time.Duration
@@ -42,18 +47,21 @@ func newLead(a *Agent, now time.Duration) *lead {
 	return &lead{Agent: a, since: now, states: map[string]*fleetFunction{}}
 }
 
-func (l *lead) hearReport(now time.Duration, from, site string, report *SiteReport) {
-	at, found := slices.BinarySearchFunc(l.planners, from, func(p *plannerState, node string) int {
+func (l *lead) hearReport(now time.Duration, from sender, site string, report *SiteReport) {
+	at, found := slices.BinarySearchFunc(l.planners, from.node, func(p *plannerState, node string) int {
 		return cmp.Or(cmp.Compare(p.site, site), cmp.Compare(p.node, node))
 	})
 	if !found {
-		l.planners = slices.Insert(l.planners, at, &plannerState{node: from, site: site})
+		l.planners = slices.Insert(l.planners, at, &plannerState{node: from.node, site: site})
 	}
 	p := l.planners[at]
 	if p.report == nil || report.Next < p.report.Next {
 		l.within(now, sitePeriod)
 	}
-	p.report, p.heardAt = report, now
+	if p.report != nil && !slices.Equal(p.report.Unreachable, report.Unreachable) {
+		l.remeasure = now
+	}
+	p.report, p.heardAt, p.via = report, now, from.via
 	if len(report.RoundTrips) > 0 {
 		if len(report.RoundTrips) > len(p.roundTrips) {
 			l.remeasure = min(l.remeasure, now+fleetSlack)
@@ -104,7 +112,7 @@ func (l *lead) step(now time.Duration) bool {
 		} else {
 			plan.Functions = adviceOnly(plans[at])
 		}
-		l.send(now, p.node, &Message{Plan: plan})
+		l.send(now, p.node, &Message{Plan: plan}, p.via...)
 	}
 	return len(l.planners) > 0
 }
@@ -141,17 +149,21 @@ func (l *lead) chooseSites(now time.Duration) {
 
 func (l *lead) measure() {
 	l.roundTrips, l.nearest = make([][]time.Duration, len(l.sites)), make([][]int, len(l.sites))
+	l.distances = make([][]time.Duration, len(l.sites))
 	for i, from := range l.sites {
-		row := make([]time.Duration, len(l.sites))
+		row, distance := make([]time.Duration, len(l.sites)), make([]time.Duration, len(l.sites))
 		for j, to := range l.sites {
 			if i == j {
 				continue
 			}
 			there, back := from.roundTrips[to.site], to.roundTrips[from.site]
 			row[j] = min(cmp.Or(there, back, unknownRoundTrip), cmp.Or(back, there, unknownRoundTrip))
+			if distance[j] = row[j]; slices.Contains(from.report.Unreachable, to.site) || slices.Contains(to.report.Unreachable, from.site) {
+				distance[j] = cutOff
+			}
 			l.nearest[i] = append(l.nearest[i], j)
 		}
-		slices.SortStableFunc(l.nearest[i], func(a, b int) int { return cmp.Compare(row[a], row[b]) })
-		l.roundTrips[i] = row
+		slices.SortStableFunc(l.nearest[i], func(a, b int) int { return cmp.Compare(distance[a], distance[b]) })
+		l.roundTrips[i], l.distances[i] = row, distance
 	}
 }

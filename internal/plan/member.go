@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/demand"
-	"github.com/forktree/forktree/internal/plan/follow"
 	"github.com/forktree/forktree/internal/plan/heat"
 )
 
@@ -19,7 +18,7 @@ const (
 type member struct {
 	*Agent
 	schedule
-	follower     *follow.Follower
+	uplink       uplink
 	plannerStamp uint64
 	lastHeat     heat.Report
 	alertUntil   time.Duration
@@ -91,23 +90,16 @@ func (m *member) report(now time.Duration, seen Observation) {
 	}
 	m.ran(now, period)
 
-	before := m.follower.Leader()
-	if candidate := m.follower.Advance(now, period); candidate != "" {
-		m.send(now, candidate, &Message{Probe: &Probe{For: Planner}})
-	}
-	if m.follower.Leader() != before {
-		m.wake(now)
-	}
 	report.Beat = m.holds.beat(now, period, m.plannerStamp)
-	m.send(now, m.follower.Leader(), &Message{Report: report})
+	m.uplink.report(now, &Message{Report: report})
 }
 
-func (m *member) hearOrders(now time.Duration, from string, orders *Orders) {
-	before := m.follower.Leader()
-	if !m.follower.Heard(now, from, orders.Next) {
+func (m *member) hearOrders(now time.Duration, from sender, orders *Orders) {
+	planner, anew := m.uplink.hear(now, from, orders.Next)
+	if !planner {
 		return
 	}
-	if from != before {
+	if anew {
 		m.wake(now)
 	}
 	m.plannerStamp = orders.HoldStamp

@@ -19,6 +19,14 @@ type Message struct {
 	SiteReport *SiteReport // planner to lead
 	Plan       *Plan       // lead to planner
 	Probe      *Probe
+	Relayed    *Relayed `cbor:",omitempty"`
+}
+
+// A Relayed message goes round a link that is cut.
+type Relayed struct {
+	Back    []string // the nodes before the one that sent this; the last wrote the message
+	Ahead   []string // those after the one that gets this; the last is to read it
+	Message *Message
 }
 
 // A Beat opens each of the four periodic messages.
@@ -68,6 +76,7 @@ type Local struct {
 	Speed    float64  // of its clones then, from 0 to 1
 
 	Ready    int // instances
+	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now
 	Live     int // with those starting and those on their way out
 	Rights   int
 	Leaving  int `cbor:",omitempty"` // of those, set aside for a gift
@@ -121,12 +130,20 @@ type Outlook struct {
 	// Unconfirmed are those of FleetReady whose nodes have not reported since
 	// they heard of that hold. They may have died before it was asked for.
 	Unconfirmed int `cbor:",omitempty"`
+	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
 	FleetRoom   int // of the nodes that the lead can reach
 	FleetHeld   int // their rights
 	// Awaiting says that other rights went out of reach so lately that they may
 	// well come back.
 	Awaiting bool `cbor:",omitempty"`
-	Service  time.Duration
+	// NoCopy says that none of those nodes has an image to fork or to send.
+	NoCopy bool `cbor:",omitempty"`
+	// Unservable says that for some time they have had no instance, and have
+	// lacked an image, a right or room for one.
+	Unservable bool `cbor:",omitempty"`
+	// Refusal is why one of them has just failed to fetch or to fork.
+	Refusal string `cbor:",omitempty"`
+	Service time.Duration
 }
 
 // A ScaleOut is a site's automatic request for more instances, still open.
@@ -141,7 +158,9 @@ type SiteReport struct {
 	Beat
 	Nodes      int                      // that are reporting
 	RoundTrips map[string]time.Duration // to other sites; sent now and then
-	Functions  []SiteSummary
+	// Unreachable are the other sites that do not answer this one.
+	Unreachable []string `cbor:",omitempty"`
+	Functions   []SiteSummary
 }
 
 // A SiteSummary is one function's state in one site.
@@ -149,7 +168,8 @@ type SiteSummary struct {
 	Function string
 	Snapshot string
 	Copy     Copy
-	Outdated bool // some node serves an older snapshot
+	Outdated bool   // some node serves an older snapshot
+	Refusal  string `cbor:",omitempty"` // as in Outlook
 
 	Entry     demand.Trend
 	Sustained bool // requests have kept coming for a good while
@@ -177,8 +197,8 @@ type SiteSummary struct {
 	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
 	Elsewhere int `cbor:",omitempty"`
 	// As in Outlook, for the hold that the planner knows.
-	HoldOrder   int64 `cbor:",omitempty"`
-	Unconfirmed int   `cbor:",omitempty"`
+	HoldOrder             int64 `cbor:",omitempty"`
+	Unconfirmed, Outgoing int   `cbor:",omitempty"`
 
 	// Nodes. All but Serving are the best few.
 	Serving  []string
@@ -228,7 +248,8 @@ type Probe struct {
 type Role uint8
 
 const (
-	AnyNode Role = iota
+	AnyNode Role = iota // to time the round trip
 	Planner
 	Lead
+	Reach // any node, untimed
 )

@@ -24,13 +24,14 @@ type planner struct {
 	// After a long stall, reports that waited to be read pass for new until then.
 	doubtUntil time.Duration
 
-	follower  *follow.Follower // of the lead
+	uplink    uplink
 	leadStamp uint64
 	reporting schedule
 }
 
 type nodeState struct {
 	name    string
+	via     []string // the way that its last report came
 	report  *Report
 	heardAt time.Duration
 	heat    heat.Report
@@ -39,11 +40,11 @@ type nodeState struct {
 
 func newPlanner(a *Agent, now time.Duration) *planner {
 	p := &planner{
-		Agent: a, since: now, follower: follow.New(fleetSlack),
+		Agent: a, since: now, uplink: uplink{Follower: follow.New(fleetSlack), agent: a, role: Lead},
 		nodes: map[string]*nodeState{}, states: map[string]*siteFunction{},
-		distances: distances{Agent: a, known: map[string]time.Duration{}},
+		distances: distances{Agent: a, known: map[string]time.Duration{}, contacts: map[string]string{}, unanswered: map[string]int{}},
 	}
-	p.follower.SetCandidates(upToSelf(a.fleet.leads, a.self))
+	p.uplink.setCandidates(a.fleet.leads, a.fleet.relays)
 	return p
 }
 
@@ -61,11 +62,11 @@ func (p *planner) function(name string) *siteFunction {
 	return f
 }
 
-func (p *planner) hearReport(now time.Duration, from string, report *Report) {
-	n := p.nodes[from]
+func (p *planner) hearReport(now time.Duration, from sender, report *Report) {
+	n := p.nodes[from.node]
 	if n == nil {
-		n = &nodeState{name: from, heat: p.member.typical(), heatAt: now - time.Minute}
-		p.nodes[from] = n
+		n = &nodeState{name: from.node, heat: p.member.typical(), heatAt: now - time.Minute}
+		p.nodes[from.node] = n
 	}
 	if n.report == nil || report.Next < n.report.Next || pressing(n.report, report) {
 		p.reportSoon(now)
@@ -75,7 +76,7 @@ func (p *planner) hearReport(now time.Duration, from string, report *Report) {
 			p.function(is.Function).rightsCameAt = now
 		}
 	}
-	n.report, n.heardAt = report, now
+	n.report, n.heardAt, n.via = report, now, from.via
 	if report.Heat != nil {
 		n.heat, n.heatAt = *report.Heat, now
 	}
@@ -93,8 +94,8 @@ func pressing(before, after *Report) bool {
 	return false
 }
 
-func (p *planner) hearPlan(now time.Duration, from string, plan *Plan) {
-	if !p.follower.Heard(now, from, plan.Next) {
+func (p *planner) hearPlan(now time.Duration, from sender, plan *Plan) {
+	if lead, _ := p.uplink.hear(now, from, plan.Next); !lead {
 		return
 	}
 	p.leadStamp = plan.HoldStamp
@@ -116,6 +117,12 @@ func (p *planner) hearPlan(now time.Duration, from string, plan *Plan) {
 func (p *planner) reportSoon(now time.Duration) {
 	p.hurry(now)
 	p.reporting.hurry(now)
+}
+
+// greetLead tells a new lead all that it needs.
+func (p *planner) greetLead(now time.Duration) {
+	p.distances.tellAt = now
+	p.reportSoon(now)
 }
 
 func (p *planner) step(now time.Duration) {
@@ -155,9 +162,10 @@ func (p *planner) step(now time.Duration) {
 	}
 	for i, n := range live {
 		orders[i].Beat = p.holds.beat(now, period, n.report.HoldStamp)
-		p.send(now, n.name, &Message{Orders: &orders[i]})
+		p.send(now, n.name, &Message{Orders: &orders[i]}, n.via...)
 	}
 	p.distances.probe(now)
+	p.distances.check(now, surveys)
 	if warm && now+minGap >= p.reporting.due {
 		p.reportToLead(now, max(period, fleetPeriod), len(live), surveys)
 	}
@@ -165,16 +173,12 @@ func (p *planner) step(now time.Duration) {
 
 func (p *planner) reportToLead(now, period time.Duration, nodes int, surveys []*survey) {
 	p.reporting.ran(now, period)
-	before := p.follower.Leader()
-	if candidate := p.follower.Advance(now, period); candidate != "" {
-		p.send(now, candidate, &Message{Probe: &Probe{For: Lead}})
+	report := &SiteReport{
+		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes,
+		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable,
 	}
-	if p.follower.Leader() != before {
-		p.distances.tellAt = now
-	}
-	report := &SiteReport{Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, RoundTrips: p.distances.news(now)}
 	for _, s := range surveys {
 		report.Functions = append(report.Functions, s.summary())
 	}
-	p.send(now, p.follower.Leader(), &Message{SiteReport: report})
+	p.uplink.report(now, &Message{SiteReport: report})
 }

@@ -12,7 +12,7 @@ const utilization = 0.88
 // routes is the table that every node of the site gets: who has room for its
 // overflow, and how much of that must leave the site.
 func (s *survey) routes() *route.Table {
-	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1}
+	t := &route.Table{Sites: s.plan.Spill, Expecting: s.plan.Expecting, Export: 1, Senders: len(s.fleet.siteOf)}
 	t.Planned = slices.ContainsFunc(t.Sites, func(site route.Site) bool { return site.Weight > route.Standby })
 	excess, spare := s.entry.Forecast(0)*s.service.Seconds(), 0.0
 	// A request sent to a node without instances makes it fork one, so such nodes

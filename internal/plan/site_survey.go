@@ -224,6 +224,10 @@ func (s *survey) summary() SiteSummary {
 		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
 		sum.Leaving += n.Leaving
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
+		sum.Outgoing += min(ready, n.Outgoing)
+		if sum.Refusal == "" && n.Refusal != "" {
+			sum.Refusal = n.name + ": " + n.Refusal
+		}
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
 		if n.equipped() {

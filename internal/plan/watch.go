@@ -16,7 +16,7 @@ type Watch struct {
 	Deadline time.Duration
 
 	outlook   Outlook
-	fullSince time.Duration
+	fullSince time.Duration // when the fleet came to have all that it can get; 0 if it has not
 }
 
 // An Ending is the result of a scale-out request.
@@ -30,15 +30,18 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
 	if o.HoldOrder >= w.Hold.Order {
 		w.outlook = o
-		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) || w.fullSince == 0 {
+		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) {
+			w.fullSince = 0
+		} else if w.fullSince == 0 {
 			w.fullSince = now
 		}
 	}
+	current := o == w.outlook // a lead that doubts its counts speaks of no hold
 	o = w.outlook
 	end.Ready = o.FleetReady
 	seen := o.HoldOrder != 0
-	full := now >= w.fullSince+settleTime && (!o.Awaiting || now >= w.Deadline)
-	confirmed := o.FleetReady - o.Unconfirmed
+	full := w.fullSince != 0 && now >= w.fullSince+settleTime && (current && !o.Awaiting || now >= w.Deadline)
+	confirmed := o.FleetReady - o.Unconfirmed - o.Outgoing
 	switch {
 	case seen && confirmed >= wanted:
 		end.Ready = confirmed
@@ -48,14 +51,20 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		return end, false // their nodes will soon confirm them, or be missed
 	case o.HoldOrder > w.Hold.Order:
 		end.Failure = "a newer scale request replaced this one"
-	case seen && full && o.FleetRoom <= o.FleetHeld:
+	case full && o.FleetRoom <= o.FleetHeld && o.FleetRoom < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("the reachable nodes have room for only %d instances", o.FleetRoom)
-	case seen && full:
+	case full && o.FleetHeld < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("%d of the quota's %d rights are stranded on unreachable nodes; bring those back, or remove them", w.Quota-o.FleetHeld, w.Quota)
 	case now < w.Deadline:
 		return end, false
 	case !seen:
 		end.Failure = "no planner took the request up in time"
+	case o.NoCopy:
+		end.Failure = "no reachable node has a copy of the snapshot; bring one back, or deploy again"
+	case o.Refusal != "":
+		end.Failure = "the instances were not ready in time; " + o.Refusal
+	case o.Outgoing > 0:
+		end.Failure = "a release was still replacing the instances"
 	default:
 		end.Failure = "the instances were not ready in time; the nodes' events say why, unless etcd is down with rights on the move"
 	}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -98,5 +99,32 @@ func TestHoldLastsUntilItsRequestHasEnded(t *testing.T) {
 	w.run(renewal + 2*idlePeriod)
 	if ready := w.node("a0").local.Ready; ready > 0 {
 		t.Errorf("%d instances are still held", ready)
+	}
+}
+
+// A lead that has been held up names no hold for a while, and may count a right twice.
+func TestFailedScaleRequestGivesTheTrueReason(t *testing.T) {
+	const quota, deadline = 9, 28 * time.Second
+	short := Outlook{HoldOrder: 1, FleetReady: 5, FleetHeld: quota + 1, FleetRoom: 32}
+	with := func(change func(*Outlook)) Outlook { o := short; change(&o); return o }
+	for _, c := range []struct {
+		first, then Outlook
+		reason      string
+	}{
+		{short, Outlook{}, "not ready in time"},
+		{short, with(func(o *Outlook) { o.FleetReady, o.Unconfirmed = quota+1, 4 }), "not ready in time"},
+		{short, with(func(o *Outlook) { o.FleetHeld = 5 }), "4 of the quota's 9 rights are stranded"},
+		{short, with(func(o *Outlook) { o.FleetRoom = 5 }), "room for only 5"},
+		{short, with(func(o *Outlook) { o.NoCopy = true }), "no reachable node has a copy"},
+		{short, with(func(o *Outlook) { o.Refusal = "a0: the sample request failed" }), "a0: the sample request failed"},
+	} {
+		watch := Watch{Hold: Hold{Order: 1, Instances: quota}, Quota: quota, Deadline: deadline}
+		end, ended := watch.Check(time.Second, c.first)
+		for now := 2 * time.Second; !ended && now <= deadline; now += time.Second {
+			end, ended = watch.Check(now, c.then)
+		}
+		if !strings.Contains(end.Failure, c.reason) {
+			t.Errorf("with %+v the request ended as %+v", c.then, end)
+		}
 	}
 }

@@ -75,11 +75,17 @@ type NodeStatusResponse struct {
 	// The node that this one takes for its site's planner.
 	Planner string `protobuf:"bytes,3,opt,name=planner,proto3" json:"planner,omitempty"`
 	// Other sites' planners report to this node.
-	LeadsPlanners bool                      `protobuf:"varint,4,opt,name=leads_planners,json=leadsPlanners,proto3" json:"leads_planners,omitempty"`
-	LeadsEtcd     bool                      `protobuf:"varint,5,opt,name=leads_etcd,json=leadsEtcd,proto3" json:"leads_etcd,omitempty"`
-	Instances     []*Instance               `protobuf:"bytes,6,rep,name=instances,proto3" json:"instances,omitempty"`
-	Functions     map[string]*FunctionState `protobuf:"bytes,7,rep,name=functions,proto3" json:"functions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Images        []*Image                  `protobuf:"bytes,8,rep,name=images,proto3" json:"images,omitempty"`
+	LeadsPlanners bool `protobuf:"varint,4,opt,name=leads_planners,json=leadsPlanners,proto3" json:"leads_planners,omitempty"`
+	LeadsEtcd     bool `protobuf:"varint,5,opt,name=leads_etcd,json=leadsEtcd,proto3" json:"leads_etcd,omitempty"`
+	// The node that this one reports to, if it is a planner.
+	Lead string `protobuf:"bytes,40,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Nodes that it plans with, but whose link to it is cut.
+	ReachesThroughOthers []string `protobuf:"bytes,41,rep,name=reaches_through_others,json=reachesThroughOthers,proto3" json:"reaches_through_others,omitempty"`
+	// If it is a planner, the sites in which no node answers it.
+	UnreachableSites []string                  `protobuf:"bytes,42,rep,name=unreachable_sites,json=unreachableSites,proto3" json:"unreachable_sites,omitempty"`
+	Instances        []*Instance               `protobuf:"bytes,6,rep,name=instances,proto3" json:"instances,omitempty"`
+	Functions        map[string]*FunctionState `protobuf:"bytes,7,rep,name=functions,proto3" json:"functions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Images           []*Image                  `protobuf:"bytes,8,rep,name=images,proto3" json:"images,omitempty"`
 	// Snapshots on this node's disk.
 	Stored          []string    `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`
 	Depot           *DepotStats `protobuf:"bytes,10,opt,name=depot,proto3" json:"depot,omitempty"`
@@ -162,6 +168,27 @@ func (x *NodeStatusResponse) GetLeadsEtcd() bool {
 		return x.LeadsEtcd
 	}
 	return false
+}
+
+func (x *NodeStatusResponse) GetLead() string {
+	if x != nil {
+		return x.Lead
+	}
+	return ""
+}
+
+func (x *NodeStatusResponse) GetReachesThroughOthers() []string {
+	if x != nil {
+		return x.ReachesThroughOthers
+	}
+	return nil
+}
+
+func (x *NodeStatusResponse) GetUnreachableSites() []string {
+	if x != nil {
+		return x.UnreachableSites
+	}
+	return nil
 }
 
 func (x *NodeStatusResponse) GetInstances() []*Instance {
@@ -1517,14 +1544,17 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xc0\x06\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xb7\a\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
 	"\aplanner\x18\x03 \x01(\tR\aplanner\x12%\n" +
 	"\x0eleads_planners\x18\x04 \x01(\bR\rleadsPlanners\x12\x1d\n" +
 	"\n" +
-	"leads_etcd\x18\x05 \x01(\bR\tleadsEtcd\x123\n" +
+	"leads_etcd\x18\x05 \x01(\bR\tleadsEtcd\x12\x12\n" +
+	"\x04lead\x18( \x01(\tR\x04lead\x124\n" +
+	"\x16reaches_through_others\x18) \x03(\tR\x14reachesThroughOthers\x12+\n" +
+	"\x11unreachable_sites\x18* \x03(\tR\x10unreachableSites\x123\n" +
 	"\tinstances\x18\x06 \x03(\v2\x15.forktree.v1.InstanceR\tinstances\x12L\n" +
 	"\tfunctions\x18\a \x03(\v2..forktree.v1.NodeStatusResponse.FunctionsEntryR\tfunctions\x12*\n" +
 	"\x06images\x18\b \x03(\v2\x12.forktree.v1.ImageR\x06images\x12\x16\n" +

@@ -42,7 +42,9 @@ func (w *world) offerLoad(stop func() bool) {
 			w.advance(w.zero + w.Scenario.Duration())
 			return
 		}
-		w.advance(w.zero + arrival.Due)
+		if w.advance(w.zero + arrival.Due); w.steer != nil {
+			w.steer(&arrival)
+		}
 		w.unscored++
 		w.functions[arrival.Function].step(w.sites[arrival.Site]).offered++
 		b := w.spareBuyers.take()

@@ -118,3 +118,43 @@ func TestScaleRequestEndsReadyBehindASlowRelease(t *testing.T) {
 		})
 	}
 }
+
+// At a full quota an old instance goes before its successor starts. Requests for
+// the whole quota follow each other throughout.
+func TestScaleRequestCountsNoInstanceThatAReleaseHasEnded(t *testing.T) {
+	const quota = 16
+	answers, overstated := 0, 0
+	for seed := range uint64(20) {
+		w := sale{sites: "[2, 2]", quota: quota, start: "instances: 16, where: spread", calm: 100, peak: 100}.world(t)
+		w.Scenario.Seed, w.Costs.Fork = seed, 100*time.Millisecond
+		if err := w.setUp(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		f := w.functions[0]
+		var ask func()
+		ask = func() {
+			w.scale(&scaleRequest{fn: f, instances: quota, done: func(ready int, failure string) {
+				for n := range w.nodes {
+					ready -= n.deployments[0].ready
+				}
+				if answers++; failure != "" {
+					t.Errorf("seed %d: %s", seed, failure)
+				} else if ready > 0 {
+					overstated++
+				}
+				w.after(time.Millisecond, ask)
+			}}, forGood)
+		}
+		ask()
+		w.publish(f)
+		w.advance(w.now + 10*time.Second)
+		for n := range w.nodes {
+			if slices.ContainsFunc(n.deployments[0].instances, func(in *instance) bool { return in.snapshot != f.published || in.snapshot == w.snapshots[0] }) {
+				t.Fatalf("seed %d: the release has not reached %s", seed, n.name)
+			}
+		}
+	}
+	if overstated > 0 || answers == 0 {
+		t.Errorf("%d of %d answers named more instances than were ready", overstated, answers)
+	}
+}

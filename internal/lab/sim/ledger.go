@@ -74,7 +74,12 @@ func (w *world) ledgerUp() bool {
 	return w.ledger.leader.lives == w.ledger.leaderLife && w.hasQuorum(w.ledger.leader)
 }
 
-func (w *world) reachesLedger(m *machine) bool { return w.ledgerUp() && w.joined(m, w.ledger.leader) }
+// reachesLedger allows for a voter that passes calls on to the leader.
+func (w *world) reachesLedger(m *machine) bool {
+	return w.ledgerUp() && slices.ContainsFunc(w.ledger.voters, func(voter *machine) bool {
+		return voter.running() && w.joined(m, voter) && w.joined(voter, w.ledger.leader)
+	})
+}
 
 // transact runs change at the ledger and then done on the node, however long
 // that takes. A change that is under way when the node dies still commits.

@@ -55,7 +55,8 @@ type machine struct {
 // A partition separates some machines from the rest.
 type partition struct {
 	inside map[*machine]bool
-	oneWay bool // what the rest send still arrives
+	oneWay bool              // what the rest send still arrives
+	spared map[*machine]bool // these still reach both sides
 }
 
 func (w *world) layOut() error {
@@ -121,7 +122,7 @@ func (m *machine) wayTo(peer *machine) *resource {
 // passes reports whether what one machine sends reaches the other.
 func (w *world) passes(from, to *machine) bool {
 	for _, p := range w.partitions {
-		if p.inside[from] != p.inside[to] && (p.inside[from] || !p.oneWay) {
+		if p.inside[from] != p.inside[to] && (p.inside[from] || !p.oneWay) && !p.spared[from] && !p.spared[to] {
 			return false
 		}
 	}

@@ -72,7 +72,7 @@ func (d *deployment) changeMix(want int) {
 			mix.Main.Open++
 		}
 	}
-	change := mix.Next(want)
+	change := d.remixer.Next(d.age(), mix, d.state(), want)
 	d.retireSome(-change.Outdated, false, "another revision took its traffic")
 	d.retireSome(-change.Main, true, "no longer needed")
 	if change.Main > 0 && d.source.onDisk {

@@ -220,7 +220,7 @@ func (n *node) observe() plan.Observation {
 		serving := d.source.snapshot != nil
 		seen.Functions[i] = plan.Local{
 			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
-			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Live: len(d.instances),
+			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites,

@@ -40,6 +40,7 @@ type deployment struct {
 	forkedFor       *snapshot
 	instances, idle []*instance
 	ready, starting int
+	remixer         pool.Remixer
 	releasing       bool // its instances may be of more than one snapshot
 	queue           []*visit
 	firstAt         time.Duration // when a pool with no instance last began one, or had it ready
@@ -109,6 +110,7 @@ func (d *deployment) reconcile() {
 		d.reconcileMix(want)
 		return
 	}
+	d.remixer = pool.Remixer{}
 	for d.ready > want && len(d.idle) > 0 {
 		d.idle[0].retire("no longer needed")
 	}

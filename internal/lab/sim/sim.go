@@ -71,6 +71,7 @@ type world struct {
 	unfinished int // events
 
 	overhear func(from *node, sent plan.Envelope) // if set, sees every planning message
+	steer    func(*scenario.Arrival)              // if set, may change where a buyer enters
 }
 
 // Run plays the scenario. An error means that there is no report; the report's

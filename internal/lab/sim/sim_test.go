@@ -107,6 +107,21 @@ func TestNoImageBeatsTheWire(t *testing.T) {
 	}
 }
 
+// On these small machines, turning the first requests away once took the two
+// holders so long that the whole tree gave them up.
+func TestSwampedHoldersStillSendTheImage(t *testing.T) {
+	t.Parallel()
+	o := options(t, "fleet/burst-320", policy.Default)
+	costs, err := LoadCosts("../../../docs/reports/fleet/costs-320-b.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	o.Costs, o.Scenario.Seed = costs, 223
+	if r := run(t, o); r.ScaleOuts[0].Outcome != "ready" || r.Functions["checkout"].CapacityS == nil {
+		t.Errorf("the request ended as %+v, and %.1f%% were lost", r.ScaleOuts[0], r.Functions["checkout"].LostPct)
+	}
+}
+
 func TestPlantedBugsAreNoticed(t *testing.T) {
 	for promise, test := range map[string]struct {
 		plant func(*node)

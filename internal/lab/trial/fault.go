@@ -58,6 +58,20 @@ func (tr *Trial) Partition(oneWay bool, names ...string) (heal func()) {
 	}
 }
 
+// CutApart cuts the links between two sites, and no others.
+func (tr *Trial) CutApart(one, other string) (heal func()) {
+	tr.t.Helper()
+	ends := tr.Names(one, other)
+	over := tr.Struck(check.Partition, ends...)
+	spared := slices.DeleteFunc(tr.Names(), func(name string) bool { return slices.Contains(ends, name) })
+	id, err := tr.Links.Partition(tr.Names(one), false, spared...)
+	tr.must(err)
+	return func() {
+		tr.Links.Heal(id)
+		over()
+	}
+}
+
 // Names returns the nodes of the given sites, or of all.
 func (tr *Trial) Names(sites ...string) (names []string) {
 	for _, n := range tr.Nodes {

@@ -8,64 +8,129 @@ import (
 	"time"
 )
 
-// probeEvery is how often one of the candidates passed over is tried again.
-const probeEvery = 500 * time.Millisecond
+const (
+	// A leader that is overdue is probed together with the next candidates, in
+	// rounds a third of the slack apart. It is given up at the third round.
+	rounds = 3
+	// The first round probes firstWidth candidates. While none answers, each
+	// round probes widening times as many, so any number of deaths costs few rounds.
+	firstWidth, widening = 4, 8
+	// retryEvery is how often firstWidth of the candidates passed over are probed.
+	retryEvery = 500 * time.Millisecond
+
+	never = time.Duration(1 << 62)
+)
 
 // A Follower is one node's choice of leader.
 type Follower struct {
 	slack      time.Duration
 	candidates []string
 	current    int
-	deadline   time.Duration // when the leader is given up; 0 until it is first asked for
-	lastAsked  time.Duration
-	probeAt    time.Duration
-	probed     int
+	roundAt    time.Duration // of the next round, unless the leader is heard; 0 until the first Advance
+	search     search
+	retryAt    time.Duration
+	retried    int // the rank that is next to be probed again
 }
 
-// New returns a follower that gives up a leader whose next message is more than
-// slack overdue.
+// A search looks for the successor of a leader that is overdue.
+type search struct {
+	round     int
+	width     int // candidates probed, from the leader on
+	successor int // the best rank that has answered; 0 if none has
+}
+
+// New returns a follower that gives up a leader whose next message is slack overdue.
 func New(slack time.Duration) *Follower { return &Follower{slack: slack} }
 
 // SetCandidates replaces the list. The last must be the node itself, which is
-// never given up.
+// never given up. A change behind the leader leaves it in place.
 func (f *Follower) SetCandidates(candidates []string) {
-	if !slices.Equal(candidates, f.candidates) {
-		f.candidates, f.current, f.deadline = candidates, 0, 0
+	if slices.Equal(candidates, f.candidates) {
+		return
 	}
+	if kept := f.current + 1; f.candidates == nil || len(candidates) < kept || !slices.Equal(candidates[:kept], f.candidates[:kept]) {
+		*f = Follower{slack: f.slack}
+	}
+	f.candidates, f.search = candidates, search{}
 }
 
 // Leader is the node followed now.
 func (f *Follower) Leader() string { return f.candidates[f.current] }
 
-// Advance moves on if the leader is overdue. It returns a candidate to probe,
-// if it is time to. The caller promises to call again within the given time;
-// if it was itself held up for longer, the silence is not the leader's fault.
-func (f *Follower) Advance(now, again time.Duration) (probe string) {
-	switch {
-	case f.deadline == 0:
-		f.deadline = now + 2*f.slack // connecting takes round trips too
-	case now > f.lastAsked+f.slack/2:
-		f.deadline = max(f.deadline, now+f.slack)
-	case now > f.deadline && f.current < len(f.candidates)-1:
-		f.current++
-		f.deadline, f.probeAt = now+2*f.slack, now+probeEvery
+// Searching reports whether the leader is overdue.
+func (f *Follower) Searching() bool { return f.search.round > 0 }
+
+func (f *Follower) self() int { return len(f.candidates) - 1 }
+
+// Due is when Advance should next be called.
+func (f *Follower) Due() time.Duration {
+	due := never
+	if f.current < f.self() {
+		due = f.roundAt
 	}
-	f.lastAsked = now + again
-	if f.current == 0 || now < f.probeAt {
-		return ""
+	if f.current > 0 {
+		due = min(due, f.retryAt)
 	}
-	f.probeAt = now + probeEvery
-	f.probed = (f.probed + 1) % f.current
-	return f.candidates[f.probed]
+	return due
 }
 
-// Heard takes a leader's message, which promises another within next. It
+// Advance lets time pass, and returns the candidates to probe: the leader or
+// those that would be preferred to it, and those that might succeed it.
+func (f *Follower) Advance(now time.Duration) (preferred, successors []string) {
+	switch {
+	case f.current == f.self() || now < f.roundAt:
+	case f.roundAt == 0 || now > f.roundAt+f.slack/2: // if this node was held up, the silence is not the leader's
+		f.expect(now, 0)
+	default:
+		preferred, successors = f.nextRound(now)
+	}
+	if f.current > 0 && now >= f.retryAt {
+		for range min(firstWidth, f.current) {
+			preferred = append(preferred, f.candidates[f.retried%f.current])
+			f.retried++
+		}
+		f.retryAt = now + retryEvery
+	}
+	return preferred, successors
+}
+
+func (f *Follower) nextRound(now time.Duration) (leader, successors []string) {
+	s := &f.search
+	s.round++
+	if s.round >= rounds && (s.successor > 0 || f.current+s.width >= f.self()) {
+		if f.current = s.successor; s.successor == 0 {
+			f.current = f.self()
+		}
+		f.expect(now, f.slack) // it has a role to take up
+		f.retryAt, f.retried = now+retryEvery, 0
+		return nil, nil
+	}
+	if s.successor == 0 {
+		s.width = max(firstWidth, widening*s.width)
+	}
+	f.roundAt = now + f.slack/rounds
+	return []string{f.Leader()}, f.candidates[f.current+1 : min(f.current+s.width, f.self())]
+}
+
+func (f *Follower) expect(now, next time.Duration) {
+	f.roundAt, f.search = now+next+f.slack/rounds, search{}
+}
+
+// Heard takes a candidate's message, which promises another within next. It
 // reports whether the sender is now the one to follow.
 func (f *Follower) Heard(now time.Duration, from string, next time.Duration) bool {
 	rank := slices.Index(f.candidates, from)
+	if s := &f.search; rank > f.current && f.Searching() && (s.successor == 0 || rank < s.successor) {
+		if s.successor = rank; s.round >= rounds {
+			f.roundAt = now
+		}
+	}
 	if rank < 0 || rank > f.current {
 		return false
 	}
-	f.current, f.deadline = rank, now+next+f.slack
+	if rank < f.current {
+		f.current, f.retryAt, f.retried = rank, now, 0 // there may be a better one still
+	}
+	f.expect(now, next)
 	return true
 }

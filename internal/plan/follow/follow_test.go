@@ -1,36 +1,64 @@
 package follow
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
 
 const ms = time.Millisecond
 
+// pass runs a follower whose probes are answered at once by those that are alive.
+func pass(f *Follower, now *time.Duration, d time.Duration, alive ...string) (probes int) {
+	for end := *now + d; *now < end; *now += ms {
+		if *now < f.Due() {
+			continue
+		}
+		for _, node := range slices.Concat(f.Advance(*now)) {
+			if probes++; slices.Contains(alive, node) {
+				f.Heard(*now, node, 100*ms)
+			}
+		}
+	}
+	return probes
+}
+
 func TestFollower(t *testing.T) {
 	f, now := New(100*ms), time.Duration(0)
 	f.SetCandidates([]string{"first", "second", "self"})
-	pass := func(d time.Duration, want string) (probed string) {
+	expect := func(d time.Duration, want string, alive ...string) {
 		t.Helper()
-		for end := now + d; now < end; now += 10 * ms {
-			probed = max(probed, f.Advance(now, 10*ms))
-		}
-		if f.Leader() != want {
+		if pass(f, &now, d, alive...); f.Leader() != want {
 			t.Fatalf("at %v the leader is %s, want %s", now, f.Leader(), want)
 		}
-		return probed
 	}
 	f.Heard(now, "first", 20*ms)
-	pass(100*ms, "first")
+	expect(100*ms, "first", "second")
 	now += time.Minute // the follower itself was frozen
-	pass(50*ms, "first")
-	pass(100*ms, "second")
+	expect(50*ms, "first", "second")
+	expect(100*ms, "second", "second")
 	if f.Heard(now, "self", 20*ms) {
 		t.Fatal("a lower candidate displaced the leader")
 	}
-	if probed := pass(2*time.Second, "self"); probed == "" {
-		t.Fatal("the candidates passed over were never tried again")
+	f.SetCandidates([]string{"first", "second", "third", "self"})
+	expect(0, "second")
+	expect(2*time.Second, "self")
+	expect(retryEvery+ms, "first", "first", "second") // those passed over are tried again
+}
+
+func TestSearchCostsWhatTheDeathsDo(t *testing.T) {
+	var candidates []string
+	for i := range 800 {
+		candidates = append(candidates, fmt.Sprint(i))
 	}
-	f.Heard(now, "first", 20*ms)
-	pass(50*ms, "first")
+	for _, dead := range []int{1, 5, 40, 300, 798, 799} {
+		f, now := New(300*ms), time.Duration(0)
+		f.SetCandidates(candidates)
+		f.Heard(now, "0", 0)
+		probes := pass(f, &now, 501*ms, candidates[dead:]...)
+		if f.Leader() != candidates[dead] || probes > 20*dead {
+			t.Errorf("with %d dead it follows %s, after %d probes", dead, f.Leader(), probes)
+		}
+	}
 }

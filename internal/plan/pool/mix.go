@@ -18,6 +18,10 @@ type Mix struct {
 	Live         int // all that hold a right, those on their way out too
 	Limit        int
 	Failing      bool // the last fork failed
+
+	// CanaryIdle says that requests wait beside a canary that has had its share.
+	CanaryIdle bool
+	yielding   bool // a canary whose share is less than an instance gets none at the limit
 }
 
 // A Change is how many instances to start, or if negative to retire.
@@ -27,7 +31,7 @@ type Change struct{ Main, Canary, Outdated int }
 // outdated instance goes when its successor is open, and before that only one
 // at a time, when there is no other room for the successor.
 func (m Mix) Next(want int) (c Change) {
-	main, canary := divide(want, m.Percent, m.Limit)
+	main, canary := m.shares(want)
 	free := max(0, m.Limit-m.Live)
 	c.Main = min(main-m.Main.total(), free)
 	c.Canary = min(canary-m.Canary.total(), free-max(0, c.Main))
@@ -53,6 +57,13 @@ func (m Mix) Next(want int) (c Change) {
 	return c
 }
 
+func (m Mix) shares(want int) (main, canary int) {
+	if m.yielding && want*m.Percent < 100 && want >= m.Limit {
+		return want, 0
+	}
+	return divide(want, m.Percent, m.Limit)
+}
+
 // divide rounds both revisions' shares up, unless that would pass the limit.
 func divide(want, percent, limit int) (main, canary int) {
 	if want == 0 || percent == 0 || limit < 2 {
@@ -66,8 +77,8 @@ func divide(want, percent, limit int) (main, canary int) {
 	return limit - canary, canary
 }
 
-// turnsKept bounds the requests that a canary may be owed, or may owe.
-const turnsKept = 64
+// turnsKept is the run of requests whose turns a canary may be owed, or may owe.
+const turnsKept = 256
 
 // Turns shares requests between a split's revisions. A request never waits for
 // the canary: one that finds it busy goes to the main revision, and the canary
@@ -85,5 +96,5 @@ func (t *Turns) Took(canary bool) {
 	if t.owed += t.Percent; canary {
 		t.owed -= 100
 	}
-	t.owed = max(-100*turnsKept, min(t.owed, 100*turnsKept))
+	t.owed = max(-t.Percent*turnsKept, min(t.owed, t.Percent*turnsKept))
 }

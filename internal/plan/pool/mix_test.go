@@ -2,6 +2,7 @@ package pool
 
 import (
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -55,5 +56,29 @@ func TestCanaryMakesUpItsMissedTurns(t *testing.T) {
 	}
 	if took != 300 {
 		t.Errorf("the canary took %d of 1000", took)
+	}
+}
+
+func TestIdleCanaryYieldsItsRightToAQueueAndComesBack(t *testing.T) {
+	var r Remixer
+	split, plain := Mix{Main: Group{Open: 3}, Canary: Group{Open: 1}, Live: 4, Limit: 4, Percent: 1}, Mix{Main: Group{Open: 4}, Live: 4, Limit: 4, Percent: 1}
+	pressed, ending := split, Mix{Main: Group{Open: 3}, Live: 4, Limit: 4, Percent: 1}
+	pressed.CanaryIdle = true
+	for _, step := range []struct {
+		seconds time.Duration
+		mix     Mix
+		want    Change
+	}{
+		{1, split, Change{}},
+		{2, pressed, Change{Canary: -1}},
+		{4, ending, Change{}}, // it is slow to finish its work
+		{5, plain, Change{}},
+		{60, plain, Change{}},
+		{70, plain, Change{}}, // notice is given
+		{71, plain, Change{Main: -1}},
+	} {
+		if got := r.Next(step.seconds*time.Second, step.mix, State{Oldest: time.Second}, 4); got != step.want {
+			t.Fatalf("after %d s the change is %+v, want %+v", step.seconds, got, step.want)
+		}
 	}
 }

@@ -24,6 +24,8 @@ type Table struct {
 	Planned bool
 	// Expecting says that more capacity is about to appear.
 	Expecting bool
+	// Senders is how many nodes may turn to the same node of another site at once.
+	Senders int `cbor:",omitempty"`
 }
 
 // A Peer is a node of the same site that can serve.
@@ -106,11 +108,11 @@ type quote struct {
 }
 
 // full reports whether the node should be offered no more for now.
-func (q *quote) full(now time.Duration) bool {
+func (q *quote) full(now time.Duration, senders int) bool {
 	if len(q.due) == 0 && now > q.at+windowLasts {
 		q.window = window{}
 	}
-	return q.window.full(now, len(q.due))
+	return q.window.full(now, len(q.due), senders)
 }
 
 // New returns a router with no table yet. usable says whether a node is
@@ -171,14 +173,23 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	if q.Wait <= affordable {
 		best, bestCost = Choice{Verdict: Queue}, q.Wait-patience/2-r.toll.at(now)
 	}
-	alone := true // no other node with an instance is answering
+	alone := true    // no other node with an instance is answering
+	untried := false // some node may have room for more than it has yet been sent
 	consider := func(c Choice, handicap time.Duration) {
 		if c.Node == "" {
 			return
 		}
 		known := r.quotes[c.Node]
 		alone = alone && known != nil && known.vacant
-		if known != nil && known.full(now) {
+		senders := 0
+		if c.Remote {
+			senders = r.table.Senders
+		}
+		if known != nil && known.full(now, senders) {
+			return
+		}
+		if known != nil && known.window.starting(len(known.due), senders) {
+			untried = true
 			return
 		}
 		wait := r.estimate(now, c.Node, q.Service)
@@ -209,7 +220,7 @@ func (r *Router) Choose(now time.Duration, q Question) Choice {
 	}
 	// A node with no instance is not overloaded, and its peers' silence may be a hiccup.
 	stranded := alone && q.Wait >= pool.Never
-	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting() || stranded) {
+	if best.Verdict == Refuse && q.Origin == Client && (r.table.Expecting || r.connecting() || stranded || untried) {
 		best.Verdict = Park
 	}
 	return best
@@ -243,7 +254,7 @@ func (r *Router) Replied(now time.Duration, node string, wait time.Duration) {
 		q.window = window{}
 	}
 	*q = quote{wait: min(wait, maxQuote), at: now, due: q.due[1:], window: q.window, vacant: vacant}
-	q.window.replied(wait)
+	q.window.replied(wait, len(q.due))
 }
 
 // Refused follows Replied if the node had no room for the request.

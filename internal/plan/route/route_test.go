@@ -117,3 +117,19 @@ func TestARefusalByANodeWithNoInstanceIsNoOverload(t *testing.T) {
 		t.Errorf("once it had an instance it was offered only %d", sent)
 	}
 }
+
+func TestLargeFleetOffersAFarNodeLittleUntilItAnswers(t *testing.T) {
+	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
+	r.SetTable(&Table{Sites: []Site{{Nodes: []string{"peer"}, Weight: 1}}, Export: 1, Senders: 800}, func(string) {})
+	first := burst(r, 0)
+	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
+	if verdict := r.Choose(0, q).Verdict; first != 2 || verdict != Park {
+		t.Fatalf("it was offered %d, and the next request's verdict is %v", first, verdict)
+	}
+	for range first {
+		r.Replied(pause, "peer", 0)
+	}
+	if second := burst(r, pause); second != 2*first {
+		t.Errorf("after its answers it was offered %d", second)
+	}
+}

@@ -1,0 +1,49 @@
+package pool
+
+import "time"
+
+const (
+	// notice is long enough for a node's report to reach whoever waits for a total.
+	notice = 300 * time.Millisecond
+
+	// A canary that yields its right does so for yieldFactor times what the change
+	// took, within these bounds, so that changing over wastes little of that right.
+	yieldFactor        = 20
+	minYield, maxYield = 2 * time.Second, 5 * time.Minute
+)
+
+// A Remixer times the steps of a Mix. Its zero value is for a pool of one revision.
+type Remixer struct {
+	outgoing      int
+	outgoingSince time.Duration
+
+	yieldSince, yieldUntil time.Duration
+	changing               bool // the main revision has yet to get the canary's right
+}
+
+// Next is m.Next, with two delays. An instance goes ahead of its successor only
+// after notice, or a scale request could end on a count that is no longer true.
+// And on a node that cannot grow, a small canary runs only now and then.
+func (r *Remixer) Next(now time.Duration, m Mix, state State, want int) Change {
+	if m.CanaryIdle && state.Oldest >= tolerance && m.Live >= m.Limit && now >= r.yieldUntil {
+		r.yieldSince, r.changing = now, true
+	}
+	if r.changing {
+		r.yieldUntil = now + min(max(minYield, yieldFactor*(now-r.yieldSince)), maxYield)
+	}
+	m.yielding = now < r.yieldUntil
+	main, canary := m.shares(want)
+	r.changing = r.changing && m.Main.Open < main
+
+	if r.outgoing == 0 {
+		r.outgoingSince = now
+	}
+	if r.outgoing = m.Outdated + max(0, m.Main.Open-main) + max(0, m.Canary.Open-canary); m.Failing {
+		r.outgoing = 0
+	}
+	m.Failing = m.Failing || !m.yielding && now < r.outgoingSince+notice
+	return m.Next(want)
+}
+
+// Outgoing is how many ready instances are to be replaced.
+func (r *Remixer) Outgoing() int { return r.outgoing }
