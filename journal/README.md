@@ -23,6 +23,7 @@ Read these first, in this order.
 - [orphans](orphans.md): when to leave a parent, and when to give up
 - [etcd-recovery](etcd-recovery.md): a voter never trusts its own disk
 - [holds](holds.md): keeping a held total through changes of planner
+- [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
 - [draining](draining.md): others start before a node stops
 - [deleting](deleting.md): removing a function without breaking its quota
@@ -35,6 +36,7 @@ Read these first, in this order.
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
 - [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth
 - [stalls](stalls.md): busy parents that looked dead
+- [swamped-holders](swamped-holders.md): a burst that never ended, and a slow start for forwarding
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
 - [request-path](request-path.md): most of a request's cost was waking threads
@@ -46,6 +48,7 @@ Read these first, in this order.
 ## Beyond the main job
 
 - [revisions](revisions.md): splits, rollbacks and known on-sales
+- [canary](canary.md): a small share at a full quota, and true counts during a release
 - [refresh](refresh.md): changing prices without moving the heap
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
 - [random-numbers](random-numbers.md): clones of a server draw their own, with no hook

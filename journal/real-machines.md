@@ -104,7 +104,7 @@ enough; the conductor then blamed the nodes for not answering. Leave `--patience
 - **One simulated burst of five never gets its image out.** `burst-320` with `costs-320-b.yaml` and seed 223 loses 99.3%, at d2bdfe9 and at 18c427b.
   Requests swamp both holders, so neither accepts a stream for 2.5 s. Then some 1,600 stripes leave their planned parents at once, for whoever has a
   chunk, and nothing leads them back. Letting a stripe that was never fed wait once more ended the scale-out, in 11.7 s, but saved no checkout,
-  so it is not in. The simulator's unbounded link queues lengthen the silence; we do not know how long it is on real holders. **This is open.**
+  so it is not in. The simulator's unbounded link queues lengthen the silence; we do not know how long it is on real holders. It was [mended later](swamped-holders.md).
 - **Lazy links take the root's uplink in a burst.** The publisher sent 2.2 to 3.9 images, of which the tree accounts for one. The rest
   went to its sixteen lazy children, while every other site waited for its stream. Limiting a holder to 8, 4 or 2 lazy links did
   not help in the simulator (`burst-100` on that fleet's costs: 20.8% lost without a limit, then 21.1, 21.1 and 21.7%; at 10 Gbit/s 4.0%,

@@ -22,7 +22,7 @@ Requests are not drawn into a queue for each revision, since one could then wait
 side takes a request when it is behind its share and free, and makes up missed turns later.
 
 The price: two revisions at most, no stickiness, and shares that bend when a node is short (see
-[releasing](../docs/releasing.md)).
+[canary](canary.md)).
 
 ## Sizing
 

@@ -1,0 +1,1 @@
+# swamped-holders
