@@ -39,6 +39,10 @@ var (
 	versions []uint64
 )
 
+// extras follow each sale. Files with build tags add them, so that the plain
+// checkout carries none of their code.
+var extras []func(*shop, *http.Request, *order) error
+
 var started = time.Now()
 
 // now reads one clock, where time.Now reads two.
@@ -52,6 +56,12 @@ func (s *shop) checkout(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o := s.sell(c)
+	for _, extra := range extras {
+		if err := extra(s, r, o); err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+	}
 	buffer.Reset()
 	if err := s.receipt.Execute(&buffer, o); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)

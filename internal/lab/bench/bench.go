@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
@@ -33,6 +34,8 @@ type Options struct {
 	Policy   policy.Policy
 	// Runtime picks the example that is deployed. The default is WebAssembly.
 	Runtime string
+	// Extras are given to every function. They need WebAssembly.
+	Extras backoffice.Extras
 	// Checkout is the root of forktree's source; see FindCheckout.
 	Checkout string
 	// Out receives report.json, report.html, events.jsonl and logs/.
@@ -48,6 +51,8 @@ type Options struct {
 	// Binary has the commands `lab node` and `lab load`. The default is the
 	// running program.
 	Binary string
+
+	spoil func(*run) // a test's chance to plant bugs before the first deploy
 }
 
 // A run is the state that the steps of Run share.
@@ -61,6 +66,7 @@ type run struct {
 	artifact []byte
 	decider  string // the program, if the policy needs it
 
+	office   *backoffice.Office
 	cluster  *local.Cluster
 	links    *linkmodel.Model
 	switches map[string]*labnode.Switches
@@ -103,6 +109,10 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 	r.console.step("checking the promises")
 	verdict, err := r.verdict(ctx)
 	if err != nil {
+		return nil, err
+	}
+	verdict.AddTo(&r.seen)
+	if err := r.office.Audit(ctx, &r.seen); err != nil {
 		return nil, err
 	}
 	result := r.report(summary, samples, verdict)
@@ -168,7 +178,7 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 }
 
 func (r *run) launchGenerator(ctx context.Context) (*load.Process, error) {
-	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath()}
+	job := load.Job{Scenario: r.Scenario, Gateways: map[string]string{}, RecordPath: r.recordPath(), NameBuyers: r.Extras.Has(backoffice.Orders)}
 	for _, n := range r.cluster.Nodes {
 		job.Gateways[n.Name] = n.GatewayURL()
 	}

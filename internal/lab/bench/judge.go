@@ -86,6 +86,7 @@ func (r *run) verdict(ctx context.Context) (check.Verdict, error) {
 			return check.Verdict{}, fmt.Errorf("read the load generator's record: %w", err)
 		}
 		r.judge.Record(r.zero, record)
+		r.office.Attempt(record)
 	}
 	return check.Judge(r.judge.finish()), ctx.Err()
 }

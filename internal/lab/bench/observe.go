@@ -17,7 +17,6 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 	}
 	o := r.seen
 	o.Network, o.CPUPct = r.network(s), s.cpuPct
-	verdict.AddTo(&o)
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range r.Scenario.Functions {
 		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/policy"
@@ -42,6 +43,10 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	r.undo = append(r.undo, remove)
+	if r.office, err = backoffice.Open(ctx, r.Extras); err != nil {
+		return err
+	}
+	r.undo = append(r.undo, r.office.Close)
 
 	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), exampleFor(r.Runtime))
 	both, bothCtx := errgroup.WithContext(ctx)
@@ -50,12 +55,15 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := both.Wait(); err != nil {
 		return err
 	}
+	if r.spoil != nil {
+		r.spoil(r)
+	}
 	r.judge = startJudge(r.Scenario, r.cluster.Nodes)
 	r.undo = append(r.undo, func() { r.judge.finish() })
 	r.watcher = newWatcher(r.cluster.Nodes, r.judge)
 	r.undo = append(r.undo, r.keepEvents)
 	r.background(ctx, r.watcher.run)
-	for _, step := range []func(context.Context) error{r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.schedule, r.awaitRights} {
+	for _, step := range []func(context.Context) error{r.shareDatabase, r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.schedule, r.awaitRights} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("%w (the nodes' logs are in %s)", err, filepath.Join(r.Out, logsDir))
 		}
@@ -68,7 +76,7 @@ func (r *run) build(ctx context.Context) (err error) {
 	if r.example, err = manifest.Load(dir); err != nil {
 		return err
 	}
-	if r.artifact, err = artifact.Build(ctx, dir, r.example); err != nil {
+	if r.artifact, err = artifact.Build(ctx, dir, r.example, r.Extras.BuildTags()...); err != nil {
 		return err
 	}
 	if r.Policy.Knative {
@@ -140,6 +148,13 @@ func (r *run) switchesPath(node string) string { return filepath.Join(r.scratch,
 
 func (r *run) recordPath() string { return filepath.Join(r.scratch, "records") }
 
+func (r *run) shareDatabase(ctx context.Context) (err error) {
+	if r.office.Database != nil {
+		_, err = r.cluster.Client().SetSecret(ctx, backoffice.Secret, []byte(r.office.Database.Address))
+	}
+	return err
+}
+
 // backUpDisks copies every node's data, since any may turn out to be the victim.
 func (r *run) backUpDisks(context.Context) error {
 	if !slices.ContainsFunc(r.Scenario.Events, func(e scenario.Event) bool { return e.Disk == scenario.DiskOld }) {
@@ -172,8 +187,10 @@ func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string)
 	version := r.versions[f.Name]
 	r.mu.Unlock()
 
+	fn := Configure(r.example, r.Scenario, f, version)
+	r.office.Configure(&fn)
 	began := time.Now()
-	published, err := r.cluster.Client(prefer...).Deploy(ctx, Configure(r.example, r.Scenario, f, version), r.artifact, nil)
+	published, err := r.cluster.Client(prefer...).Deploy(ctx, fn, r.artifact, nil)
 	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

@@ -3,10 +3,12 @@ package labcli
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
@@ -15,6 +17,7 @@ import (
 type benchFlags struct {
 	runFlags
 	runtime string
+	extras  []string
 	profile []float64
 }
 
@@ -38,14 +41,22 @@ Policies:
 	}
 	flags.register(cmd, "")
 	cmd.Flags().StringVar(&flags.runtime, "runtime", manifest.RuntimeWasm, "wasm, or process for the checkout in Node.js, which needs root and CRIU")
+	extrasFlag(cmd, &flags.extras)
 	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
 	return cmd
 }
 
+func extrasFlag(cmd *cobra.Command, extras *[]string, defaults ...string) {
+	cmd.Flags().StringSliceVar(extras, "extras", defaults, "more work for each checkout, from "+strings.Join(backoffice.All, ", ")+"; the last two need PostgreSQL")
+}
+
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
-	o := bench.Options{Runtime: flags.runtime, Progress: cmd.ErrOrStderr()}
+	o := bench.Options{Runtime: flags.runtime, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
 	if o.Runtime != manifest.RuntimeWasm && o.Runtime != manifest.RuntimeProcess {
 		return fmt.Errorf("--runtime takes %s or %s", manifest.RuntimeWasm, manifest.RuntimeProcess)
+	}
+	if o.Runtime != manifest.RuntimeWasm && len(o.Extras) > 0 {
+		return errors.New("--extras is only for --runtime wasm")
 	}
 	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/cli"
+	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/soak"
@@ -19,6 +20,7 @@ type soakFlags struct {
 	length time.Duration
 	rate   float64
 	out    string
+	extras []string
 }
 
 func soakCommand() *cobra.Command {
@@ -30,6 +32,10 @@ func soakCommand() *cobra.Command {
 publish, a scale request and six or seven overlapping faults, and then a calm.
 The seed fixes all of it, and a shorter run is the beginning of a longer one.
 
+Each checkout pays, and writes its order to a PostgreSQL that the soak starts,
+unless --extras "" is given. No order or charge may be doubled, none that was
+confirmed may be lost, and no warm-up may make one.
+
 It needs what bench needs, and writes the same files. The exit status is 1 if a
 promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 		Example: "  forktree soak --seed 7 --for 30m",
@@ -40,6 +46,7 @@ promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 	cmd.Flags().DurationVar(&flags.length, "for", 2*time.Minute, "how long the load lasts")
 	cmd.Flags().Float64Var(&flags.rate, "rps", 3000, "the mean requests a second")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/soak-SEED)")
+	extrasFlag(cmd, &flags.extras, backoffice.Payments)
 	return cmd
 }
 
@@ -47,7 +54,7 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 	if !(flags.rate >= 1 && flags.rate <= 1e6) || flags.length <= 0 || flags.length > 24*time.Hour {
 		return errors.New("--rps takes 1 to 1000000, and --for up to 24h")
 	}
-	o := bench.Options{Scenario: soak.Draw(flags.seed, flags.length, flags.rate), Out: flags.out, Progress: cmd.ErrOrStderr()}
+	o := bench.Options{Scenario: soak.Draw(flags.seed, flags.length, flags.rate), Extras: flags.extras, Out: flags.out, Progress: cmd.ErrOrStderr()}
 	if o.Out == "" {
 		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))
 	}

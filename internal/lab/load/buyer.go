@@ -53,6 +53,9 @@ func (g *generator) encode(b *buyer, n *node) []byte {
 	g.body = b.request().AppendBody(g.body[:0], int(f.RequestKB*1024))
 	out := append(append(g.out[:0], "POST /function/"...), f.Name...)
 	out = append(append(out, "/ HTTP/1.1\r\nHost: "...), n.host...)
+	if g.job.NameBuyers {
+		out = strconv.AppendUint(append(out, "\r\nBuyer: "...), b.number, 10)
+	}
 	out = append(out, "\r\nContent-Type: application/json\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(g.body)), 10)
 	g.out = append(append(out, "\r\n\r\n"...), g.body...)

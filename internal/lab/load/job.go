@@ -35,6 +35,8 @@ type Job struct {
 	Start time.Time `json:"start,omitzero"`
 	// RecordPath is where every attempt's Record goes; empty for nowhere.
 	RecordPath string `json:"record_path,omitempty"`
+	// NameBuyers sends each buyer's number in the header Buyer.
+	NameBuyers bool `json:"name_buyers,omitempty"`
 	// Patience is how long a request may stay unanswered. It is
 	// scenario.Settle if zero.
 	Patience time.Duration `json:"patience_ns,omitempty"`

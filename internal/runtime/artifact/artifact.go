@@ -9,10 +9,10 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm"
 )
 
-// Build runs on the client, with the toolchains that it has.
-func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
+// Build runs on the client, with the toolchains that it has. The tags are Go's.
+func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string) ([]byte, error) {
 	if fn.Runtime == manifest.RuntimeProcess {
 		return process.Build(ctx, dir, fn)
 	}
-	return wasm.Build(ctx, dir, fn)
+	return wasm.Build(ctx, dir, fn, tags...)
 }

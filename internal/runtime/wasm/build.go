@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
@@ -15,7 +16,7 @@ import (
 
 // Build returns the function's module: the file that its manifest names, or
 // else the Go package in dir, built with the Go toolchain on this machine.
-func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
+func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string) ([]byte, error) {
 	if fn.Module != "" {
 		return readModule(dir, fn.Module)
 	}
@@ -28,7 +29,8 @@ func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
-	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false", "-tags=timetzdata",
+	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
