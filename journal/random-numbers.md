@@ -28,6 +28,7 @@ preloaded library takes that call, finds the caller's `RAND_set_rand_method`, an
 patched as they load. A walk of the heap could have found the instances, but not that, and would pull a lazy clone's whole image in.
 
 **Go's** `math/rand` draws from state in each of the runtime's threads, with no way in. A deploy warns if its functions are linked.
+That is nearly always, since Go's own packages use them; telling who calls them would take a disassembler.
 
 ## Costs
 

@@ -23,7 +23,9 @@ type source struct {
 
 const (
 	keepEnvironment = "start it without clearing LD_PRELOAD, from a dynamically linked program"
-	useHook         = "seed it again in an after_clone hook"
+	// Which of its packages call the functions cannot be told from their names.
+	goAdvice = "that is harmless if only Go's own packages use them, but take ids and tokens from crypto/rand"
+	useHook  = "seed it again in an after_clone hook"
 )
 
 // byExport tells a source by a symbol that its file exports.
@@ -119,9 +121,9 @@ func goSources(names []byte, hooked bool) (found []source) {
 	reseeds := hooked && bytes.Contains(names, []byte("math/rand.Seed\x00"))
 	for _, draw := range goDraws.FindAllSubmatch(names, -1) {
 		if len(draw[1]) > 0 {
-			found = append(found, source{"", "the functions of Go's math/rand/v2", "take ids and tokens from crypto/rand"})
+			found = append(found, source{"", "the functions of Go's math/rand/v2", goAdvice})
 		} else if !reseeds {
-			found = append(found, source{"", "the functions of Go's math/rand", "take ids and tokens from crypto/rand, or " + useHook})
+			found = append(found, source{"", "the functions of Go's math/rand", goAdvice + ", or " + useHook})
 		}
 	}
 	return found
