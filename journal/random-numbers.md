@@ -53,7 +53,7 @@ A JVM's cold start takes 80 ms longer. One draw, in ns, one run each:
 | Java `Math.random` | 14 | 13 |
 | `ThreadLocalRandom.nextLong` | 1 | 3 |
 
-CI runs Node.js 20, Python 3.11 and Java 17. Clones of Node.js 18, Python 3.9 and 3.13, a JVM from `jlink` with G1, and Ruby's OpenSSL were
+CI runs Node.js 20, Python 3.11 and Java 17. Clones of Node.js 18 and 26 (denied io_uring, which CRIU cannot save), Python 3.9 and 3.13, a JVM from `jlink` with G1, and Ruby's OpenSSL were
 tried once. CPython's own `test_random`, `test_site` and `test_tempfile` pass with the agent in 3.8, 3.9, 3.11 and 3.13. Under musl the library was
 only loaded and called. Other versions of Java, and arm64, were not run.
 

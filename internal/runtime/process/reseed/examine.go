@@ -36,7 +36,6 @@ var byExport = map[string]source{
 	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators", keepEnvironment + ", with the launcher java and the module java.instrument"},
 	"PyInit_mtrand":         {"", "NumPy's generators", "if requests draw from one, " + useHook},
 	"ruby_init":             {"", "Ruby's rand, sample and shuffle", "use SecureRandom, or call srand in an after_clone hook"},
-	"php_module_startup":    {"", "PHP's rand and mt_rand, in a worker that has used them", "use random_int, or call mt_srand in each request"},
 }
 
 var hiddenOpenSSL = source{"", "a private copy of OpenSSL, for keys and padding", "build it against a shared OpenSSL"}
@@ -96,6 +95,7 @@ func examineFiles(server Server, warn func(string)) error {
 
 // sourcesIn finds nothing in a file that is not a sound program or library.
 func sourcesIn(path string, hooked bool, warn func(string)) (found []source) {
+	defer func() { _ = recover() }() // package elf may panic on a hostile file
 	file, err := elf.Open(path)
 	if err != nil {
 		return nil
