@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
-	"slices"
 )
 
 // SampleHeader is set to "1" on the manifest's sample request when forktree
@@ -97,15 +96,6 @@ func (b *Builder) Fields() int { return b.fields }
 func (b *Builder) End(body []byte) []byte {
 	binary.LittleEndian.PutUint32(b.encoded[b.countAt:], uint32(b.fields))
 	return appendString(b.encoded, body)
-}
-
-// EndBlank is End for a body that the caller will read into place.
-func (b *Builder) EndBlank(size int) (encoded, body []byte) {
-	encoded = b.End(nil)
-	at := len(encoded)
-	SetBodyLength(encoded, size)
-	encoded = slices.Grow(encoded, size)[:at+size]
-	return encoded, encoded[at:]
 }
 
 // SetBodyLength is for a message that was encoded with no body, and is to be followed by one.

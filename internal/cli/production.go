@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/node"
 )
 
@@ -25,6 +26,7 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 		c.TrustedProxies = append(c.TrustedProxies, network)
 		return err
 	})
+	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
 	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "address for Prometheus to scrape without a token")
@@ -40,6 +42,8 @@ func resolveProduction(c *node.Config, logFormat string, level slog.Level) error
 		return usagef("--log-format must be text or json")
 	case len(c.GatewayCerts) != len(c.GatewayKeys):
 		return usagef("give one --gateway-key for each --gateway-cert, in the same order")
+	case c.ClientMemoryMB < 1:
+		return usagef("--client-memory-mb must be at least 1")
 	case c.Tracing.Ratio < 0 || c.Tracing.Ratio > 1:
 		return usagef("--trace-ratio must be from 0 to 1")
 	case c.DrainDelay < 0 || c.DrainTimeout < c.DrainDelay:

@@ -4,6 +4,8 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"fmt"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -78,6 +80,11 @@ func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) 
 }
 
 func (in *instance) invoke(ctx context.Context, dst, request []byte) (response []byte, took time.Duration, err error) {
+	defer func() { // or the instance would count as busy for ever
+		if bug := recover(); bug != nil {
+			err = fmt.Errorf("the node failed on a request: %v\n%s", bug, debug.Stack())
+		}
+	}()
 	if liner, ok := in.process.(runtime.Liner); ok {
 		return liner.InvokeInLine(ctx, dst, request, pool.LinePatience)
 	}

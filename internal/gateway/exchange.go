@@ -2,12 +2,7 @@ package gateway
 
 import (
 	"bufio"
-	"bytes"
-	"errors"
-	"io"
-	"net"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
 	"sync"
@@ -21,20 +16,26 @@ import (
 )
 
 const (
-	maxHeaderBytes = 32 << 10
-	// An exchange does not keep a buffer that has grown beyond keptBuffer. Up to
-	// keptLargeBuffer, a request's is kept for the next large request.
-	newBuffer, keptBuffer, keptLargeBuffer = 4 << 10, 64 << 10, 2 << 20
+	// An exchange's buffers begin at newBuffer, and are not kept beyond keptBuffer.
+	newBuffer, keptBuffer = 4 << 10, 16 << 10
 )
+
+// A connection is what an exchange needs to know of the one that it is on.
+type connection struct {
+	conn     stream  // the account, or TLS over it
+	peer     address // the other end, which may be a proxy
+	hangUp   *hangUp
+	account  *account
+	draining *atomic.Bool
+}
 
 // An Exchange is a client's request, and the means to answer it.
 type Exchange struct {
-	conn     net.Conn
-	peer     address // the connection's other end, which may be a proxy
-	hangUp   *hangUp
-	draining *atomic.Bool
-	in       *bufio.Reader
-	request  fasthttp.Request
+	connection
+	in      *bufio.Reader // short, or after a long header a larger one that reads from it
+	short   *bufio.Reader
+	request fasthttp.Request
+	parsed  int // the most bytes that request has held
 
 	unreadable  *problem // set if the header was not HTTP, or too long
 	head        bool     // the method is HEAD
@@ -49,79 +50,61 @@ type Exchange struct {
 }
 
 var exchanges = sync.Pool{New: func() any {
-	return &Exchange{in: bufio.NewReaderSize(nil, maxHeaderBytes), response: make([]byte, 0, newBuffer)}
+	return &Exchange{short: bufio.NewReaderSize(nil, newBuffer), response: make([]byte, 0, newBuffer)}
 }}
 
-func newExchange(h *hangUp, peer address, draining *atomic.Bool) *Exchange {
+func newExchange(c connection) *Exchange {
 	x := exchanges.Get().(*Exchange)
-	x.conn, x.hangUp, x.peer, x.draining = h.conn, h, peer, draining
-	x.in.Reset(x.conn)
+	x.connection, x.in = c, x.short
+	x.in.Reset(c.conn)
+	x.hold(0)
 	return x
 }
 
+// hold charges the connection for the exchange and that many bytes more, and
+// reports whether the request may go on.
+func (x *Exchange) hold(more int) bool {
+	return x.account.hold(int64(requestBytes + x.in.Size() + x.parsed + cap(x.encoded) + cap(x.response) + cap(x.out) + more))
+}
+
+// refusal is the answer to a request that hold did not let go on.
+func (x *Exchange) refusal() *problem {
+	if x.account.wasShed() {
+		return tooSlow
+	}
+	return overloaded
+}
+
+// trim lets go of what one large request or answer has made grow.
+func (x *Exchange) trim() {
+	if cap(x.encoded) > keptBuffer {
+		x.dropEncoded()
+	}
+	if cap(x.out) > keptBuffer {
+		x.out = nil
+	}
+	if x.parsed > keptBuffer {
+		x.request, x.parsed = fasthttp.Request{}, 0
+	}
+	x.hold(0)
+}
+
 func (x *Exchange) release() {
-	x.request.ReleaseBody(keptBuffer)
-	if buffer := x.encoded; cap(buffer) > keptBuffer {
-		if x.encoded = nil; cap(buffer) <= keptLargeBuffer {
-			largeBuffers.Put(&buffer)
-		}
+	x.trim()
+	x.account.hold(0)
+	if x.in != x.short {
+		x.in.Reset(nil)
+		longReaders.Put(x.in)
 	}
-	if cap(x.out) <= keptBuffer {
-		exchanges.Put(x)
-	}
-}
-
-// largeBuffers spares the heap the requests that an overloaded node refuses.
-var largeBuffers sync.Pool // of *[]byte
-
-func (x *Exchange) borrowLargeBuffer() {
-	if cap(x.encoded) <= keptBuffer {
-		if buffer, ok := largeBuffers.Get().(*[]byte); ok {
-			x.encoded = *buffer
-		}
-	}
-}
-
-// readHeader begins the next request. One that cannot be read is still due an
-// answer, unless the client has gone or stalled.
-func (x *Exchange) readHeader() error {
-	header := &x.request.Header
-	x.request.Reset()
-	err := header.Read(x.in)
-	if err == nil && x.endsInDoubt() {
-		err = errDoubtful
-	}
-	x.unreadable, x.answered = nil, false
-	x.head, x.last = header.IsHead(), err != nil || header.ConnectionClose() || !header.IsHTTP11()
-	x.bodyUnread = header.ContentLength() > 0 || x.chunked()
-	if _, tooLong := errors.AsType[*fasthttp.ErrSmallBuffer](err); tooLong {
-		x.unreadable = tooManyHeaders
-	} else if err != nil {
-		x.unreadable = malformed
-	}
-	return err
-}
-
-var errDoubtful = errors.New("the end of the request is in doubt")
-
-// endsInDoubt catches what the parser lets by, though a proxy in front may see
-// the request end elsewhere: a line that ends in a bare LF, and a transfer
-// coding other than chunked.
-func (x *Exchange) endsInDoubt() bool {
-	const coding = "Transfer-Encoding:"
-	for line := range bytes.Lines(x.request.Header.RawHeaders()) {
-		if !bytes.HasSuffix(line, []byte("\r\n")) ||
-			len(line) > len(coding) && bytes.EqualFold(line[:len(coding)], []byte(coding)) && !x.chunked() {
-			return true
-		}
-	}
-	return false
+	x.short.Reset(nil)
+	x.connection, x.in = connection{}, nil
+	exchanges.Put(x)
 }
 
 func (x *Exchange) chunked() bool { return x.request.Header.ContentLength() == -1 }
 
 // moreArrived reports whether the client has sent on without waiting.
-func (x *Exchange) moreArrived() bool { return x.in.Buffered() > 0 }
+func (x *Exchange) moreArrived() bool { return x.in.Buffered()+x.short.Buffered() > 0 }
 
 // Target returns the request's path and query as they were sent, and its host.
 func (x *Exchange) Target() (uri, host string) {
@@ -131,47 +114,6 @@ func (x *Exchange) Target() (uri, host string) {
 		uri = "/" + uri
 	}
 	return uri, host
-}
-
-// readBody returns a body that is valid until the next request.
-func (x *Exchange) readBody(limit int64) ([]byte, *problem) {
-	if !x.bodyUnread {
-		return nil, nil
-	}
-	x.inviteBody()
-	const parseForms = false
-	err := x.request.ContinueReadBody(x.in, int(max(limit, 1)), parseForms) // 0 would mean no limit
-	if trouble := x.endBody(err); trouble != nil {
-		return nil, trouble
-	}
-	return x.request.Body(), nil
-}
-
-// readBodyInto reads a body of a known size, without a copy in the parser.
-func (x *Exchange) readBodyInto(body []byte) *problem {
-	x.inviteBody()
-	_, err := io.ReadFull(x.in, body)
-	return x.endBody(err)
-}
-
-func (x *Exchange) inviteBody() {
-	if x.request.MayContinue() {
-		x.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
-		io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
-	}
-}
-
-func (x *Exchange) endBody(err error) *problem {
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return tooSlow
-	case errors.Is(err, fasthttp.ErrBodyTooLarge):
-		return tooLarge
-	case err != nil:
-		return malformed
-	}
-	x.bodyUnread = false
-	return nil
 }
 
 // answer sends the response, with the platform's own fields after the others.
@@ -190,9 +132,8 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 	for _, field := range own {
 		out = appendField(out, field.Name, field.Value)
 	}
-	now := time.Now()
-	out = appendField(out, "Date", dateOf(now))
-	if x.last = x.last || x.bodyUnread || x.draining.Load(); x.last {
+	out = appendField(out, "Date", dateOf(time.Now()))
+	if x.last = x.last || x.bodyUnread || x.draining.Load() || x.account.wasShed(); x.last {
 		out = appendField(out, "Connection", "close")
 	}
 	hasBody := r.Status != http.StatusNoContent && r.Status != http.StatusNotModified
@@ -202,12 +143,23 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 			out = appendField(out, "Content-Type", http.DetectContentType(r.Body))
 		}
 	}
-	if out = append(out, "\r\n"...); hasBody && !x.head {
-		out = append(out, r.Body...)
+	if !hasBody || x.head {
+		r.Body = nil
 	}
-	x.conn.SetWriteDeadline(now.Add(writeTimeout))
-	_, err := x.conn.Write(out)
-	x.out, x.answered = out, err == nil
+	x.answered = x.write(append(out, "\r\n"...), r.Body) == nil
+}
+
+// write sends a header and a body, of which it copies only what goes with the header.
+func (x *Exchange) write(header, body []byte) error {
+	first := min(len(body), keptBuffer/2)
+	x.out = append(header, body[:first]...)
+	x.account.awaitClient(writeTimeout)
+	x.hold(cap(body))
+	_, err := x.conn.Write(x.out)
+	if err == nil && first < len(body) {
+		_, err = x.conn.Write(body[first:])
+	}
+	return err
 }
 
 // lengthOf returns the length of the response's body. Servers leave the body out

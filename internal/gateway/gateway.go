@@ -4,6 +4,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,8 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/manifest"
@@ -31,6 +30,7 @@ type Peers interface {
 type Options struct {
 	Hosts   Hosts
 	Proxies Proxies
+	Memory  int64           // the size of the Budget; 0 is DefaultMemory
 	Tracer  *tracing.Tracer // nil is off
 }
 
@@ -46,11 +46,10 @@ type Gateway struct {
 	cutOff    atomic.Bool
 	checkedAt atomic.Int64 // when readiness was last asked about
 
-	idPrefix    string // differs after a restart
-	lastID      atomic.Uint64
-	inFlight    atomic.Int64
-	largeBodies *semaphore.Weighted
-	functions   atomic.Pointer[map[string]*Function]
+	idPrefix  string // differs after a restart
+	lastID    atomic.Uint64
+	budget    *Budget
+	functions atomic.Pointer[map[string]*Function]
 }
 
 // New returns a gateway with no functions. wake is called, and must not block,
@@ -58,11 +57,14 @@ type Gateway struct {
 func New(node string, peers Peers, wake func(), options Options) *Gateway {
 	g := &Gateway{
 		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
-		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), largeBodies: semaphore.NewWeighted(largeBodyBudget),
+		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
 	}
 	g.functions.Store(&map[string]*Function{})
 	return g
 }
+
+// Budget is for the gateway's Server to share.
+func (g *Gateway) Budget() *Budget { return g.budget }
 
 func (g *Gateway) now() time.Duration { return time.Since(g.born) }
 
@@ -108,8 +110,11 @@ func (f *Function) Reinstate() {
 	f.gateway.functions.Store(&functions)
 }
 
-// SetSpec replaces the function's settings.
-func (f *Function) SetSpec(spec manifest.Function) { f.spec.Store(&spec) }
+// SetSpec replaces the function's settings. Only the goroutine that calls Add may call it.
+func (f *Function) SetSpec(spec manifest.Function) {
+	f.gateway.budget.allowBodies(spec.MaxBodyBytes)
+	f.spec.Store(&spec)
+}
 
 // SetRoutes takes the planner's advice.
 func (f *Function) SetRoutes(table *route.Table) {

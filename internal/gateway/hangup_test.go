@@ -110,7 +110,7 @@ func newShop(t *testing.T, forwarded bool, options Options) shop {
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })
 	}
-	s.Server = serve(t, g.Handle)
+	s.Server = serve(t, g.Handle, func(s *Server) { s.budget = g.budget })
 	return s
 }
 

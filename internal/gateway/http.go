@@ -12,13 +12,6 @@ import (
 )
 
 const (
-	maxInFlight = 16384
-
-	// Bodies above smallBody share largeBodyBudget. Small ones are exempt, so
-	// that slow uploads cannot keep buyers out.
-	smallBody       = 16 << 10
-	largeBodyBudget = 256 << 20
-
 	ownHeaders      = "Forktree" // the first word of their names
 	requestIDHeader = "Forktree-Request-Id"
 	snapshotHeader  = "Forktree-Snapshot"
@@ -91,34 +84,15 @@ func splitURI(uri string) (name, rest string, ok bool) {
 // body, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
-	size := int64(x.request.Header.ContentLength())
-	if x.chunked() {
-		size = spec.MaxBodyBytes
+	trouble := x.encode(uri, host, g.options.Proxies.clientOf(x), id, int(spec.MaxBodyBytes))
+	if trouble == nil && !x.hold(0) {
+		trouble = x.refusal()
 	}
-	if size > spec.MaxBodyBytes {
-		return dispatch.Answer{}, tooLarge
+	if trouble == nil || trouble == overloaded { // a refusal is demand too
+		f.count(&f.entered)
 	}
-	var held int64 // of largeBodyBudget
-	if size > smallBody {
-		if !g.largeBodies.TryAcquire(size) {
-			return dispatch.Answer{}, overloaded
-		}
-		held = size
-		defer func() { g.largeBodies.Release(held) }()
-	}
-	if trouble := x.encode(uri, host, g.options.Proxies.clientOf(x), id, size); trouble != nil {
+	if trouble != nil {
 		return dispatch.Answer{}, trouble
-	}
-	if used := int64(len(x.encoded)); used < held { // it came in chunks, and its size is known only now
-		g.largeBodies.Release(held - used)
-		held = used
-	}
-
-	f.count(&f.entered)
-	admitted := g.inFlight.Add(1) <= maxInFlight
-	defer g.inFlight.Add(-1)
-	if !admitted {
-		return dispatch.Answer{}, overloaded
 	}
 	ctx := x.hangUp.beginRequest(x.in)
 	defer x.hangUp.endRequest()
@@ -131,12 +105,7 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 }
 
 // encode reads the body, and leaves the request in x.encoded.
-func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLimit int64) *problem {
-	size := x.request.Header.ContentLength()
-	large := size > smallBody && int64(size) <= bodyLimit
-	if large {
-		x.borrowLargeBuffer()
-	}
+func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLimit int) *problem {
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
 	traced := x.traceparent != ""
 	if traced {
@@ -149,16 +118,15 @@ func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLi
 		}
 	}
 	client.addTo(&b)
-	if b.AddField([]byte(id.Name), []byte(id.Value)); b.Fields() > abi.MaxFields {
+	b.AddField([]byte(id.Name), []byte(id.Value))
+	if b.Fields() > abi.MaxFields {
 		return tooManyHeaders
 	}
-	if large {
-		var body []byte
-		x.encoded, body = b.EndBlank(size)
-		return x.readBodyInto(body)
-	}
-	body, trouble := x.readBody(bodyLimit)
-	x.encoded = b.End(body)
+	x.encoded = b.End(nil)
+	x.hold(0)
+	bodyAt := len(x.encoded)
+	trouble := x.readBody(bodyLimit)
+	abi.SetBodyLength(x.encoded[:bodyAt], len(x.encoded)-bodyAt)
 	return trouble
 }
 

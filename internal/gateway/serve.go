@@ -135,13 +135,18 @@ var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
 func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byte {
 	call, ok := parseHandOver(payload)
 	f := (*g.functions.Load())[call.function]
-	admitted := g.inFlight.Add(1) <= maxInFlight
-	defer g.inFlight.Add(-1)
-	if !ok || f == nil || !admitted {
+	if !ok || f == nil {
 		return handBack{wait: pool.Never, problem: overloaded}.encode()
 	}
 	if call.origin == route.OtherSite {
 		f.count(&f.fromOtherSites)
+	}
+	held := int64(connectionBytes + requestBytes + newBuffer + len(payload))
+	g.budget.add(held)
+	defer g.budget.add(-held)
+	if !g.budget.admits(held) {
+		wait, _ := f.pool.Outlook()
+		return handBack{wait: wait, problem: overloaded}.encode()
 	}
 	buffer := peerBuffers.Get().(*[newBuffer]byte)
 	defer peerBuffers.Put(buffer)

@@ -46,7 +46,7 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 		buyer, conn := net.Pipe()
 		defer buyer.Close()
 		go func() {
-			if x := exchangeOn(conn); x.readHeader() == nil {
+			if x := exchangeOn(conn, g.budget); x.readHeader() == nil {
 				g.Handle(x)
 			}
 		}()
@@ -123,7 +123,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		defer hangUp()
 
 		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
-		spec.MaxBodyBytes = largeBodyBudget / 4
+		spec.MaxBodyBytes = 64 << 20
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 		defer empty.Close()
 		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
@@ -133,9 +133,12 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		for i := range buyers {
 			buyers[i] = &recording{sent: strings.NewReader(
 				"POST /function/checkout HTTP/1.1\r\nHost: shop\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nhi\r\n0\r\n\r\n")}
-			x := exchangeOn(buyers[i])
+			x := exchangeOn(buyers[i], g.budget)
 			x.readHeader()
-			go g.Handle(x)
+			go func() {
+				defer g.budget.close(x.account)
+				g.Handle(x)
+			}()
 			synctest.Wait()
 		}
 		close(answer)
@@ -143,7 +146,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		for _, buyer := range buyers {
 			caller{in: bufio.NewReader(&buyer.received)}.expect(t, http.MethodPost, http.StatusOK, "")
 		}
-		if !g.largeBodies.TryAcquire(largeBodyBudget) {
+		if g.budget.held.Load() != 0 {
 			t.Error("the requests have ended, and still hold some of the room")
 		}
 	})

@@ -11,7 +11,12 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/rawio"
 )
 
 const (
@@ -24,8 +29,8 @@ const (
 	// lingerTime is how long what a refused client still sends is thrown away.
 	// Closing on unread bytes would reset the connection, and lose the answer.
 	lingerTime = 500 * time.Millisecond
-	// acceptPause follows a failed accept, as when descriptors have run out.
-	acceptPause = 50 * time.Millisecond
+	// maxUnsent is how much of an answer may wait in the kernel, outside the budget.
+	maxUnsent = 64 << 10
 )
 
 // A Handler answers a request. If it does not, the client is hung up on.
@@ -42,6 +47,7 @@ type Server struct {
 	tls      *tls.Config // nil for plain HTTP
 	log      *slog.Logger
 	hangUps  *hangUpPoller
+	budget   *Budget
 	draining atomic.Bool
 	serving  sync.WaitGroup
 
@@ -50,31 +56,43 @@ type Server struct {
 }
 
 // NewServer takes over a TCP listener.
-func NewServer(listener net.Listener, handler Handler, log *slog.Logger) (*Server, error) {
+func NewServer(listener net.Listener, handler Handler, budget *Budget, log *slog.Logger) (*Server, error) {
 	hangUps, err := newHangUpPoller()
 	if err != nil {
 		listener.Close()
 		return nil, err
 	}
-	return &Server{listener: listener, handler: handler, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
+	return &Server{listener: listener, handler: handler, budget: budget, log: log, hangUps: hangUps, clients: map[*client]struct{}{}}, nil
 }
 
 // Serve accepts clients until Drain or Close.
 func (s *Server) Serve() {
+	var warnAt time.Time
 	for {
 		conn, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			s.log.Warn("the gateway cannot accept a connection", "err", err)
-			time.Sleep(acceptPause)
+			if now := time.Now(); now.After(warnAt) {
+				s.log.Warn("the gateway cannot accept a connection", "err", err)
+				warnAt = now.Add(time.Second)
+			}
+			if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+				s.budget.freeDescriptors()
+			}
+			time.Sleep(shedPause)
 			continue
 		}
-		c := &client{server: s, socket: conn.(*net.TCPConn), conn: s.streamOf(conn), peer: addressOf(conn)}
-		c.hangUp = newHangUp(c.conn)
+		for !s.budget.admitsConnection() && !s.draining.Load() {
+			time.Sleep(shedPause)
+		}
+		if s.budget.strained() {
+			time.Sleep(shedPause)
+		}
+		c := s.newClient(conn.(*net.TCPConn))
 		s.mu.Lock()
 		if s.draining.Load() {
-			conn.Close()
+			c.close()
 		} else {
 			s.clients[c] = struct{}{}
 			s.serving.Go(c.serve)
@@ -118,14 +136,32 @@ func (s *Server) stop(each func(*client)) {
 
 // A client is one connection. Between requests it holds no buffer.
 type client struct {
+	connection
 	server *Server
 	socket *net.TCPConn
-	conn   stream // the socket, or TLS over it
-	peer   address
-	hangUp *hangUp
 
-	mu   sync.Mutex // guards idle, and the read deadline that goes with it
+	mu   sync.Mutex // guards idle, and the deadline that goes with it
 	idle bool
+}
+
+func (s *Server) newClient(socket *net.TCPConn) *client {
+	if raw, err := socket.SyscallConn(); err == nil {
+		raw.Control(func(fd uintptr) { unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+	}
+	fixed := int64(connectionBytes)
+	if s.tls != nil {
+		fixed += tlsBytes
+	}
+	account := s.budget.open(rawio.Wrap(socket), readiness(socket), fixed)
+	stream := s.streamOf(account)
+	return &client{server: s, socket: socket, connection: connection{
+		conn: stream, peer: addressOf(socket), hangUp: newHangUp(stream), account: account, draining: &s.draining,
+	}}
+}
+
+func (c *client) close() {
+	c.conn.Close()
+	c.server.budget.close(c.account)
 }
 
 func (c *client) serve() {
@@ -133,7 +169,7 @@ func (c *client) serve() {
 		if bug := recover(); bug != nil {
 			c.server.log.Error("the gateway failed on a request", "panic", bug, "stack", string(debug.Stack()))
 		}
-		c.conn.Close()
+		c.close()
 		c.server.mu.Lock()
 		defer c.server.mu.Unlock()
 		delete(c.server.clients, c)
@@ -145,7 +181,10 @@ func (c *client) serve() {
 		return
 	}
 	for patience := readTimeout; c.await(patience); patience = idleTimeout {
-		if !c.serveArrived() {
+		if open, answered := c.serveArrived(); !open {
+			if answered && !c.account.wasShed() {
+				c.linger()
+			}
 			return
 		}
 	}
@@ -157,7 +196,7 @@ func (c *client) await(patience time.Duration) bool {
 	if c.idle = true; c.server.draining.Load() {
 		patience = drainGrace
 	}
-	c.conn.SetReadDeadline(time.Now().Add(patience))
+	c.account.awaitClient(patience)
 	c.mu.Unlock()
 
 	err := c.conn.Await()
@@ -172,35 +211,32 @@ func (c *client) cutIdleShort() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.idle {
-		c.conn.SetReadDeadline(time.Now().Add(drainGrace))
+		c.account.awaitClient(drainGrace)
 	}
 }
 
 // serveArrived answers requests until none is buffered, and reports whether
-// the connection can carry more.
-func (c *client) serveArrived() bool {
-	x := newExchange(c.hangUp, c.peer, &c.server.draining)
+// the connection can carry more, and if not, whether it ended with an answer.
+func (c *client) serveArrived() (open, answered bool) {
+	x := newExchange(c.connection)
 	defer x.release()
-	for {
-		c.conn.SetReadDeadline(time.Now().Add(readTimeout))
+	for ; ; x.trim() {
 		if err := x.readHeader(); errors.Is(err, io.EOF) || errors.Is(err, os.ErrDeadlineExceeded) {
-			return false
+			return false, false
 		}
 		if c.server.handler(x); !x.answered {
-			return false
+			c.socket.SetLinger(0) // or the kernel would keep what is unsent
+			return false, false
 		}
-		if x.last {
-			c.linger()
-			return false
-		}
-		if !x.moreArrived() {
-			return true
+		if x.last || !x.moreArrived() {
+			return !x.last, x.last
 		}
 	}
 }
 
 func (c *client) linger() {
+	c.account.awaitClient(lingerTime)
 	c.conn.CloseWrite()
-	c.conn.SetReadDeadline(time.Now().Add(lingerTime))
+	c.account.hold(requestBytes) // io.Discard's buffer
 	io.Copy(io.Discard, c.conn)
 }

@@ -47,7 +47,7 @@ func serve(t *testing.T, handler Handler, adjust ...func(*Server)) *Server {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, err := NewServer(listener, handler, slog.New(slog.DiscardHandler))
+	s, err := NewServer(listener, handler, newBudget(DefaultMemory), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -108,6 +108,8 @@ var wellFormed = []struct{ raw, seen string }{
 	{"HEAD / HTTP/1.1\r\nHost: shop\r\n\r\n", ""},
 	{post + "Content-Length: 500000\r\n\r\n" + strings.Repeat("x", 500000), strings.Repeat("x", 500000)},
 	{post + "\r\n", "POST shop / [] "},
+	{"POST /long HTTP/1.1\r\nHost: shop\r\nA: " + strings.Repeat("b", 30000) + "\r\nContent-Length: 2\r\n\r\nhi", "b}] hi"},
+	{post + "Transfer-Encoding: chunked\r\n\r\n" + strings.Repeat("9c40\r\n"+strings.Repeat("y", 40000)+"\r\n", 5) + "0\r\n\r\n", strings.Repeat("y", 200000)},
 }
 
 func TestRequestsShareAConnection(t *testing.T) {
@@ -140,6 +142,8 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 		{post + "Content-Length: 9\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n", 200},
 		{post + "Transfer-Encoding: gzip\r\n\r\n", 400},
 		{post + "Transfer-Encoding: identity\r\n\r\n", 400},
+		{post + "Transfer-Encoding: chunked\r\n\r\n0\r\n", 400}, // what follows is no trailer
+		{post + "Transfer-Encoding: chunked\r\n\r\n0\r\n\n", 400},
 		{post + "A: b\n\n", 400},
 		{post + "A: b\r\n\n", 400},
 		{post + "Transfer-Encoding : chunked\r\n\r\n", 400},
@@ -245,8 +249,18 @@ func TestAPanicCostsOneConnection(t *testing.T) {
 	call(t, s, get).expect(t, "GET", 200, "")
 }
 
-func exchangeOn(conn net.Conn) *Exchange {
-	return newExchange(newHangUp(conn), address{}, new(atomic.Bool))
+// exchangeOn is for a connection that is no socket, and is never shed.
+func exchangeOn(conn net.Conn, b *Budget) *Exchange {
+	a := b.open(struct {
+		net.Conn
+		socketOnly
+	}{Conn: conn}, func(int16) bool { return true }, connectionBytes)
+	return newExchange(connection{conn: a, hangUp: newHangUp(a), account: a, draining: new(atomic.Bool)})
+}
+
+type socketOnly interface {
+	Await() error
+	CloseWrite() error
 }
 
 // A recording is a client that has sent all it ever will.
@@ -256,9 +270,9 @@ type recording struct {
 	received bytes.Buffer
 }
 
-func (r *recording) Read(p []byte) (int, error)       { return r.sent.Read(p) }
-func (r *recording) Write(p []byte) (int, error)      { return r.received.Write(p) }
-func (r *recording) SetWriteDeadline(time.Time) error { return nil }
+func (r *recording) Read(p []byte) (int, error)  { return r.sent.Read(p) }
+func (r *recording) Write(p []byte) (int, error) { return r.received.Write(p) }
+func (r *recording) SetDeadline(time.Time) error { return nil }
 
 // FuzzExchange wants a well-formed answer to anything.
 func FuzzExchange(f *testing.F) {
@@ -267,7 +281,7 @@ func FuzzExchange(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, raw string) {
 		conn := &recording{sent: strings.NewReader(raw)}
-		x := exchangeOn(conn)
+		x := exchangeOn(conn, newBudget(DefaultMemory))
 		defer x.release()
 		x.readHeader()
 		echo(x)

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/forktree/forktree/internal/rawio"
 )
 
 // rereadEvery is how soon a renewed certificate comes into use.
@@ -101,12 +99,10 @@ type stream interface {
 	CloseWrite() error
 }
 
-func (s *Server) streamOf(conn net.Conn) stream {
-	raw := rawio.Wrap(conn.(*net.TCPConn))
+func (s *Server) streamOf(raw stream) stream {
 	if s.tls == nil {
 		return raw
 	}
-	raw.SetWriteDeadline(time.Now().Add(writeTimeout)) // for the handshake
 	return &secureStream{Conn: tls.Server(raw, s.tls)}
 }
 

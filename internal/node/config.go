@@ -29,6 +29,7 @@ type Config struct {
 	GatewayCerts, GatewayKeys []string // files, in pairs; with none the gateway speaks plain HTTP
 	Hosts                     gateway.Hosts
 	TrustedProxies            gateway.Proxies
+	ClientMemoryMB            int64  // 0 is the default
 	MetricsListen             string // optional; the control port has the metrics too, behind its token
 	Tracing                   tracing.Config
 	// A node that is told to stop drains for DrainTimeout at most. If a load

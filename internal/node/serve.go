@@ -59,7 +59,7 @@ func (n *node) serve(stop context.Context) error {
 	if n.Hooks.WrapGateway != nil {
 		handler = n.Hooks.WrapGateway(handler)
 	}
-	front, err := gateway.NewServer(listener, handler, n.Log)
+	front, err := gateway.NewServer(listener, handler, n.gateway.Budget(), n.Log)
 	if err != nil {
 		return fmt.Errorf("opening the gateway: %w", err)
 	}

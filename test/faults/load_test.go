@@ -15,19 +15,26 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
-// nodesMemoryMB sums the memory of the nodes' own processes, images left out.
+// memoryMB is the memory of the node's own process, images left out.
+func memoryMB(t *testing.T, n *local.Node) int {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
+	found := regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(status)
+	if found == nil {
+		t.Errorf("the memory of %s cannot be read: %v", n.Name, err)
+		return 0
+	}
+	kB, _ := strconv.Atoi(string(found[1]))
+	return kB >> 10
+}
+
 func nodesMemoryMB(t *testing.T, tr *trial.Trial) (sum int) {
 	for _, n := range tr.Nodes {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID()))
-		if err != nil {
-			t.Fatal(err)
-		}
-		kB, _ := strconv.Atoi(string(regexp.MustCompile(`RssAnon:\s*(\d+)`).FindSubmatch(status)[1]))
-		sum += kB >> 10
+		sum += memoryMB(t, n)
 	}
 	return sum
 }

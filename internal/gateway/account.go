@@ -1,0 +1,160 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/rawio"
+)
+
+const (
+	// A client is stalled if the node is blocked on its socket, and it has not
+	// moved progressBytes for stallTime.
+	stallTime, progressBytes = 20 * time.Millisecond, 16 << 10
+	// lastWordTime is all that is left to a client that was shed, to be told so.
+	lastWordTime = 100 * time.Millisecond
+)
+
+// An account is a client's socket, and its part of the budget. To shed the client
+// is to make the socket's deadline pass, so deadlines are set through awaitClient.
+type account struct {
+	stream
+	budget *Budget
+	fixed  int64                  // bytes, for the connection itself
+	ready  func(event int16) bool // whether the socket can be read or written now
+
+	mu       sync.Mutex
+	held     int64
+	blocked  int16 // POLLIN or POLLOUT during a read or a write, else 0
+	deadline time.Time
+	patience time.Duration // from which the deadline came
+	since    time.Time     // when the client last made progress
+	moved    int           // bytes since then
+	shed     bool          // the budget counts neither its bytes nor its descriptor
+}
+
+// readiness returns an account's ready for a real socket.
+func readiness(socket rawio.Socket) func(event int16) bool {
+	return func(event int16) (ready bool) {
+		if raw, err := socket.SyscallConn(); err == nil {
+			raw.Control(func(fd uintptr) {
+				n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+				ready = n != 0
+			})
+		}
+		return ready
+	}
+}
+
+func (a *account) Await() error {
+	a.begin(unix.POLLIN)
+	err := a.stream.Await()
+	if err != nil && a.wasShed() && a.ready(unix.POLLIN) { // a request has crossed with the decision
+		err = nil
+	}
+	a.end(0, err)
+	return err
+}
+
+func (a *account) Read(p []byte) (int, error) {
+	a.begin(unix.POLLIN)
+	n, err := a.stream.Read(p)
+	a.end(n, err)
+	return n, err
+}
+
+// Write goes in pieces, so that a client that reads a large answer is seen to.
+func (a *account) Write(p []byte) (written int, err error) {
+	for n := 0; written < len(p) && err == nil; written += n {
+		a.begin(unix.POLLOUT)
+		n, err = a.stream.Write(p[written:min(len(p), written+rawio.SmallBytes)])
+		a.end(n, err)
+	}
+	return written, err
+}
+
+func (a *account) begin(event int16) {
+	a.mu.Lock()
+	a.blocked = event
+	a.mu.Unlock()
+}
+
+func (a *account) end(moved int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.shed && a.blocked == 0 && err == nil { // shed during this call, which was in fact over
+		a.setShed(false)
+		a.SetDeadline(a.deadline)
+	}
+	if a.blocked, a.moved = 0, a.moved+moved; a.moved >= progressBytes {
+		a.since, a.moved = time.Now(), 0
+	}
+}
+
+// awaitClient gives the client that long for its next step, to send or to read.
+func (a *account) awaitClient(patience time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.shed {
+		patience = lastWordTime
+	}
+	a.since, a.moved, a.patience = time.Now(), 0, patience
+	a.deadline = a.since.Add(patience)
+	a.SetDeadline(a.deadline)
+}
+
+// waste is the bytes held times the share of its patience that a stalled client has
+// used up, so an idle connection outlasts an unfinished request. mu is held.
+func (a *account) waste(now time.Time) float64 {
+	waited := now.Sub(a.since)
+	if a.shed || a.blocked == 0 || waited < stallTime {
+		return 0
+	}
+	return float64(a.held) * float64(waited) / float64(a.patience)
+}
+
+// shedIfStalled asks the kernel too, since on a busy node it may be the node that is late.
+func (a *account) shedIfStalled(now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.waste(now) > 0 && !a.ready(a.blocked) {
+		a.setShed(true)
+		a.blocked = 0
+		a.SetDeadline(now)
+	}
+}
+
+// setShed takes the account out of the budget or puts it back, with mu held.
+func (a *account) setShed(shed bool) {
+	if shed == a.shed {
+		return
+	}
+	sign := int64(1)
+	if a.shed = shed; shed {
+		sign = -1
+	}
+	a.budget.held.Add(sign * a.held)
+	a.budget.connections.Add(sign)
+}
+
+func (a *account) wasShed() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.shed
+}
+
+// hold sets what the connection's request holds, and reports whether it may go on.
+func (a *account) hold(bytes int64) bool {
+	a.mu.Lock()
+	if a.shed {
+		a.mu.Unlock()
+		return false
+	}
+	more := a.fixed + bytes - a.held
+	a.held += more
+	a.mu.Unlock()
+	a.budget.add(more)
+	return a.budget.admits(bytes)
+}

@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// DefaultMemory is a budget's size in bytes. With its garbage, a node may grow by two or three times this.
+	DefaultMemory = 96 << 20
+
+	// What the parts that cannot be measured are charged, in bytes: an idle
+	// goroutine and its socket, TLS's state and buffers, and a busy goroutine's stack.
+	connectionBytes, tlsBytes, requestBytes = 8 << 10, 32 << 10, 8 << 10
+
+	// A request that holds up to smallRequest bytes may overdraw the budget by a
+	// quarter, so that uploads cannot keep buyers out.
+	smallRequest = 64 << 10
+
+	// shedPause follows a search that found too few stalled clients.
+	shedPause = stallTime / 4
+)
+
+// A Budget bounds what a node holds for its clients: descriptors, and memory for
+// connections, headers, bodies and answers. When either runs out, stalled clients
+// are shed. If that is not enough, new requests are refused.
+type Budget struct {
+	base           int64
+	maxConnections int64
+	limit, held    atomic.Int64 // bytes
+	connections    atomic.Int64 // those that were shed no longer count
+	garbage        atomic.Int64 // bytes discarded, and not yet collected
+	collecting     sync.Mutex
+
+	mu       sync.Mutex // taken before any account's
+	accounts map[*account]struct{}
+	shedAt   time.Time // no search before this
+}
+
+// newBudget returns a budget of that many bytes, and of three quarters of the
+// descriptors that the process may have. Instances and peers need the rest.
+func newBudget(bytes int64) *Budget {
+	files := unix.Rlimit{Cur: math.MaxInt32}
+	unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
+	b := &Budget{base: bytes, maxConnections: int64(files.Cur / 4 * 3), accounts: map[*account]struct{}{}}
+	b.limit.Store(bytes)
+	return b
+}
+
+// allowBodies adds room for a few bodies of that size, so that whatever a manifest
+// allows can be served. The largest size counts. Only one goroutine may call it.
+func (b *Budget) allowBodies(size int64) { b.limit.Store(max(b.limit.Load(), b.base+4*size)) }
+
+// add records bytes as held, or with a negative number as freed.
+func (b *Budget) add(bytes int64) {
+	if b.held.Add(bytes) > b.limit.Load() && bytes > 0 {
+		b.shed(b.maxConnections)
+	}
+}
+
+// admits reports whether a request may go on that has added this many bytes.
+// A large one may not outrun the collector either.
+func (b *Budget) admits(bytes int64) bool {
+	limit := b.limit.Load()
+	if bytes <= smallRequest {
+		return b.held.Load() <= limit+limit/4
+	}
+	return b.held.Load() <= limit && (b.garbage.Load() <= limit/2 || !b.tight())
+}
+
+// admitsConnection reports whether there is a descriptor for one more, after
+// shedding if need be.
+func (b *Budget) admitsConnection() bool {
+	if b.connections.Load() >= b.maxConnections {
+		b.shed(b.maxConnections - 1)
+	}
+	return b.connections.Load() < b.maxConnections
+}
+
+// strained reports whether shedding is behind, and half of the overdraft is gone.
+func (b *Budget) strained() bool { return b.held.Load() > b.limit.Load()/8*9 }
+
+// freeDescriptors is for when the process has run out before the budget has.
+func (b *Budget) freeDescriptors() { b.shed(b.connections.Load() - 1) }
+
+// shed drops stalled clients, the worst first, if too many bytes or connections
+// are held. It frees an eighth more than it must, since it looks at every client.
+func (b *Budget) shed(maxConnections int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now, maxBytes := time.Now(), b.limit.Load()
+	over := func() bool { return b.held.Load() > maxBytes || b.connections.Load() > maxConnections }
+	if !over() || now.Before(b.shedAt) {
+		return
+	}
+	maxBytes, maxConnections = maxBytes-maxBytes/8, maxConnections-maxConnections/8
+
+	type suspect struct {
+		*account
+		waste float64
+	}
+	var stalled []suspect
+	for a := range b.accounts {
+		a.mu.Lock()
+		if waste := a.waste(now); waste > 0 {
+			stalled = append(stalled, suspect{a, waste})
+		}
+		a.mu.Unlock()
+	}
+	slices.SortFunc(stalled, func(a, b suspect) int { return cmp.Compare(b.waste, a.waste) })
+	before := b.held.Load()
+	for i := 0; i < len(stalled) && over(); i++ {
+		stalled[i].shedIfStalled(now)
+	}
+	if over() {
+		b.shedAt = time.Now().Add(shedPause)
+	}
+	b.discard(max(0, before-b.held.Load()))
+}
+
+// tight reports whether more than half of the budget is held.
+func (b *Budget) tight() bool { return b.held.Load() > b.limit.Load()/2 }
+
+// discard says that memory which was held is now garbage. A tight budget has it
+// collected early, since the collector would wait until the heap had doubled.
+func (b *Budget) discard(bytes int64) {
+	if b.tight() && b.garbage.Add(bytes) > b.base/4 && b.collecting.TryLock() {
+		go func() {
+			defer b.collecting.Unlock()
+			for garbage := b.garbage.Load(); garbage > b.base/4; garbage = b.garbage.Add(-garbage) {
+				debug.FreeOSMemory()
+			}
+		}()
+	}
+}
+
+// open takes over a client's socket, for which it charges fixed bytes.
+func (b *Budget) open(socket stream, ready func(event int16) bool, fixed int64) *account {
+	a := &account{stream: socket, budget: b, ready: ready, fixed: fixed}
+	b.connections.Add(1)
+	b.mu.Lock()
+	b.accounts[a] = struct{}{}
+	b.mu.Unlock()
+	a.hold(0)
+	return a
+}
+
+func (b *Budget) close(a *account) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	delete(b.accounts, a)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.setShed(true)
+}

@@ -1,0 +1,117 @@
+package faults_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// stall opens connections that each send raw, and then neither send nor read.
+func stall(t *testing.T, addr, raw string, count int) (hangUp func()) {
+	conns := make([]*net.TCPConn, count)
+	hangUp = sync.OnceFunc(func() {
+		for _, conn := range conns {
+			if conn != nil {
+				conn.SetLinger(0) // leaves no port in TIME_WAIT
+				conn.Close()
+			}
+		}
+	})
+	t.Cleanup(hangUp)
+	var dialling errgroup.Group
+	dialling.SetLimit(16)
+	for i := range conns {
+		dialling.Go(func() error {
+			conn, err := net.DialTimeout("tcp", addr, time.Minute)
+			if err == nil {
+				conns[i] = conn.(*net.TCPConn)
+				conn.SetDeadline(time.Now().Add(time.Minute))
+				io.WriteString(conn, raw) // fails if the node has shed it already
+			}
+			return err
+		})
+	}
+	if err := dialling.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return hangUp
+}
+
+// One node takes every attack in turn, so that what one leaves behind counts against the next.
+func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
+	const crowd, mostMB, rate = 15_000, 300, 300
+	var files syscall.Rlimit
+	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files)
+	testenv.Need(t, files.Cur >= crowd+3000, "a limit of 18,000 open files")
+
+	unruly, module := wasmtest.Unruly(t)
+	tr := start(t, local.Config{Sites: []int{2}},
+		trial.Function{Name: checkout, Quota: 6, Service: 3 * time.Millisecond, Unrecorded: true},
+		trial.Function{Name: "unruly", Quota: 2, Module: module, Unrecorded: true, Adjust: func(fn *manifest.Function) { fn.Sample = unruly.Sample }})
+	node := tr.Nodes[0]
+	for name, instances := range map[string]int{checkout: 6, "unruly": 2} {
+		tr.Deploy(name)
+		tr.Scale(trial.Hold(name, instances, node.Name))
+	}
+	buyers := tr.Offer(checkout, rate, node.Name)
+	buyers.AwaitGood(rate)
+	before := memoryMB(t, node)
+
+	const order = `{"key": 42, "quantity": 2}`
+	inChunks := fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", post, len(order), order)
+	attack := func(what, raw string, count int, meanwhile func()) {
+		peak := watchPeak(func() int { return memoryMB(t, node) })
+		defer peak()
+		defer stall(t, node.GatewayAddr, raw, count)()
+		for range 30 {
+			expect(t, "beside clients that "+what+", a checkout in chunks", send(t, node.GatewayAddr, inChunks), http.StatusOK, "")
+		}
+		meanwhile()
+		grown := peak() - before
+		if t.Logf("%d clients that %s: at most %d MB more", count, what, grown); grown >= mostMB {
+			t.Errorf("the node should grow by less than %d MB", mostMB)
+		}
+	}
+	sell := func() { buyers.AwaitGood(3 * rate) }
+	attack("announce 1 MiB", post+"Content-Length: 1048576\r\n\r\n", 1000, sell)
+	attack("stop in a body", post+"A: "+strings.Repeat("b", 30<<10)+"\r\nContent-Length: 16384\r\n\r\n"+strings.Repeat("x", 16383), crowd, sell)
+	attack("stop in a header of many fields", post+strings.Repeat("A: b\r\n", 5000), crowd, sell)
+	attack("stop in a large chunk", post+"Transfer-Encoding: chunked\r\n\r\nfffff\r\n"+strings.Repeat("x", 600_000), 1000, sell)
+	attack("read nothing", strings.Repeat("GET /function/unruly/bytes?n=1000000 HTTP/1.1\r\nHost: shop\r\n\r\n", 20), 600, sell)
+	t.Log(buyers.StopLossless().Endings())
+
+	// The buyers' own idle connections would be closed with these, and in HTTP/1 a
+	// close can always cross with a request. Those on new connections must be served.
+	attack("go idle", "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n", crowd, func() {})
+}
+
+// watchPeak samples until the function that it returns is called.
+func watchPeak(sample func() int) func() int {
+	stop, result := make(chan struct{}), make(chan int)
+	go func() {
+		for peak := 0; ; {
+			select {
+			case <-time.After(10 * time.Millisecond):
+				peak = max(peak, sample())
+			case <-stop:
+				result <- max(peak, sample())
+				return
+			}
+		}
+	}()
+	return sync.OnceValue(func() int { close(stop); return <-result })
+}
