@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
 )
@@ -36,14 +34,12 @@ func askEach[T any](ctx context.Context, members []catalog.Member, ask func(ctx 
 	ctx, cancel := context.WithTimeout(ctx, fanOutPatience)
 	defer cancel()
 	results, errs := make([]T, len(members)), make([]error, len(members))
-	var group errgroup.Group
-	group.SetLimit(fanOutWidth)
+	group := newGroup()
 	for i, member := range members {
-		group.Go(func() error {
+		group.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, nodePatience)
 			defer cancel()
 			results[i], errs[i] = ask(ctx, member.Name)
-			return nil
 		})
 	}
 	group.Wait()

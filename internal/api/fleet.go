@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -83,7 +82,7 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 	view := s.config.Catalog.View()
 	status := &apiv1.StatusResponse{Members: describeMembers(view), Functions: describeFunctions(view)}
 	var ledger []catalog.Parcel
-	var reading sync.WaitGroup
+	reading := newGroup()
 	reading.Go(func() {
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forktree/forktree/internal/catalog"
 )
 
@@ -89,23 +87,20 @@ func (s *Server) fleetSweep() sweep {
 	return s.sweeper.fleet.get(sweepPeriod(len(view.Members))*9/10, func() sweep {
 		result := sweep{glances: map[string]*Glance{}}
 		var mu sync.Mutex
-		var group errgroup.Group
-		group.SetLimit(fanOutWidth)
-		group.Go(func() error {
+		group := newGroup()
+		group.Go(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 			defer cancel()
 			result.catalogDown = s.config.Catalog.Ping(ctx) != nil
-			return nil
 		})
 		for site, members := range membersBySite(view) {
-			group.Go(func() error {
+			group.Go(func() {
 				glances := s.askRelay(site, members)
 				mu.Lock()
 				defer mu.Unlock()
 				for _, g := range glances {
 					result.glances[g.Name] = g
 				}
-				return nil
 			})
 		}
 		group.Wait()
