@@ -59,9 +59,11 @@ func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 	testenv.Need(t, files.Cur >= crowd+3000, "a limit of 18,000 open files")
 
 	unruly, module := wasmtest.Unruly(t)
-	tr := start(t, local.Config{Sites: []int{2}},
-		trial.Function{Name: checkout, Quota: 6, Service: 3 * time.Millisecond, Unrecorded: true},
-		trial.Function{Name: "unruly", Quota: 2, Module: module, Unrecorded: true, Adjust: func(fn *manifest.Function) { fn.Sample = unruly.Sample }})
+	// It runs alone, as it takes most of the process's descriptors.
+	tr := trial.Start(t, trial.Config{Config: local.Config{Sites: []int{2}}, Functions: []trial.Function{
+		{Name: checkout, Quota: 6, Service: 3 * time.Millisecond, Unrecorded: true},
+		{Name: "unruly", Quota: 2, Module: module, Unrecorded: true, Adjust: func(fn *manifest.Function) { fn.Sample = unruly.Sample }},
+	}})
 	node := tr.Nodes[0]
 	for name, instances := range map[string]int{checkout: 6, "unruly": 2} {
 		tr.Deploy(name)
