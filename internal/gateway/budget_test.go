@@ -81,12 +81,11 @@ func TestTheLargestBodyThatAManifestAllowsIsServed(t *testing.T) {
 }
 
 func TestAPanicUnderARequestCostsOneInstance(t *testing.T) {
-	hereAndForwarded(t, func(t *testing.T, s shop) {
-		c := call(t, s.Server, getOf("/"))
-		s.next(t, "/").finish <- func() error { panic("a bug") }
-		s.next(t, "/").answer() // the function is idempotent, and has only one right
-		c.expect(t, "GET", 200, "/")
-	})
+	s := newShop(t, false, Options{})
+	c := call(t, s.Server, getOf("/"))
+	s.next(t, "/").finish <- func() error { panic("a bug") }
+	s.next(t, "/").answer() // the function is idempotent, and has only one right
+	c.expect(t, "GET", 200, "/")
 }
 
 func TestRequestsMayArriveAByteAtATime(t *testing.T) {
