@@ -49,6 +49,9 @@ A node cannot tell from its own table whether anyone can serve: a function at re
 when the nodes that it hears have had no instance, and no image, right or room for one, for 1.5 s. A node that is cut off ends up as its own lead,
 and tells itself. Load is no part of that, so overload cannot fail `/readyz`.
 
+That was not enough, as we saw on rereading: a site can hear the lead through a third, while every instance is behind the cut. So a node
+is also unready when its table lists others and none has answered for a second.
+
 ## Limits
 
 - Requests make one hop between sites. A site whose only instances are behind a cut needs an image and a right to move first.

@@ -27,6 +27,7 @@ type function struct {
 	holding
 	fit       fitness
 	outlook   plan.Outlook
+	reachedAt time.Duration // when reachesInstances last held
 	giving    bool
 	routes    *route.Table  // the last that were ordered; nil at first
 	retired   []snapshot.ID // older snapshots whose images may still be here

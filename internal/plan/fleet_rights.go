@@ -61,7 +61,7 @@ func (c *census) moveRights(hold Hold) {
 	}
 	moves := quota.Rebalance(accounts, leaving)
 	if c.policy.Automatic && c.fn.Minted <= c.fn.Quota {
-		for _, move := range c.recall(moves) {
+		for _, move := range c.recall(moves, hold) {
 			moves, byName[move.From].plan.Recall = append(moves, move), true
 		}
 	}
@@ -120,8 +120,9 @@ func (c *census) account(s *counted) quota.Account {
 // recall takes rights from running instances, where moving the unused ones has
 // not been enough. Those of sluggish nodes go to any site that could spend them
 // better. Those that serve other sites' spill go to a site that could then serve
-// its own buyers: left alone, the spill would keep itself going.
-func (c *census) recall(moves []quota.Move) []quota.Move {
+// its own buyers: left alone, the spill would keep itself going. A hold that
+// names nodes comes before all that.
+func (c *census) recall(moves []quota.Move, hold Hold) []quota.Move {
 	held := make(map[string]int, len(c.counted))
 	for _, s := range c.counted {
 		held[s.name] = s.Rights
@@ -146,6 +147,9 @@ func (c *census) recall(moves []quota.Move) []quota.Move {
 			}
 		}
 		return apply(quota.Pair(donors, takers))
+	}
+	if len(hold.Nodes) > 0 {
+		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(s *counted) int { return s.Rights * btoi(s.plan.Outlook.Floor > 0) })
 	}
 	own := func(s *counted) float64 { return c.policy.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
 	recalled := round(

@@ -52,7 +52,7 @@ func (s *survey) moveRights() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
-		n.recall = mayRecall && s.recalled
+		n.recall = s.recalled && (mayRecall || s.pins != nil && len(s.pins) == 0) // or the hold names only other sites' nodes
 		switch {
 		case short && s.brisk(n):
 			a.First = max(a.Needed, a.Useful)

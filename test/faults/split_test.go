@@ -94,7 +94,13 @@ func TestSiteThatIsCutFromTheLeadSellsThroughAnother(t *testing.T) {
 	awaitSplit(t, tr, true)
 	sell(t, tr, 14, 210, tr.Names("s1")...)
 	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+
+	// The lead still hears of s1, but no instance can be reached from there.
+	tr.Scale(trial.Hold(checkout, quota, tr.Names("s0")...), "s0-n0")
+	awaitReadiness(t, tr, http.StatusServiceUnavailable, tr.Names("s1")...)
+	awaitReadiness(t, tr, http.StatusOK, tr.Names("s0", "s2")...)
 	heal()
+	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
 	awaitSplit(t, tr, false)
 }
 

@@ -158,3 +158,19 @@ func TestScaleRequestCountsNoInstanceThatAReleaseHasEnded(t *testing.T) {
 		t.Errorf("%d of %d answers named more instances than were ready", overstated, answers)
 	}
 }
+
+// A site keeps its last instance for a while after its buyers have gone.
+func TestScaleRequestThatNamesNodesGetsTheRightOfAnIdleInstance(t *testing.T) {
+	w := sale{sites: "[2, 2]", quota: 4, start: "instances: 2, where: spread", calm: 50, peak: 50, site: 1}.world(t)
+	if err := w.play(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	request := &scaleRequest{fn: w.functions[0], instances: 4, nodes: []string{"s0-n0", "s0-n1"}, done: func(ready int, failure string) {
+		if failure != "" {
+			t.Errorf("it ended with %d: %s", ready, failure)
+		}
+	}}
+	if w.scale(request, forGood); !w.await(t.Context(), time.Minute, func() bool { return request.ended }) {
+		t.Error("it did not end")
+	}
+}
