@@ -14,6 +14,7 @@ Read these first, in this order.
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
 - [heat](heat.md): the score that chooses a destination
 - [routing](routing.md): where a request goes when its own node is full
+- [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops
 - [garbage](garbage.md): a clone never collects, and is reborn instead
 - [chunks](chunks.md): their size, codec, hash and proofs
 

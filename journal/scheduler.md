@@ -1,0 +1,66 @@
+# Running Go's scheduler in a clone
+
+## The problem
+
+In 0.1 the host called the guest once for each request, host calls blocked, and the scheduler ran for one `Gosched` after the
+handler. Ordinary programs, run as servers and as functions, showed what that did: a guard before paying charged 30 of 30 buyers
+after their deadline, a 1 s `AfterFunc` lost 910 of 2,000 receipts, and a price ticker served the deploy's price once for each
+rebirth. Our examples used no timers, so no test of ours could see it.
+
+## Who drives the loop
+
+| Option | |
+|---|---|
+| Give Go's network poller a descriptor, and block in `poll_oneoff` | Not built. It needs no insides of the runtime, but Go polls only when nothing is runnable, and on WebAssembly no monitor thread does it otherwise. One busy goroutine would hide every reply and hang-up. |
+| The host calls an export for each event, which returns at rest | Not built. A call in an `init` function has no export to return from, so it would need a second mechanism. |
+| **The guest loops on an import, `wait`** | Chosen. One loop serves `init`, hooks, requests and the end. The export returns for a snapshot or a rebirth, so no guest state is ever on the native stack then. |
+
+The loop must know whether any goroutine can run, and when the next timer is due. It asks the runtime by `go:linkname`
+(`pollWork`, `timeSleepUntil`). That ties the SDK to Go's insides, as reseeding already did. All of it is in `sdk/internal/goruntime`,
+which at start-up sets one timer of each kind and refuses to run unless it finds them. Patching the runtime with `-overlay`
+was rejected on reading: Go refuses it when the toolchain is in the module cache.
+
+Calls and notices have a second socket, with a reader of its own in the node. A request's own way is as it was.
+
+## A goroutine that computes
+
+WebAssembly has no preemption, so `for ctx.Err() == nil { work() }` never ended, and a guard after 300 ms of computing saw no deadline.
+
+| Option | |
+|---|---|
+| wasmtime's epochs | 6 to 11% on every request, by the first spike, and they stop the guest without entering its scheduler |
+| A 10 ms wall-clock ticker in the worker | Not built: 100 wake-ups a second for each instance that is in use |
+| **Sleep on the process's CPU clock, and overwrite the running goroutine's stack bound** | What Go's monitor thread does elsewhere. A request of 0.2 ms pays for a twenty-fifth of a tick |
+
+That is unsafe as Go compiles it. For large frames the check adds the frame's size to the bound, which wraps around, and the
+function then overruns its stack. `TestGoroutinesThatComputeAreInterrupted` crashed in 5 runs of 5. So the module's checks are
+reordered when it is compiled. With that, and a tick of 20 µs that always interrupts, the package's tests pass, but for endless
+recursion, which then dies of Go's stack limit and not of wasmtime's.
+
+Wrong guess: that no frame is over 1 MiB, so that one could be refused. Every Go program has them, in the stubs of `reflect.Call`.
+
+## What is unfinished work
+
+Tickers must not hold an instance, and a request's one-shot timers must. But `for { time.Sleep(time.Second); reload() }` is a
+ticker made of one-shot timers.
+
+| Option | |
+|---|---|
+| Timers set while a request's events are handled | Rejected on paper: a loop that fires during one request is that request's for ever |
+| Timers of goroutines that descend from a handler | Rejected on paper: a worker from `init` that sleeps for a request's job is missed |
+| **All one-shot timers, but those whose goroutine or function had one at rest before any request** | Chosen. It reads the timer heap only at birth and at the end |
+
+A batcher on a ticker is not unfinished work by that rule, and would lose its last batch at every rebirth. So each loop that is due
+within the grace runs once more at the end, early. Moving the clock ahead instead would have let `time.Since` expire a hold too soon.
+Before a snapshot the same rounds are waited for in real time, so that what `init` or the sample buffered is sent once, and not by every life.
+
+## A catch-up that fails
+
+If the price service is down, a new life's reload fails and it has only the deploy's prices. A normal server would have had the last
+good ones. We fail the start. The price is that a long outage of a host in `background_hosts` stops the function, one rebirth after
+another. The alternative was a silently old price, and a right answer comes first.
+
+## A panic, and a timeout
+
+Both used to kill the instance, which now may hold other requests' receipts. A panic costs only its request, as in net/http. After a
+timeout the instance still ends, but with its grace if it had other work when that request began.
