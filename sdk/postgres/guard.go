@@ -10,10 +10,14 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/forktree/forktree/internal/abi/sqltext"
+	"github.com/forktree/forktree/sdk"
 )
 
 var errBare = errors.New("the statement was not sent: its session would be cleaned as soon as it had run; " +
 	"run it, and what relies on it, in a transaction from BeginTx or on one Conn, or put a setting in the database's address")
+
+// identity is replaced by tests.
+var identity = sdk.Identity
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that
 // pgx has there.
@@ -23,22 +27,22 @@ func (guard) TraceQueryStart(ctx context.Context, conn *pgx.Conn, query pgx.Trac
 	if sqltext.LeavesState(query.SQL) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
-	return expired(ctx)
+	return admit(ctx, conn)
 }
 
 func (guard) TracePrepareStart(ctx context.Context, conn *pgx.Conn, prepare pgx.TracePrepareStartData) context.Context {
 	if prepare.Name != "" { // pgx would take it to be in the next session too
 		socketOf(conn).useOnce()
 	}
-	return expired(ctx)
+	return admit(ctx, conn)
 }
 
-func (guard) TraceBatchStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceBatchStartData) context.Context {
-	return expired(ctx)
+func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceBatchStartData) context.Context {
+	return admit(ctx, conn)
 }
 
-func (guard) TraceCopyFromStart(ctx context.Context, _ *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
-	return expired(ctx)
+func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
+	return admit(ctx, conn)
 }
 
 func (guard) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData)       {}
@@ -47,9 +51,16 @@ func (guard) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData
 func (guard) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)       {}
 func (guard) TraceCopyFromEnd(context.Context, *pgx.Conn, pgx.TraceCopyFromEndData) {}
 
-// expired returns ctx, after waiting for its timer if its deadline has passed.
-// pgx looks only at Done, and with one thread a timer can fire late.
-func expired(ctx context.Context) context.Context {
+// admit does what every kind of statement needs first, and returns ctx.
+func admit(ctx context.Context, conn *pgx.Conn) context.Context {
+	// A description from the snapshot would outlive a change to the schema, and
+	// come back with every life.
+	if socketOf(conn).enterLife(identity()) {
+		ended, end := context.WithCancel(ctx)
+		end()
+		_ = conn.DeallocateAll(ended) // which empties pgx's caches, and then sends nothing
+	}
+	// pgx looks only at Done, and with one thread a deadline's timer can fire late.
 	if deadline, ok := ctx.Deadline(); ok && ctx.Done() != nil && !time.Now().Before(deadline) {
 		<-ctx.Done()
 	}

@@ -25,9 +25,11 @@ var (
 	server *database.Server
 	lives  sync.Map // *life, by the name of the database that it opens
 	named  atomic.Int32
+	clones atomic.Int32
 )
 
 func TestMain(m *testing.M) {
+	identity = func() string { return fmt.Sprint(clones.Load()) }
 	callNode = func(ctx context.Context, _ host.Service, payload []byte) ([]byte, error) {
 		call, _ := abi.ParseSessionCall(payload)
 		found, _ := lives.Load(call.Database)
@@ -101,7 +103,10 @@ func (l *life) hasSent(text string) bool {
 }
 
 // clone keeps the guest's memory, as a snapshot does, and nothing of the node's.
-func (n *node) clone(l *life) { l.client.Swap(n.pools.Client(&n.fn, "r", false)).Close() }
+func (n *node) clone(l *life) {
+	clones.Add(1)
+	l.client.Swap(n.pools.Client(&n.fn, "r", false)).Close()
+}
 
 // sessions counts the function's connections that meet a condition.
 func (n *node) sessions(condition string) (count int) {

@@ -19,6 +19,7 @@ import (
 	"context"
 	"database/sql"
 	"errors"
+	"math"
 	"net"
 
 	"github.com/jackc/pgx/v5"
@@ -42,7 +43,7 @@ type Error = pgconn.PgError
 func Open(database string) *sql.DB { return sql.OpenDB(connector(database)) }
 
 // OpenPool is Open for code that uses pgx's own interface. The options may set
-// limits, hooks and a tracer, but nothing of the address. AfterConnect runs at
+// MaxConns, hooks and a tracer, but nothing of the address. AfterConnect runs at
 // every Acquire, since each gets a clean session.
 func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(noAddress)
@@ -55,7 +56,10 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	if err := connectToNode(config.ConnConfig, database); err != nil {
 		return nil, err
 	}
-	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false } // the node does
+	// The node opens, checks and retires the real connections. Doing so here too
+	// would only give every new clone work.
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false }
+	config.MinConns, config.MinIdleConns, config.MaxConnLifetime, config.MaxConnIdleTime = 0, 0, 0, math.MaxInt64
 
 	own := *config
 	config.AfterConnect = nil
@@ -95,11 +99,10 @@ func connectToNode(config *pgx.ConnConfig, database string) error {
 	config.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
 		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn()}
 	}
-	// Nothing is cached. A prepared statement would be gone from the next session,
-	// and a description in the snapshot would outlive a change to the schema.
-	config.StatementCacheCapacity, config.DescriptionCacheCapacity = 0, 0
-	if mode := config.DefaultQueryExecMode; mode == pgx.QueryExecModeCacheStatement || mode == pgx.QueryExecModeCacheDescribe {
-		config.DefaultQueryExecMode = pgx.QueryExecModeDescribeExec
+	// A prepared statement would be gone from the next session, so only its
+	// description is cached.
+	if config.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+		config.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
 	}
 	if config.Tracer == nil {
 		config.Tracer = guard{}

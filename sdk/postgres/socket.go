@@ -43,6 +43,7 @@ type socket struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	greeted   bool
+	life      string   // in which it was last used
 	loan      uint32   // 0 while it holds no session
 	open      abi.Step // of the open calls together
 	unread    []byte
@@ -159,6 +160,17 @@ func (s *socket) fail(err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.err = cmp.Or(s.err, err)
+}
+
+// enterLife reports whether an idle socket was last used in another life.
+func (s *socket) enterLife(life string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.loan != 0 || s.life == life {
+		return false
+	}
+	s.life = life
+	return true
 }
 
 // useOnce makes giveBack refuse.
