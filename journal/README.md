@@ -57,6 +57,7 @@ Read these first, in this order.
 - [pools](pools.md): database connections belong to the node
 - [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
 - [bounds](bounds.md): what one function could take from its node, and what stops it now
+- [sessions](sessions.md): pgx runs in the guest, on clean sessions that the node lends
 - [secrets](secrets.md): asked for at each use, and never before a snapshot
 
 ## How we know

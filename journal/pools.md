@@ -1,5 +1,7 @@
 # Pools: the connections belong to the node
 
+This is how 0.1 worked. [sessions](sessions.md) says what was wrong with it, and what replaced it.
+
 **Problem.** The checkout holds open database pools, and a socket cannot be cloned. If each of 3,000 clones opened ten
 connections, the database would get 30,000 within two seconds.
 

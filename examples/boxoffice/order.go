@@ -71,7 +71,7 @@ func (o *office) sell(ctx context.Context, key string, wanted order) (order, err
 
 	// Everyone locks seats in the same order, so no two buyers deadlock.
 	taken, err := tx.ExecContext(ctx, `UPDATE seats SET sold_to = $1 WHERE id IN (
-		SELECT id FROM seats WHERE id = ANY (string_to_array($2, ',')) AND sold_to IS NULL ORDER BY id FOR UPDATE)`, wanted.Number, seats)
+		SELECT id FROM seats WHERE id = ANY ($2) AND sold_to IS NULL ORDER BY id FOR UPDATE)`, wanted.Number, wanted.Seats)
 	if err != nil {
 		return order{}, err
 	}

@@ -20,7 +20,7 @@ type sentStream struct {
 func (s *sentStream) follow(data []byte) {
 	s.Scan(data, func(kind, _ byte) {
 		switch kind {
-		case 'Q', 'S': // Query, Sync
+		case 'Q', 'S', 'F': // Query, Sync, FunctionCall
 			s.asked++
 			s.unended = false
 		case 'd', 'c', 'f': // the parts of a COPY, which its Query covers

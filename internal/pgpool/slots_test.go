@@ -1,0 +1,54 @@
+package pgpool
+
+import (
+	"testing"
+	"time"
+)
+
+var start = time.Unix(1, 0)
+
+func TestTheLastSlotIsKeptFromTransactions(t *testing.T) {
+	var ss slots
+	live, first := tenant{bound: 3}, new(Client)
+	granted := func(c *Client, transaction bool) *slot {
+		s, _, _ := ss.take(claim{tenant: live, client: c, transaction: transaction}, start)
+		return s
+	}
+	if granted(first, true) == nil || granted(new(Client), true) == nil || granted(new(Client), true) != nil {
+		t.Fatal("a pool of three should allow two transactions")
+	}
+	lone := granted(new(Client), false)
+	if lone == nil {
+		t.Fatal("a lone statement was kept from the last slot")
+	}
+	ss.remove(lone)
+	beside := granted(first, false)
+	if beside == nil {
+		t.Fatal("a statement beside a transaction was kept from the last slot")
+	}
+	ss.remove(beside)
+	if granted(new(Client), false) != nil {
+		t.Error("code that nests its statements got the last slot for an outer one")
+	}
+}
+
+func TestWhenAnotherTenantsSlotIsTaken(t *testing.T) {
+	old, fresh := tenant{release: "old", bound: 2}, tenant{release: "new", bound: 2}
+	for name, c := range map[string]struct {
+		second    tenant // whose the slot in use is
+		idle      time.Duration
+		impatient bool
+		taken     bool
+	}{
+		"by one that has none":      {old, 0, false, true},
+		"by one that has its own":   {fresh, 0, false, false},
+		"by one that has waited":    {fresh, 0, true, true},
+		"when it is not being used": {fresh, disusedAfter, false, true},
+	} {
+		ss := slots{all: []*slot{{tenant: old, idleSince: start}, {tenant: c.second}}}
+		s, _, inherited := ss.take(claim{tenant: fresh, impatient: c.impatient}, start.Add(c.idle))
+		if (s != nil) != c.taken || inherited != c.taken || len(ss.all) != 2 {
+			t.Errorf("%s: got %+v of %d slots, inherited: %v", name, s, len(ss.all), inherited)
+		}
+	}
+}
