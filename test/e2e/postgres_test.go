@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -172,6 +173,7 @@ func TestPostgres(t *testing.T) {
 	c.expect(200, "", "/commit-kept", "", "") // a transaction may outlive its request
 	c.checkRollbacks()
 	c.checkBound()
+	c.checkRefresh()
 	c.checkNewAddress(cluster)
 	if notes := db.texts("SELECT note FROM notes ORDER BY 1"); fmt.Sprint(notes) != "[beside committed kept]" {
 		t.Errorf("the database holds %q", notes)
@@ -229,6 +231,20 @@ func (c clerk) checkBound() {
 	if peaks := stop(); peaks[c.node.Name] != 2 {
 		c.t.Errorf("six instances had %v connections, from a pool of two", maps.Clone(peaks))
 	}
+}
+
+// checkRefresh looks for a session from before a refresh in a clone from after it.
+func (c clerk) checkRefresh() {
+	before := c.db.texts("SELECT pid::text FROM pg_stat_activity")
+	var refreshed struct{ Snapshot string }
+	c.json(&refreshed, "snapshot", "curious")
+	clustertest.Eventually(c.t, func() error {
+		response, pid := clustertest.Get(c.t, c.node.GatewayURL()+"/function/curious/query?q=SELECT+pg_backend_pid()")
+		if from := response.Header.Get("Forktree-Snapshot"); from != refreshed.Snapshot || !slices.Contains(before, string(pid)) {
+			return fmt.Errorf("%s has the session %s; want %s with one of %v", from, pid, refreshed.Snapshot, before)
+		}
+		return nil
+	})
 }
 
 func (c clerk) checkNewAddress(cluster *local.Cluster) {

@@ -36,6 +36,7 @@ func init() {
 	fmt.Println("warming up")
 	askEarly()
 	sdk.BeforeSnapshot(askEarly)
+	sdk.OnRefresh(func([]byte) error { return nil })
 	if os.Getenv("LEAVE_OPEN") != "" {
 		sdk.BeforeSnapshot(func() {
 			if _, err := insert("warm-up", "keep"); err != nil {
