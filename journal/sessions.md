@@ -58,7 +58,7 @@ A module that imports the package grows from 8.3 to 19.0 MB, and its memory from
 - The check for a lone `SET` refused a pool's `AfterConnect`, which runs beneath `Pool.QueryRow`.
 - A handler's panic no longer ends its instance, so one with no deferred `Rollback` leaks its transaction, as on any server. The server ended it
   after 15 s, but nothing freed its slot in the node. Now the node gives up at the same moment.
-- `pgxpool` with `MinConns` made every new clone replace connections that it thought were old. They are only names, so its ages and minimums are switched off.
+- `pgxpool` with `MinConns` drew a warning at deploy: a trial clone opened connections with no request open. They are only names, so its ages and minimums are switched off.
 
 ## Orders in the soak
 
