@@ -48,7 +48,9 @@ type NodeState struct {
 // the node's start.
 type FunctionState struct {
 	Rights, Queued int
-	RightsLeaving  int // the part of Rights that is set aside for other nodes
+	RightsLeaving  int    // the part of Rights that is set aside for other nodes
+	Ceiling        *int   // the most instances that memory and fitness allow; nil if no limit is known
+	LastFailure    string // of the last fork, if it failed
 	// Requests that entered here, and how they ended.
 	Offered, Answered, Refused, Failed uint64
 	Spilled                            uint64 // handed to another node

@@ -44,6 +44,10 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if !known {
 		s.awaitGateways(ctx, fn.Name)
 	}
+	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
+	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
+		warn(warning)
+	}
 	return progress.finish(describeRevision(published, published.Generation))
 }
 

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -94,6 +96,8 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 	status.Nodes, status.Unreachable = s.statuses(ctx, view.Members)
 	reading.Wait()
 	status.Stranded = stranded(ledger, status.Unreachable)
+	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
+	status.Shortfalls = census{view, status, now}.shortfalls()
 	return status, nil
 }
 

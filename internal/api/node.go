@@ -42,6 +42,10 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
+			LastFailure: f.LastFailure,
+		}
+		if f.Ceiling != nil {
+			status.Functions[name].Ceiling = new(int32(*f.Ceiling))
 		}
 	}
 	for _, i := range s.config.Depot.Images() {

@@ -45,7 +45,9 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 	if err != nil {
 		return nil, err
 	}
-	return describeWindow(asked.Function, w), nil
+	added := describeWindow(asked.Function, w)
+	added.Warnings = s.shortfallsOf(ctx, asked.Function)
+	return added, nil
 }
 
 // RemoveWindow implements ReleaseService.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -45,6 +46,12 @@ func (r Revision) PatchManifest() (snapshot.Manifest, bool) {
 	}
 	m, err := snapshot.ParseManifest(r.Patch.Manifest)
 	return m, err == nil
+}
+
+// Unreachable words the loss of all the revision's copies, for an operator.
+func (r Revision) Unreachable() string {
+	return fmt.Sprintf("no copy of snapshot %s (revision %d) can be reached; it was stored on %s, so bring one of those back, or deploy again",
+		r.Snapshot.ID().Short(), r.Number, strings.Join(r.Stored, " and "))
 }
 
 // A Canary is the second revision of a split.

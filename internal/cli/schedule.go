@@ -75,6 +75,9 @@ Demand can raise it further. Windows that overlap add up, as far as the quota al
 		if err != nil {
 			return err
 		}
+		for _, warning := range added.Warnings {
+			cmd.PrintErrln("warning:", warning)
+		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), added)
 		}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,7 +16,8 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "List the nodes and functions, and what is wrong with them",
-		Long:  "List the nodes and functions. The command fails if a node or etcd does not answer.",
+		Long: `List the nodes and functions. The command fails if a node or etcd does not answer,
+or if a function cannot start, or cannot have its min or its open windows.`,
 		Example: `  forktree status
   forktree status --json | jq -r '.unreachable[].node'`,
 		Args: cobra.NoArgs,
@@ -34,7 +36,8 @@ func statusCommand() *cobra.Command {
 			printTroubles(cmd.OutOrStdout(), status)
 			printSplits(cmd.OutOrStdout(), status)
 		}
-		if len(status.Unreachable) > 0 || status.CatalogError != "" {
+		short := slices.ContainsFunc(status.Shortfalls, func(s *apiv1.Shortfall) bool { return !s.Future })
+		if short || len(status.Unreachable) > 0 || status.CatalogError != "" {
 			return Exit(exitFailed)
 		}
 		return err
@@ -103,8 +106,11 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	if status.CatalogError != "" {
 		fmt.Fprintf(w, "\netcd does not answer: %s\nFunctions keep serving, but nothing can be deployed and no quota can move.\n", status.CatalogError)
 	}
-	if len(status.Unreachable) > 0 {
+	if len(status.Unreachable)+len(status.Shortfalls) > 0 {
 		fmt.Fprintln(w)
+	}
+	for _, shortfall := range status.Shortfalls {
+		fmt.Fprintf(w, "%s.\n", shortfall.Text)
 	}
 	for _, node := range status.Unreachable {
 		fmt.Fprintf(w, "%s does not answer: %s\n", node.Node, node.Error)

@@ -193,7 +193,8 @@ type Status struct {
 	Capacity             int
 	Speed                float64
 	Service, StartTime   time.Duration
-	Failure              string
+	Failure              string // set while forks are held back for it
+	LastFailure          string // set until a fork succeeds
 	Executed             uint64
 	PrivateMemoryCeiling int64
 }
@@ -207,7 +208,7 @@ func (p *Pool) Status() Status {
 		Ready: p.ready, Outgoing: p.remixer.Outgoing(), Live: len(p.instances), Queued: p.queue.Len() + p.lined,
 		Rights: p.purse.Held(), Leaving: p.purse.Held() - p.purse.Usable(), Limit: p.allowed(), Capacity: p.sizer.Capacity(p.state()),
 		Speed: p.sizer.Speed(), Service: p.sizer.Service(), StartTime: p.sizer.StartTime(),
-		Executed: p.executed.Load(),
+		Executed: p.executed.Load(), LastFailure: p.failure,
 	}
 	if time.Now().Before(p.forkAt) {
 		s.Failure = p.failure

@@ -75,6 +75,8 @@ type Function struct {
 	spec    atomic.Pointer[manifest.Function]
 	lastAt  atomic.Int64 // of a request
 
+	noSnapshot atomic.Bool
+
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64
 	spilled                   atomic.Uint64
@@ -115,6 +117,9 @@ func (f *Function) SetSpec(spec manifest.Function) {
 	f.gateway.budget.allowBodies(spec.MaxBodyBytes)
 	f.spec.Store(&spec)
 }
+
+// SetSnapshotUnreachable makes refusals say that they are not for overload.
+func (f *Function) SetSnapshotUnreachable(unreachable bool) { f.noSnapshot.Store(unreachable) }
 
 // SetRoutes takes the planner's advice.
 func (f *Function) SetRoutes(table *route.Table) {

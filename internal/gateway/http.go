@@ -62,6 +62,9 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	} else {
 		f.failed.Add(1)
 	}
+	if trouble == overloaded && f.noSnapshot.Load() {
+		trouble = noSnapshot
+	}
 	trouble.write(x, id)
 }
 

@@ -51,6 +51,11 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 	for i, local := range locals {
 		if f := l.function(local.Function); f != nil {
 			locals[i].Ceiling = f.ceiling(local.Live, freeMemory)
+			if f.fit.known {
+				f.knownCeiling.Store(locals[i].Ceiling)
+			} else {
+				f.knownCeiling.Store(nil)
+			}
 			if l.drainer.reached(empty) {
 				locals[i].Ceiling = new(0)
 			}

@@ -3,6 +3,7 @@ package node
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -20,6 +21,8 @@ type function struct {
 	name  string
 	pool  *dispatch.Pool
 	front *gateway.Function
+	// knownCeiling is nil, unlike the pool's, while the node's fitness is not known.
+	knownCeiling atomic.Pointer[int]
 
 	// The rest belongs to the loop.
 	record   catalog.Function
@@ -35,6 +38,8 @@ type function struct {
 	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
 	changedAt time.Time     // when the revisions in use last changed
 	scheduled calendar.Demand
+
+	copySearch copySearch
 }
 
 func (l *loop) function(name string) *function {

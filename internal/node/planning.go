@@ -20,6 +20,7 @@ func (l *loop) observe() plan.Observation {
 	for _, f := range *l.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		private += status.PrivateMemoryCeiling
+		l.syncCopySearch(f, counters.Refused)
 		seen.Functions = append(seen.Functions, plan.Local{
 			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,

@@ -102,6 +102,10 @@ func (s *scaleOuts) watching(id string) *watch {
 	return nil
 }
 
+func (s *scaleOuts) open(function string) bool {
+	return slices.ContainsFunc(s.watches, func(w *watch) bool { return w.request.Function == function })
+}
+
 func (s *scaleOuts) watch(request catalog.ScaleOut) *watch {
 	w := &watch{request: request, began: time.Now(), ended: make(chan struct{}), Watch: plan.Watch{
 		Hold: holdOf(request), Quota: s.function(request.Function).record.Spec.Quota,
@@ -133,7 +137,8 @@ func (s *scaleOuts) sync(view *catalog.View) {
 // check ends the requests that have ended, and keeps the others' holds alive.
 func (s *scaleOuts) check() {
 	s.watches = slices.DeleteFunc(s.watches, func(w *watch) bool {
-		ending, ended := w.Check(s.now(), s.function(w.request.Function).outlook)
+		f := s.function(w.request.Function)
+		ending, ended := w.Check(s.now(), f.outlook)
 		if !ended {
 			s.agent.Renew(s.now(), w.Hold)
 			return false
@@ -141,6 +146,9 @@ func (s *scaleOuts) check() {
 		result := catalog.ScaleResult{Outcome: catalog.OutcomeReady, Ready: ending.Ready, Reason: ending.Failure, Took: time.Since(w.began)}
 		if ending.Failure != "" {
 			result.Outcome = catalog.OutcomeFailed
+			if f.copySearch.unreachable {
+				result.Reason = f.record.Revisions()[0].Unreachable()
+			}
 		}
 		s.end(w, result)
 		return true

@@ -145,6 +145,7 @@ func (n *node) State() api.NodeState {
 			Rights: status.Rights, RightsLeaving: status.Leaving, Queued: status.Queued, Executed: status.Executed,
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
+			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure,
 		}
 		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}

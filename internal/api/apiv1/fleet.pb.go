@@ -1496,6 +1496,7 @@ type StatusResponse struct {
 	CatalogError string `protobuf:"bytes,5,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	// Rights held by nodes that did not answer.
 	Stranded      []*StrandedRights `protobuf:"bytes,6,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	Shortfalls    []*Shortfall      `protobuf:"bytes,7,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1572,6 +1573,76 @@ func (x *StatusResponse) GetStranded() []*StrandedRights {
 	return nil
 }
 
+func (x *StatusResponse) GetShortfalls() []*Shortfall {
+	if x != nil {
+		return x.Shortfalls
+	}
+	return nil
+}
+
+// A Shortfall is something that a function asks for and the fleet cannot give.
+type Shortfall struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// For people to read.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// It concerns a window that has not opened yet.
+	Future        bool `protobuf:"varint,3,opt,name=future,proto3" json:"future,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortfall) Reset() {
+	*x = Shortfall{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortfall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortfall) ProtoMessage() {}
+
+func (x *Shortfall) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
+func (*Shortfall) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Shortfall) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *Shortfall) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Shortfall) GetFuture() bool {
+	if x != nil {
+		return x.Future
+	}
+	return false
+}
+
 type StrandedRights struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1583,7 +1654,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1666,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1679,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -1642,7 +1713,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1654,7 +1725,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1667,7 +1738,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1692,7 +1763,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1775,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1788,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 type DashboardRequest struct {
@@ -1728,7 +1799,7 @@ type DashboardRequest struct {
 
 func (x *DashboardRequest) Reset() {
 	*x = DashboardRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1811,7 @@ func (x *DashboardRequest) String() string {
 func (*DashboardRequest) ProtoMessage() {}
 
 func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1824,7 @@ func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
 func (*DashboardRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 type DashboardResponse struct {
@@ -1765,7 +1836,7 @@ type DashboardResponse struct {
 
 func (x *DashboardResponse) Reset() {
 	*x = DashboardResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1777,7 +1848,7 @@ func (x *DashboardResponse) String() string {
 func (*DashboardResponse) ProtoMessage() {}
 
 func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1790,7 +1861,7 @@ func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
 func (*DashboardResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DashboardResponse) GetPath() string {
@@ -1908,14 +1979,21 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
 	"answeredBy\"\x0f\n" +
-	"\rStatusRequest\"\xc5\x02\n" +
+	"\rStatusRequest\"\xfd\x02\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.forktree.v1.NodeStatusResponseR\x05nodes\x12:\n" +
 	"\vunreachable\x18\x03 \x03(\v2\x18.forktree.v1.UnreachableR\vunreachable\x123\n" +
 	"\tfunctions\x18\x04 \x03(\v2\x15.forktree.v1.FunctionR\tfunctions\x12#\n" +
 	"\rcatalog_error\x18\x05 \x01(\tR\fcatalogError\x127\n" +
-	"\bstranded\x18\x06 \x03(\v2\x1b.forktree.v1.StrandedRightsR\bstranded\"V\n" +
+	"\bstranded\x18\x06 \x03(\v2\x1b.forktree.v1.StrandedRightsR\bstranded\x126\n" +
+	"\n" +
+	"shortfalls\x18\a \x03(\v2\x16.forktree.v1.ShortfallR\n" +
+	"shortfalls\"S\n" +
+	"\tShortfall\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
+	"\x06future\x18\x03 \x01(\bR\x06future\"V\n" +
 	"\x0eStrandedRights\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x14\n" +
@@ -1955,7 +2033,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -1982,70 +2060,72 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*MembersResponse)(nil),       // 22: forktree.v1.MembersResponse
 	(*StatusRequest)(nil),         // 23: forktree.v1.StatusRequest
 	(*StatusResponse)(nil),        // 24: forktree.v1.StatusResponse
-	(*StrandedRights)(nil),        // 25: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 26: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 27: forktree.v1.RemoveNodeResponse
-	(*DashboardRequest)(nil),      // 28: forktree.v1.DashboardRequest
-	(*DashboardResponse)(nil),     // 29: forktree.v1.DashboardResponse
-	(*durationpb.Duration)(nil),   // 30: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 31: google.protobuf.Timestamp
-	(*Instance)(nil),              // 32: forktree.v1.Instance
-	(*Image)(nil),                 // 33: forktree.v1.Image
-	(*Event)(nil),                 // 34: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 35: forktree.v1.NodeStatusResponse
+	(*Shortfall)(nil),             // 25: forktree.v1.Shortfall
+	(*StrandedRights)(nil),        // 26: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 27: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 28: forktree.v1.RemoveNodeResponse
+	(*DashboardRequest)(nil),      // 29: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 30: forktree.v1.DashboardResponse
+	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
+	(*Instance)(nil),              // 33: forktree.v1.Instance
+	(*Image)(nil),                 // 34: forktree.v1.Image
+	(*Event)(nil),                 // 35: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 36: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	30, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	30, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	31, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	31, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	30, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	31, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	31, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	32, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	32, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	33, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	33, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	34, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	34, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	32, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	35, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	33, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
 	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	35, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	36, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	25, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	0,  // 21: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 22: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 23: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 24: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 25: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 26: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 27: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 28: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 29: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 30: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 31: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	28, // 32: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	26, // 33: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 34: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 35: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 36: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 37: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 38: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 39: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 40: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 41: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 42: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 43: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	29, // 44: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	27, // 45: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	34, // [34:46] is the sub-list for method output_type
-	22, // [22:34] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	26, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	25, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	0,  // 22: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 23: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 24: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 25: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 26: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 27: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 28: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 29: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 30: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 31: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 32: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	29, // 33: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	27, // 34: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 35: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 36: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 37: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 38: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 39: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 40: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 41: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 42: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 43: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 44: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	30, // 45: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	28, // 46: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	35, // [35:47] is the sub-list for method output_type
+	23, // [23:35] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2061,7 +2141,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -420,6 +420,10 @@ type FunctionState struct {
 	// The part of rights that is on its way to other nodes. Nobody can use it
 	// until etcd has answered.
 	RightsLeaving int32 `protobuf:"varint,10,opt,name=rights_leaving,json=rightsLeaving,proto3" json:"rights_leaving,omitempty"`
+	// The most instances that the node's memory and software allow, if it knows of a limit.
+	Ceiling *int32 `protobuf:"varint,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
+	// Why the last fork failed, unless one has succeeded since.
+	LastFailure   string `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +526,20 @@ func (x *FunctionState) GetRightsLeaving() int32 {
 		return x.RightsLeaving
 	}
 	return 0
+}
+
+func (x *FunctionState) GetCeiling() int32 {
+	if x != nil && x.Ceiling != nil {
+		return *x.Ceiling
+	}
+	return 0
+}
+
+func (x *FunctionState) GetLastFailure() string {
+	if x != nil {
+		return x.LastFailure
+	}
+	return ""
 }
 
 // An Image is a node's one copy of a snapshot in memory.
@@ -1584,7 +1602,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xad\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xfb\x02\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -1596,7 +1614,11 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\bexecuted\x18\b \x01(\x04R\bexecuted\x12'\n" +
 	"\x0frequest_seconds\x18\t \x01(\x01R\x0erequestSeconds\x12%\n" +
 	"\x0erights_leaving\x18\n" +
-	" \x01(\x05R\rrightsLeaving\"\xf6\x02\n" +
+	" \x01(\x05R\rrightsLeaving\x12\x1d\n" +
+	"\aceiling\x18\v \x01(\x05H\x00R\aceiling\x88\x01\x01\x12!\n" +
+	"\flast_failure\x18\f \x01(\tR\vlastFailureB\n" +
+	"\n" +
+	"\b_ceiling\"\xf6\x02\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -1770,6 +1792,7 @@ func file_forktree_v1_node_proto_init() {
 	if File_forktree_v1_node_proto != nil {
 		return
 	}
+	file_forktree_v1_node_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -410,7 +410,9 @@ type Window struct {
 	// How long before the start the image is copied.
 	Stage *durationpb.Duration `protobuf:"bytes,7,opt,name=stage,proto3" json:"stage,omitempty"`
 	// waiting, staging, open or over, by the clock of the node that answers.
-	Phase         string `protobuf:"bytes,8,opt,name=phase,proto3" json:"phase,omitempty"`
+	Phase string `protobuf:"bytes,8,opt,name=phase,proto3" json:"phase,omitempty"`
+	// What the fleet cannot do for the function. Only AddWindow's answer has them.
+	Warnings      []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +501,13 @@ func (x *Window) GetPhase() string {
 		return x.Phase
 	}
 	return ""
+}
+
+func (x *Window) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type AddWindowRequest struct {
@@ -786,7 +795,7 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\x05input\x18\x02 \x01(\fR\x05input\x12,\n" +
 	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\x12\n" +
-	"\x10_traffic_percent\"\x8d\x02\n" +
+	"\x10_traffic_percent\"\xa9\x02\n" +
 	"\x06Window\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x1c\n" +
@@ -795,7 +804,8 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\x03end\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\x03end\x12\x12\n" +
 	"\x04zone\x18\x06 \x01(\tR\x04zone\x12/\n" +
 	"\x05stage\x18\a \x01(\v2\x19.google.protobuf.DurationR\x05stage\x12\x14\n" +
-	"\x05phase\x18\b \x01(\tR\x05phase\"o\n" +
+	"\x05phase\x18\b \x01(\tR\x05phase\x12\x1a\n" +
+	"\bwarnings\x18\t \x03(\tR\bwarnings\"o\n" +
 	"\x10AddWindowRequest\x12+\n" +
 	"\x06window\x18\x01 \x01(\v2\x13.forktree.v1.WindowR\x06window\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"q\n" +

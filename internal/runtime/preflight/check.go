@@ -31,8 +31,9 @@ func Step(fn manifest.Function) string {
 	return fmt.Sprintf("checking trial clones: their background calls, and their ids for %s alone", sampleName(fn))
 }
 
-// Check returns an error if clones would multiply a call that no request asked
-// for, or give out the same ids. It runs three trial clones, one after another.
+// Check returns an error if clones would never become ready, multiply a call that
+// no request asked for, or give out the same ids. It runs three trial clones, one
+// after another, and more only if those are slow and soon worn.
 func Check(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
 	// This comes first, because the other two clones' calls reach their hosts.
 	calls, err := watchBackground(ctx, start)
@@ -47,6 +48,9 @@ func Check(ctx context.Context, fn manifest.Function, start Starter, warn func(s
 	for i := range clones {
 		if clones[i], err = sample(ctx, fn, start); len(clones[i]) == 0 || ctx.Err() != nil {
 			return fmt.Errorf("sending the sample request to a trial clone: %w", err)
+		}
+		if err := checkStart(ctx, fn, start, clones[i]); err != nil {
+			return err
 		}
 		if len(clones[i]) < leastSamples {
 			warn(fmt.Sprintf("ids were not compared, because a trial clone answered the sample request only %d times: %v", len(clones[i]), err))
@@ -74,6 +78,7 @@ func (v verdict) report(warn func(string)) error {
 type exchange struct {
 	answer []byte
 	calls  []Call
+	took   time.Duration
 }
 
 // A recorder keeps calls. Past its bounds it still keeps the first to each place.
@@ -142,14 +147,16 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 	defer end(clone)
 	defer context.AfterFunc(ctx, clone.Kill)()
 	for began := time.Now(); len(exchanges) < leastSamples || len(exchanges) < mostSamples && time.Since(began) < samplingTime; {
+		sent := time.Now()
 		answer, err := clone.Invoke(ctx, nil, fn.SampleRequest())
+		took := time.Since(sent)
 		if !poll.Sleep(ctx, samplePause) {
 			return exchanges, context.Cause(ctx)
 		}
 		if err != nil {
 			return exchanges, err
 		}
-		exchanges = append(exchanges, exchange{answer, calls.take()})
+		exchanges = append(exchanges, exchange{answer, calls.take(), took})
 		if rester, ok := clone.(runtime.Rester); ok && rester.Resting() != nil || poll.Closed(clone.Retiring()) {
 			return exchanges, errWorn // a new life would begin its ids again
 		}
