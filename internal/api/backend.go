@@ -15,10 +15,6 @@ type Backend interface {
 	// catalog when it can, but works without it.
 	Scale(ctx context.Context, request catalog.ScaleOut) (catalog.ScaleResult, error)
 
-	// HoldOrder is the order of the function's last scale-out request that the
-	// node has heard of, from the catalog or from other nodes.
-	HoldOrder(function string) int64
-
 	// State is cheap enough to poll ten times a second.
 	State() NodeState
 
@@ -51,6 +47,10 @@ type FunctionState struct {
 	RightsLeaving  int    // the part of Rights that is set aside for other nodes
 	Ceiling        *int   // the most instances that memory and fitness allow; nil if no limit is known
 	LastFailure    string // of the last fork, if it failed
+	// The last scale-out request that the node has heard of, from the catalog or from
+	// other nodes: its total, or zero once its hold has ended, and its order.
+	Held      int
+	HoldOrder int64
 	// Requests that entered here, and how they ended.
 	Offered, Answered, Refused, Failed uint64
 	Spilled                            uint64 // handed to another node

@@ -75,3 +75,13 @@ func (s *Server) catchUp(ctx context.Context) (catalogError string) {
 	}
 	return ""
 }
+
+// currentViewWith is viewWith after catchUp. Without etcd it does not say that a
+// function does not exist.
+func (s *Server) currentViewWith(ctx context.Context, function string) (view *catalog.View, catalogError string, err error) {
+	catalogError = s.catchUp(ctx)
+	if view, err = s.viewWith(ctx, function); err != nil && catalogError != "" {
+		err = errorf(connect.CodeUnavailable, "this node knows of no function named %q, but etcd does not answer it: %s", function, catalogError)
+	}
+	return view, catalogError, err
+}

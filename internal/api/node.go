@@ -42,7 +42,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
-			LastFailure: f.LastFailure,
+			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder,
 		}
 		if f.Ceiling != nil {
 			status.Functions[name].Ceiling = new(int32(*f.Ceiling))

@@ -14,8 +14,7 @@ import (
 
 // Revisions implements ReleaseService.
 func (s *Server) Revisions(ctx context.Context, request *apiv1.RevisionsRequest) (*apiv1.RevisionsResponse, error) {
-	catalogError := s.catchUp(ctx)
-	view, err := s.viewWith(ctx, request.Function)
+	view, catalogError, err := s.currentViewWith(ctx, request.Function)
 	if err != nil {
 		return nil, err
 	}

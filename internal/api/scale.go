@@ -27,7 +27,7 @@ func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleReques
 func (s *Server) orderScale(ctx context.Context, function string) int64 {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
 	defer cancel()
-	order := max(time.Now().UnixNano(), s.config.Backend.HoldOrder(function)+1)
+	order := max(time.Now().UnixNano(), s.config.Backend.State().Functions[function].HoldOrder+1)
 	if recorded, err := s.config.Catalog.OrderHold(ctx, function, order); err == nil {
 		return recorded
 	}

@@ -60,15 +60,15 @@ func (s *Server) RemoveWindow(ctx context.Context, request *apiv1.RemoveWindowRe
 
 // Windows implements ReleaseService.
 func (s *Server) Windows(ctx context.Context, request *apiv1.WindowsRequest) (*apiv1.WindowsResponse, error) {
-	response := &apiv1.WindowsResponse{CatalogError: s.catchUp(ctx)}
-	view := s.config.Catalog.View()
-	names := slices.Sorted(maps.Keys(view.Functions))
-	if request.Function != "" {
-		var err error
-		if view, err = s.viewWith(ctx, request.Function); err != nil {
-			return nil, err
-		}
-		names = []string{request.Function}
+	response, names := &apiv1.WindowsResponse{}, []string{request.Function}
+	var view *catalog.View
+	var err error
+	if request.Function == "" {
+		response.CatalogError = s.catchUp(ctx)
+		view = s.config.Catalog.View()
+		names = slices.Sorted(maps.Keys(view.Functions))
+	} else if view, response.CatalogError, err = s.currentViewWith(ctx, request.Function); err != nil {
+		return nil, err
 	}
 	for _, name := range names {
 		for _, w := range view.Functions[name].Windows {

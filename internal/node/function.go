@@ -23,6 +23,7 @@ type function struct {
 	front *gateway.Function
 	// knownCeiling is nil, unlike the pool's, while the node's fitness is not known.
 	knownCeiling atomic.Pointer[int]
+	hold         atomic.Pointer[plan.Hold] // nil at first
 
 	// The rest belongs to the loop.
 	record   catalog.Function

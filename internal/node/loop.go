@@ -167,6 +167,7 @@ func (l *loop) run() {
 			l.syncReach()
 		}
 		l.act(l.agent.Take())
+		l.publishHolds()
 		l.scaleOuts.check()
 		timer.Reset(l.agent.Due() - l.now())
 	}

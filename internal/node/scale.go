@@ -59,12 +59,6 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	}
 }
 
-// HoldOrder implements api.Backend.
-func (n *node) HoldOrder(function string) (order int64) {
-	n.loop.do(func() { order = n.loop.agent.HoldOrder(function) })
-	return order
-}
-
 // take starts a client's request, or joins the one that has its ID.
 func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	if s.function(request.Function) == nil {
@@ -130,6 +124,16 @@ func (s *scaleOuts) sync(view *catalog.View) {
 		s.agent.Hold(s.now(), holdOf(request))
 		if request.Result == nil && s.agent.Leads() && s.watching(request.ID) == nil && len(s.watches) < maxWatches {
 			s.watch(request)
+		}
+	}
+}
+
+// publishHolds shows the agent's holds to other goroutines.
+func (l *loop) publishHolds() {
+	for _, f := range *l.functions.Load() {
+		hold := l.agent.CurrentHold(l.now(), f.name)
+		if known := f.hold.Load(); known == nil || known.Order != hold.Order || known.Instances != hold.Instances {
+			f.hold.Store(new(hold))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/metrics"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/publish"
 	"github.com/forktree/forktree/internal/transport"
 	"github.com/forktree/forktree/internal/web"
@@ -141,11 +143,12 @@ func (n *node) State() api.NodeState {
 	}
 	for _, f := range *n.loop.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
+		hold := cmp.Or(f.hold.Load(), &plan.Hold{})
 		state.Functions[f.name] = api.FunctionState{
 			Rights: status.Rights, RightsLeaving: status.Leaving, Queued: status.Queued, Executed: status.Executed,
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
-			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure,
+			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
 		}
 		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}

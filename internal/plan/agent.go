@@ -120,6 +120,11 @@ func (a *Agent) Renew(now time.Duration, hold Hold) {
 // HoldOrder returns the Order of the newest hold known for the function.
 func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
 
+// CurrentHold returns that hold, with no instances if it has ended.
+func (a *Agent) CurrentHold(now time.Duration, function string) Hold {
+	return a.holds.current(now, function)
+}
+
 // Keep is how many of the function's ready instances the node must not end,
 // whatever its orders say. Ask with each order, and before each observation: a
 // scale request ends on the instances that are reported after it was heard of.

@@ -250,3 +250,31 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 		t.Errorf("with %d copies of patches removed, the offer costs %d", removed, got)
 	}
 }
+
+func TestRollbackReturnsToTheCodeBeforeAnyRefreshes(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up(1, 2)
+	dir, prices := sh.smallCheckout("shop", 4), filepath.Join(sh.dir, "prices")
+	cents := 100
+	refresh := func(args ...string) string {
+		cents++
+		must(t, os.WriteFile(prices, fmt.Appendln(nil, 7, cents), 0o644))
+		return sh.run(append([]string{"snapshot", "shop", "--input", prices}, args...)...)
+	}
+	sh.run("deploy", dir)
+	mustContain(t, refresh(), "`forktree rollback shop 1`")
+	sh.run("deploy", dir, "-e", "DATA_VERSION=2")
+	for range 4 {
+		refresh()
+	}
+	refresh("--traffic", "10")
+	mustContain(t, sh.shares("rollback", "shop"), " 2=100")
+	var o order
+	if decode(t, sh.run("invoke", "shop"), &o); o.Versions[0] != 1 {
+		t.Errorf("version %d answered after the rollback", o.Versions[0])
+	}
+	// A refresh of the old code does not make the new code the one before.
+	refresh()
+	sh.fails("no release to undo", "rollback", "shop")
+}

@@ -84,14 +84,22 @@ func setClock(t *testing.T, path string, skew time.Duration) {
 	}
 }
 
-func TestPromisesHoldWhenClocksJump(t *testing.T) {
-	const quota, year = 12, 365 * 24 * time.Hour
-	clocks, cluster := t.TempDir(), fleet(2, 2)
-	cluster.Binary = buildWithSkew(t) // before the other tests start, since it takes every core
+// giveClocks returns the folder of the nodes' files for setClock. Call it before
+// t.Parallel, since the build takes every core.
+func giveClocks(t *testing.T, cluster *local.Config) (clocks string) {
+	clocks = t.TempDir()
+	cluster.Binary = buildWithSkew(t)
 	cluster.Customize = func(spec *local.NodeSpec) {
 		setClock(t, filepath.Join(clocks, spec.Name), 0)
 		spec.Env = []string{skewVariable + "=" + filepath.Join(clocks, spec.Name)}
 	}
+	return clocks
+}
+
+func TestPromisesHoldWhenClocksJump(t *testing.T) {
+	const quota, year = 12, 365 * 24 * time.Hour
+	cluster := fleet(2, 2)
+	clocks := giveClocks(t, &cluster)
 	t.Parallel()
 	tr := trial.Start(t, trial.Config{Config: cluster, WrongClocks: true, Functions: []trial.Function{{Name: checkout, Quota: quota}}})
 	tr.Deploy(checkout)

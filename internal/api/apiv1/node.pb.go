@@ -423,7 +423,11 @@ type FunctionState struct {
 	// The most instances that the node's memory and software allow, if it knows of a limit.
 	Ceiling *int32 `protobuf:"varint,11,opt,name=ceiling,proto3,oneof" json:"ceiling,omitempty"`
 	// Why the last fork failed, unless one has succeeded since.
-	LastFailure   string `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	LastFailure string `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
+	// The total of the last scale request that the node has heard of, or 0 once its
+	// hold has ended, and that request's order.
+	Held          int32 `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
+	HoldOrder     int64 `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +544,20 @@ func (x *FunctionState) GetLastFailure() string {
 		return x.LastFailure
 	}
 	return ""
+}
+
+func (x *FunctionState) GetHeld() int32 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *FunctionState) GetHoldOrder() int64 {
+	if x != nil {
+		return x.HoldOrder
+	}
+	return 0
 }
 
 // An Image is a node's one copy of a snapshot in memory.
@@ -1602,7 +1620,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xfb\x02\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xae\x03\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -1616,7 +1634,10 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x0erights_leaving\x18\n" +
 	" \x01(\x05R\rrightsLeaving\x12\x1d\n" +
 	"\aceiling\x18\v \x01(\x05H\x00R\aceiling\x88\x01\x01\x12!\n" +
-	"\flast_failure\x18\f \x01(\tR\vlastFailureB\n" +
+	"\flast_failure\x18\f \x01(\tR\vlastFailure\x12\x12\n" +
+	"\x04held\x18\r \x01(\x05R\x04held\x12\x1d\n" +
+	"\n" +
+	"hold_order\x18\x0e \x01(\x03R\tholdOrderB\n" +
 	"\n" +
 	"\b_ceiling\"\xf6\x02\n" +
 	"\x05Image\x12\x1a\n" +
