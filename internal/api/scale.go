@@ -27,11 +27,7 @@ func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleReques
 func (s *Server) orderScale(ctx context.Context, function string) int64 {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
 	defer cancel()
-	order := max(time.Now().UnixNano(), s.config.Backend.State().Functions[function].HoldOrder+1)
-	if recorded, err := s.config.Catalog.OrderHold(ctx, function, order); err == nil {
-		return recorded
-	}
-	return order
+	return s.config.Catalog.OrderHold(ctx, function, func() int64 { return s.config.Backend.State().Functions[function].HoldOrder })
 }
 
 // Scale implements FleetService.
@@ -92,7 +88,7 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 	return catalog.ScaleOut{
 		ID: cmp.Or(request.Id, rand.Text()), Function: request.Function,
 		Instances: int(request.Instances), Mode: cmp.Or(request.Mode, apiv1.ModeAuto), Nodes: request.Nodes,
-		Created: time.Unix(0, order), Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
+		Order: order, Created: now, Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"math"
 	"testing"
+	"time"
 )
 
 func TestCommandTakesEffectOnceAndNeverLate(t *testing.T) {
@@ -61,5 +62,20 @@ func TestSecretInUseAndItsDeletionExcludeEachOther(t *testing.T) {
 	must(t, publish())
 	if b.DeleteSecret(ctx, late, "key", false) == nil {
 		t.Fatal("a secret in use was deleted")
+	}
+}
+
+func TestOrderWithoutEtcdStaysBetweenThoseWithIt(t *testing.T) {
+	first, now := orderAfter(0), time.Unix(1_800_000_000, 0)
+	if abandoned, later := orderBetween(first, now), orderBetween(first, now.Add(2*time.Second)); abandoned >= later {
+		t.Errorf("with clocks that agree, %d came before %d", abandoned, later)
+	}
+	last := first
+	for skew := -1000 * time.Hour; skew < 1000*time.Hour; skew += time.Hour {
+		next := orderBetween(last, now.Add(skew))
+		if next <= last || next >= orderAfter(first) {
+			t.Fatalf("%d followed %d, and etcd's next is %d", next, last, orderAfter(first))
+		}
+		last = next
 	}
 }

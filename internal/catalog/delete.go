@@ -53,10 +53,10 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 		writes := []clientv3.Op{putFunction(key, remains)}
 		// A request for no instances outranks the function's holds, even those still
 		// on their way, so that none of them applies to a later function of this name.
-		if last := c.lastHoldOrder(r, name); last > 0 {
-			now := time.Now()
-			writes = append(writes, put(holdKey(name), last+1), put(scaleOutKey(id), ScaleOut{
-				ID: id, Function: name, Created: time.Unix(0, last+1), Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
+		if last := c.lastOrder(r, name); last > 0 {
+			now, order := time.Now(), orderAfter(last)
+			writes = append(writes, put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
+				ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
 			}))
 		}
 		return writes, nil

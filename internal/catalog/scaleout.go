@@ -26,10 +26,11 @@ const scaleOutsKept, openScaleOutsKept = 64, 2048
 type ScaleOut struct {
 	ID        string       `json:"id"`
 	Function  string       `json:"function"`
+	Order     int64        `json:"order"` // from OrderHold; the highest holds
 	Instances int          `json:"instances"`
 	Mode      string       `json:"mode,omitempty"`
 	Nodes     []string     `json:"nodes,omitempty"` // optional: one instance on each
-	Created   time.Time    `json:"created"`         // orders the function's holds; see OrderHold
+	Created   time.Time    `json:"created"`
 	Deadline  time.Time    `json:"deadline"`
 	HoldUntil time.Time    `json:"hold_until"`
 	Result    *ScaleResult `json:"result,omitempty"` // nil until it has ended
@@ -44,10 +45,10 @@ type ScaleOut struct {
 const scaleOutLimit = 30 * time.Second
 
 // TimeLeft is the time until the deadline. That was set by another node's
-// clock, so an open request whose deadline made no sense when it appeared is
+// clock, so a request whose deadline made no sense when it appeared is
 // given its time from then, on this node's monotonic clock.
 func (s ScaleOut) TimeLeft() time.Duration {
-	if s.heard.IsZero() || s.Result != nil {
+	if s.heard.IsZero() {
 		return time.Until(s.Deadline)
 	}
 	allowed := s.Deadline.Sub(s.heard)
@@ -68,6 +69,9 @@ type ScaleResult struct {
 func decodeScaleOut(record *mvccpb.KeyValue) (ScaleOut, error) {
 	s, err := decodeJSON[ScaleOut](record)
 	s.Revision = record.CreateRevision
+	if s.Order == 0 && !s.Created.IsZero() { // as version 0.1 ordered them
+		s.Order = s.Created.UnixNano()
+	}
 	return s, err
 }
 
@@ -77,33 +81,6 @@ func (r *reading) scaleOut(id string) (ScaleOut, error) {
 		return ScaleOut{}, fmt.Errorf("scale-out %s: %w", id, ErrNotFound)
 	}
 	return decodeScaleOut(record)
-}
-
-// OrderHold returns the place of a new scale-out request among a function's
-// others, in nanoseconds of Unix time: atLeast, or more if that is needed to pass
-// every order given out before. A request gets it before it is sent, so that
-// neither a late copy nor a wrong clock puts it after a later request.
-func (c *Catalog) OrderHold(ctx context.Context, function string, atLeast int64) (order int64, err error) {
-	if err := checkSegment("a function's name", function); err != nil {
-		return 0, err
-	}
-	// If a reply is lost, a second order is taken and the first is never used.
-	_, err = c.update(ctx, []string{holdKey(function)}, func(r *reading) ([]clientv3.Op, error) {
-		order = max(atLeast, c.lastHoldOrder(r, function)+1)
-		return []clientv3.Op{put(holdKey(function), order)}, nil
-	})
-	return order, err
-}
-
-// lastHoldOrder also counts the requests that were ordered while etcd was away.
-func (c *Catalog) lastHoldOrder(r *reading, function string) int64 {
-	last := r.number(holdKey(function))
-	for _, s := range c.View().ScaleOuts {
-		if s.Function == function {
-			last = max(last, s.Created.UnixNano())
-		}
-	}
-	return last
 }
 
 // PutScaleOut records a request, unless one with its ID is recorded already.
@@ -133,7 +110,7 @@ func prunable(records map[string]ScaleOut) (ids []string) {
 	newestFirst := slices.SortedFunc(maps.Values(records), func(a, b ScaleOut) int { return cmp.Compare(b.Revision, a.Revision) })
 	inForce := map[string]ScaleOut{}
 	for _, s := range newestFirst {
-		if last, ok := inForce[s.Function]; !ok || s.Created.After(last.Created) {
+		if last, ok := inForce[s.Function]; !ok || s.Order > last.Order {
 			inForce[s.Function] = s
 		}
 	}

@@ -80,8 +80,13 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 
 func holdOf(request catalog.ScaleOut) plan.Hold {
 	hold := plan.Hold{
-		Function: request.Function, Order: request.Created.UnixNano(), Instances: request.Instances, Nodes: request.Nodes,
+		Function: request.Function, Order: request.Order, Instances: request.Instances, Nodes: request.Nodes,
 		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(), scaleLimit),
+	}
+	if request.Result != nil {
+		// This node heard of it late, and can only guess what is left. The word of one
+		// that knew of it while it was open outranks the guess.
+		hold.Renewals = -1
 	}
 	if request.Mode != apiv1.ModeAuto {
 		hold.Mode = request.Mode

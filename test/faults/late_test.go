@@ -281,3 +281,28 @@ func startWithClocks(t *testing.T, config local.Config) (cluster *local.Cluster,
 	config.Args = append(config.Args, "--reserve-mb=0")
 	return clustertest.Start(t, config), clocks
 }
+
+// A node that restarts finds the request finished in the catalog, and by its own clock long over.
+func TestOneWrongClockEndsNoHold(t *testing.T) {
+	cluster, clocks := startWithClocks(t, local.Config{Sites: []int{4}})
+	o, node := operator{cluster.Client(), t, checkout}, cluster.Node("s0-n3")
+	must(t, o.do("deploy 8"))
+	result, err := o.Scale(t.Context(), trial.Hold(checkout, 2))
+	must(t, err)
+	clustertest.Eventually(t, func() error {
+		record, err := node.Client().GetScaleOut(t.Context(), &apiv1.GetScaleOutRequest{Id: result.Id})
+		if record.GetScaleOut().GetOutcome() != apiv1.OutcomeReady {
+			return fmt.Errorf("the record is %v (%v)", record, err)
+		}
+		return nil
+	})
+	setClock(t, filepath.Join(clocks, node.Name), 30*time.Hour)
+	clustertest.Restart(t, node)
+	clustertest.Eventually(t, func() error {
+		status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
+		if held := status.GetFunctions()[checkout].GetHeld(); held != 2 {
+			return fmt.Errorf("%s holds %d (%v)", node.Name, held, err)
+		}
+		return nil
+	})
+}

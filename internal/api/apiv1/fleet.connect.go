@@ -64,7 +64,7 @@ type FleetServiceClient interface {
 	// Begin returns the since of a Command that is given now.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// OrderScale returns the order of a ScaleRequest that is given now. Without
-	// etcd it goes by the node's clock, and by the requests that it knows of.
+	// etcd it goes by the requests that the node knows of, and then by its clock.
 	OrderScale(context.Context, *OrderScaleRequest) (*OrderScaleResponse, error)
 	// Deploy warms a function, stores its snapshot on two nodes and publishes
 	// it. The last message of a successful stream carries the function.
@@ -302,7 +302,7 @@ type FleetServiceHandler interface {
 	// Begin returns the since of a Command that is given now.
 	Begin(context.Context, *BeginRequest) (*BeginResponse, error)
 	// OrderScale returns the order of a ScaleRequest that is given now. Without
-	// etcd it goes by the node's clock, and by the requests that it knows of.
+	// etcd it goes by the requests that the node knows of, and then by its clock.
 	OrderScale(context.Context, *OrderScaleRequest) (*OrderScaleResponse, error)
 	// Deploy warms a function, stores its snapshot on two nodes and publishes
 	// it. The last message of a successful stream carries the function.
