@@ -64,3 +64,8 @@ another. The alternative was a silently old price, and a right answer comes firs
 
 Both used to kill the instance, which now may hold other requests' receipts. A panic costs only its request, as in net/http. After a
 timeout the instance still ends, but with its grace if it had other work when that request began.
+
+## What it costs
+
+The first version made a clone with no waiting process 28% slower (9.6 to 12.3 ms). We guessed at the new thread and socket. It was one
+import: the worker took its constants from a package that links net/http, so a hundred more initialisers ran before it could start.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
@@ -115,7 +115,7 @@ func afterClone(size uint32) {
 		background.addAll()
 		release()
 	}
-	catchUp(deadlineIn(abi.CatchUpLimit))
+	catchUp(deadlineIn(hostcall.CatchUpLimit))
 }
 
 // A server runs the handler for one request after another, in one goroutine,

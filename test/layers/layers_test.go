@@ -82,3 +82,12 @@ func TestOnlyTheCatalogKnowsEtcd(t *testing.T) {
 		}
 	}
 }
+
+// A worker starts in its own package's initialiser, which Go runs after those of
+// all that it imports, and of every package that is ready before them.
+func TestWorkersDoNotLinkNetHTTP(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", module+"internal/runtime/wasm/worker").Output()
+	if err != nil || slices.Contains(strings.Fields(string(out)), "net/http") {
+		t.Errorf("the worker's imports lead to net/http, which slows every clone's start (%v)", err)
+	}
+}

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -61,7 +61,7 @@ func (s *callSocket) hangUp(answered uint64) {
 func (s *callSocket) begin(id wire.CallID, cancel context.CancelFunc) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open[id] != nil || len(s.open) > abi.MaxOpenCalls { // one more may be blocking
+	if s.open[id] != nil || len(s.open) > hostcall.MaxOpenCalls { // one more may be blocking
 		return false
 	}
 	s.open[id] = cancel

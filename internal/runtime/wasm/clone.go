@@ -10,7 +10,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
@@ -81,7 +81,7 @@ func (in *instance) beginLife() error {
 	}
 	limit := max(in.fn.Timeout, leastStartTime)
 	if in.state.Schedules && (in.image == nil || poll.Closed(in.image.Whole())) {
-		limit = abi.CatchUpLimit
+		limit = hostcall.CatchUpLimit
 	}
 	current := in.newLife()
 	current.noteFailures()

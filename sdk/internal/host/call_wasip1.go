@@ -9,7 +9,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 )
 
@@ -35,7 +35,7 @@ var (
 )
 
 // callSlots holds one value for each open call.
-var callSlots = make(chan struct{}, abi.MaxOpenCalls)
+var callSlots = make(chan struct{}, hostcall.MaxOpenCalls)
 
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }

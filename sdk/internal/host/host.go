@@ -5,16 +5,16 @@ package host
 import (
 	"context"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 )
 
 // A Service is what a call is for.
-type Service = abi.Service
+type Service = hostcall.Service
 
 // The services.
 const (
-	HTTP     = abi.ServiceHTTP
-	Database = abi.ServiceDatabase
+	HTTP     = hostcall.ServiceHTTP
+	Database = hostcall.ServiceDatabase
 )
 
 // Call sends the node a payload and waits for its answer. It sends nothing if ctx

@@ -7,7 +7,7 @@ import (
 	"structs"
 	"unsafe"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 )
 
@@ -64,7 +64,7 @@ var (
 
 var event struct {
 	_          structs.HostLayout
-	kind       abi.EventKind
+	kind       hostcall.EventKind
 	call, size uint32
 }
 
@@ -114,16 +114,16 @@ func awaitEvent(deadline int64) (inTime bool) {
 	}
 	wait(min(until, deadline), unsafe.Pointer(&event))
 	switch event.kind {
-	case abi.EventRequest:
+	case hostcall.EventRequest:
 		requestBuffer = Take(requestBuffer, event.size)
 		server.Begin(requestBuffer)
-	case abi.EventHangUp:
+	case hostcall.EventHangUp:
 		server.HangUp()
-	case abi.EventAnswer:
+	case hostcall.EventAnswer:
 		deliver(event.call, reply{answer: Take(nil, event.size)})
-	case abi.EventFailure:
+	case hostcall.EventFailure:
 		deliver(event.call, reply{err: errors.New(string(Take(nil, event.size)))})
-	case abi.EventReturn:
+	case hostcall.EventReturn:
 		mustReturn = true
 	}
 	return true

@@ -7,7 +7,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -18,17 +18,17 @@ type reply struct {
 	failed bool // and bytes say why
 }
 
-var services = map[abi.Service]wire.Kind{abi.ServiceHTTP: wire.HTTP, abi.ServiceDatabase: wire.Database}
+var services = map[hostcall.Service]wire.Kind{hostcall.ServiceHTTP: wire.HTTP, hostcall.ServiceDatabase: wire.Database}
 
 // startCall takes the guest's id for the call, the service, the payload's address
 // and size, and a timeout. The reply is an event.
 func (w *worker) startCall(args []uint64) (int32, error) {
-	kind, known := services[abi.Service(args[1])]
+	kind, known := services[hostcall.Service(args[1])]
 	if !known {
 		return 0, fmt.Errorf("the function called the unknown service %d", args[1])
 	}
-	if w.openCalls++; w.openCalls > abi.MaxOpenCalls {
-		return 0, fmt.Errorf("the function has more than %d calls open", abi.MaxOpenCalls)
+	if w.openCalls++; w.openCalls > hostcall.MaxOpenCalls {
+		return 0, fmt.Errorf("the function has more than %d calls open", hostcall.MaxOpenCalls)
 	}
 	return 0, w.sendCall(kind, wire.CallID(args[0]), args[2], args[3], args[4])
 }

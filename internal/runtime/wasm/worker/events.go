@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -68,7 +68,7 @@ func (w *worker) sendNotices() error {
 }
 
 // nextEvent leaves the event's bytes in w.input.
-func (w *worker) nextEvent(until time.Duration) (abi.EventKind, wire.CallID, error) {
+func (w *worker) nextEvent(until time.Duration) (hostcall.EventKind, wire.CallID, error) {
 	w.input = nil
 	if len(w.replies) == 0 && !w.clientGone() {
 		var timeout *unix.Timespec
@@ -81,25 +81,25 @@ func (w *worker) nextEvent(until time.Duration) (abi.EventKind, wire.CallID, err
 			return 0, 0, err
 		case ok && next.kind == wire.Invoke:
 			w.input, w.requestOpen = next.payload, true
-			return abi.EventRequest, 0, nil
+			return hostcall.EventRequest, 0, nil
 		case ok:
 			w.waiting = new(next)
-			return abi.EventReturn, 0, nil
+			return hostcall.EventReturn, 0, nil
 		}
 	}
 	if w.clientGone() {
 		w.hungUp = 0
-		return abi.EventHangUp, 0, nil
+		return hostcall.EventHangUp, 0, nil
 	}
 	if len(w.replies) == 0 {
-		return abi.EventNone, 0, nil
+		return hostcall.EventNone, 0, nil
 	}
 	first := w.replies[0]
 	w.input, w.replies = first.bytes, w.replies[1:]
 	if w.openCalls--; first.failed {
-		return abi.EventFailure, first.call, nil
+		return hostcall.EventFailure, first.call, nil
 	}
-	return abi.EventAnswer, first.call, nil
+	return hostcall.EventAnswer, first.call, nil
 }
 
 func (w *worker) clientGone() bool { return w.requestOpen && w.hungUp == w.answered+1 }

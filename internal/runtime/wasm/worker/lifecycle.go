@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -75,7 +75,7 @@ func (w *worker) capture() ([]byte, error) {
 	if w.serving = false; !w.refreshed {
 		// Work that the sample left would otherwise be done by every clone.
 		const isLast = 0
-		if err := w.runHook(finishExport, millis(max(w.setup.Grace, abi.CatchUpLimit)), int32(isLast)); err != nil {
+		if err := w.runHook(finishExport, millis(max(w.setup.Grace, hostcall.CatchUpLimit)), int32(isLast)); err != nil {
 			return nil, err
 		}
 		if err := w.runHook(snapshotExport); err != nil {

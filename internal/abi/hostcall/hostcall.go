@@ -1,4 +1,7 @@
-package abi
+// Package hostcall holds the numbers that a guest with a scheduler and its host
+// agree on. It is apart from package abi because workers must not link net/http,
+// whose initialisers would run at the start of each.
+package hostcall
 
 import "time"
 
