@@ -93,6 +93,11 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		in.end()
 		return fmt.Errorf("restoring: %w", err)
 	}
+	// This wakes an event loop that has miscounted its sleep. libuv's does, after
+	// more milliseconds than 31 bits hold, and would serve before it ran its timers.
+	if conn, err := in.cell.Dial(in.fn.Port, time.Now()); err == nil {
+		conn.Close()
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,22 +23,28 @@ type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
 	accepted        chan *net.TCPConn
 
-	mu        sync.Mutex // guards the rest
-	begun     bool
-	tls       bool
-	asked     bool      // the server has spoken last
-	lastHeard time.Time // from the host
-	done      bool      // one end has no more to say
+	mu         sync.Mutex // guards the rest
+	tls        bool
+	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
+	asked      bool      // the server has spoken last
+	delivering bool      // the host's bytes are on their way to the server
+	delivered  time.Time // when some last arrived, if the server may want more
+	done       bool      // the host has no more to say
 }
 
+// busy asks the kernel too, since the relay may not have had a core to notice.
 func (c *connection) busy() bool {
+	inside := c.inside.Load()
+	if inside == nil || c.outside.Load() == nil {
+		return inside == nil // a stand-in is never waited for
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	silence := plainSilence
 	if c.tls {
 		silence = tlsSilence
 	}
-	return c.inside.Load() == nil || !c.done && (c.asked || time.Since(c.lastHeard) < silence)
+	return !c.done && (c.asked || c.delivering || time.Since(c.delivered) < silence || infoOf(inside).Bytes_received > c.taken)
 }
 
 func (c *connection) note(f func()) {
@@ -70,19 +77,29 @@ func (c *connection) carry(sent func([]byte)) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
 	var refused atomic.Bool
-	direction := func(to, from *end, see func([]byte)) {
-		if !pour(to, from, see) {
+	both.Go(func() {
+		if !pour(inside, outside, func(data []byte) error {
+			c.note(func() { c.asked, c.delivering = false, true })
+			_, err := inside.Write(data)
+			c.note(func() { c.delivering, c.delivered = false, time.Now() })
+			return err
+		}) {
 			refused.Store(true)
 		}
 		c.note(func() { c.done = true })
-	}
-	both.Go(func() {
-		direction(inside, outside, func([]byte) { c.note(func() { c.asked, c.lastHeard = false, time.Now() }) })
 	})
-	direction(outside, inside, func(data []byte) {
-		c.note(func() { c.tls, c.begun, c.asked = c.tls || !c.begun && data[0] == tlsHandshake, true, true })
+	if !pour(outside, inside, func(data []byte) error {
+		c.note(func() {
+			c.tls = c.tls || c.taken == 0 && data[0] == tlsHandshake
+			c.taken, c.asked = c.taken+uint64(len(data)), true
+		})
 		sent(data)
-	})
+		_, err := outside.Write(data)
+		return err
+	}) {
+		refused.Store(true)
+	}
+	c.note(func() { c.taken, c.delivered = c.taken+1, time.Time{} })
 	if both.Wait(); refused.Load() {
 		reset(inside.TCPConn)
 		reset(outside.TCPConn)
@@ -90,7 +107,7 @@ func (c *connection) carry(sent func([]byte)) {
 }
 
 // pour copies one direction, and reports whether to took all of it.
-func pour(to, from *end, see func([]byte)) bool {
+func pour(to, from *end, write func([]byte) error) bool {
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := from.Read(buffer)
 		switch {
@@ -103,8 +120,7 @@ func pour(to, from *end, see func([]byte)) bool {
 			reset(from.TCPConn)
 			return true
 		}
-		see(buffer[:n])
-		if _, err := to.Write(buffer[:n]); err != nil {
+		if write(buffer[:n]) != nil {
 			// What to said before it left may still be on its way to from.
 			_ = from.SetWriteDeadline(time.Now().Add(drainTime))
 			return false
@@ -114,12 +130,23 @@ func pour(to, from *end, see func([]byte)) bool {
 
 // wasReset tells a reset from a clean end. The kernel reports a reset to one call
 // alone, and if that was a write, a read then sees only the end.
-func (e *end) wasReset() (yes bool) {
-	if raw, err := e.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-			yes = err == nil && info.State == unix.BPF_TCP_CLOSE && !e.shut.Load()
-		})
+func (e *end) wasReset() bool {
+	return infoOf(e.TCPConn).State == unix.BPF_TCP_CLOSE && !e.shut.Load()
+}
+
+// infoOf returns zeros for a connection that is closed.
+func infoOf(conn *net.TCPConn) (info unix.TCPInfo) {
+	control(conn, func(fd int) {
+		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *got
+		}
+	})
+	return info
+}
+
+// control calls f unless the socket is closed.
+func control(conn syscall.Conn, f func(fd int)) {
+	if raw, err := conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { f(int(fd)) })
 	}
-	return yes
 }

@@ -94,17 +94,32 @@ func (s syn) from() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte(s.ip[ipSource:])), binary.BigEndian.Uint16(s.tcp))
 }
 
-// next waits for a server to begin a connection, or to try again.
-func (g *gate) next() (syn, error) {
-	for {
-		packet := make([]byte, 2*mostHeader)
-		if _, err := g.raw.Read(packet); errors.Is(err, net.ErrClosed) {
-			return syn{}, err
-		} else if err == nil { // the kernel wrote both headers, since a function has no raw socket
-			ip, rest := packet[:packet[0]&0xf*4], packet[packet[0]&0xf*4:]
-			return syn{ip, rest[:rest[tcpOffset]>>4*4]}, nil
-		}
+// next waits for a server to begin a connection, or to try again, and gives its SYN
+// to handle. That stays unread meanwhile, so that waiting never misses it.
+func (g *gate) next(handle func(syn)) error {
+	raw, err := g.raw.SyscallConn()
+	if err != nil {
+		return err
 	}
+	return raw.Read(func(fd uintptr) bool {
+		packet := make([]byte, 2*mostHeader)
+		_, _, err := unix.Recvfrom(int(fd), packet, unix.MSG_PEEK)
+		if err == nil { // the kernel wrote both headers, since a function has no raw socket
+			ip, rest := packet[:packet[0]&0xf*4], packet[packet[0]&0xf*4:]
+			handle(syn{ip, rest[:rest[tcpOffset]>>4*4]})
+			_, _, _ = unix.Recvfrom(int(fd), nil, 0)
+		}
+		return err != unix.EAGAIN
+	})
+}
+
+// waiting reports whether a SYN has yet to be handled.
+func (g *gate) waiting() (yes bool) {
+	control(g.raw, func(fd int) {
+		size, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+		yes = size > 0
+	})
+	return yes
 }
 
 // admit lets the handshake go on. If the server has given up, its kernel ends it.

@@ -3,8 +3,10 @@ package egress
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,7 +33,8 @@ type Relay struct {
 	paces map[string]*rate.Limiter // by host and port
 }
 
-func (r *Relay) pace(target string) *rate.Limiter {
+// turn returns how long a paced dial must wait, unless that is too long.
+func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.paces == nil {
@@ -40,7 +43,11 @@ func (r *Relay) pace(target string) *rate.Limiter {
 	if r.paces[target] == nil {
 		r.paces[target] = rate.NewLimiter(dialsPerSecond, dialBurst)
 	}
-	return r.paces[target]
+	turn := r.paces[target].Reserve()
+	if wait = turn.Delay(); wait > synRetry {
+		turn.Cancel()
+	}
+	return wait, wait <= synRetry
 }
 
 // A Tap lets a deploy see a trial clone's connections. The zero value is none.
@@ -58,8 +65,11 @@ type Session struct {
 	tap   Tap
 	ctx   context.Context // ends with the instance
 
-	mu    sync.Mutex
-	conns map[ends]*connection
+	gates []*gate
+
+	mu      sync.Mutex // guards the rest
+	conns   map[ends]*connection
+	ignored time.Time // when a SYN last was
 }
 
 type ends struct{ from, to netip.AddrPort }
@@ -83,12 +93,13 @@ func (s *Session) each(f func(*connection)) {
 	}
 }
 
-// Listen opens a route. It must run in the function's network.
+// Listen opens a route. It must run in the function's network, before any call of Busy.
 func (s *Session) Listen(route Route) error {
 	g, err := openGate(route.Inside)
 	if err != nil {
 		return err
 	}
+	s.gates = append(s.gates, g)
 	context.AfterFunc(s.ctx, func() { g.raw.Close() })
 	s.afterDrain(func() { g.listener.Close() })
 	go s.dialAll(g, route)
@@ -98,44 +109,37 @@ func (s *Session) Listen(route Route) error {
 
 func (s *Session) dialAll(g *gate, route Route) {
 	places := make(chan struct{}, maxConnections)
-	for dials := 0; ; {
-		first, err := g.next()
-		if err != nil {
+	dials := 0
+	dial := func(first syn) {
+		key := ends{first.from(), route.Inside}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.conns[key] != nil {
 			return
 		}
-		key := ends{first.from(), route.Inside}
-		if s.find(key) != nil || len(places) == cap(places) {
-			continue
+		wait, ok := time.Duration(0), len(places) < cap(places)
+		if ok && dials < pacedDials && s.tap.StandIn == nil {
+			wait, ok = s.relay.turn(route.Target())
 		}
-		var wait time.Duration
-		if dials < pacedDials && s.tap.StandIn == nil {
-			turn := s.relay.pace(route.Target()).Reserve()
-			if wait = turn.Delay(); wait > synRetry {
-				turn.Cancel()
-				continue
-			}
+		if !ok {
+			s.ignored = time.Now()
+			return
 		}
 		dials++
 		places <- struct{}{}
 		c := &connection{accepted: make(chan *net.TCPConn, 1)}
-		s.mu.Lock()
 		s.conns[key] = c
-		s.mu.Unlock()
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
-			s.mu.Lock()
-			delete(s.conns, key)
-			s.mu.Unlock()
 			c.close()
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.conns, key)
 			<-places
 		})
 	}
-}
-
-func (s *Session) find(key ends) *connection {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.conns[key]
+	for g.next(dial) == nil {
+	}
 }
 
 func (s *Session) acceptAll(g *gate, route Route) {
@@ -185,9 +189,13 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 }
 
 // Busy reports whether the instance seems to be waiting for a host.
-func (s *Session) Busy() (busy bool) {
-	s.each(func(c *connection) { busy = busy || c.busy() })
-	return busy
+func (s *Session) Busy() bool {
+	if slices.ContainsFunc(s.gates, (*gate).waiting) {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.ignored) < 2*synRetry || slices.ContainsFunc(slices.Collect(maps.Values(s.conns)), (*connection).busy)
 }
 
 // Sever ends every connection, as a host does that restarts.

@@ -23,6 +23,9 @@ var needs = map[string][]string{
 	"numbers-node":   {"/usr/bin/node", "/usr/bin/npm"},
 	"numbers-python": {"/usr/bin/gunicorn", "/usr/lib/python3/dist-packages/flask"},
 	"numbers-java":   {"/usr/bin/javac", "/usr/share/java/tomcat10-embed-core.jar", "/usr/share/java/jakarta-annotation-api.jar"},
+	"shop-node":      {"/usr/bin/node"},
+	"shop-python":    {"/usr/bin/python3"},
+	"shop-java":      {"/usr/bin/javac"},
 	"unruly":         {"/usr/bin/python3"},
 }
 
@@ -68,6 +71,12 @@ func Numbers(t testing.TB, language string) (manifest.Function, []byte) {
 func Remapper(t testing.TB) (manifest.Function, []byte) {
 	t.Helper()
 	return load(t, "remapper")
+}
+
+// Shop returns the server of the conformance suite in the language.
+func Shop(t testing.TB, language string) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, "testdata/shop-"+language)
 }
 
 func load(t testing.TB, dir string) (manifest.Function, []byte) {

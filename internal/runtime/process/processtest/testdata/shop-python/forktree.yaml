@@ -1,0 +1,8 @@
+name: shop
+runtime: process
+command: [/usr/bin/python3, shop.py]
+port: 8080
+ready: /ready
+concurrency: 8
+env: {BACKEND: unset}  # test/servers says what the shop does, and gives it a backend
+sample: {path: /quote}
