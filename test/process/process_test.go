@@ -184,3 +184,21 @@ func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
 		t.Errorf("the requests around it were answered by %v", instances)
 	}
 }
+
+func TestCloneWhoseSampleFailsIsNeverAdmitted(t *testing.T) {
+	fn, artifact := processtest.Unruly(t)
+	fn.AfterClone = "/hook" // trial clones are called warm-up
+	fn.Env["BEFORE"] = `serve = Handler.do_GET
+def hook(self):
+    if self.headers["Forktree-Instance"] != "warm-up":
+        Handler.do_GET = lambda self: self.send_error(500)
+    serve(self)
+Handler.do_POST = hook`
+	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
+	if _, err := cluster.Client().Deploy(t.Context(), fn, artifact, nil); err != nil {
+		t.Fatal(err)
+	}
+	if result := scale(t, cluster, fn.Name, 1); result.Ready != 0 || !strings.Contains(result.Reason, "answered with 500") {
+		t.Error(result)
+	}
+}

@@ -222,7 +222,7 @@ func (s *sale) audit() {
 	}
 	s.t.Logf("%d orders from %d instances, and %d receipts", len(s.orders), len(s.instances), len(s.receipts))
 	if wrong > 0 || len(s.receipts) != len(s.orders) {
-		s.t.Errorf("%d orders do not have one buyer and one receipt", wrong)
+		s.t.Errorf("%d orders do not have one buyer and one receipt, or a receipt has no order", wrong)
 	}
 }
 

@@ -20,9 +20,12 @@ const (
 func (in *instance) awaitRest(ctx context.Context, limit time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for quiet := 0; in.cell.Err() == nil; {
-		if quiet++; in.calls.Busy() || in.cell.Busy() {
+	for quiet, before := 0, int64(0); in.cell.Err() == nil; {
+		busy, faults := in.cell.Activity()
+		if quiet++; busy || in.calls.Busy() {
 			quiet = 0
+		} else if faults != before {
+			quiet, before = 1, faults
 		}
 		if quiet == restLooks {
 			return true

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
-	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
 // Each timer is set for so long before the checkpoint that only the snapshot's age
@@ -48,27 +50,36 @@ threading.Timer(3600, fired.add, ["too soon"]).start()`, period/time.Second))
 	expect(t, in, `answer = abs(time.time() - time.monotonic() - offset) < period / 2`, "True")
 }
 
+// The clones start together, so each waits for cores, pages and the relay.
 func TestCloneWaitsForItsTimersCalls(t *testing.T) {
-	t.Parallel()
-	listener, host, _ := upstream(t)
-	var price atomic.Int64
-	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		time.Sleep(200 * time.Millisecond)
-		fmt.Fprint(w, price.Load())
-	}))
-	s, warnings, err := deployUnruly(t, fmt.Sprintf(`
-import threading, urllib.request
-def reload():
-    global price
-    while True:
-        try: price = urllib.request.urlopen("http://%s").read().decode()
-        except OSError: pass
-        time.sleep(2)
-threading.Thread(target=reload).start()`, host), []string{host}, host)
-	if err != nil || len(warnings) > 0 {
-		t.Fatal(err, strings.Join(warnings, "\n"))
+	for _, language := range []string{"node", "python", "java"} {
+		t.Run(language, func(t *testing.T) {
+			fn, artifact := processtest.Shop(t, language)
+			listener, host, port := upstream(t)
+			listener.SetDeadline(time.Time{})
+			var price atomic.Int64
+			go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(50 * time.Millisecond)
+				fmt.Fprint(w, price.Load())
+			}))
+			fn.Env["BACKEND"], fn.AllowHosts, fn.BackgroundHosts = fmt.Sprint("http://127.0.0.1:", port), []string{host}, []string{host}
+			s := warm(t, fn, artifact)
+			price.Store(7)
+			time.Sleep(2 * time.Second) // two of the shop's periods
+			lazy, _ := s.lazy()
+			var clones sync.WaitGroup
+			for range 3 {
+				clones.Go(func() {
+					for range 5 {
+						in := s.clone(lazy.Image)
+						if got := ask(t, in, request("GET", "/quote", "")); got != "7" {
+							t.Errorf("a clone's first price is %s", got)
+						}
+						in.Kill()
+					}
+				})
+			}
+			clones.Wait()
+		})
 	}
-	price.Store(7)
-	time.Sleep(2 * time.Second)
-	expect(t, s.clone(s.whole()), `answer = price`, "7")
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -48,21 +50,41 @@ func (c *Cell) PrivateBytes() (total int64) {
 	return total
 }
 
-// Busy reports whether a thread in the cell is running, or waits for a core, a disk
-// or a page.
-func (c *Cell) Busy() bool {
+// Activity reports whether a thread in the cell is running, or waits for a core, a
+// disk or a page. If none is, it also counts their page faults so far: a thread that
+// takes one after another is often caught between running and waiting.
+func (c *Cell) Activity() (busy bool, faults int64) {
+	const state, minorFaults, majorFaults = 0, 7, 9 // fields after the name, which may hold anything
 	for _, process := range c.processes() {
 		for _, thread := range list(process + "/task") {
 			folder := process + "/task/" + thread
-			stat := read(folder, "stat") // a name may hold anything, but the state follows the last bracket
-			state := strings.TrimSpace(stat[strings.LastIndexByte(stat, ')')+1:])
-			if strings.HasPrefix(state, "R") || strings.HasPrefix(state, "D") || read(folder, "wchan") == "handle_userfault" {
-				return true
+			stat := read(folder, "stat")
+			fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
+			if len(fields) <= majorFaults {
+				continue // it has ended
+			}
+			if fields[state] == "R" || fields[state] == "D" || fields[state] == "S" && mayWaitForPage(folder) {
+				return true, 0
+			}
+			for _, field := range []int{minorFaults, majorFaults} {
+				count, _ := strconv.ParseInt(fields[field], 10, 64)
+				faults += count
 			}
 		}
 	}
-	return false
+	return false, faults
 }
+
+// mayWaitForPage is for a thread that sleeps. The kernel names no place for one that
+// is still on its core's queue, where it can stay long on a busy machine.
+func mayWaitForPage(thread string) bool {
+	place := read(thread, "wchan")
+	return place == "handle_userfault" || place == "0" && namesPlaces()
+}
+
+var namesPlaces = sync.OnceValue(func() bool {
+	return slices.ContainsFunc(list("/proc/self/task"), func(thread string) bool { return len(read("/proc/self/task/"+thread, "wchan")) > 1 })
+})
 
 // A Descriptor is one of a process's. Its numbers are the same in every clone.
 type Descriptor struct{ PID, Number int }
