@@ -187,7 +187,7 @@ func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
 
 func TestCloneWhoseSampleFailsIsNeverAdmitted(t *testing.T) {
 	fn, artifact := processtest.Unruly(t)
-	fn.AfterClone = "/hook" // trial clones are called warm-up
+	fn.Min, fn.AfterClone = 1, "/hook" // trial clones are called warm-up
 	fn.Env["BEFORE"] = `serve = Handler.do_GET
 def hook(self):
     if self.headers["Forktree-Instance"] != "warm-up":
@@ -195,10 +195,15 @@ def hook(self):
     serve(self)
 Handler.do_POST = hook`
 	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
-	if _, err := cluster.Client().Deploy(t.Context(), fn, artifact, nil); err != nil {
-		t.Fatal(err)
-	}
-	if result := scale(t, cluster, fn.Name, 1); result.Ready != 0 || !strings.Contains(result.Reason, "answered with 500") {
-		t.Error(result)
-	}
+	clustertest.Deploy(t, cluster, fn, artifact)
+	clustertest.Eventually(t, func() error {
+		tree, _ := cluster.Client().Tree(t.Context(), fn.Name)
+		if slices.ContainsFunc(tree.GetInstances(), (*apiv1.Instance).GetReady) {
+			t.Fatal("one is ready: ", tree)
+		}
+		if said := run(t, cluster, "explain", fn.Name); !strings.Contains(said, "answered with 500") {
+			return fmt.Errorf("explain says: %s", said)
+		}
+		return nil
+	})
 }

@@ -158,6 +158,8 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
 	}
 	maps.Copy(env, w.fn.Env)
+	// A JVM sizes its heap by its cgroup, or else by the machine. Later options win.
+	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 %s", w.fn.MemoryLimitBytes, env["JAVA_TOOL_OPTIONS"]))
 	err = reseed.Install(j.Root, env)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		pairs = append(pairs, name+"="+env[name])

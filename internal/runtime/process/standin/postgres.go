@@ -2,7 +2,9 @@ package standin
 
 import (
 	"bufio"
+	"errors"
 	"io"
+	"net"
 	"regexp"
 	"strings"
 
@@ -68,10 +70,11 @@ func servePostgres(in *bufio.Reader, out io.Writer, begun bool, upkeep func()) (
 		}
 		b.Send(&pgproto3.CommandComplete{CommandTag: []byte(verb)})
 	}
-	for b.Flush() == nil {
+	for {
+		_ = b.Flush() // a client that has left may have said more
 		message, err := b.Receive()
-		if _, tooLong := err.(*pgproto3.ExceededMaxBodyLenErr); err != nil {
-			return tooLong
+		if _, broken := errors.AsType[net.Error](err); err != nil {
+			return !broken && !errors.Is(err, io.ErrUnexpectedEOF)
 		}
 		switch m := message.(type) {
 		case *pgproto3.Query:
@@ -114,5 +117,4 @@ func servePostgres(in *bufio.Reader, out io.Writer, begun bool, upkeep func()) (
 			return true
 		}
 	}
-	return false
 }
