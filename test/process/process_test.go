@@ -201,8 +201,8 @@ Handler.do_POST = hook`
 		if slices.ContainsFunc(tree.GetInstances(), (*apiv1.Instance).GetReady) {
 			t.Fatal("one is ready: ", tree)
 		}
-		if said := run(t, cluster, "explain", fn.Name); !strings.Contains(said, "answered with 500") {
-			return fmt.Errorf("explain says: %s", said)
+		if failed := strings.Count(cluster.Nodes[0].LogTail(100)+cluster.Nodes[1].LogTail(100), "code 500"); failed < 15 {
+			return fmt.Errorf("only %d samples have failed", failed)
 		}
 		return nil
 	})
