@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"runtime"
 	"unsafe"
 
-	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/seccomp"
 )
 
 const (
@@ -34,47 +34,24 @@ type call struct {
 
 // Intercept makes the calling thread, and every process that it starts, wait for
 // the pager before each call that moves pages or empties them unreported. The
-// thread must have no_new_privs, and anchor must be the pager's.
+// thread must be locked, and anchor must be the pager's.
 func Intercept(anchor int) error {
-	// Offsets in struct seccomp_data, on a little-endian machine.
-	const number, arch, addressLow, addressHigh, advice = 0, 4, 8, 12, 32
-	load := func(offset uint32) bpf.Instruction { return bpf.LoadAbsolute{Off: offset, Size: 4} }
-	native := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
-	program, err := bpf.Assemble([]bpf.Instruction{
-		load(arch),
-		bpf.JumpIf{Val: native, SkipTrue: 1},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
-		load(number),
-		bpf.JumpIf{Val: unix.SYS_MADVISE, SkipFalse: 3},
-		load(advice),
-		bpf.JumpIf{Val: unix.MADV_WIPEONFORK, SkipTrue: 6},
-		bpf.JumpIf{Val: madviseGuardInstall, SkipTrue: 5, SkipFalse: 6},
-		bpf.JumpIf{Val: unix.SYS_MREMAP, SkipFalse: 5},
-		load(addressHigh),
-		bpf.JumpIf{Val: 0, SkipFalse: 2},
-		load(addressLow),
-		bpf.JumpIf{Cond: bpf.JumpLessThan, Val: lowestProgram, SkipTrue: 1},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF},
-		bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW},
-	})
+	advice := seccomp.Argument(2)
+	rules := []seccomp.Rule{
+		seccomp.On(unix.SYS_MREMAP, seccomp.Allow, seccomp.AddressHigh.Is(0), seccomp.AddressLow.Below(lowestProgram)),
+		seccomp.On(unix.SYS_MREMAP, seccomp.Notify),
+		seccomp.On(unix.SYS_MADVISE, seccomp.Notify, advice.Is(unix.MADV_WIPEONFORK)),
+		seccomp.On(unix.SYS_MADVISE, seccomp.Notify, advice.Is(madviseGuardInstall)),
+	}
+	listener, err := seccomp.Install(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, rules...)
+	if err == unix.EINVAL { // before Linux 5.19 a signal can interrupt all of the wait
+		listener, err = seccomp.Install(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, rules...)
+	}
 	if err != nil {
-		return err
+		return fmt.Errorf("intercepting mremap with seccomp: %w", err)
 	}
-	filter := unix.SockFprog{Len: uint16(len(program)), Filter: (*unix.SockFilter)(unsafe.Pointer(&program[0]))}
-	install := func(flags uintptr) (uintptr, unix.Errno) {
-		flags |= unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
-		listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&filter)))
-		return listener, errno
-	}
-	listener, errno := install(unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV)
-	if errno == unix.EINVAL { // before Linux 5.19 a signal can interrupt all of the wait
-		listener, errno = install(0)
-	}
-	if errno != 0 {
-		return fmt.Errorf("intercepting mremap with seccomp: %w", errno)
-	}
-	defer unix.Close(int(listener))
-	return unix.Sendmsg(anchor, []byte{0}, unix.UnixRights(int(listener)), nil, unix.MSG_NOSIGNAL)
+	defer unix.Close(listener)
+	return unix.Sendmsg(anchor, []byte{0}, unix.UnixRights(listener), nil, unix.MSG_NOSIGNAL)
 }
 
 // supervise answers the intercepted calls, one at a time, until the pager is closed.
@@ -83,6 +60,7 @@ func (p *Pager) supervise() error {
 	if err != nil {
 		return fmt.Errorf("receiving a seccomp listener: %w", err)
 	}
+	_ = p.sender.CloseRead()       // or the tree could leave descriptors there, and the memory behind them
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor
 	listener := os.NewFile(uintptr(fd), "seccomp listener")
 	defer listener.Close()

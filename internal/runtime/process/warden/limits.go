@@ -39,23 +39,29 @@ func setLimits(memory int64) error {
 	)
 }
 
-// checkLimits looks at the function's processes together, and at its /tmp.
-func checkLimits(memory int64) error {
+// checkLimits looks at the function's processes together, at its /tmp and at its other files in memory.
+func checkLimits(memory int64, shmem *shmemMeter) error {
 	var tmp unix.Statfs_t
 	entries, err := os.ReadDir("/proc")
 	if err := errors.Join(err, unix.Statfs("/tmp", &tmp)); err != nil {
 		return err
 	}
 	used, tasks := int64(tmp.Blocks-tmp.Bfree)*tmp.Bsize, int64(0)
+	var processes []string
+	var mappedShmem int64
 	for _, entry := range entries {
 		if pid, _ := strconv.Atoi(entry.Name()); pid > 1 {
 			status, _ := os.ReadFile("/proc/" + entry.Name() + "/status") // it may just have ended
 			if field(status, "Uid") == User {
-				used += (field(status, "RssAnon") + field(status, "RssShmem") + field(status, "VmSwap")) << 10
+				processes = append(processes, "/proc/"+entry.Name())
+				used += (field(status, "RssAnon") + field(status, "VmSwap")) << 10
+				mappedShmem += field(status, "RssShmem") << 10
 				tasks += field(status, "Threads")
 			}
 		}
 	}
+	// The two overlap. Only the first has the pages that are shared with the snapshot.
+	used += max(mappedShmem, shmem.bytes(processes))
 	switch {
 	case used > memory:
 		return fmt.Errorf("the server used %d MB of memory, and its limit is %d; raise memory_limit_mb in the manifest", used>>20, memory>>20)

@@ -109,6 +109,10 @@ func run(replies *json.Encoder) error {
 			return err
 		}
 	}
+	shmem, err := newShmemMeter()
+	if err != nil {
+		return err
+	}
 	next := make(chan Order, 1)
 	next <- first
 	go func() {
@@ -159,7 +163,7 @@ func run(replies *json.Encoder) error {
 				tool, err = 0, replies.Encode(Reply{Error: e.String()})
 			}
 		case <-ticks:
-			err = checkLimits(first.MemoryLimit)
+			err = checkLimits(first.MemoryLimit, shmem)
 		}
 		if err != nil {
 			return err
@@ -189,6 +193,7 @@ func prepare() error {
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
 		// The node passes on whatever descriptors it was itself started with.
 		unix.CloseRange(MemoryFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
+		boundIPC(),
 		unix.Sethostname([]byte("function")),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	)
@@ -244,10 +249,13 @@ func start(order Order) (int, error) {
 	}
 	// CRIU wants a session that lies wholly inside what it saves.
 	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: &syscall.Credential{Uid: User, Gid: User}}
-	if err := os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err != nil {
-		return 0, err
-	}
-	pid, err := syscall.ForkExec(program, order.Argv, attr)
+	var pid int
+	err = filtered(func() (err error) {
+		if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err == nil {
+			pid, err = syscall.ForkExec(program, order.Argv, attr)
+		}
+		return err
+	})
 	if err != nil {
 		return 0, fmt.Errorf("starting %s: %w", program, err)
 	}
