@@ -4,11 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
@@ -35,16 +37,8 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			whole := s.whole()
 			clones, unsure := 0, 0
 			for began := time.Now(); clones < *remapClones || time.Since(began) < *remapFor; clones++ {
-				img, done := whole, func() {}
-				if strings.HasPrefix(mode, "lazy") {
-					feeder, stop := s.lazy()
-					img, done = feeder.Image, func() { stop(); feeder.Image.Close() }
-				}
-				in, uri := s.clone(img), fmt.Sprintf("/%s/%d", work, rand.Uint32())
-				raw, err := in.Invoke(t.Context(), nil, request("GET", uri, ""))
-				in.Kill()
-				<-in.Gone()
-				done()
+				uri := fmt.Sprintf("/%s/%d", work, rand.Uint32())
+				raw, err := s.askNewClone(t, whole, strings.HasPrefix(mode, "lazy"), uri)
 				if err != nil && strings.Contains(err.Error(), pager.ErrUnsure.Error()) {
 					unsure++
 				} else if answer, _ := abi.ParseResponse(raw); string(answer.Body) != "ok" {
@@ -57,4 +51,54 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			}
 		})
 	}
+}
+
+// askNewClone keeps nothing of the clone or its image, so that a long run stays small.
+func (s subject) askNewClone(t *testing.T, img *image.Image, lazy bool, uri string) ([]byte, error) {
+	scope := &shortLived{TB: t}
+	defer scope.end()
+	if s.t = scope; lazy {
+		feeder, _ := s.lazy()
+		img = feeder.Image
+	}
+	in := s.clone(img)
+	defer func() { in.Kill(); <-in.Gone() }()
+	return in.Invoke(t.Context(), nil, request("GET", uri, ""))
+}
+
+type shortLived struct {
+	testing.TB
+	cleanups []func()
+}
+
+func (s *shortLived) Cleanup(f func()) { s.cleanups = append(s.cleanups, f) }
+
+func (s *shortLived) end() {
+	for _, f := range slices.Backward(s.cleanups) {
+		f()
+	}
+}
+
+// None of these calls has an event of its own.
+func TestUnreportedChangesToMemoryAreFollowed(t *testing.T) { bothWays(t, changeUnreported) }
+
+func changeUnreported(t *testing.T) {
+	s := warmUnruly(t, `
+def in_child(work):
+    if os.fork() == 0:
+        os._exit(0 if work() == "zeros" else 1)
+    return os.wait()[1]`)
+	lazy, _ := s.lazy()
+	in := s.clone(lazy.Image)
+	expect(t, in, `area.madvise(mmap.MADV_DONTFORK, 100*PAGE, 20*PAGE)
+answer = in_child(lambda: call("mremap", base + 96*PAGE, 4*PAGE, 24*PAGE, 0) and look(100, 20)), look(100, 20)`, "(0, 'intact')")
+	if !s.fn.ShareMemory { // the kernel wipes only anonymous memory
+		expect(t, in, `area.madvise(18, 200*PAGE, 5*PAGE) # MADV_WIPEONFORK
+answer = in_child(lambda: look(200, 5)), look(200, 5)`, "(0, 'intact')")
+	}
+	// The kernel may drop a page that is only mapped, so moved ones must be the process's own.
+	expect(t, in, `to = call("mremap", base + 300*PAGE, 40*PAGE, 40*PAGE, 3, call("mmap", 0, 40*PAGE, 0, 0x22, -1, 0))
+with open("/proc/self/smaps") as table:
+    own = table.read().split(f"\n{to:x}-")[1].split("Anonymous:")[1].split()[0]
+answer = int(own) * 1024 // PAGE, look(300, 40, to)`, "(40, 'intact')")
 }

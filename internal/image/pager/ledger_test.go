@@ -1,0 +1,59 @@
+package pager
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func pages(start, end uint64) (uint64, uint64) { return start * pageSize, end * pageSize }
+
+func newLedger() *ledger { return &ledger{extents: Extents{{End: 100 * pageSize}}} }
+
+func TestLedgerIsTheSameInEveryOrderOfEvents(t *testing.T) {
+	type event struct{ Kind, From, To, Count uint64 }
+	place := rapid.Uint64Range(0, 100)
+	rapid.Check(t, func(t *rapid.T) {
+		events := rapid.SliceOf(rapid.Custom(func(t *rapid.T) event {
+			return event{place.Draw(t, "kind") % 3, place.Draw(t, "from"), place.Draw(t, "to"), 1 + place.Draw(t, "count")%20}
+		})).Draw(t, "events")
+		after := func(events []event) Extents {
+			l := newLedger()
+			for _, e := range events {
+				switch start, end := pages(e.From, e.From+e.Count); e.Kind {
+				case 0:
+					l.remove(start, end)
+				case 1:
+					l.unmap(start, end)
+				default:
+					l.remap(start, e.To*pageSize, end-start, 2*(end-start))
+				}
+			}
+			return l.extents
+		}
+		if one, other := after(events), after(rapid.Permutation(events).Draw(t, "order")); !slices.Equal(one, other) {
+			t.Fatalf("%v in one order, and %v in another", one, other)
+		}
+	})
+}
+
+func TestChildIsUnsureOnlyOfWhatWasFreedAroundItsFork(t *testing.T) {
+	l := newLedger()
+	l.remove(pages(10, 20))
+	l.settle()
+	l.remove(pages(30, 40))
+	child := l.fork()
+	l.remove(pages(50, 60))
+	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "snapshot"} {
+		got := "snapshot"
+		if run, gap := child.around(page*pageSize, chunkSize); gap {
+			got = "zeros"
+		} else if run.unsure {
+			got = "unsure"
+		}
+		if got != want {
+			t.Errorf("page %d is %s, want %s", page, got, want)
+		}
+	}
+}
