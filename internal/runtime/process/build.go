@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -54,7 +55,9 @@ func pack(dir string) ([]byte, error) {
 }
 
 // shareable lets the function's user, who will not own the files, read them.
+// Whole seconds keep the headers of thousands of files short.
 func shareable(header *tar.Header) {
+	header.ModTime = header.ModTime.Truncate(time.Second)
 	if header.Mode&0o100 != 0 {
 		header.Mode = 0o755
 	} else {

@@ -151,8 +151,7 @@ func (w *warmup) install(j *jail.Jail, artifact []byte) error {
 func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	env := map[string]string{
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port), "FORKTREE_WARMUP": "/" + warmupPath,
-		// CRIU can save neither Go's multipath sockets nor libuv's io_uring.
-		"GODEBUG": "multipathtcp=0", "UV_USE_IO_URING": "0",
+		"GODEBUG": "multipathtcp=0", // CRIU cannot save Go's multipath sockets
 	}
 	if w.fn.ShareMemory {
 		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
@@ -275,7 +274,7 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 	}
 	defer tmp.Close()
 	var packedTmp bytes.Buffer
-	if err := archive.Pack(&packedTmp, tmp, nil, "."); err != nil {
+	if err := archive.PackInUse(&packedTmp, tmp); err != nil {
 		return fmt.Errorf("packing the server's /tmp: %w", err)
 	}
 	text, err := json.Marshal(checkpoint)

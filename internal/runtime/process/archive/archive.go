@@ -1,147 +1,126 @@
-// Package archive carries folders as tar files: folders, regular files and
-// symbolic links, with their modes and times. Neither direction can be led
-// outside its folder by a name or a link.
+// Package archive carries folders as tar files: folders, regular files, pipes and
+// both kinds of link, with their modes and exact times of modification. Neither
+// direction can be led outside its folder by a name or a link.
 package archive
 
 import (
 	"archive/tar"
-	"errors"
+	"cmp"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-// Pack writes what is under the named folders of root. It leaves out sockets,
-// pipes and devices. amend, unless nil, may change each header.
+// inodeRecord is the header record of the inode number that an entry should get.
+const inodeRecord = "FORKTREE.ino"
+
+type entry struct {
+	name string
+	info fs.FileInfo
+	stat *syscall.Stat_t
+}
+
+// Pack writes what is under the named folders of root. It leaves out sockets and
+// devices. amend, unless nil, may change each header.
 func Pack(w io.Writer, root *os.Root, amend func(*tar.Header), folders ...string) error {
-	out := tar.NewWriter(w)
+	entries, err := list(root, folders)
+	if err != nil {
+		return err
+	}
+	return pack(w, root, entries, func(header *tar.Header, _ entry) {
+		if amend != nil {
+			amend(header)
+		}
+	})
+}
+
+// PackInUse is Pack for a whole tmpfs whose files a program is using. It adds times
+// of access and inode numbers, by which SQLite and others tell that a file has been
+// replaced. A new tmpfs numbers its files in turn, so they are packed in that order.
+func PackInUse(w io.Writer, root *os.Root) error {
+	entries, err := list(root, []string{"."})
+	if err != nil {
+		return err
+	}
+	// A folder that is newer than what it holds must come early, and loses its number.
+	turns := map[string]uint64{}
+	for _, e := range slices.Backward(entries) {
+		parent := path.Dir(e.name)
+		turns[e.name] = min(cmp.Or(turns[e.name], e.stat.Ino), e.stat.Ino)
+		turns[parent] = min(cmp.Or(turns[parent], turns[e.name]), turns[e.name])
+	}
+	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(turns[a.name], turns[b.name]) })
+	return pack(w, root, entries, func(header *tar.Header, e entry) {
+		header.AccessTime = time.Unix(e.stat.Atim.Unix())
+		if turns[e.name] == e.stat.Ino {
+			header.PAXRecords = map[string]string{inodeRecord: fmt.Sprint(e.stat.Ino)}
+		}
+	})
+}
+
+// list puts each folder before what it holds.
+func list(root *os.Root, folders []string) (entries []entry, err error) {
 	for _, folder := range folders {
-		err := fs.WalkDir(root.FS(), folder, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil || name == "." || entry.Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+		err := fs.WalkDir(root.FS(), folder, func(name string, found fs.DirEntry, err error) error {
+			if err != nil || name == "." || found.Type()&^(fs.ModeDir|fs.ModeSymlink|fs.ModeNamedPipe) != 0 {
 				return err
 			}
-			return packEntry(out, root, name, amend)
+			info, err := root.Lstat(name)
+			if err == nil {
+				entries = append(entries, entry{name, info, info.Sys().(*syscall.Stat_t)})
+			}
+			return err
 		})
 		if err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
+func pack(w io.Writer, root *os.Root, entries []entry, amend func(*tar.Header, entry)) (err error) {
+	out := tar.NewWriter(w)
+	names := map[[2]uint64]string{} // the first of each file
+	for _, e := range entries {
+		// Only this format keeps fractions of a second.
+		header := &tar.Header{Format: tar.FormatPAX, Name: e.name, Mode: int64(e.stat.Mode & 0o7777), ModTime: e.info.ModTime()}
+		switch file := [2]uint64{e.stat.Dev, e.stat.Ino}; {
+		case e.info.IsDir():
+			header.Typeflag = tar.TypeDir
+		case names[file] != "":
+			header.Typeflag, header.Linkname = tar.TypeLink, names[file]
+		case e.info.Mode().IsRegular():
+			header.Typeflag, header.Size, names[file] = tar.TypeReg, e.info.Size(), e.name
+		case e.info.Mode()&fs.ModeNamedPipe != 0:
+			header.Typeflag = tar.TypeFifo
+		default:
+			header.Typeflag = tar.TypeSymlink
+			if header.Linkname, err = root.Readlink(e.name); err != nil {
+				return err
+			}
+		}
+		amend(header, e)
+		if err := writeEntry(out, root, header); err != nil {
 			return err
 		}
 	}
 	return out.Close()
 }
 
-func packEntry(out *tar.Writer, root *os.Root, name string, amend func(*tar.Header)) error {
-	info, err := root.Lstat(name)
-	if err != nil {
-		return err
-	}
-	header := &tar.Header{Name: name, Mode: int64(info.Mode().Perm()), ModTime: info.ModTime().Truncate(time.Second)}
-	switch {
-	case info.IsDir():
-		header.Typeflag = tar.TypeDir
-	case info.Mode().IsRegular():
-		header.Typeflag, header.Size = tar.TypeReg, info.Size()
-	default:
-		header.Typeflag = tar.TypeSymlink
-		if header.Linkname, err = root.Readlink(name); err != nil {
-			return err
-		}
-	}
-	if amend != nil {
-		amend(header)
-	}
+func writeEntry(out *tar.Writer, root *os.Root, header *tar.Header) error {
 	if err := out.WriteHeader(header); err != nil || header.Size == 0 {
 		return err
 	}
-	file, err := root.Open(name)
+	file, err := root.Open(header.Name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	_, err = io.CopyN(out, file, header.Size)
 	return err
-}
-
-// Unpack is the inverse of Pack. What it makes belongs to owner, as user and
-// group, unless that is negative. It replaces no file.
-func Unpack(r io.Reader, root *os.Root, owner int) error {
-	u := unpacker{root: root, owner: owner, buffer: make([]byte, 128<<10)}
-	defer u.leave()
-	for in := tar.NewReader(r); ; {
-		header, err := in.Next()
-		if err == io.EOF {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		if err := u.make(header, in); err != nil {
-			return fmt.Errorf("unpacking %s: %w", header.Name, err)
-		}
-	}
-}
-
-// An unpacker keeps the folder of the last entry open. A node's first clone
-// waits for it, and node_modules has thousands of files.
-type unpacker struct {
-	root   *os.Root
-	owner  int
-	buffer []byte
-	dir    *os.File
-	dirOf  string
-}
-
-func (u *unpacker) leave() {
-	if u.dir != nil {
-		u.dir.Close()
-	}
-}
-
-func (u *unpacker) make(header *tar.Header, content io.Reader) (err error) {
-	if !fs.ValidPath(header.Name) || header.Name == "." {
-		return errors.New("the name is not a plain relative path")
-	}
-	parent, name := path.Dir(header.Name), path.Base(header.Name)
-	if parent != u.dirOf {
-		u.leave()
-		if u.dir, err = u.root.Open(parent); err != nil {
-			return err
-		}
-		u.dirOf = parent
-	}
-	dir, mode := int(u.dir.Fd()), uint32(header.Mode&0o777)
-	switch header.Typeflag {
-	case tar.TypeSymlink:
-		err = unix.Symlinkat(header.Linkname, dir, name)
-	case tar.TypeDir:
-		if err = unix.Mkdirat(dir, name, mode); err == nil {
-			err = unix.Fchmodat(dir, name, mode, 0)
-		}
-	case tar.TypeReg:
-		err = u.write(dir, name, mode, header, content)
-	default:
-		err = errors.New("it is not a folder, a regular file or a symbolic link")
-	}
-	if err == nil && u.owner >= 0 {
-		err = unix.Fchownat(dir, name, u.owner, u.owner, unix.AT_SYMLINK_NOFOLLOW)
-	}
-	return err
-}
-
-func (u *unpacker) write(dir int, name string, mode uint32, header *tar.Header, content io.Reader) error {
-	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode)
-	if err != nil {
-		return err
-	}
-	file := os.NewFile(uintptr(fd), name)
-	defer file.Close()
-	if _, err := io.CopyBuffer(struct{ io.Writer }{file}, content, u.buffer); err != nil { // hiding ReadFrom, which would allocate
-		return err
-	}
-	at := unix.Timespec{Sec: header.ModTime.Unix()}
-	return errors.Join(unix.Fchmod(fd, mode), unix.UtimesNanoAt(dir, name, []unix.Timespec{at, at}, unix.AT_SYMLINK_NOFOLLOW))
 }

@@ -137,8 +137,9 @@ func run(ctx context.Context, j *jail.Jail, cell *jail.Cell, order warden.Order,
 
 var (
 	errorLine = regexp.MustCompile(`Error \([^)]*\): (.*)`)
-	// CRIU carries on without more descriptors, iptables or tunnels.
-	harmless = regexp.MustCompile(`RLIMIT_NOFILE for self|^exited, status=|^tun: `)
+	// CRIU carries on without more descriptors, iptables or tunnels, and without
+	// suspending a server's seccomp filter, which it may not do under the pager's.
+	harmless = regexp.MustCompile(`RLIMIT_NOFILE for self|^exited, status=|^tun: |suspend.*seccomp`)
 )
 
 // explain picks the first complaints from CRIU's log. The later ones follow from them.

@@ -1,6 +1,7 @@
 package criu
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/checkpoint-restore/go-criu/v8/crit"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/fdinfo"
+	"github.com/checkpoint-restore/go-criu/v8/crit/images/mm"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/pagemap"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/pstree"
 	"golang.org/x/sys/unix"
@@ -33,8 +35,9 @@ type Checkpoint struct {
 	Extents map[int]pager.Extents // for each process
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
 	CopyBytes int64
-	Files     []string // regular files that are open or mapped
-	Timed     []string // the images in which a timer of the kernel's is set
+	Files     []string       // regular files that are open or mapped
+	Options   []SocketOption // those that CRIU may lose
+	Timed     []string       // the images in which a timer of the kernel's is set
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
@@ -75,7 +78,14 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
-	if err := run(ctx, j, cell, order, work); err != nil {
+	err = run(ctx, j, cell, order, work)
+	if cell.Err() == nil {
+		err = cmp.Or(checkIPC(cell), err) // it says more than CRIU does about a segment
+	}
+	if err != nil {
+		return c, err
+	}
+	if c.Options, err = readUnsaved(cell); err != nil {
 		return c, err
 	}
 	s := splitter{root: j.Root, memory: memory}
@@ -154,6 +164,12 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		return nil, err
 	}
 
+	layout, err := s.decode(fmt.Sprintf("mm-%d.img", pid), &mm.MmEntry{})
+	if err != nil {
+		return nil, err
+	}
+	space := layout.Entries[0].Message.(*mm.MmEntry)
+
 	var lazy, eager pager.Extents // with offsets into pages
 	var offset uint64
 	index.Entries = slices.DeleteFunc(index.Entries, func(entry *crit.CriuEntry) bool {
@@ -164,6 +180,10 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		count := max(run.GetNrPages(), uint64(run.GetCompatNrPages())) // CRIU 4.2 moved it to the first
 		e := pager.Extent{Start: run.GetVaddr(), End: run.GetVaddr() + count*uint64(os.Getpagesize()), Offset: offset}
 		offset += e.End - e.Start
+		// The kernel does not wait for the pages behind /proc/PID/cmdline and environ.
+		if e.Start < space.GetMmEnvEnd() && space.GetMmArgStart() < e.End {
+			run.Flags = new(run.GetFlags() &^ lazyFlag)
+		}
 		if run.GetFlags()&lazyFlag == 0 {
 			eager = append(eager, e)
 			return false

@@ -55,6 +55,9 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := r.Pager.Guard(r.firstUffd, r.Extents[r.PID]); err != nil {
 		return 0, err
 	}
+	if err := setOptions(r.Cell, r.Options); err != nil {
+		return 0, err
+	}
 	if r.Trial {
 		if err := checkUntouched(fmt.Sprintf("/proc/%d/pagemap", pid), r.Extents[r.PID]); err != nil {
 			return 0, err
