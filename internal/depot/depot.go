@@ -37,12 +37,12 @@ var (
 // Config sets up a depot. Its functions are called from the depot's own
 // goroutines with no lock held, and must not block, except for Dial.
 type Config struct {
-	Node        string
-	Dir         string        // the node's data folder; stored copies go in Dir/snapshots
-	Slots       int           // lazy links, at both ends together; 0 means DefaultSlots
-	MemoryLimit int64         // bytes of images and reserved memory; 0 means no limit
-	MaxReserve  int64         // bytes of touched memory kept for the next image; see Expect
-	LazyLatency time.Duration // modelled extra latency of each fetch on a lazy link
+	Node         string
+	Dir          string        // the node's data folder; stored copies go in Dir/snapshots
+	Slots        int           // lazy links, at both ends together; 0 means DefaultSlots
+	MemoryLimit  int64         // bytes of images and reserved memory; 0 means no limit
+	StandbyLimit int64         // bytes of images that are not in use, their payloads and the blank
+	LazyLatency  time.Duration // modelled extra latency of each fetch on a lazy link
 
 	// Dial connects to a node's ServeConn, and gives up when ctx is cancelled.
 	Dial func(ctx context.Context, node string) (net.Conn, error)

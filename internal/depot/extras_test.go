@@ -8,7 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/testenv"
 )
 
-func withReserve(c *Config) { c.MaxReserve = 2 << 30 }
+func withReserve(c *Config) { c.StandbyLimit = 2 << 30 }
 
 // prepare waits until the node has touched memory for the fleet's snapshot.
 func (n *node) prepare() {

@@ -118,7 +118,7 @@ func (d *Depot) fitExtrasLocked() {
 			go e.image.DropPayloads()
 		}
 	}
-	size, most := d.expected, min(free, d.config.MaxReserve)
+	size, most := d.expected, min(free, d.config.StandbyLimit)
 	if size.Bytes() > most {
 		size.Arena = 0
 	}

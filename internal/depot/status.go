@@ -26,6 +26,7 @@ type ImageStatus struct {
 	LazyPending bool // the answer to a first request for a lazy link is still out
 	FromDisk    bool // it is or was loaded from the node's own stored copy
 	Idle        bool // it could be evicted
+	Standby     bool // it is arriving, and nobody has demanded it
 
 	Parents    []string // by stripe: the present one, "" while looking for one, and the last one once whole
 	LazyParent string   // the latest to grant a link
@@ -75,6 +76,7 @@ type Stats struct {
 	ImageBytes int64 // what the images take once whole, with the compressed payloads that they keep
 
 	ReserveBytes, ReserveMissingBytes int64 // touched for the next image, and still to be
+	StandbyBytes                      int64 // all that counts against the standby limit
 
 	BytesSent, BytesReceived map[snapshot.ID]map[string]int64 // of sealed chunks, by snapshot and peer
 	Orphans                  Orphans
