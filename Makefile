@@ -19,7 +19,7 @@ test: lint
 
 # Leaves out the packages that run many clusters, which take most of the time.
 test-quick: lint
-	go test -p $(TEST_PACKAGES_AT_ONCE) $(TEST_FLAGS) $$(go list ./... | grep -Ev '/test/(conformance|e2e|faults|netns|ops|process)$$|/lab/(bench|fleet)$$')
+	go test -p $(TEST_PACKAGES_AT_ONCE) $(TEST_FLAGS) $$(go list ./... | grep -Ev '/test/(conformance|e2e|faults|netns|ops|process|servers)$$|/lab/(bench|fleet)$$')
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -23,7 +25,9 @@ const (
 	// A trial clone whose timers are due is watched for watchTime at least. Each of
 	// its calls fails after holdTime, so that it goes on to the next.
 	watchTime, holdTime = time.Second, 30 * time.Millisecond
-	// manyCalls in that time are more than any timer's period explains.
+	// flushTime is how long it is then watched after SIGTERM.
+	flushTime = 500 * time.Millisecond
+	// manyCalls in watchTime are more than any timer's period explains.
 	manyCalls = 15
 )
 
@@ -71,11 +75,19 @@ func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*
 // It gets no after-clone hook: what that starts is meant for every clone.
 func (w *warmup) startAhead(ctx context.Context, t *template, observe func(preflight.Call)) (*instance, error) {
 	var calls atomic.Int64
+	var stopped atomic.Bool
+	var called sync.Map // by host: whether that was first after SIGTERM
 	standIn := func(target string, conn net.Conn) {
 		inherited := slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == conn.RemoteAddr().(*net.TCPAddr).Port })
-		if standin.Serve(conn, target, inherited, func() { observe(preflight.Call{To: target, Idle: true}) }) {
+		report := func(idle bool) {
+			if !stopped.Load() {
+				observe(preflight.Call{To: target, Idle: idle})
+			}
+		}
+		if standin.Serve(conn, target, inherited, func() { report(true) }) {
 			calls.Add(1)
-			observe(preflight.Call{To: target})
+			called.LoadOrStore(target, stopped.Load())
+			report(false)
 			time.Sleep(holdTime)
 		}
 	}
@@ -88,7 +100,8 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 		return nil, err
 	}
 	rested := in.awaitRest(ctx, restLimit)
-	if len(w.fn.AllowHosts) > 0 {
+	mayCall := len(w.fn.AllowHosts) > 0
+	if mayCall {
 		poll.Sleep(ctx, watchTime)
 	}
 	if err := in.cell.Err(); err != nil {
@@ -97,6 +110,17 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 	if !rested && w.rested || calls.Load() > manyCalls {
 		w.warn("with its clock moved a month ahead, a trial clone kept working or calling without a pause. A schedule that makes up for every missed period " +
 			"does that in each new clone, the more the older the snapshot is. In Java, use scheduleWithFixedDelay or Timer.schedule in place of scheduleAtFixedRate")
+	}
+	if mayCall {
+		stopped.Store(true)
+		in.Stop()
+		poll.Sleep(ctx, flushTime)
+	}
+	for target, onlyAtTheEnd := range called.Range {
+		if onlyAtTheEnd.(bool) && !outbound.Lists(w.fn.BackgroundHosts, target.(string)) {
+			w.warn(fmt.Sprintf("on SIGTERM, a trial clone that had served nothing called %s. If it sends what start-up or the sample had buffered, "+
+				"every clone will send that again. Listing the host under background_hosts ends this warning", target))
+		}
 	}
 	return in, nil
 }

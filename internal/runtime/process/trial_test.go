@@ -44,6 +44,7 @@ def query(conn, text): conn.sendall(b"Q" + (len(text) + 5).to_bytes(4, "big") + 
 		"one on an old connection":    {code: `old = dial(); hourly(lambda: (query(old, b"BEGIN"), query(old, b"DELETE FROM outbox")))`, refusal: "background_hosts: ["},
 		"a ping on an old one":        {code: `old = dial(); hourly(lambda: query(old, b"SELECT 1"))`, warning: "opened or checked"},
 		"an old one that is not used": {code: `old = dial()`, warning: "dead in every clone"},
+		"a buffer sent at the end":    {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: dial().sendall(b"started"))`, warning: "on SIGTERM"},
 		"a reconnect":                 {code: `hourly(dial)`, warning: "opened or checked"},
 		"a schedule that catches up": {listed: true, warning: "scheduleAtFixedRate", code: `
 def tick(due):

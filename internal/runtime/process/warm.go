@@ -35,7 +35,7 @@ const (
 	// settleTime lets the server notice that its connections have closed.
 	settleTime = 100 * time.Millisecond
 	// parentRestLimit is how long the parent may go on working after its last request.
-	parentRestLimit = 15 * time.Second
+	parentRestLimit = 10 * time.Second
 	// warmupPath is a file that only the parent has.
 	warmupPath = "etc/forktree-warmup"
 )
@@ -221,17 +221,16 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 // that notices now does not hand one to a clone's first overdue timer.
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
-	if w.rested = parent.awaitRest(ctx, parentRestLimit); w.rested {
-		parent.calls.Sever()
-		time.Sleep(settleTime)
-		w.rested = parent.awaitRest(ctx, parentRestLimit)
-	}
+	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
+	parent.calls.Sever()
+	time.Sleep(settleTime)
+	w.rested = parent.awaitRest(ctx, parentRestLimit)
 	if err := parent.cell.Err(); err != nil {
 		return fmt.Errorf("while it came to rest and its connections were closed: %w", err)
 	}
 	if !w.rested {
-		w.warn(fmt.Sprintf("the server was still running, or waiting for a host, %v after its last request. Every clone will go on with that work, "+
-			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", parentRestLimit, restLimit))
+		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
+			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
 	}
 	w.connections = heldConnections(parent.cell, egress.Routes(w.fn.AllowHosts))
 	hosts := map[string]bool{}
