@@ -53,6 +53,8 @@ Read these first, in this order.
 - [canary](canary.md): a small share at a full quota, and true counts during a release
 - [refresh](refresh.md): changing prices without moving the heap
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
+- [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in
+- [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
 - [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
 - [pools](pools.md): database connections belong to the node
 - [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal

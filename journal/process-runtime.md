@@ -93,7 +93,8 @@ A cgroup for each clone would need a delegated tree, in two versions, and would 
 warden instead adds up its processes five times a second, with `RLIMIT_DATA` as a backstop. That is softer.
 
 This machine withholds `CAP_SYS_RESOURCE`, so CRIU may not read the limits of a server that runs as another user. The
-shim does without: the checkpoint gets the limits that the warden set, and loses any that the server changed.
+shim first did without: the checkpoint got the limits that the warden set, and lost any that the server changed. It now
+[reads them from `/proc`](restored-state.md).
 
 ## Anybody could end an instance
 
