@@ -87,13 +87,14 @@ func TestEveryPolicy(t *testing.T) {
 	}
 }
 
-// requireColdStarts checks that no instance begun under load was ready early.
+// requireColdStarts checks that some instance became ready under load, and none early.
 func requireColdStarts(t *testing.T, o Options) {
 	t.Helper()
 	lines, err := os.ReadFile(filepath.Join(o.Out, eventsFile))
 	if err != nil {
 		t.Fatal(err)
 	}
+	seen := 0
 	for line := range bytes.Lines(lines) {
 		var e struct {
 			AtS float64 `json:"at_s"`
@@ -102,9 +103,15 @@ func requireColdStarts(t *testing.T, o Options) {
 		if err := json.Unmarshal(line, &e); err != nil {
 			t.Fatal(err)
 		}
-		if e.Kind == event.InstanceReady && e.AtS > 0 && e.Took < o.Scenario.Functions[0].ColdStart {
+		if e.Kind != event.InstanceReady || e.AtS <= 0 {
+			continue
+		}
+		if seen++; e.Took < o.Scenario.Functions[0].ColdStart {
 			t.Errorf("%s was ready after %v", e.Instance, e.Took)
 		}
+	}
+	if seen == 0 {
+		t.Error("no instance became ready under load, so no cold start was checked")
 	}
 }
 
