@@ -137,10 +137,17 @@ func TestPublishMidSpikeAtAFullQuota(t *testing.T) {
 	if endings := records.Endings(); endings[trial.Correct]+endings["overloaded"] != len(records) {
 		t.Errorf("a release may refuse requests at a full quota, but not fail any: %v", endings)
 	}
-	for _, r := range tr.Offer(checkout, 40).Stop() {
-		if r.Snapshot != "" && r.Snapshot != newest.Snapshot {
-			t.Fatalf("an answer still came from snapshot %s", r.Snapshot)
+	const enough = 10 * quota
+	buyers = tr.Offer(checkout, 40)
+	buyers.AwaitGood(enough)
+	answers := map[string]int{}
+	for _, r := range buyers.Stop() {
+		if r.Snapshot != "" {
+			answers[r.Snapshot]++
 		}
+	}
+	if len(answers) != 1 || answers[newest.Snapshot] < enough {
+		t.Errorf("the answers came from %v; want at least %d, all from snapshot %s", answers, enough, newest.Snapshot)
 	}
 }
 
