@@ -31,6 +31,10 @@ import (
 // NoNode is the Node of a machine that only conducts or offers load.
 const NoNode = -1
 
+// A node outlasts its run by farewell. Other machines' clocks differ a little, their
+// generators may send for half of it longer, and they must not see the node go.
+const farewell = 2 * time.Second
+
 // Options describe one machine's part in a run.
 type Options struct {
 	Scenario *scenario.Scenario
@@ -121,8 +125,6 @@ func Run(ctx context.Context, o Options) (*Summary, error) {
 		}
 	}
 	m.summarize(finish)
-	// Other machines' clocks differ a little, and they must not see this node go.
-	const farewell = 2 * time.Second
 	m.until(ctx, m.length()+farewell)
 	return &m.summary, nil
 }
@@ -291,7 +293,7 @@ func (m *machine) play(ctx context.Context) error {
 
 func (m *machine) launchGenerator(ctx context.Context) (*load.Process, error) {
 	job := load.Job{
-		Scenario: m.Scenario, Share: *m.Load, Gateways: map[string]string{}, RecordPath: m.recordPath(), Patience: m.Settle,
+		Scenario: m.Scenario, Share: *m.Load, Gateways: map[string]string{}, RecordPath: m.recordPath(), Patience: m.Settle, Overtime: farewell / 2,
 	}
 	for i, n := range m.Layout.Nodes {
 		if m.Load.Fraction(n.SiteIndex) > 0 {

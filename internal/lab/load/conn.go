@@ -126,6 +126,10 @@ func (g *generator) abandon(c *conn, how Transport, err error) {
 // send writes a buyer's request, or a health check if b is nil, to a
 // connection that is in nobody's hands.
 func (g *generator) send(c *conn, b *buyer) {
+	if b != nil && g.now() >= g.end {
+		g.fail(b, c.node, NoConnection, "the run was over before it could be sent")
+		b = nil
+	}
 	var request []byte
 	if b != nil {
 		request = g.encode(b, c.node)
@@ -256,17 +260,17 @@ func (g *generator) answered(c *conn, resp *response, extraBytes int) {
 
 var errNoAnswer = errors.New("no answer in time")
 
-// expire gives up on whatever has waited too long.
+// expire gives up on whatever has waited too long. A node's time runs from the
+// sending, however late that was, since its silence counts as a broken promise.
 func (g *generator) expire(now time.Duration) {
-	tooLate := func(b *buyer) bool { return now >= min(b.due+g.job.Patience, g.end) }
 	for _, c := range g.conns {
-		if c.buyer != nil && tooLate(c.buyer) || c.buyer == nil && c.state != idle && now-c.since >= probePatience {
+		if c.buyer != nil && now >= c.buyer.sent+g.job.Patience || c.buyer == nil && c.state != idle && now-c.since >= probePatience {
 			g.abandon(c, TimedOut, errNoAnswer)
 		}
 	}
 	for _, n := range g.fleet.nodes {
 		n.queue = slices.DeleteFunc(n.queue, func(b *buyer) bool {
-			if !tooLate(b) {
+			if now < min(b.due+g.job.Patience, g.end) {
 				return false
 			}
 			if b.starved {

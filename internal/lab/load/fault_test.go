@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/load"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // raw writes pieces straight to the connection, a moment apart. If hold is
@@ -290,5 +291,38 @@ func TestCancelling(t *testing.T) {
 	defer cancel()
 	if _, err := load.Run(ctx, f.job, func(load.Progress) { cancel() }); !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// A machine may hear of the start late. Whatever it then sends, the node is owed
+// the whole patience for, or the checker would take the generator's haste for silence.
+func TestALateGeneratorBlamesOnlyASilentNode(t *testing.T) {
+	const patience = 2 * time.Second
+	for name, c := range map[string]struct {
+		late, answerIn time.Duration
+		want           load.Transport
+	}{
+		"the node answers":    {2 * patience, patience / 4, load.Answered},
+		"the node is silent":  {2 * patience, time.Hour, load.TimedOut},
+		"the traffic is over": {9500 * time.Millisecond, patience / 4, load.NoConnection},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, "[2]", "rps: [[0, 100], [0.3, 100], [0.3, 0], [8, 0]]")
+			f.misbehave = func(_ string, _ http.ResponseWriter, r *http.Request) bool {
+				if isCheckout(r) {
+					poll.Sleep(t.Context(), c.answerIn)
+				}
+				return false
+			}
+			f.start()
+			f.job.Patience, f.job.Overtime, f.job.Start = patience, time.Second, time.Now().Add(-c.late)
+			_, records := f.run(nil)
+			for _, r := range records {
+				if r.Transport != c.want || c.want == load.TimedOut && r.Done-r.Sent < patience || c.want == load.NoConnection && r.Sent != load.NotSent {
+					t.Fatalf("%v: %+v", r.Transport, r)
+				}
+			}
+		})
 	}
 }

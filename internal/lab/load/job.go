@@ -37,9 +37,12 @@ type Job struct {
 	RecordPath string `json:"record_path,omitempty"`
 	// NameBuyers sends each buyer's number in the header Buyer.
 	NameBuyers bool `json:"name_buyers,omitempty"`
-	// Patience is how long a request may stay unanswered. It is
+	// Patience is how long a request may stay unanswered once it is sent. It is
 	// scenario.Settle if zero.
 	Patience time.Duration `json:"patience_ns,omitempty"`
+	// Overtime is how long after the traffic's end a request may still be sent. The
+	// nodes must run for Patience beyond that. It is Patience if zero.
+	Overtime time.Duration `json:"overtime_ns,omitempty"`
 	// MaxConnections is what the descriptor limit allows if zero.
 	MaxConnections int `json:"max_connections,omitempty"`
 	// Enough ends the traffic early when it is closed. Requests that are open

@@ -38,7 +38,7 @@ const (
 type generator struct {
 	job       Job
 	created   time.Time
-	zero, end time.Duration // the scenario's second 0, and when patience runs out
+	zero, end time.Duration // the scenario's second 0, and the last moment to send
 
 	functions []*function
 	arrivals  *scenario.Arrivals
@@ -206,7 +206,7 @@ func (g *generator) awaitStart(ctx context.Context, start func() (time.Time, err
 	}
 	g.summary.Start = r.at
 	g.zero = g.now() + time.Until(r.at)
-	g.end = g.zero + g.job.Scenario.Duration() + g.job.Patience
+	g.end = g.zero + g.job.Scenario.Duration() + cmp.Or(g.job.Overtime, g.job.Patience)
 	g.nextProgress = g.zero + progressEvery
 	g.drawBuyer()
 	return r.err
