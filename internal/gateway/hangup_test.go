@@ -73,6 +73,24 @@ func (p puppetInstance) Gone() <-chan struct{}     { return p.life.Done() }
 func (p puppetInstance) CutOff() string            { return "" }
 func (p puppetInstance) PID() int                  { return 0 }
 
+func smallImage(t *testing.T) *image.Image {
+	contents, _ := imagetest.Synthetic(1, 1<<20, 0)
+	return imagetest.New(t, contents)
+}
+
+func puppetPool(t *testing.T, spec manifest.Function, img *image.Image, instances int, invoked chan invocation) *dispatch.Pool {
+	pool := dispatch.New(&dispatch.Node{
+		Runtime: puppet{invoked: invoked}, Room: dispatch.NewRoom(instances), Changed: func() {}, Log: func(event.Event) {},
+		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
+	}, spec.Name)
+	t.Cleanup(pool.Close)
+	pool.SetSource(snapshot.ID{}, &dispatch.Source{Function: spec, Whole: true})
+	pool.SetRights([]quota.Parcel{{Count: instances}})
+	pool.SetTarget(instances)
+	await(t, "the instances are ready", func() bool { return pool.Status().Ready == instances })
+	return pool
+}
+
 // A shop is a gateway on a real socket, and one instance of the idempotent function
 // "f", either on the same node or on a peer.
 type shop struct {
@@ -86,18 +104,8 @@ type shop struct {
 func newShop(t *testing.T, forwarded bool, options Options) shop {
 	spec := manifest.New("f")
 	spec.Deadline, spec.Idempotent = time.Hour, true
-	contents, _ := imagetest.Synthetic(1, 1<<20, 0)
-	img := imagetest.New(t, contents)
 	s := shop{invoked: make(chan invocation, 8)}
-	s.pool = dispatch.New(&dispatch.Node{
-		Runtime: puppet{invoked: s.invoked}, Room: dispatch.NewRoom(1), Changed: func() {}, Log: func(event.Event) {},
-		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
-	}, spec.Name)
-	t.Cleanup(s.pool.Close)
-	s.pool.SetSource(snapshot.ID{}, &dispatch.Source{Function: spec, Whole: true})
-	s.pool.SetRights([]quota.Parcel{{Count: 1}})
-	s.pool.SetTarget(1)
-	await(t, "the instance is ready", func() bool { return s.pool.Status().Ready == 1 })
+	s.pool = puppetPool(t, spec, smallImage(t), 1, s.invoked)
 
 	g := New("peer", mesh.New(mesh.Config{}), func() {}, options)
 	s.front = g.Add(spec, s.pool, 0)

@@ -39,8 +39,10 @@ func nodesMemoryMB(t *testing.T, tr *trial.Trial) (sum int) {
 	return sum
 }
 
-// The service time is long and spent asleep, so the quota is the limit and not
-// the machine. Requests are large, so that any that were kept would show.
+// A slow machine makes each request hold its instance longer, so times are read from
+// a pace, which a like function keeps meanwhile. What would slow both functions
+// alike is for TestThreeTimesTheLoadOnAPerfectMachine to find.
+// Requests are large, so that any that were kept would show.
 func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
 	const (
 		quota, service, deadline = 8, 200 * time.Millisecond, 2 * time.Second
@@ -48,32 +50,48 @@ func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
 		from, to                 = 5 * time.Second, 15 * time.Second
 		requestKB                = 200
 	)
-	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: quota, Service: service, Deadline: deadline, RequestKB: requestKB})
+	tr := start(t, fleet(2, 2), trial.Function{Name: checkout, Quota: quota, Service: service, Deadline: deadline, RequestKB: requestKB},
+		trial.Function{Name: "pace", Quota: 1, Service: service, Deadline: 10 * time.Second, Unrecorded: true})
+	tr.Deploy("pace")
+	tr.Scale(trial.Hold("pace", 1, "s1-n1"))
 	tr.Deploy(checkout)
 	tr.Scale(trial.Hold(checkout, quota))
+	stopPace := keepPace(t, tr.Node("s1-n1").GatewayURL()+"/function/pace/", service)
 	buyers := tr.Offer(checkout, 3*capacity)
 	time.Sleep(from)
-	before := nodesMemoryMB(t, tr)
-	time.Sleep(to - from)
-	grownMB := nodesMemoryMB(t, tr) - before
+	least := nodesMemoryMB(t, tr) // the deploys' garbage is still being returned, which could hide a leak
+	for range (to - from) / time.Second {
+		time.Sleep(time.Second)
+		least = min(least, nodesMemoryMB(t, tr))
+	}
+	grownMB := nodesMemoryMB(t, tr) - least
 
+	records, machine := buyers.Stop(), stopPace()
+	between := func(from, to time.Duration) time.Duration {
+		return machine.between(buyers.Start.Add(from), buyers.Start.Add(to))
+	}
 	var good float64
 	var refusals []time.Duration
-	for _, r := range buyers.Stop() {
+	for _, r := range records {
 		switch {
 		case r.Verdict != load.Correct && r.Code != "overloaded":
 			t.Fatalf("overload must end in an answer or a refusal: %+v", r)
 		case r.Done < from || r.Done >= to:
 		case r.Verdict != load.Correct:
-			refusals = append(refusals, r.Done-r.Sent)
-		case r.Done-r.Due <= deadline:
+			refusals = append(refusals, between(r.Sent, r.Done))
+		case between(r.Due, r.Done) <= deadline:
 			good++
 		}
 	}
+	// Below half speed it is more likely the pace that is broken.
+	speed := float64(between(from, to)) / float64(to-from)
+	if speed < 0.5 || len(refusals) == 0 {
+		t.Fatalf("nothing can be judged at %.0f%% of full speed, with %d refusals", 100*speed, len(refusals))
+	}
 	slices.Sort(refusals)
-	share, refusedIn := good/(to-from).Seconds()/capacity, refusals[len(refusals)*9/10]
+	share, refusedIn := good/between(from, to).Seconds()/capacity, refusals[len(refusals)*9/10]
 	refusedMB := len(refusals) * requestKB >> 10
-	t.Logf("good answers at %.1f%% of capacity; nine in ten refusals within %v; memory grew by %d MB while %d MB were refused", 100*share, refusedIn, grownMB, refusedMB)
+	t.Logf("at %.1f%% of full speed: good answers at %.1f%% of capacity; nine in ten refusals within %v; memory grew by %d MB while %d MB were refused", 100*speed, 100*share, refusedIn, grownMB, refusedMB)
 	if share <= 0.9 {
 		t.Error("good answers should stay above 90% of capacity")
 	}

@@ -19,6 +19,9 @@ const longestLoad = 20 * time.Minute
 
 // A Load is steady open-loop traffic, whose every answer the oracle checks.
 type Load struct {
+	// Start is what the records' times count from. It is set by Stop.
+	Start time.Time
+
 	trial *Trial
 	good  atomic.Int64
 	stop  func() Records
@@ -61,6 +64,7 @@ func (tr *Trial) Offer(function string, rate float64, nodes ...string) *Load {
 			tr.t.Errorf("the load on %s: %v", function, err)
 			return nil
 		}
+		l.Start = summary.Start
 		return tr.replay(job.RecordPath, summary.Start)
 	})
 	tr.loads = append(tr.loads, l)
