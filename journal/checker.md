@@ -73,3 +73,18 @@ run. It now excuses only later reads. Neither check covered loss of power, clock
   A run in which a machine could not measure its own is invalid. Setting a clock can still misdate a quarter second of
   a node's events.
 - The quota is taken to be constant for the whole run.
+
+## Four checks that were unsound
+
+Each was replaced, and then shown to fail with a planted bug.
+
+| Check | What was wrong | Now | Fails when |
+|---|---|---|---|
+| `requireColdStarts` | It passed with no event | It needs one cold start | cold starts take half the time; the event file is empty |
+| The end of `TestPublishMidSpikeAtAFullQuota` | Its load stopped at once, and might all be refused | It needs 80 answers | one answer in eight names the older snapshot; all are refused |
+| `one_response`, after a late start | The generator counted its patience from when a request was due, so it gave up on a backlog 0.2 s after sending it | Patience runs from the sending. A fleet's generator sends nothing that the nodes would not outlast, and scores it as lost | the node is silent (`TestALateGeneratorBlamesOnlyASilentNode`) |
+| The overload test | 90% of a capacity that a slow machine does not have | Times are read from the answers of one always-busy instance of another function | refusals come late (1.3 s); instances idle 40 ms under overload (83%); requests are kept (240 MB) |
+
+With every process stopped for 0.5 s after each second, the old overload test had 72.5% and failed, and the new one 93.1%. A delay
+that slows both functions alike escapes it: 40 ms after every request passed. So it has a twin with the old, absolute limits
+on a simulated clock, which failed at 84%.

@@ -34,6 +34,10 @@ the closing alert always does, so the gateway then reads ahead. That read cannot
 Between nodes a cancellation travels in its call's own lane, or it would arrive first and be ignored. A node that serves
 a call now expects signs of life from the caller, since a machine that loses power closes nothing.
 
+`test/cost`'s request that does nothing, at 1,100 a second, old and new in turn on a machine at a load average of 60: the nodes
+spent 176, 203, 187 and 184 µs on each before the hang-ups and the budget, and 154, 197, 180 and 195 after. A forwarded call has five
+allocations more, and with 64 callers took 17 µs where it took 13.
+
 ## What is left
 
 - When idle connections alone fill the budget, the longest idle are closed, and a close can cross with a request. That is probably

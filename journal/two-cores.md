@@ -58,3 +58,4 @@ average of 85 to 100. We timed every request in its instance. It sleeps for 200 
 
 All eight instances served in every run, and at most two answers were late. The capacity itself shrinks, as processes wait to
 be woken, so nothing was changed. The test also fails where nodes are stopped: in six runs of eight, with stalls of up to 0.4 s.
+It has since been [replaced](checker.md#four-checks-that-were-unsound).
