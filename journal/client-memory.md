@@ -13,11 +13,12 @@ most that its memory had grown, in MB, with a budget of 96 MiB. The machine was 
 
 | | 15,000 in a body | 15,000 in a header of 5,000 fields | 1,000 in a chunk | 600 read nothing | 15,000 idle | Checkouts lost |
 |---|---|---|---|---|---|---|
+| 0.1, which kept much of each attack into the next | 2,287 | 7,864 | 8,422 | 10,511 | 11,219 | 1,207 of 12,108 |
 | A client is stalled from when the node began to read | 188 | 319 | 302 | 295 | 238 | 8 of 7,607 |
 | only while the node is blocked on it, and the kernel agrees; collect after shedding | 188 | 328 | 337 | 233 | 280 | 0 |
 | parse a header only when it is whole; return freed pages | 222 | 179 | 370 | 238 | 120 | 0 |
 | count outgrown and refused buffers as garbage too | 230 | 118 | 295 | 164 | 101 | 1 of 8,360 |
-| **refuse large requests while garbage waits** (two runs) | 105, 124 | 94, 134 | 132, 157 | 133, 148 | 147, 175 | 0, 0 |
+| **refuse large requests while garbage waits** (three runs) | 105, 124, 80 | 94, 134, 77 | 132, 157, 131 | 133, 148, 140 | 147, 175, 145 | 0, 0, 0 |
 
 ## Wrong guesses
 
@@ -41,7 +42,7 @@ allocations more, and with 64 callers took 17 µs where it took 13.
 ## What is left
 
 - When idle connections alone fill the budget, the longest idle are closed, and a close can cross with a request. That is probably
-  the one checkout lost above. In the last row the idle attack therefore comes last, beside checkouts on new connections only.
+  the one checkout lost above. In the first and last rows the idle attack therefore comes last, beside checkouts on new connections only.
 - TLS is charged a fixed 32 KiB, and a hostile handshake can hold more.
 - The kernel's receive buffers are outside the budget. Its send buffers hold 64 KiB of unsent answer each.
 - A long header that is refused is not counted as demand, as its function is not known yet.
