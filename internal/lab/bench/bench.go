@@ -32,6 +32,7 @@ import (
 type Options struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
+	Standby  policy.Standby
 	// Runtime picks the example that is deployed. The default is WebAssembly.
 	Runtime string
 	// Extras are given to every function. They need WebAssembly.
@@ -73,6 +74,7 @@ type run struct {
 	watcher  *watcher
 	judge    *judge
 	cpu      host.CPUMeter
+	bare     map[string]int64 // the bytes that each node held before the first deploy
 
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
@@ -96,7 +98,7 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		}
 	}
 	r := &run{Options: o, console: newConsole(o.Progress), versions: map[string]int{}}
-	r.seen = report.Observations{Policy: o.Policy.Name, Testbed: report.OneMachine, Hardware: host.ThisMachine().String()}
+	r.seen = report.Observations{Policy: o.Policy.Name, Standby: o.Standby.String(), Testbed: report.OneMachine, Hardware: host.ThisMachine().String()}
 	defer r.cleanUp()
 
 	if err := r.setUp(ctx); err != nil {

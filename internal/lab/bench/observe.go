@@ -16,7 +16,7 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 		r.note("%d attempts ended as %s", summary.Errors[cause], cause)
 	}
 	o := r.seen
-	o.Network, o.CPUPct = r.network(s), s.cpuPct
+	o.Network, o.CPUPct, o.IdleBytes = r.network(s), s.cpuPct, s.idle
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range r.Scenario.Functions {
 		o.Functions[f.Name] = r.observeFunction(f.Name, s, verdict.Instances[f.Name])
@@ -30,13 +30,15 @@ func (r *run) report(summary *load.Summary, s *samples, verdict check.Verdict) *
 func (r *run) network(s *samples) report.Network {
 	type place struct{ name, snapshot string }
 	intoSite, outOfNode := map[place]float64{}, map[place]float64{}
-	network := report.Network{Links: s.links}
+	network := report.Network{Links: s.links, SlowNodes: r.seen.Network.SlowNodes}
+	var copied float64
 	for f, bytes := range r.flows() {
 		published, from, to := r.publishedAs(f.snapshot), r.cluster.Node(f.from), r.cluster.Node(f.to)
 		if published == nil || from == nil || to == nil {
 			continue
 		}
 		images := float64(bytes-s.flows[f]) / float64(published.WireBytes)
+		copied += images
 		outOfNode[place{from.Name, f.snapshot}] += images
 		if from.Site != to.Site {
 			intoSite[place{to.Site, f.snapshot}] += images
@@ -44,6 +46,7 @@ func (r *run) network(s *samples) report.Network {
 		network.MaxImagesOutOfNode = max(network.MaxImagesOutOfNode, outOfNode[place{from.Name, f.snapshot}])
 		network.MaxImagesIntoSite = max(network.MaxImagesIntoSite, intoSite[place{to.Site, f.snapshot}])
 	}
+	network.CopyCPUS = r.watcher.takeCost().PerImage(copied)
 	return network
 }
 

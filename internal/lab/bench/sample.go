@@ -22,12 +22,14 @@ type samples struct {
 	executions map[string]int64 // by function
 	cpuSeconds map[string]float64
 	cpuPct     float64
+	idle       []int64 // bytes
 
 	links []report.LinkSample
 }
 
 func (r *run) baseline(ctx context.Context) *samples {
 	statuses := r.watcher.refresh(ctx, r.cluster.Nodes, watchPatience, false)
+	r.watcher.takeCost()
 	return &samples{statuses: statuses, flows: r.flows(), staged: map[string]int{}, executions: map[string]int64{}}
 }
 
@@ -52,6 +54,7 @@ func (r *run) sampleWindow(ctx context.Context, s *samples) {
 		s.staged[f.Name] = len(wholeImages(statuses, f.Name))
 		s.executions[f.Name] = -int64(r.totals(f.Name).executed)
 	}
+	s.idle = r.weighIdleNodes(statuses)
 	if !r.until(ctx, r.Scenario.Score.To-early) {
 		return
 	}
@@ -60,6 +63,21 @@ func (r *run) sampleWindow(ctx context.Context, s *samples) {
 	for _, f := range r.Scenario.Functions {
 		s.executions[f.Name] += int64(r.totals(f.Name).executed)
 	}
+}
+
+// weighIdleNodes returns what each node with no instance has come to hold since before the deploys.
+func (r *run) weighIdleNodes(statuses map[string]*apiv1.NodeStatusResponse) (idle []int64) {
+	for node, status := range statuses {
+		if len(status.Instances) > 0 {
+			continue
+		}
+		if held, err := host.HeldBytes(r.cluster.Node(node).PID()); err != nil {
+			r.note("idle_mb leaves out %s: %v", node, err)
+		} else {
+			idle = append(idle, max(0, held-r.bare[node]))
+		}
+	}
+	return idle
 }
 
 // sampleLinks follows the busiest links for as long as the load runs.

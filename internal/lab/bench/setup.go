@@ -1,9 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -63,7 +64,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	r.watcher = newWatcher(r.cluster.Nodes, r.judge)
 	r.undo = append(r.undo, r.keepEvents)
 	r.background(ctx, r.watcher.run)
-	for _, step := range []func(context.Context) error{r.shareDatabase, r.backUpDisks, r.deployAll, r.awaitStaging, r.startInstances, r.schedule, r.awaitRights} {
+	for _, step := range []func(context.Context) error{
+		r.shareDatabase, r.backUpDisks, r.weighBareNodes, r.deployAll, r.slowNodes, r.awaitStaging, r.startInstances, r.schedule, r.awaitRest,
+	} {
 		if err := step(ctx); err != nil {
 			return fmt.Errorf("%w (the nodes' logs are in %s)", err, filepath.Join(r.Out, logsDir))
 		}
@@ -104,13 +107,10 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			SiteMbit: fleet.SiteLinkMbit, NodeMbit: fleet.NodeLinkMbit, NodeRTT: fleet.NodeRTT,
 			SiteRTT: func(a, b string) time.Duration { return rtt[siteIndex[a]][siteIndex[b]] },
 		},
-		Args: []string{fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots)},
+		Args: r.Policy.NodeFlags(fleet, r.Standby),
 	}
 	if r.AllAtOnce {
 		config.Args = append(config.Args, "--neighbours=0")
-	}
-	if fleet.NodeMemoryMB > 0 && !r.Policy.Staged { // staged images cost a rival no memory either
-		config.Args = append(config.Args, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
 	}
 	if r.cluster, err = local.Up(ctx, config); err != nil {
 		return err
@@ -201,6 +201,35 @@ func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string)
 	return published, nil
 }
 
+// publishers lists each function's, once all are deployed.
+func (r *run) publishers() (publishers [][]string) {
+	for _, f := range r.published {
+		publishers = append(publishers, f.StoredOn)
+	}
+	return publishers
+}
+
+// slowNodes enters each slow link as a slow_link event that never ends would.
+func (r *run) slowNodes(context.Context) error {
+	mbit := r.Scenario.Fleet.Slow.LinkMbit
+	r.seen.Network.SlowNodes, r.faults.rates = r.Scenario.DrawSlowNodes(r.publishers()), map[string][]float64{}
+	for _, node := range r.seen.Network.SlowNodes {
+		r.faults.rates[node] = []float64{mbit}
+		if err := r.links.SetNodeRate(node, mbit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) weighBareNodes(context.Context) error {
+	r.bare = map[string]int64{}
+	for _, n := range r.cluster.Nodes {
+		r.bare[n.Name], _ = host.HeldBytes(n.PID()) // a failure recurs at the window's start, and is noted then
+	}
+	return nil
+}
+
 func (r *run) awaitStaging(ctx context.Context) error {
 	if !r.Policy.Staged {
 		return nil
@@ -224,11 +253,7 @@ func (r *run) awaitStaging(ctx context.Context) error {
 
 // startInstances pins the starting instances with holds, which handOver releases.
 func (r *run) startInstances(ctx context.Context) error {
-	var publishers [][]string
-	for _, f := range r.published {
-		publishers = append(publishers, f.StoredOn)
-	}
-	for i, nodes := range r.Policy.Start(r.Scenario, publishers) {
+	for i, nodes := range r.Policy.Start(r.Scenario, r.publishers()) {
 		if len(nodes) == 0 {
 			continue
 		}
@@ -247,31 +272,29 @@ func (r *run) startInstances(ctx context.Context) error {
 	return nil
 }
 
-// awaitRights lets the fleet come to rest, as one that has run for long would
+// awaitRest lets the fleet come to rest, as one that has run for long would
 // be: quota rights have stopped moving, no image is on its way, and the nodes
 // have touched their reserves of memory.
-func (r *run) awaitRights(ctx context.Context) error {
+func (r *run) awaitRest(ctx context.Context) error {
 	r.console.step("letting quota rights settle and nodes touch their spare memory, which can take a minute")
-	var last map[[2]string]int32
-	began, changed, patience := time.Now(), time.Now(), rightsPatience
-	for poll.Sleep(ctx, watchPeriod) && time.Since(changed) < rightsQuiet {
-		rights := map[[2]string]int32{}
-		for node, status := range r.watcher.alive() {
-			for function, state := range status.Functions {
-				rights[[2]string{node, function}] = state.Rights
-			}
+	quiet, patience := rightsQuiet, rightsPatience
+	if r.Standby == policy.StandbyOn {
+		quiet, patience = policy.StandbyQuiet, policy.StandbyPatience
+	}
+	var before map[string]*apiv1.NodeStatusResponse
+	began, changed, last := time.Now(), time.Now(), ""
+	for poll.Sleep(ctx, watchPeriod) && time.Since(changed) < quiet {
+		statuses := r.watcher.alive()
+		for node, status := range statuses {
 			if status.ReserveMissingBytes > 0 {
-				patience = reservePatience
+				patience = max(patience, reservePatience)
 			}
-			if status.ReserveMissingBytes > 0 || slices.ContainsFunc(status.Images, func(image *apiv1.Image) bool { return !image.Whole }) {
-				changed = time.Now()
+			if unrest := cmp.Or(Unfinished(status), Change(before[node], status)); unrest != "" {
+				changed, last = time.Now(), unrest
 			}
 		}
-		if !maps.Equal(rights, last) {
-			last, changed = rights, time.Now()
-		}
-		if time.Since(began) > patience {
-			r.note("rights or images were still moving after %v with no load", time.Since(began).Round(time.Second))
+		if before = statuses; time.Since(began) > patience {
+			r.note("rights or images were still moving after %v with no load: %s", patience, last)
 			break
 		}
 	}

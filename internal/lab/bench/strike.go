@@ -208,9 +208,6 @@ func (r *run) slowLink(e scenario.Event, v fault.Victim) (mender, error) {
 	change := func(edit func([]float64) []float64) error {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if r.faults.rates == nil {
-			r.faults.rates = map[string][]float64{}
-		}
 		rates := edit(r.faults.rates[v.Name])
 		if r.faults.rates[v.Name] = rates; len(rates) == 0 {
 			return setRate(v.Name, 0)

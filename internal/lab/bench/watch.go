@@ -29,12 +29,14 @@ type watcher struct {
 	mu     sync.Mutex
 	lives  map[string][]*life // by node, oldest first
 	events []report.LoggedEvent
+	cost   report.CopyCost // since takeCost was last called
 }
 
 // A life is one run of a node's process. Counters start again with each.
 type life struct {
 	started   time.Time
 	status    *apiv1.NodeStatusResponse // the latest; never changed in place
+	work      report.Work               // as of status
 	asked     time.Time                 // for status
 	lastEvent uint64
 	over      bool
@@ -93,6 +95,7 @@ func (w *watcher) askStatus(ctx context.Context, n *local.Node, bitmaps bool) *a
 		}
 		return nil
 	}
+	work := WorkOf(n.PID(), status)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	current, started := w.current(n.Name), status.Started.AsTime()
@@ -102,8 +105,20 @@ func (w *watcher) askStatus(ctx context.Context, n *local.Node, bitmaps bool) *a
 	}
 	if started.Equal(current.started) && asked.After(current.asked) {
 		current.status, current.asked = status, asked
+		if work.CPUSeconds >= current.work.CPUSeconds { // else the process has just gone
+			w.cost.Span(current.work, work)
+			current.work = work
+		}
 	}
 	return status
+}
+
+// takeCost returns the nodes' work so far, and counts afresh.
+func (w *watcher) takeCost() (cost report.CopyCost) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	cost, w.cost = w.cost, cost
+	return cost
 }
 
 func (w *watcher) askEvents(ctx context.Context, n *local.Node) {

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
@@ -48,7 +49,7 @@ func (m *machine) conductSetUp(ctx context.Context) error {
 		publishers = append(publishers, published.StoredOn)
 	}
 	if m.Policy.Staged {
-		m.awaitRest(ctx, stagingPatience)
+		m.awaitRest(ctx, 0, stagingPatience)
 	}
 	var pin *apiv1.ScaleRequest
 	for i, nodes := range m.Policy.Start(m.Scenario, publishers) {
@@ -57,7 +58,11 @@ func (m *machine) conductSetUp(ctx context.Context) error {
 			return err
 		}
 	}
-	m.awaitRest(ctx, restPatience)
+	if m.Standby == policy.StandbyOn {
+		m.awaitRest(ctx, policy.StandbyQuiet, policy.StandbyPatience)
+	} else {
+		m.awaitRest(ctx, 0, restPatience)
+	}
 	pin.Id, pin.Within = startID, durationpb.New(m.Lead)
 	_, err := m.cluster(0).Scale(ctx, pin)
 	return err

@@ -39,6 +39,7 @@ const farewell = 2 * time.Second
 type Options struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
+	Standby  policy.Standby
 	Layout   Layout
 	Node     int      // this machine's, or NoNode
 	NodeArgs []string // more flags for it
@@ -78,6 +79,7 @@ type machine struct {
 	switches *labnode.Switches
 	checker  *check.Checker
 	cpu      host.CPUMeter
+	bare     int64 // the bytes that the node held before the first deploy
 	clock    fleetClock
 	zero     time.Time // the scenario's second 0, on the monotonic clock
 
@@ -91,7 +93,7 @@ type machine struct {
 // no process behind.
 func Run(ctx context.Context, o Options) (*Summary, error) {
 	m := &machine{Options: o, versions: map[string]int{}, clock: fleetClock{born: time.Now()}}
-	m.summary = Summary{Policy: o.Policy.Name, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
+	m.summary = Summary{Policy: o.Policy.Name, Standby: o.Standby.String(), Seed: o.Scenario.Seed, Hardware: host.ThisMachine().String(), Conducted: o.Example != ""}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := m.setUp(); err != nil {
@@ -179,6 +181,12 @@ func (m *machine) prepare(ctx context.Context) error {
 	defer cancel()
 	if err := m.awaitMembers(ctx); err != nil {
 		return err
+	}
+	if m.process != nil {
+		m.bare, _ = host.HeldBytes(m.process.pid()) // a failure recurs at the window's start, and is noted then
+		if m.Scenario.Fleet.Slow.Count > 0 && m.summary.Earlier == nil {
+			go m.slowOwnLink(ctx)
+		}
 	}
 	m.readFleetClock(ctx)
 	if m.Example != "" {

@@ -66,7 +66,7 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 		}
 	}
 	m := &merger{scenario: s, summaries: summaries, conductor: &summaries[at]}
-	m.seen = report.Observations{Policy: m.conductor.Policy, Testbed: report.ManyMachines, Hardware: m.hardware()}
+	m.seen = report.Observations{Policy: m.conductor.Policy, Standby: m.conductor.Standby, Testbed: report.ManyMachines, Hardware: m.hardware()}
 	tally, err := m.tally()
 	if err != nil {
 		return nil, err
@@ -75,6 +75,9 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 	m.describeMachines()
 	m.events(faults)
 	m.seen.Network = m.network()
+	if slow := len(m.seen.Network.SlowNodes); slow != s.Fleet.Slow.Count {
+		m.seen.InvalidBecause = append(m.seen.InvalidBecause, fmt.Sprintf("%d nodes had a slow link, and the scenario asks for %d", slow, s.Fleet.Slow.Count))
+	}
 	verdict := m.judge(faults)
 	verdict.AddTo(&m.seen)
 	m.seen.Functions = map[string]report.FunctionObservations{}
@@ -88,6 +91,9 @@ func Merge(s *scenario.Scenario, summaries []Summary, faults []OperatorFault) (*
 		}
 		m.seen.CPUPct += one.CPUPct / float64(s.Fleet.NodeCount())
 		m.seen.Notes = append(m.seen.Notes, one.Notes...)
+		if one.IdleBytes != nil {
+			m.seen.IdleBytes = append(m.seen.IdleBytes, *one.IdleBytes)
+		}
 	}
 	if extra := len(m.seen.Notes) - mostNotes; extra > 0 {
 		m.seen.Notes = append(m.seen.Notes[:mostNotes], fmt.Sprintf("and %d more notes", extra))
@@ -121,6 +127,9 @@ func (m *merger) tally() (*report.Tally, error) {
 		}
 		if one.Policy != m.conductor.Policy {
 			return nil, fmt.Errorf("%q ran the policy %s, and the conductor %s; give every machine the same", one.Node, one.Policy, m.conductor.Policy)
+		}
+		if one.Standby != m.conductor.Standby || one.Seed != m.conductor.Seed {
+			return nil, fmt.Errorf("%q had another --standby or --seed than the conductor; give every machine the same", one.Node)
 		}
 		if one.Load == nil || one.Load.Tally == nil {
 			continue
@@ -255,6 +264,7 @@ func (m *merger) network() (network report.Network) {
 	for _, n := range m.scenario.Fleet.Nodes() {
 		siteOf[n.Name] = n.Site
 	}
+	var copied float64
 	for _, published := range m.conductor.Published {
 		intoSite, size := map[string]float64{}, float64(max(1, published.WireBytes))
 		for _, one := range m.summaries {
@@ -263,6 +273,7 @@ func (m *merger) network() (network report.Network) {
 				if f.Snapshot != published.Snapshot {
 					continue
 				}
+				copied += float64(f.Received) / size
 				if out += float64(f.Sent) / size; siteOf[f.Peer] != siteOf[one.Node] {
 					intoSite[siteOf[one.Node]] += float64(f.Received) / size
 				}
@@ -273,6 +284,14 @@ func (m *merger) network() (network report.Network) {
 			network.MaxImagesIntoSite = max(network.MaxImagesIntoSite, images)
 		}
 	}
+	var cost report.CopyCost
+	for _, one := range m.summaries {
+		if cost.Merge(one.CopyCost); one.Slow {
+			network.SlowNodes = append(network.SlowNodes, one.Node)
+		}
+	}
+	slices.Sort(network.SlowNodes)
+	network.CopyCPUS = cost.PerImage(copied)
 	return network
 }
 

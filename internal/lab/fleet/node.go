@@ -30,7 +30,7 @@ func (m *machine) switchesPath() string { return filepath.Join(m.Data, "switches
 // nodeArgs tell the node nothing of traffic, events or seed.
 func (m *machine) nodeArgs() []string {
 	l, self, fleet := m.Layout, m.Node, m.Scenario.Fleet
-	settings := labnode.Settings{Policy: m.Policy.Name, Switches: m.switchesPath(), ColdStart: map[string]time.Duration{}}
+	settings := labnode.Settings{Policy: m.Policy.Name, Switches: m.switchesPath(), ColdStart: map[string]time.Duration{}, CapLink: fleet.Slow.Count > 0}
 	for _, f := range m.Scenario.Functions {
 		settings.ColdStart[f.Name] = f.ColdStart
 	}
@@ -42,11 +42,8 @@ func (m *machine) nodeArgs() []string {
 		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.Hosts[self],
 		"--gateway-listen=" + l.listen(self, gatewayPort), "--control-listen=" + l.listen(self, controlPort),
 		"--peer-listen=" + l.listen(self, peerPort),
-		fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots),
 	}
-	if !m.Policy.Staged { // staged images cost a rival no memory
-		args = append(args, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
-	}
+	args = append(args, m.Policy.NodeFlags(fleet, m.Standby)...)
 	voters := l.voters()
 	for _, voter := range voters {
 		if slices.Contains(voters, self) {

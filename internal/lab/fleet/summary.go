@@ -28,6 +28,9 @@ const (
 type Summary struct {
 	Node      string    `json:"node,omitempty"`
 	Policy    string    `json:"policy"`
+	Standby   string    `json:"standby"`
+	Seed      uint64    `json:"seed"`
+	Slow      bool      `json:"slow,omitempty"` // its link was capped
 	Hardware  string    `json:"hardware"`
 	Roles     []string  `json:"roles,omitempty"` // at the start
 	Conducted bool      `json:"conducted,omitempty"`
@@ -50,12 +53,14 @@ type Summary struct {
 
 	Roots     []string                `json:"roots,omitempty"` // functions whose image was whole at the start
 	Flows     []Flow                  `json:"flows,omitempty"` // they sum to what moved after the start
+	CopyCost  report.CopyCost         `json:"copy_cost"`
 	Functions map[string]NodeFunction `json:"functions,omitempty"`
 	Samples   []Sample                `json:"samples,omitempty"`
 	Events    []event.Event           `json:"events,omitempty"`
 
 	// Of the scored window.
 	Staged     []string           `json:"staged,omitempty"`
+	IdleBytes  *int64             `json:"idle_bytes,omitempty"` // nil if the node had an instance at its start
 	Executions map[string]int64   `json:"executions,omitempty"`
 	CPUPct     float64            `json:"cpu_pct"`
 	CPUSeconds map[string]float64 `json:"cpu_seconds,omitempty"`
@@ -109,6 +114,7 @@ type Sample struct {
 // summarize ends the watch. No task may be running.
 func (m *machine) summarize(finish func() check.History) {
 	s := &m.summary
+	s.Slow = m.switches.LinkKbit.Load() > 0
 	var events []event.Event
 	for _, l := range m.lives {
 		events = append(events, l.events...)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
@@ -24,6 +26,7 @@ const (
 // A life is one run of the node's process. Counters start again with each.
 type life struct {
 	status *apiv1.NodeStatusResponse // the latest
+	work   report.Work               // as of status
 	events []event.Event
 }
 
@@ -69,7 +72,7 @@ func sampleOf(at time.Duration, busyPct float64, status *apiv1.NodeStatusRespons
 // takeBaseline notes what set-up left behind.
 func (m *machine) takeBaseline(status *apiv1.NodeStatusResponse) {
 	m.update(func(s *Summary) {
-		s.Roots = wholeImages(status)
+		s.Roots, s.CopyCost = wholeImages(status), report.CopyCost{}
 		for _, t := range status.GetDepot().GetTraffic() {
 			s.Flows = append(s.Flows, Flow{t.Snapshot, t.Peer, -t.SentBytes, -t.ReceivedBytes})
 		}
@@ -104,8 +107,9 @@ func (m *machine) sampleWindow(ctx context.Context) {
 	}
 	m.profile(labnode.StartProfile)
 	first := m.cpu.Read([]int{m.process.pid()})
-	staged := wholeImages(m.askStatus(ctx))
-	before := m.executions()
+	status := m.askStatus(ctx)
+	staged, before := wholeImages(status), m.executions()
+	m.weighIfIdle(status)
 	if !m.until(ctx, m.Scenario.Score.To-early) {
 		return
 	}
@@ -120,6 +124,18 @@ func (m *machine) sampleWindow(ctx context.Context) {
 		s.Staged, s.Executions = staged, executions
 		s.CPUSeconds, s.CPUPct = last.Since(first)
 	})
+}
+
+// weighIfIdle records what a node with no instance has come to hold since before the deploys.
+func (m *machine) weighIfIdle(status *apiv1.NodeStatusResponse) {
+	if status == nil || len(status.Instances) > 0 {
+		return
+	}
+	if held, err := host.HeldBytes(m.process.pid()); err != nil {
+		m.note("idle_mb leaves it out: %v", err)
+	} else {
+		m.update(func(s *Summary) { s.IdleBytes = new(max(0, held-m.bare)) })
+	}
 }
 
 func (m *machine) profile(signal syscall.Signal) {
@@ -149,12 +165,18 @@ func (m *machine) askStatus(ctx context.Context) *apiv1.NodeStatusResponse {
 	if err != nil {
 		return nil
 	}
+	work := bench.WorkOf(m.process.pid(), status)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if n := len(m.lives); n == 0 || !m.lives[n-1].status.Started.AsTime().Equal(status.Started.AsTime()) {
 		m.lives = append(m.lives, &life{})
 	}
-	m.lives[len(m.lives)-1].status = status
+	current := m.lives[len(m.lives)-1]
+	current.status = status
+	if work.CPUSeconds >= current.work.CPUSeconds { // else the process has just gone
+		m.summary.CopyCost.Span(current.work, work)
+		current.work = work
+	}
 	return status
 }
 

@@ -94,6 +94,12 @@ func (r CPUReading) Since(earlier CPUReading) (seconds map[string]float64, busyP
 	return seconds, 100 * float64(r.busy-earlier.busy) / float64(max(1, r.all-earlier.all))
 }
 
+// CPUSeconds is what a process has used, without its children.
+func CPUSeconds(pid int) float64 {
+	stat, _ := readProcess(pid)
+	return float64(stat.own) / ticksPerSecond
+}
+
 // GroupOf returns a process's group, or -1. A server of the process runtime has
 // a session of its own, and counts with its warden.
 func GroupOf(pid int) int {

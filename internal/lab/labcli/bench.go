@@ -51,7 +51,7 @@ func extrasFlag(cmd *cobra.Command, extras *[]string, defaults ...string) {
 }
 
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
-	o := bench.Options{Runtime: flags.runtime, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
+	o := bench.Options{Standby: flags.standby, Runtime: flags.runtime, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
 	if o.Runtime != manifest.RuntimeWasm && o.Runtime != manifest.RuntimeProcess {
 		return fmt.Errorf("--runtime takes %s or %s", manifest.RuntimeWasm, manifest.RuntimeProcess)
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/lab/fleet"
-	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
@@ -118,7 +117,8 @@ func floorCommand() *cobra.Command {
 func fleetRunCommand() *cobra.Command {
 	var where place
 	var o fleet.Options
-	var policyName, share string
+	var trial trialFlags
+	var share string
 	cmd := &cobra.Command{
 		Use:   "run SCENARIO.yaml [-- NODE FLAGS]",
 		Short: "Play this machine's part in a run: its node, its load, its faults and its checks",
@@ -133,7 +133,8 @@ machine without --host has no node.`,
 			if o.Scenario, o.Layout, o.Node, err = where.resolve(args[0]); err != nil {
 				return err
 			}
-			if o.Policy, err = policy.Named(policyName); err != nil {
+			o.Standby = trial.standby
+			if o.Policy, err = trial.apply(cmd, o.Scenario); err != nil {
 				return err
 			}
 			if err = chooseShare(&o, share); err != nil {
@@ -153,7 +154,7 @@ machine without --host has no node.`,
 	flags := cmd.Flags()
 	flags.StringVar(&o.TokenFile, "token-file", "", "file that holds the join token")
 	flags.StringVar(&o.Data, "data", "", "a new folder, for the node's data and log")
-	flags.StringVar(&policyName, "policy", policy.Default, "how to meet the load")
+	trial.register(cmd)
 	flags.StringVar(&share, "load", "own", "the traffic to offer: own (the node's), none, or `PART/PARTS` of the whole fleet's, from 0")
 	flags.StringVar(&o.Example, "conduct", "", "conduct the run, deploying the checkout example in this `folder`")
 	flags.DurationVar(&o.Patience, "patience", 5*time.Minute, "how long to wait for the start time")
@@ -200,6 +201,7 @@ func mergeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			s.Seed = summaries[0].Seed
 			faults := make([]fleet.OperatorFault, len(described))
 			for i, text := range described {
 				if faults[i], err = fleet.ParseFault(text); err != nil {

@@ -15,15 +15,35 @@ import (
 
 // runFlags are those that bench and sim share.
 type runFlags struct {
-	policy, out string
-	seed        uint64
-	outSuffix   string // of the default folder
+	trialFlags
+	out       string
+	outSuffix string // of the default folder
+}
+
+// trialFlags choose among the ways to run one scenario, on any test bed.
+type trialFlags struct {
+	policy  string
+	standby policy.Standby
+	seed    uint64
+}
+
+func (f *trialFlags) register(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
+	cmd.Flags().Var(&f.standby, "standby", "what idle nodes hold at the start: on (as shipped), evicted (touched memory alone) or off (nothing)")
+	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
+}
+
+// apply gives the scenario its seed, and returns the policy.
+func (f *trialFlags) apply(cmd *cobra.Command, s *scenario.Scenario) (policy.Policy, error) {
+	if cmd.Flags().Changed("seed") {
+		s.Seed = f.seed
+	}
+	return policy.Named(f.policy)
 }
 
 func (f *runFlags) register(cmd *cobra.Command, outSuffix string) {
 	f.outSuffix = outSuffix
-	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
-	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
+	f.trialFlags.register(cmd)
 	cmd.Flags().StringVar(&f.out, "out", "", "the output folder (default out/SCENARIO-POLICY-SEED"+outSuffix+")")
 }
 
@@ -32,13 +52,10 @@ func (f *runFlags) resolve(cmd *cobra.Command, path string) (s *scenario.Scenari
 	if s, err = scenario.Load(path); err != nil {
 		return nil, p, err
 	}
-	if cmd.Flags().Changed("seed") {
-		s.Seed = f.seed
-	}
+	p, err = f.apply(cmd, s)
 	if f.out == "" {
 		f.out = filepath.Join("out", fmt.Sprintf("%s-%s-%d%s", filepath.Base(s.Name), f.policy, s.Seed, f.outSuffix))
 	}
-	p, err = policy.Named(f.policy)
 	return s, p, err
 }
 

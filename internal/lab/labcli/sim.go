@@ -52,7 +52,7 @@ Policies:
 }
 
 func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
-	var o sim.Options
+	o := sim.Options{Standby: flags.standby}
 	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err
 	}

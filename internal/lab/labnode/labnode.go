@@ -30,6 +30,7 @@ type Settings struct {
 	ColdStart map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy
 	Switches  string                   `json:"switches,omitempty"`      // the file of the node's Switches
 	Profile   string                   `json:"profile,omitempty"`       // the file for a CPU profile
+	CapLink   bool                     `json:"cap_link,omitempty"`      // traffic with other nodes keeps to Switches.LinkKbit
 	Bug       Bug                      `json:"bug,omitempty"`
 }
 
@@ -62,6 +63,9 @@ func (s *Settings) Apply(config *node.Config) (err error) {
 				select {}
 			}
 		}
+	}
+	if s.CapLink {
+		config.Network = newCappedNetwork(&switches.LinkKbit)
 	}
 	if s.Profile != "" {
 		profileOnSignal(s.Profile)

@@ -36,6 +36,10 @@ func (p Policy) Start(s *scenario.Scenario, publishers [][]string) [][]string {
 				starts[i] = append(starts[i], node)
 			}
 			continue
+		case f.Start.Nodes > 0:
+			holders, among := l.holders(f.Start.Nodes, s.Fleet.Sites, publishers[i]), l
+			among.nodes = slices.DeleteFunc(slices.Clone(l.nodes), func(n scenario.Node) bool { return !slices.Contains(holders, n.Name) })
+			starts[i] = among.place(f.Start.Instances, s.SiteShares(i), holders)
 		default:
 			starts[i] = l.place(f.Start.Instances, nil, publishers[i])
 		}
@@ -74,6 +78,30 @@ type layout struct {
 	used  map[string]int // by all functions
 
 	tooFull map[string]bool // no memory is left there for this function's image
+}
+
+// holders picks count nodes that have room: the publishers, one in each other
+// site, and the rest in proportion to the sites' sizes.
+func (l layout) holders(count int, sizes []int, publishers []string) (holders []string) {
+	free := slices.DeleteFunc(slices.Clone(l.nodes), func(n scenario.Node) bool { return l.used[n.Name] >= l.room || l.tooFull[n.Name] })
+	inSite := make([]int, len(sizes))
+	claim := func(n scenario.Node) float64 {
+		switch {
+		case slices.Contains(publishers, n.Name):
+			return math.Inf(1)
+		case inSite[n.SiteIndex] == 0:
+			return math.MaxFloat64
+		}
+		return float64((count-len(sizes))*sizes[n.SiteIndex])/float64(len(l.nodes)) - float64(inSite[n.SiteIndex])
+	}
+	for len(holders) < count && len(free) > 0 {
+		best := slices.MaxFunc(free, func(a, b scenario.Node) int {
+			return cmp.Or(cmp.Compare(claim(a), claim(b)), cmp.Compare(l.used[b.Name], l.used[a.Name]))
+		})
+		holders, free = append(holders, best.Name), slices.DeleteFunc(free, func(n scenario.Node) bool { return n == best })
+		inSite[best.SiteIndex]++
+	}
+	return holders
 }
 
 // place puts the first instances on the nodes named. With shares, the rest go

@@ -24,6 +24,7 @@ const (
 // Observations are what a test bed saw of the fleet, beside the buyers' tally.
 type Observations struct {
 	Policy   string
+	Standby  string
 	Testbed  Testbed
 	Hardware string // in words
 	// InvalidBecause gives the test bed's own reasons. Build adds a lagging
@@ -35,6 +36,7 @@ type Observations struct {
 	AutomaticScaleOuts AutomaticScaleOuts
 	Network            Network
 	CPUPct             float64
+	IdleBytes          []int64 // held at the window's start, by each node that had no instance
 	Promises           Promises
 	Violations         []string // examples, in words
 	Events             []Event
@@ -63,7 +65,7 @@ type InstanceSample struct {
 func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	lag := t.Lag.Quantile(0.99)
 	r := &Report{
-		Scenario: s.Name, Policy: o.Policy, Seed: s.Seed, Testbed: o.Testbed, Hardware: o.Hardware,
+		Scenario: s.Name, Policy: o.Policy, Standby: o.Standby, Seed: s.Seed, Testbed: o.Testbed, Hardware: o.Hardware,
 		InvalidBecause:     invalidBecause(o, lag),
 		Sites:              s.Fleet.Sites,
 		DurationS:          s.Duration().Seconds(),
@@ -80,6 +82,11 @@ func Build(s *scenario.Scenario, t *Tally, o Observations) *Report {
 	if r.Network.SiteLinkMbit == 0 {
 		r.Network.SiteLinkMbit = s.Fleet.SiteLinkMbit
 	}
+	var idle int64
+	for _, bytes := range o.IdleBytes {
+		idle += bytes
+	}
+	r.IdleMB, r.IdleNodes = math.Round(ratio(float64(idle)/1e6, float64(len(o.IdleBytes)))), len(o.IdleBytes)
 	var all Counts
 	for i, f := range s.Functions {
 		r.Functions[f.Name] = buildFunction(s, i, t, o.Functions[f.Name])
@@ -114,6 +121,7 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 		P99MS:                millis(tally.Latency.Quantile(0.99)),
 		P999MS:               millis(tally.Latency.Quantile(0.999)),
 		CapacityS:            capacity(tally.Scored),
+		RecoveredS:           recovered(tally.Scored),
 		CostRatio:            ratio(instanceSeconds, float64(total[Good])*spec.Service.Seconds()),
 		PeakInstances:        peak,
 		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered())),
@@ -140,13 +148,26 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 	return f
 }
 
+// fellShort reports whether a step was under 99% good.
+func fellShort(step Counts) bool { return 100*step[Good] < 99*step.Offered() }
+
+// recovered finds the end of the last step that fell short.
+func recovered(steps []Counts) float64 {
+	for i, step := range slices.Backward(steps) {
+		if fellShort(step) {
+			return float64(i+1) / float64(stepsPerSecond)
+		}
+	}
+	return 0
+}
+
 // capacity finds the first of ten steps in a row that are each 99% good. A step
 // with no buyer passes, since thin traffic has many, but ten such show nothing.
 func capacity(steps []Counts) *float64 {
 	const inARow = 10
 	run := 0
 	for i, step := range steps {
-		if 100*step[Good] < 99*step.Offered() {
+		if fellShort(step) {
 			run = 0
 		} else if run++; run >= inARow && sum(steps[i+1-inARow : i+1])[Good] > 0 {
 			seconds := float64(i+1-inARow) / float64(stepsPerSecond)

@@ -30,6 +30,7 @@ const (
 type Report struct {
 	Scenario       string   `json:"scenario"`
 	Policy         string   `json:"policy"`
+	Standby        string   `json:"standby"`
 	Seed           uint64   `json:"seed"`
 	Testbed        Testbed  `json:"testbed"`
 	Valid          bool     `json:"valid"`
@@ -41,6 +42,10 @@ type Report struct {
 	DurationS  float64    `json:"duration_s"`
 	ScoreS     [2]float64 `json:"score_s"`
 	DeadlineMS float64    `json:"deadline_ms"`
+	// IdleMB is the memory held for images or in reserve at the window's start, in
+	// millions of bytes: the mean over the IdleNodes that had no instance, or 0.
+	IdleMB    float64 `json:"idle_mb"`
+	IdleNodes int     `json:"idle_nodes"`
 
 	Functions          map[string]*Function `json:"functions"`
 	ScaleOuts          []ScaleOut           `json:"scale_outs"`
@@ -72,6 +77,9 @@ type Function struct {
 	// CapacityS runs from the window's start to the first of ten steps in a
 	// row that are each 99% good. It is nil if there are none.
 	CapacityS *float64 `json:"capacity_s"`
+	// RecoveredS runs from the window's start to the end of the last step that
+	// was under 99% good.
+	RecoveredS float64 `json:"recovered_s"`
 	// CostRatio is instance-seconds over the seconds spent on good answers.
 	// It is 0 if there were none.
 	CostRatio            float64  `json:"cost_ratio"`
@@ -157,6 +165,8 @@ type Network struct {
 	PeakLinks          int          `json:"peak_links"`
 	MaxImagesIntoSite  float64      `json:"max_images_into_site"`
 	MaxImagesOutOfNode float64      `json:"max_images_out_of_node"`
+	CopyCPUS           *float64     `json:"copy_cpu_s"` // for each image, at both ends together; nil if unknown
+	SlowNodes          []string     `json:"slow_nodes,omitempty"`
 	SiteLinkMbit       float64      `json:"site_link_mbit"` // Build fills it in if it is 0
 	Links              []LinkSample `json:"links,omitempty"`
 }

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -28,6 +29,7 @@ func (f *Function) figures() []figure {
 		{"worst site", percent(f.WorstSiteLostPct)},
 		{"p50 / p99 / p99.9", fmt.Sprintf("%s / %s / %s ms", rounded(f.P50MS), rounded(f.P99MS), rounded(f.P999MS))},
 		{"time to capacity", f.capacityText()},
+		{"time to recover", fmt.Sprintf("%.1f s", f.RecoveredS)},
 		{"cost ratio", f.costText()},
 		{"peak instances", grouped(int64(f.PeakInstances))},
 		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
@@ -64,7 +66,14 @@ func (r *Report) figures() []figure {
 }
 
 func (r *Report) fleetFigures() []figure {
+	copyCPU := "unknown"
+	if r.Network.CopyCPUS != nil {
+		copyCPU = fmt.Sprintf("%.2f s", *r.Network.CopyCPUS)
+	}
 	return []figure{
+		{"standby", cmp.Or(r.Standby, "-")},
+		{"held by an idle node", fmt.Sprintf("%.0f MB, over %d nodes", r.IdleMB, r.IdleNodes)},
+		{"CPU for each image copied", copyCPU},
 		{"automatic scale-outs / failed", fmt.Sprintf("%d / %d", r.AutomaticScaleOuts.Count, r.AutomaticScaleOuts.Failed)},
 		{"most images into a site", fmt.Sprintf("%.2f", r.Network.MaxImagesIntoSite)},
 		{"most images out of a node", fmt.Sprintf("%.2f", r.Network.MaxImagesOutOfNode)},

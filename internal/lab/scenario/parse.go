@@ -93,6 +93,9 @@ func parseScenario(v value) *Scenario {
 	if len(s.Functions) == 0 {
 		v.key("functions").failf("functions must list at least one function")
 	}
+	if most := max(0, s.Fleet.NodeCount()-2*len(s.Functions)); s.Fleet.Slow.Count > most {
+		v.key("fleet").key("slow_nodes").failf("at most %d nodes can be slow, since each function has two publishers and they never are", most)
+	}
 
 	score := v.key("score")
 	from, to := score.pair("[from_s, to_s]")
@@ -110,7 +113,7 @@ func parseScenario(v value) *Scenario {
 
 func parseFleet(v value) Fleet {
 	v.mapping("sites", "site_link_mbit", "node_link_mbit", "site_rtt_ms", "node_rtt_ms",
-		"link_slots", "instances_per_node", "node_memory_mb")
+		"link_slots", "instances_per_node", "node_memory_mb", "standby_mb", "slow_nodes")
 	f := Fleet{
 		Sites:            parseSites(v.key("sites").required()),
 		SiteLinkMbit:     v.key("site_link_mbit").number(10_000, 0.001, maxMbit),
@@ -119,6 +122,15 @@ func parseFleet(v value) Fleet {
 		LinkSlots:        v.key("link_slots").integer(16, 0, 65535),
 		InstancesPerNode: v.key("instances_per_node").integer(8, 1, 65535),
 		NodeMemoryMB:     v.key("node_memory_mb").integer(0, 1, 1<<30),
+	}
+	if standby := v.key("standby_mb"); standby.present() {
+		f.StandbyMB = new(standby.integer(0, 0, 1<<30))
+	}
+	if slow := v.key("slow_nodes").mapping("count", "link_mbit"); slow.present() {
+		f.Slow = SlowNodes{
+			Count:    slow.key("count").required().integer(0, 0, maxNodes),
+			LinkMbit: slow.key("link_mbit").required().number(0, 0.001, f.NodeLinkMbit),
+		}
 	}
 	rtt := v.key("site_rtt_ms")
 	least, most := rtt.pair("[least, most]")
@@ -180,16 +192,24 @@ func parseFunction(v value, fleet Fleet) Function {
 		v.key("heap_mb").failf("heap_mb does not fit in node_memory_mb, which is %d", fleet.NodeMemoryMB)
 	}
 
-	start := v.key("start").mapping("instances", "where")
+	start := v.key("start").mapping("instances", "where", "nodes")
 	f.Start = Start{
 		Instances: start.key("instances").integer(min(2, f.Quota), 0, maxInstances),
 		Where:     oneOf(start.key("where"), Spread, Spread, Publishers),
+		Nodes:     start.key("nodes").integer(0, len(fleet.Sites), fleet.NodeCount()),
 	}
 	if f.Start.Instances > f.Quota {
 		start.key("instances").failf("start asks for more instances than the quota of %d", f.Quota)
 	}
 	if room := 2 * fleet.InstancesPerNode; f.Start.Where == Publishers && f.Start.Instances > room {
 		start.key("instances").failf("the two publishers have room for only %d instances", room)
+	}
+	switch nodes := f.Start.Nodes; {
+	case nodes == 0:
+	case f.Start.Where != Spread:
+		start.key("nodes").failf("nodes needs where: spread")
+	case f.Start.Instances < nodes || f.Start.Instances > nodes*fleet.InstancesPerNode:
+		start.key("nodes").failf("%d nodes hold from %[1]d to %d instances, not %d", nodes, nodes*fleet.InstancesPerNode, f.Start.Instances)
 	}
 	return f
 }

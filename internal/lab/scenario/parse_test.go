@@ -52,7 +52,7 @@ func TestDocumentedExample(t *testing.T) {
 		},
 		Functions: []Function{{
 			Name: "checkout", HeapMB: 600, Incompressible: 0.3, ColdStart: 4 * s, Service: 3 * ms, ServiceP99: 9 * ms,
-			Lookups: 20, Quota: 96, Start: Start{2, Spread},
+			Lookups: 20, Quota: 96, Start: Start{Instances: 2, Where: Spread},
 			Traffic: Traffic{RPS: []Point{{0, 800}, {2 * s, 800}, {5 * s, 18000}, {12 * s, 18000}}, Retry: Retry{100 * ms, 2}},
 		}},
 		Events: []Event{{At: 2400 * ms, Do: Kill, Target: BusiestParent, Count: 1, Disk: DiskKept}},

@@ -36,8 +36,10 @@ type Fleet struct {
 	MaxSiteRTT       time.Duration
 	NodeRTT          time.Duration // inside a site
 	LinkSlots        int
-	InstancesPerNode int // shared by all functions
-	NodeMemoryMB     int // 0 means no limit
+	InstancesPerNode int  // shared by all functions
+	NodeMemoryMB     int  // 0 means no limit
+	StandbyMB        *int // the most that a node keeps filled for functions that it is not running; nil leaves that to the node
+	Slow             SlowNodes
 }
 
 // A Function is one deployment of the checkout example, and its traffic.
@@ -60,6 +62,7 @@ type Function struct {
 type Start struct {
 	Instances int
 	Where     Where
+	Nodes     int // how many hold them, with Spread; 0 means one each
 }
 
 // Where is a way to place the starting instances.

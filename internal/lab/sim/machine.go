@@ -14,7 +14,7 @@ import (
 type link struct {
 	in, out resource
 	mbit    float64
-	slowed  []float64 // Mbit/s, once for each fault
+	slowed  []float64 // Mbit/s, once for each fault, and once for a slow node
 }
 
 func (l *link) setRate() {

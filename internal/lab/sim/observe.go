@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 )
 
@@ -53,6 +54,11 @@ func (w *world) beginObserving() {
 	var cpuBefore float64
 	w.after(w.Scenario.Score.From, func() {
 		cpuBefore = w.cpuSeconds()
+		for n := range w.nodes {
+			if n.freeRoom == w.Scenario.Fleet.InstancesPerNode {
+				w.seen.IdleBytes = append(w.seen.IdleBytes, int64(n.heldBytes(w.Standby != policy.StandbyOff)))
+			}
+		}
 		for _, f := range w.functions {
 			for n := range w.nodes {
 				if n.holdsWhole(f) {
@@ -113,7 +119,7 @@ func (w *world) sampleLinks() {
 
 func (w *world) report() *report.Report {
 	o := w.seen
-	o.Policy, o.Testbed = w.Policy.Name, report.Simulated
+	o.Policy, o.Standby, o.Testbed = w.Policy.Name, w.Standby.String(), report.Simulated
 	o.Hardware = fmt.Sprintf("simulated nodes with %g cores each", w.Costs.Cores)
 	if len(w.Costs.Machines) > 0 {
 		o.Hardware = fmt.Sprintf("simulated nodes of several kinds, with %g cores in all", w.coreCount())
@@ -121,11 +127,17 @@ func (w *world) report() *report.Report {
 	if w.Costs.SharedCores {
 		o.Hardware = fmt.Sprintf("simulated nodes that share %g cores", w.Costs.Cores)
 	}
+	var cost report.CopyCost
+	var copied float64
 	for _, s := range w.snapshots {
+		for _, bytes := range s.outOfNode {
+			copied += bytes / s.wireBytes
+			cost.Copying.CPUSeconds += bytes / s.wireBytes * (w.Costs.sending(s.imageSize) + w.Costs.intake(s.imageSize)) / w.Costs.Speed
+		}
 		o.Network.MaxImagesIntoSite = max(o.Network.MaxImagesIntoSite, slices.Max(s.intoSite)/s.wireBytes)
 		o.Network.MaxImagesOutOfNode = max(o.Network.MaxImagesOutOfNode, slices.Max(s.outOfNode)/s.wireBytes)
 	}
-	o.Network.SiteLinkMbit = w.sites[0].mbit
+	o.Network.SiteLinkMbit, o.Network.CopyCPUS = w.sites[0].mbit, cost.PerImage(copied)
 	o.Functions = map[string]report.FunctionObservations{}
 	for _, f := range w.functions {
 		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}

@@ -28,6 +28,7 @@ import (
 type Options struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
+	Standby  policy.Standby
 	Costs    Costs
 	// Decider is the program from policy.BuildDecider, if the policy needs it.
 	Decider string
@@ -151,6 +152,12 @@ func (w *world) setUp(ctx context.Context) error {
 	}
 	w.openLedger()
 	publishers := w.deployAll()
+	w.seen.Network.SlowNodes = w.Scenario.DrawSlowNodes(publishers)
+	for _, name := range w.seen.Network.SlowNodes {
+		m := w.named[name]
+		m.slowed = append(m.slowed, min(m.mbit, w.Scenario.Fleet.Slow.LinkMbit))
+		m.setRate()
+	}
 	for _, m := range w.machines {
 		w.start(m)
 	}
@@ -172,18 +179,21 @@ func (w *world) setUp(ctx context.Context) error {
 			return err
 		}
 	}
-	changed := w.now
-	atRest := w.await(ctx, rightsPatience, func() bool {
+	changed, quiet, patience := w.now, rightsQuiet, rightsPatience
+	if w.Standby == policy.StandbyOn {
+		quiet, patience = policy.StandbyQuiet, policy.StandbyPatience
+	}
+	atRest := w.await(ctx, patience, func() bool {
 		for _, f := range w.functions {
 			changed = max(changed, f.movedAt)
 		}
 		if w.flowing {
 			changed = w.now
 		}
-		return w.now >= changed+rightsQuiet
+		return w.now >= changed+quiet
 	})
 	if !atRest {
-		w.note("rights or images were still moving after %v with no load", rightsPatience)
+		w.note("rights or images were still moving after %v with no load", patience)
 	}
 	return ctx.Err()
 }

@@ -28,6 +28,9 @@ func (c *Costs) sizeOf(f scenario.Function) imageSize {
 	return s
 }
 
+// payloadBytes is the size of the compressed chunks, which a node keeps beside the image.
+func (s imageSize) payloadBytes() float64 { return s.packedBytes - (s.memoryBytes - s.wireBytes) }
+
 // sending and intake are the CPU seconds of one copy, at the parent and at the child.
 func (c *Costs) sending(s imageSize) float64 { return c.SendMB.Seconds() * s.wireBytes / 1e6 }
 
