@@ -1,0 +1,48 @@
+# Time in a cloned server
+
+CRIU resumes the monotonic clock where the checkpoint left it. So a new clone served the deploy's price for a whole period, and clones that were
+recycled sooner served it for ever.
+
+## Moving the clock
+
+Each restore gets hard links to the checkpoint's images, and its own copy of those that hold time. The age comes from the time of the clocks' file,
+so snapshots of 0.1 have one too. A time namespace made by the warden would have moved the clocks, but not these:
+
+- A `timerfd`, a POSIX timer or an alarm is restored with the time that it had left. We count those down.
+- CRIU restarts `select` and `ppoll` with the time that they had left, and fails the other waits with `EINTR`. Now it fails those too.
+- CRIU 3.17 restores no alarm unless it repeats, which our test found. It gets a period of 68 years.
+- **A Node.js trial clone, moved 32 days ahead, made no call at all,** and an outbox was deployed. We put that down to libuv, which counts the rest of its
+  sleep in 31 bits of milliseconds. A real snapshot of 25 days would have served first and reloaded afterwards. An empty connection now wakes each clone.
+
+## Telling when it is at rest
+
+A fixed wait is too long for every clone and too short for some. We look at the threads in `/proc` and at the relay, and want three quiet looks 2 ms apart.
+
+The first version passed its own test, and then gave one stale price in 343 orders of the conformance suite. We guessed that the relay had not yet had a core
+to notice the call, and closed that gap by asking the kernel for unread bytes. **It failed again.** A loop of new Node.js clones then showed 40 of 200 stale.
+A thread that takes one page fault after another is often asleep when its state is read, and has no `wchan` a moment later. Counting faults between looks gave
+0 of 200. A sleeping thread without a `wchan` now counts as busy too.
+
+A clone of a small example took this long to be ready for its sample, in ms, on a machine with a load of over 70. Other changes of the same day are included.
+
+| | Before | After |
+|---|---|---|
+| checkout-node | 36, 53, 42 | 81, 89, 98 |
+| seats-java | 85, 98, 168 | 154, 238, 237 |
+| seats-python | 31, 42, 52 | 96, 81, 76 |
+
+## Seeing background calls
+
+An outbox usually holds a database connection. That is dead in a trial clone, so its overdue call would fail before the relay saw it. The node takes such sockets
+from the stopped clone and connects them again, to a stand-in.
+
+The first bytes of a pool that refills and of an outbox are the same. So the stand-in speaks enough PostgreSQL and Redis to get past logins and pings. With a real
+PostgreSQL, node-postgres and HikariCP deployed with a warning, and both were refused once a timer ran a query. What the stand-in cannot read counts as work.
+
+## Recycling
+
+The default budget of 40 MB is less than a young generation. A larger one would be too small for some JVM, and would take room from every node with a memory limit.
+So the default is now only what a node sets aside at first, and a clone asks for more as it grows. A budget that the manifest chose stays firm.
+
+In 40 s of `wrk -c4` at the defaults, one clone of Express answered 106,822 requests and one of Java 210,373, growing to 445 MB. Neither was recycled. gunicorn with
+`--max-requests 100` answered 8,123 with no error.
