@@ -81,11 +81,15 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 
 // Status implements FleetService.
 func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
+	catalogError := s.catchUp(ctx)
 	view := s.config.Catalog.View()
-	status := &apiv1.StatusResponse{Members: describeMembers(view), Functions: describeFunctions(view)}
+	status := &apiv1.StatusResponse{Members: describeMembers(view), Functions: describeFunctions(view), CatalogError: catalogError}
 	var ledger []catalog.Parcel
 	reading := newGroup()
 	reading.Go(func() {
+		if catalogError != "" {
+			return
+		}
 		ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
 		var err error

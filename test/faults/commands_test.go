@@ -32,7 +32,7 @@ var (
 type world struct {
 	generation   int32
 	main, former revision // zero if there is none
-	codes        [256]int32
+	codes        [1024]int32
 	window       int32 // its instances, or zero
 	secret       int64 // its version, or zero
 	held         int32
