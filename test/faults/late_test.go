@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -92,8 +93,12 @@ func (o operator) do(words string) error {
 		return o.addWindow("sale", n)
 	case "unschedule":
 		return o.RemoveWindow(ctx, o.name, "sale")
-	case "scale":
-		result, err := o.Scale(ctx, trial.Hold(o.name, n))
+	case "scale", "scale-impatiently":
+		request := trial.Hold(o.name, n)
+		if verb != "scale" {
+			request.Within = durationpb.New(5 * time.Second)
+		}
+		result, err := o.Scale(ctx, request)
 		if err == nil && result.Outcome != apiv1.OutcomeReady {
 			err = errors.New(result.Reason)
 		}
@@ -180,6 +185,7 @@ func TestLateCommandUndoesNothing(t *testing.T) {
 		},
 		"scale and drain": {
 			{"deploy 20", "scale 1", repeated, "scale 3"},
+			{"", "scale-impatiently 1", abandoned, "scale 2"},
 			{"", "drain", abandoned, "resume"},
 			{"", "resume", repeated, "drain"},
 		},
