@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -151,6 +152,24 @@ func (o operator) state() (state string) {
 	return state
 }
 
+// freezeNow returns once every thread has stopped, which on a busy machine is well after the signal.
+func freezeNow(node *local.Node) error {
+	running := func(path string) bool {
+		stat, err := os.ReadFile(path)
+		return err == nil && !strings.Contains(string(stat), ") T ")
+	}
+	err := node.Pause()
+	// A thread that is starting a child stays in the kernel, where it reads no request either.
+	for patience := time.Now().Add(5 * time.Second); err == nil && time.Now().Before(patience); {
+		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", node.PID()))
+		if !slices.ContainsFunc(threads, running) {
+			break
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return err
+}
+
 // Each command reaches a node that freezes before it has read it. Its client either
 // repeats it on another node or gives up. The node wakes after later commands.
 func TestLateCommandUndoesNothing(t *testing.T) {
@@ -210,7 +229,7 @@ func TestLateCommandUndoesNothing(t *testing.T) {
 					if call.node = sleeper; *bareCopies { // even if the other node was quicker to answer a ping
 						call = call.bare()
 					}
-					frozen := sleeper.Pause()
+					frozen := freezeNow(sleeper)
 					go func() { delivered <- errors.Join(frozen, call.deliver(t)) }()
 					return true
 				}
