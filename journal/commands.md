@@ -47,7 +47,7 @@ one that is confirmed on its subject.
   request with its result already recorded judged the hold by its own wall clock, and no other node could correct it. It now counts
   from when it heard, and the word of a node that knew the request while it was open outranks that.
 - Lists came from a node's cache, so `revisions` could show the state before a confirmed rollback, and `rollback` chose its target from
-  that. This was seen while writing the model. Lists now catch up first, or say that they could not, and the transaction chooses the target.
+  that. This was read in the code, before the check existed. Lists now catch up first, or say that they could not, and the transaction chooses the target.
 
 After that, 954 calls with 119 late copies, 109 lost answers and 10 freezes were legal. With the command taken out of late copies,
 the history was illegal 186 calls later.

@@ -121,7 +121,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds the join token")
 
 	flags.StringVar(&c.GatewayListen, "gateway-listen", ":7700", "address for functions' requests")
-	flags.StringVar(&c.ControlListen, "control-listen", ":7701", "address for the control API and the dashboard: HTTPS, or HTTP on loopback")
+	flags.StringVar(&c.ControlListen, "control-listen", ":7701", "address for the control API and the dashboard: HTTPS, and on loopback HTTP too")
 	flags.StringVar(&c.PeerListen, "peer-listen", ":7702", "address for other nodes")
 	flags.StringVar(&c.Advertise, "advertise", "", "host by which others reach this node (default: the one listened on, or the host's name)")
 
