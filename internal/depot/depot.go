@@ -27,6 +27,9 @@ var (
 	// ErrNoMemory means that an image does not fit under the node's limit.
 	ErrNoMemory = errors.New("not enough memory for the image")
 
+	// ErrStandbyFull means that an image is not wanted enough to be kept on standby.
+	ErrStandbyFull = errors.New("the standby memory has no room for the image")
+
 	// ErrNotStored means that the node has no stored copy of a snapshot.
 	ErrNotStored = errors.New("this node has no stored copy of the snapshot")
 
@@ -94,7 +97,9 @@ type Depot struct {
 	reserved int64
 	overrun  int64
 	expected image.Size
-	uses     uint64 // orders the images' last uses
+	ranked   []Preference
+	ranks    map[snapshot.ID]int // into ranked; nil until Prefer is called
+	uses     uint64              // orders the images' last uses
 	orphans  Orphans
 }
 
@@ -127,6 +132,7 @@ func Open(config Config) (*Depot, error) {
 		d.cancel(err)
 		return nil, err
 	}
+	d.running.Go(d.expire)
 	if err := image.LazySupported(); err != nil {
 		config.Log.Warn("this node falls back to full forks", "err", err)
 	}

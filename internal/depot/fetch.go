@@ -24,84 +24,128 @@ const diskLoaders = 8
 // Fetch starts to bring a snapshot's image into memory, from the node's stored
 // copy if it has one and otherwise along the feed, and returns at once. If the
 // image is already on its way, all that the feed can do is add a lazy link.
+//
+// The image takes the blank, or else overwrites the least wanted suitable image
+// that is not in use, and only otherwise gets fresh memory.
 func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
-	if len(feed.Stripes) > source.MaxStripes {
-		return fmt.Errorf("a feed may have %d stripes, not %d", source.MaxStripes, len(feed.Stripes))
-	}
 	unsupported := image.LazySupported()
 	askedLazy := len(feed.Lazy) > 0
 	if unsupported != nil {
 		feed.Lazy = nil
 	}
-	id := m.ID()
-	d.mu.Lock()
-	evicted, changed, err := d.fetchLocked(id, m, feed)
-	d.mu.Unlock()
-
-	d.noteEvicted(evicted, "to make room for snapshot "+id.Short())
-	if changed || len(evicted) > 0 {
-		d.config.Changed()
-	}
+	changed, err := d.fetch(order{manifest: m, feed: feed})
 	if changed && askedLazy && unsupported != nil {
-		d.config.Event(event.Event{Kind: event.Refused, Snapshot: id.String(), Mode: event.ModeLazy, Reason: unsupported.Error()})
+		d.config.Event(event.Event{Kind: event.Refused, Snapshot: m.ID().String(), Mode: event.ModeLazy, Reason: unsupported.Error()})
 	}
 	return err
 }
 
-func (d *Depot) fetchLocked(id snapshot.ID, m snapshot.Manifest, feed source.Feed) (evicted []*entry, changed bool, err error) {
-	if d.closed {
-		return nil, false, ErrClosed
+// An order asks for an image.
+type order struct {
+	manifest snapshot.Manifest
+	feed     source.Feed
+	standby  bool
+
+	patch        snapshot.Manifest // zero if none leads to the snapshot
+	patchHolders []string
+}
+
+func (d *Depot) fetch(o order) (changed bool, err error) {
+	if len(o.feed.Stripes) > source.MaxStripes {
+		return false, fmt.Errorf("a feed may have %d stripes, not %d", source.MaxStripes, len(o.feed.Stripes))
 	}
-	if e := d.images[id]; e != nil && e.image.Err() == nil {
+	if err := o.manifest.Validate(); err != nil { // before anything makes way for it
+		return false, err
+	}
+	id := o.manifest.ID()
+	if d.config.Patch != nil {
+		o.patch, o.patchHolders = d.config.Patch(id)
+	}
+	var evicted []eviction
+	d.mu.Lock()
+	if e := d.images[id]; d.closed {
+		err = ErrClosed
+	} else if e != nil && e.image.Err() == nil {
 		e.dropped = false
-		d.touchLocked(e)
-		if !e.filling || len(feed.Lazy) == 0 {
-			return nil, false, nil
+		changed = !o.standby && d.demandLocked(e, o.feed)
+	} else {
+		if e != nil {
+			d.retireLocked(e, e.image.Err())
 		}
-		e.feed.Lazy, e.feed.Eager = feed.Lazy, feed.Eager
-		if e.fetch != nil {
-			e.fetch.AddLazy(feed.Lazy)
-		} else if e.fromDisk && !e.lazy {
-			e.lazy = true
-			return nil, true, nil
-		}
-		return nil, false, nil
+		evicted, err = d.startLocked(o)
+		changed = err == nil
 	}
-	if lost := d.images[id]; lost != nil {
-		d.retireLocked(lost, lost.image.Err())
+	d.tidyAndUnlock()
+	d.noteEvicted(evicted)
+	if changed || len(evicted) > 0 {
+		d.config.Changed()
 	}
-	if evicted, err = d.makeRoomLocked(m); err != nil {
-		return nil, false, err
+	return changed, err
+}
+
+// demandLocked is Fetch for an image that is here, or on its way.
+func (d *Depot) demandLocked(e *entry, feed source.Feed) (changed bool) {
+	d.touchLocked(e)
+	e.awaitedUntil = time.Now().Add(firstCloneWait)
+	if changed = e.standby && e.filling; e.standby {
+		e.standby, e.lastBusy = false, time.Now()
+		e.image.SetStandby(false)
+		e.image.SetUnhurried(false)
 	}
-	img, err := d.newImage(m)
+	if !e.filling || len(feed.Lazy) == 0 {
+		return changed
+	}
+	e.image.ExpectLazyClone()
+	e.feed.Lazy, e.feed.Eager = feed.Lazy, feed.Eager
+	if e.fetch != nil {
+		e.fetch.AddLazy(feed.Lazy)
+	} else if e.fromDisk && !e.lazy {
+		e.lazy, changed = true, true
+	}
+	return changed
+}
+
+// startLocked finds memory for a new image, and starts to fill it.
+func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
+	id, lazy := o.manifest.ID(), len(o.feed.Lazy) > 0
+	place := d.placeDemandLocked
+	if o.standby {
+		place = d.placeStandbyLocked
+	}
+	p, err := place(o)
 	if err != nil {
-		return evicted, false, err
+		return nil, err
+	}
+	img, evicted, err := d.newImageLocked(o, p)
+	if err != nil {
+		return evicted, err
+	}
+	img.SetStandby(o.standby)
+	img.SetUnhurried(o.standby)
+	if lazy {
+		img.ExpectLazyClone()
 	}
 	stored := d.copies[id]
-	e := &entry{image: img, filling: true, feed: feed, fromDisk: stored != nil}
-	e.lazy = e.fromDisk && len(feed.Lazy) > 0 // the disk resolves faults, and takes no slot
-	e.status.LazyPending = !e.fromDisk && len(feed.Lazy) > 0
+	e := &entry{image: img, filling: true, standby: o.standby, feed: o.feed, fromDisk: stored != nil}
+	e.lazy = e.fromDisk && lazy // the disk resolves faults, and takes no slot
+	e.status.LazyPending = !e.fromDisk && lazy
 	var ctx context.Context
 	ctx, e.stop = context.WithCancel(d.ctx)
 	d.images[id] = e
 	d.touchLocked(e)
-	d.fitExtrasLocked()
-	d.running.Go(func() { d.fill(ctx, e, stored, feed) })
-	return evicted, true, nil
-}
-
-func (d *Depot) newImage(m snapshot.Manifest) (*image.Image, error) {
-	if blank := d.reserve.Take(image.SizeOf(m)); blank != nil {
-		return image.NewDense(m, blank)
+	base := d.baseLocked(o)
+	if base != nil {
+		base.feeding++
 	}
-	return image.New(m)
+	d.running.Go(func() { d.fill(ctx, e, o, stored, base) })
+	return evicted, nil
 }
 
-// fill sees an image through to being whole or lost.
-func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed source.Feed) {
+// fill sees an image through to being whole or lost. stored and base may be nil.
+func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy, base *entry) {
 	defer e.stop()
 	defer cores.Hold()()
-	img, began := e.image, time.Now()
+	img, feed, began := e.image, o.feed, time.Now()
 	before := d.client.Received.Totals()[img.ID()]
 	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}
 	if stored != nil {
@@ -122,8 +166,11 @@ func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed sou
 	if stored != nil {
 		err = d.load(ctx, img, stored)
 	}
-	if err != nil {
-		if d.patchImage(ctx, img); poll.Closed(img.Whole()) {
+	if base != nil {
+		if err != nil {
+			d.applyPatch(ctx, o.patch, o.patchHolders, base.image, o.manifest, img)
+		}
+		if d.unpin(base, &base.feeding); poll.Closed(img.Whole()) {
 			err = nil
 		}
 	}
@@ -145,7 +192,10 @@ func (d *Depot) fill(ctx context.Context, e *entry, stored *storedCopy, feed sou
 	e.filling, e.fetch, e.status.LazyPending = false, nil, false
 	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents
 	d.touchLocked(e)
-	d.mu.Unlock()
+	if e.lastBusy = time.Now(); !e.standby && e.pins == 0 {
+		e.awaitedUntil = time.Now().Add(firstCloneWait)
+	}
+	d.tidyAndUnlock()
 	d.config.Event(done)
 	d.config.Changed()
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
@@ -19,11 +19,15 @@ import (
 type entry struct {
 	image *image.Image
 
-	pins, feeding int
-	lastUse       uint64
-	dropped       bool // goes as soon as nobody uses it
-	plain         bool // its compressed payloads were given up for lack of memory
-	retired       bool // it is out of the map, and lost
+	pins         int // clones, and others who may have its files
+	feeding      int // children, and images that are being patched from it
+	lastUse      uint64
+	lastBusy     time.Time // when its payloads were last worth having
+	awaitedUntil time.Time // a demand's first clone may be on its way
+	standby      bool      // it was fetched in case, and nobody has demanded it since
+	dropped      bool      // goes as soon as nobody uses it
+	plain        bool      // its compressed payloads were given up
+	retired      bool      // it is out of the map, and lost
 
 	stop     context.CancelFunc // ends the filling
 	filling  bool
@@ -38,9 +42,27 @@ type entry struct {
 	orphans    int         // streams and links that are looking for a parent
 }
 
-func (e *entry) footprint() int64 { return image.Footprint(e.image.Manifest()) }
+func (e *entry) footprint() int64 { return image.Footprint(e.image.Manifest()) + e.image.Surplus() }
 
-func (e *entry) idle() bool { return e.pins == 0 && e.feeding == 0 && !e.filling }
+// payloadBytes returns what its compressed payloads take once it is whole.
+func (e *entry) payloadBytes() int64 {
+	if e.plain {
+		return 0
+	}
+	return e.image.Manifest().PackedBytes
+}
+
+func (e *entry) dropPayloads() {
+	if !e.plain {
+		e.plain = true
+		go e.image.DropPayloads()
+	}
+}
+
+// demanded reports whether it runs clones, or is arriving in order to.
+func (e *entry) demanded() bool { return e.pins > 0 || e.filling && !e.standby }
+
+func (e *entry) idle() bool { return !e.demanded() && e.feeding == 0 }
 
 // Acquire returns a snapshot's image, which may still be arriving, and keeps
 // it from being evicted until release is called. It can still be lost.
@@ -52,11 +74,13 @@ func (d *Depot) Acquire(id snapshot.ID) (img *image.Image, release func(), ok bo
 		return nil, nil, false
 	}
 	e.pins++
+	e.awaitedUntil = time.Time{}
 	return e.image, sync.OnceFunc(func() { d.unpin(e, &e.pins) }), true
 }
 
-// Drop frees a snapshot's image as soon as it is neither acquired nor feeding
-// another node, unless Fetch asks for it again first. The stored copy stays.
+// Drop gives up a snapshot's image as soon as it is neither acquired nor feeding
+// another node, unless a fetch asks for it again first. Its memory becomes the
+// blank, if one is wanted. The stored copy stays.
 func (d *Depot) Drop(id snapshot.ID) {
 	d.mu.Lock()
 	if e := d.images[id]; e != nil {
@@ -106,47 +130,60 @@ func (d *Depot) Expect(size image.Size) {
 }
 
 // fitExtrasLocked gives what the images and instances leave free to two things
-// that only save time: first compressed payloads, those of the images used
-// last going first, and then the reserve.
+// that only save time: compressed payloads, and the blank. The payloads of
+// images in use come first, then the blank, and then the other payloads.
 func (d *Depot) fitExtrasLocked() {
 	free, _ := d.memoryLocked()
-	for _, e := range slices.Backward(slices.SortedFunc(maps.Values(d.images), byLastUse)) {
-		if size := e.image.Manifest().PackedBytes; !e.plain && size <= free {
-			free -= size
-		} else if !e.plain && size > 0 {
-			e.plain = true
-			go e.image.DropPayloads()
+	room := d.config.StandbyLimit
+	var counted []*entry
+	for _, e := range d.byWantLocked() {
+		if d.countsLocked(e) {
+			room, counted = room-e.footprint(), append(counted, e)
+		} else {
+			e.fitPayloads(&free)
 		}
 	}
-	size, most := d.expected, min(free, d.config.StandbyLimit)
-	if size.Bytes() > most {
-		size.Arena = 0
+	room = min(room, free)
+	room -= d.reserve.Keep(d.expected, max(room, 0))
+	for _, e := range counted {
+		e.fitPayloads(&room)
 	}
-	if size.Bytes() > most {
-		size.Memory = 0
-	}
-	d.reserve.Keep(size)
 }
 
-func byLastUse(a, b *entry) int { return cmp.Compare(a.lastUse, b.lastUse) }
+// fitPayloads takes the payloads' bytes from room, or else drops them.
+func (e *entry) fitPayloads(room *int64) {
+	if size := e.payloadBytes(); size <= *room {
+		*room -= size
+	} else {
+		e.dropPayloads()
+	}
+}
 
 func (d *Depot) unpin(e *entry, count *int) {
 	d.mu.Lock()
 	*count--
 	d.touchLocked(e)
+	if count == &e.feeding || !e.standby {
+		e.lastBusy = time.Now()
+	}
 	e.freeIfUnused()
 	d.tidyAndUnlock()
 }
 
 // retireLocked takes an image out of the depot and loses it.
 func (d *Depot) retireLocked(e *entry, reason error) {
+	d.removeLocked(e)
+	e.image.Lose(reason)
+	e.freeIfUnused()
+}
+
+// removeLocked takes an image out of the depot, and leaves closing it to the caller.
+func (d *Depot) removeLocked(e *entry) {
 	if id := e.image.ID(); d.images[id] == e {
 		delete(d.images, id)
 	}
 	e.retired = true
 	e.stop()
-	e.image.Lose(reason)
-	e.freeIfUnused()
 }
 
 // freeIfUnused waits for the last pin, so that a descriptor is never closed,
@@ -162,22 +199,37 @@ func (d *Depot) touchLocked(e *entry) {
 	e.lastUse = d.uses
 }
 
-// tidyAndUnlock frees the images that are dropped or over the limit.
+// tidyAndUnlock gives up what is dropped or over a limit.
 func (d *Depot) tidyAndUnlock() {
-	before := len(d.images)
-	for _, e := range d.images {
-		if e.dropped && e.pins == 0 && e.feeding == 0 {
-			d.retireLocked(e, image.ErrClosed)
-		}
-	}
-	evicted := d.evictLocked(0)
-	d.fitExtrasLocked()
-	changed := len(d.images) < before
+	dropped, evicted := d.tidyLocked()
 	d.mu.Unlock()
-	d.noteEvicted(evicted, "the node is over its memory limit")
-	if changed {
+	d.noteEvicted(evicted)
+	if dropped || len(evicted) > 0 {
 		d.config.Changed()
 	}
+}
+
+func (d *Depot) tidyLocked() (anyDropped bool, evicted []eviction) {
+	var dropped []*entry
+	for _, e := range d.images {
+		if e.dropped && e.pins == 0 && e.feeding == 0 {
+			d.removeLocked(e)
+			dropped = append(dropped, e)
+		}
+	}
+	_, over := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
+	for _, e := range over {
+		if e.idle() {
+			evicted = append(evicted, d.evictLocked(e, "the standby memory is full of images that are wanted more"))
+		}
+	}
+	evicted = append(evicted, d.makeRoomLocked(0, "the node is over its memory limit")...)
+	d.fitExtrasLocked()
+	for _, e := range dropped {
+		d.reserve.Recycle(e.image)
+		d.fitExtrasLocked()
+	}
+	return len(dropped) > 0, evicted
 }
 
 // memoryLocked returns what is free under the limit, which may be less than
@@ -193,40 +245,38 @@ func (d *Depot) memoryLocked() (free, idle int64) {
 	return free, idle
 }
 
-// makeRoomLocked evicts enough for a new image, or nothing if that would not do.
-func (d *Depot) makeRoomLocked(m snapshot.Manifest) (evicted []*entry, err error) {
-	need := image.Footprint(m)
-	if free, idle := d.memoryLocked(); free+idle < need {
-		return nil, fmt.Errorf("%w: it needs %d MB and %d MB can be had; raise the node's memory limit or run less on it",
-			ErrNoMemory, need/1e6, max(free+idle, 0)/1e6)
-	}
-	return d.evictLocked(need), nil
+// errNoMemory explains that an image needs more than can be had.
+func errNoMemory(need, most int64) error {
+	return fmt.Errorf("%w: it needs %d MB and %d MB can be had; raise the node's memory limit or run less on it",
+		ErrNoMemory, need/1e6, max(most, 0)/1e6)
 }
 
-// evictLocked takes out idle images, least recently used first, until need
-// bytes are free or none is left.
-func (d *Depot) evictLocked(need int64) []*entry {
+// makeRoomLocked evicts idle images, the least wanted first, until need bytes
+// are free or none is left.
+func (d *Depot) makeRoomLocked(need int64, reason string) (evicted []eviction) {
 	free, _ := d.memoryLocked()
-	if free >= need {
-		return nil
-	}
-	var idle []*entry
-	for _, e := range d.images {
-		if e.idle() {
-			idle = append(idle, e)
+	for _, e := range slices.Backward(d.byWantLocked()) {
+		if free < need && e.idle() {
+			free += e.footprint()
+			evicted = append(evicted, d.evictLocked(e, reason))
 		}
 	}
-	slices.SortFunc(idle, byLastUse)
-	n := 0
-	for ; n < len(idle) && free < need; n++ {
-		free += idle[n].footprint()
-		d.retireLocked(idle[n], image.ErrClosed)
-	}
-	return idle[:n]
+	return evicted
 }
 
-func (d *Depot) noteEvicted(entries []*entry, reason string) {
-	for _, e := range entries {
-		d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.image.ID().String(), Reason: reason})
+// An eviction is noted once the depot's mutex is free.
+type eviction struct {
+	id     snapshot.ID
+	reason string
+}
+
+func (d *Depot) evictLocked(e *entry, reason string) eviction {
+	d.retireLocked(e, image.ErrClosed)
+	return eviction{e.image.ID(), reason}
+}
+
+func (d *Depot) noteEvicted(evicted []eviction) {
+	for _, e := range evicted {
+		d.config.Event(event.Event{Kind: event.Evicted, Snapshot: e.id.String(), Reason: e.reason})
 	}
 }

@@ -36,24 +36,13 @@ func (d *Depot) SavePatch(ctx context.Context, base *image.Image, next snapshot.
 	return d.Save(ctx, patch, nil)
 }
 
-// patchImage fills what it can of an image from an older one that is whole.
-func (d *Depot) patchImage(ctx context.Context, img *image.Image) {
-	if d.config.Patch == nil {
-		return
+// baseLocked returns the whole image that an order's patch starts from, or nil.
+func (d *Depot) baseLocked(o order) *entry {
+	id, _, ok := o.patch.PatchEnds()
+	if e := d.images[id]; ok && e != nil && e.image.Err() == nil && poll.Closed(e.image.Whole()) {
+		return e
 	}
-	patch, holders := d.config.Patch(img.ID())
-	baseID, _, ok := patch.PatchEnds()
-	if !ok {
-		return
-	}
-	base, release, ok := d.Acquire(baseID)
-	if !ok {
-		return
-	}
-	defer release()
-	if poll.Closed(base.Whole()) {
-		d.applyPatch(ctx, patch, holders, base, img.Manifest(), img)
-	}
+	return nil
 }
 
 // patchCopy fills what it can of a stored copy with a patch that is stored here.

@@ -44,7 +44,7 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s := ImageStatus{
 			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
-			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(),
+			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(), Standby: e.standby && e.filling,
 			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent,
 		}
 		s.Have = s.Held.Count()
@@ -88,7 +88,6 @@ func (d *Depot) Stats() Stats {
 		LazyUnsupported: image.LazySupported(), Feeding: d.server.Children(),
 		BytesSent: d.server.Sent.Totals(), BytesReceived: d.client.Received.Totals(),
 	}
-	s.ReserveBytes, s.ReserveMissingBytes = d.reserve.Bytes()
 	s.SlotsUsed, s.SlotsFree, s.PeakSlots = d.slots.Count()
 	for i, child := range s.Feeding {
 		if i == 0 || child.Node != s.Feeding[i-1].Node {
@@ -103,10 +102,13 @@ func (d *Depot) Stats() Stats {
 	free, idle := d.memoryLocked()
 	s.MemoryFree, s.Orphans = max(free+idle, 0), d.orphans
 	for _, e := range d.images {
-		s.ImageBytes += e.footprint()
-		if !e.plain {
-			s.ImageBytes += e.image.Manifest().PackedBytes
-		}
+		s.ImageBytes += e.footprint() + e.payloadBytes()
+	}
+	s.ReserveBytes, s.ReserveMissingBytes = d.reserve.Bytes()
+	s.StandbyBytes = s.ReserveBytes
+	within, _ := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
+	for _, e := range within {
+		s.StandbyBytes += e.footprint() + e.payloadBytes()
 	}
 	return s
 }

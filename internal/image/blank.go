@@ -1,6 +1,8 @@
 package image
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 
@@ -34,14 +36,15 @@ func (s Size) Union(other Size) Size {
 	return Size{max(s.Memory, other.Memory), max(s.Arena, other.Arena)}
 }
 
-// A Blank is memory for an image that has not been chosen yet. It holds only
-// zeros. It is not safe for concurrent use.
+// A Blank is memory for an image that has not been chosen yet. A new one holds
+// only zeros, and a recycled one the bytes of its last image. It is not safe for
+// concurrent use.
 type Blank struct {
 	size    Size
-	file    *os.File // nil once it has gone to an image
-	memory  []byte   // the file's shared mapping, on a huge page's boundary
-	arena   []byte
 	touched Size
+	region  *region  // nil once it has gone to an image
+	fresh   *os.File // the region's file for as long as it is not sealed
+	arena   []byte
 }
 
 // NewBlank returns a blank that has no pages yet.
@@ -49,33 +52,66 @@ func NewBlank(size Size) (_ *Blank, err error) {
 	if err := denseSupported(); err != nil {
 		return nil, err
 	}
-	b := &Blank{size: size}
-	mapped := (max(size.Memory, 1) + hugePageSize - 1) / hugePageSize * hugePageSize
-	if b.file, err = memfile.New("forktree-memory", mapped); err != nil {
+	b := &Blank{size: Size{Memory: size.Memory}, region: &region{}}
+	if b.fresh, err = memfile.New(memoryName, capacityFor(size.Memory)); err != nil {
 		return nil, err
 	}
-	if b.memory, err = mapShared(b.file, mapped); err == nil {
-		b.arena, err = newArena(size.Arena)
-	}
-	if err != nil {
+	if b.region.mem, err = mapShared(b.fresh, capacityFor(size.Memory)); err != nil || !b.Resize(size) {
 		b.Close()
-		return nil, err
+		return nil, cmp.Or(err, errors.New("mapping memory for compressed chunks failed"))
 	}
-	_ = unix.Madvise(b.arena, unix.MADV_HUGEPAGE) // Touch makes them in a system call, which holds nobody up
 	return b, nil
 }
 
-// Size returns the largest image that the blank can hold.
+// Suits reports whether an image's memory of the given size may use the blank,
+// and hold at most maxSurplus bytes for nothing. A blank that is over twice too
+// large is better kept for an image of its own size.
+func (b *Blank) Suits(memory, maxSurplus int64) bool {
+	if b.fresh == nil {
+		return b.region.suits(memory, maxSurplus)
+	}
+	return memory <= b.size.Memory && memory >= b.size.Memory/2
+}
+
+// Floor returns the bytes of memory that the blank cannot give up one by one.
+func (b *Blank) Floor() int64 { return b.region.extent }
+
+// Resize keeps the memory's pages and reports true, if it can take on the size.
+func (b *Blank) Resize(size Size) bool {
+	if size.Memory < b.Floor() || size.Memory > int64(len(b.region.mem)) || b.fresh != nil && size.Memory != b.size.Memory {
+		return false
+	}
+	if size.Arena != b.size.Arena {
+		arena, err := newArena(size.Arena)
+		if err != nil {
+			return false
+		}
+		_ = unix.Madvise(arena, unix.MADV_HUGEPAGE) // Touch makes them in a system call, which holds nobody up
+		unmap(b.arena)
+		b.arena, b.touched.Arena = arena, 0
+	}
+	b.size = size
+	return true
+}
+
+// Size returns the size that the blank has once it is touched.
 func (b *Blank) Size() Size { return b.size }
 
-// Touched returns how many of its bytes have pages.
-func (b *Blank) Touched() int64 { return b.touched.Bytes() }
+// Touched returns how many of its bytes have pages, or may have.
+func (b *Blank) Touched() int64 { return max(b.Floor(), b.touched.Memory) + b.touched.Arena }
+
+// Finished reports whether Touch has nothing left to do.
+func (b *Blank) Finished() bool { return b.touched == b.size }
 
 // Touch creates the next few megabytes of pages.
 func (b *Blank) Touch() error {
 	if at := b.touched.Memory; at < b.size.Memory {
+		at -= at % hugePageSize
 		b.touched.Memory = min(at+touchStep, b.size.Memory)
-		return populateHuge(b.memory[at:min(at+touchStep, int64(len(b.memory)))])
+		if b.fresh == nil {
+			b.region.extent = max(b.region.extent, b.touched.Memory)
+		}
+		return populateHuge(b.region.mem[at:roundUp(b.touched.Memory, hugePageSize)])
 	}
 	at := b.touched.Arena
 	b.touched.Arena = min(at+touchStep, b.size.Arena)
@@ -107,19 +143,17 @@ func populate(mapping []byte) error {
 	return nil
 }
 
-// takeRegion turns the blank's file into a dense region of the given size.
+// takeRegion turns the blank's memory into a dense region for the given size.
 func (b *Blank) takeRegion(size int64) (*region, error) {
-	r, file := &region{mem: b.memory}, b.file
-	b.memory, b.file = nil, nil
-	defer file.Close()
-	err := file.Truncate(size)
-	if err == nil {
-		err = r.seal(file)
+	r := b.region
+	if b.fresh != nil {
+		// Only now can the pages past the image's end be freed.
+		err := errors.Join(b.fresh.Truncate(size), b.fresh.Truncate(int64(len(r.mem))))
+		if err = errors.Join(err, r.seal(b.fresh)); err != nil {
+			return nil, fmt.Errorf("fitting blank memory to an image: %w", err)
+		}
 	}
-	if err != nil {
-		r.close()
-		return nil, fmt.Errorf("fitting blank memory to an image: %w", err)
-	}
+	b.region = nil
 	return r, nil
 }
 
@@ -136,10 +170,12 @@ func (b *Blank) takeArena(size int64) []byte {
 
 // Close frees whatever no image has taken.
 func (b *Blank) Close() {
-	unmap(b.memory)
+	if b.region != nil {
+		b.region.close()
+	}
 	unmap(b.arena)
-	if b.file != nil {
-		b.file.Close()
+	if b.fresh != nil {
+		b.fresh.Close()
 	}
 	*b = Blank{}
 }

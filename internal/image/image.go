@@ -9,6 +9,11 @@
 // In a sparse image, pages that have not arrived are holes in the file. A dense
 // image is made of a Blank, whose pages all exist beforehand, and is far cheaper
 // to fill. There a lazy clone has no page until the node maps it.
+//
+// An image that nobody uses can be recycled into a blank, and so be overwritten
+// by another. What it leaves behind is foreign to its successor. Peers are lent
+// only chunks that have arrived, but a clone gets the whole file, so whatever is
+// still foreign is cleared before that is handed out.
 package image
 
 import (
@@ -17,6 +22,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -38,12 +44,14 @@ type Image struct {
 	seals        []byte // every chunk's, by index
 	payloads     payloads
 	throttle     throttle
+	exposed      atomic.Bool // the memory's file has been handed out, so nothing in it is foreign
 
 	codeReady, whole, lost chan struct{}
 
 	mu          sync.Mutex // guards the fields below, and the logs' cursors
 	err         error
-	holds       int // users of the mappings; the image itself is one until Close
+	holds       int       // users of the mappings; the image itself is one until Close
+	released    sync.Cond // signalled when holds falls
 	closed      bool
 	claimed     snapshot.Bitmap // being filled, or present
 	present     snapshot.Bitmap
@@ -66,7 +74,7 @@ func New(m snapshot.Manifest) (*Image, error) { return newImage(m, nil) }
 // NewDense returns an empty image made of a blank, which it uses up.
 func NewDense(m snapshot.Manifest, b *Blank) (*Image, error) {
 	defer b.Close()
-	if b.size.Memory < m.MemoryBytes {
+	if int64(len(b.region.mem)) < m.MemoryBytes {
 		return nil, errors.New("the blank is too small for the image")
 	}
 	return newImage(m, b)
@@ -83,8 +91,12 @@ func newImage(m snapshot.Manifest, blank *Blank) (*Image, error) {
 		claimed: snapshot.NewBitmap(n), present: snapshot.NewBitmap(n), wanted: snapshot.NewBitmap(n),
 		seals: make([]byte, n*m.SealSize()), payloads: payloads{spans: make([]span, n)}, sleepers: make(map[int][]*watch),
 	}
+	img.released.L = &img.mu
 	if err := img.allocate(blank); err != nil {
 		return nil, err
+	}
+	if img.Surplus() > 0 {
+		go img.clearForeign(m.MemoryBytes) // no chunk will, and the first clone should not wait for it
 	}
 	if img.codeMissing == 0 {
 		close(img.codeReady)
@@ -97,21 +109,21 @@ func newImage(m snapshot.Manifest, blank *Blank) (*Image, error) {
 
 // allocate makes the regions and the arena. The blank may be nil.
 func (img *Image) allocate(blank *Blank) (err error) {
-	// The name shows in /proc/PID/maps, which tells from outside what an instance
-	// runs. Both files have it if they can, as a blank's was named beforehand.
-	m, name, useUffd := img.manifest, "forktree:"+img.id.String(), LazySupported() == nil
-	if img.code, err = newRegion(name, m.CodeBytes, useUffd); err != nil {
+	m, useUffd := img.manifest, LazySupported() == nil
+	// The name shows in /proc/PID/maps, which tells from outside what an instance runs.
+	if img.code, err = newRegion("forktree:"+img.id.String(), m.CodeBytes, useUffd); err != nil {
 		return err
 	}
 	if img.dense {
 		img.memory, err = blank.takeRegion(m.MemoryBytes)
 	} else {
-		img.memory, err = newRegion(name, m.MemoryBytes, useUffd)
+		img.memory, err = newRegion(memoryName, capacityFor(m.MemoryBytes), useUffd)
 	}
 	if err != nil {
 		img.code.close()
 		return err
 	}
+	img.memory.extent = max(img.memory.extent, m.MemoryBytes)
 	if img.dense && blank.size.Arena >= m.PackedBytes {
 		img.payloads.arena = blank.takeArena(m.PackedBytes)
 	} else if img.payloads.arena, err = newArena(m.PackedBytes); err != nil {
@@ -132,8 +144,16 @@ func (img *Image) ID() snapshot.ID { return img.id }
 func (img *Image) CodeFile() *os.File { return img.code.file }
 
 // MemoryFile returns a read-only descriptor of the memory, which the image
-// owns. Until the image is whole it may only be used through MapPrivate.
-func (img *Image) MemoryFile() *os.File { return img.memory.file }
+// owns. Until the image is whole it may only be used through MapPrivate. The
+// file is longer than the memory, and has zeros there. The result is nil if the
+// image was lost before an earlier one's bytes could be cleared.
+func (img *Image) MemoryFile() *os.File {
+	if !img.exposed.Load() && img.dense && img.clearForeign(0) != nil {
+		return nil
+	}
+	img.exposed.Store(true)
+	return img.memory.file
+}
 
 // CodeReady is closed once all of the code is here.
 func (img *Image) CodeReady() <-chan struct{} { return img.codeReady }
@@ -186,6 +206,7 @@ func (img *Image) Put(sealed []byte) error {
 // Add is Put for a chunk that this image's manifest has already opened. It
 // wakes whoever waits for the chunk, and ignores one that it has.
 func (img *Image) Add(c snapshot.Chunk) error {
+	defer img.throttle.enter()() // before the hold, or Recycle would wait for its rests
 	if err := img.hold(); err != nil {
 		return err
 	}
@@ -194,13 +215,15 @@ func (img *Image) Add(c snapshot.Chunk) error {
 	if !img.claim(c.Index) {
 		return nil
 	}
-	defer img.throttle.enter()()
 	copy(img.seal(c.Index), c.Seal)
 	if !c.Raw() {
 		img.payloads.keep(c.Index, c.Payload)
 	}
-	region, offset, _ := img.locate(c.Index)
-	if err := region.fill(offset, c); err != nil {
+	region, offset, size := img.locate(c.Index)
+	if region == img.memory && img.dense && img.throttle.paced() {
+		region.makeHugePage(offset)
+	}
+	if err := region.fill(offset, size, c); err != nil {
 		err = fmt.Errorf("filling chunk %d: %w", c.Index, err)
 		img.Lose(err)
 		return err
@@ -306,6 +329,7 @@ func (img *Image) release() {
 	img.mu.Lock()
 	img.holds--
 	last := img.holds == 0
+	img.released.Signal()
 	img.mu.Unlock()
 	if last {
 		img.code.close()

@@ -109,13 +109,11 @@ func TestBadChunksNeverReachTheImage(t *testing.T) {
 	<-f.Image.Whole()
 }
 
-func TestBothFilesAreNamedForTheSnapshot(t *testing.T) {
+func TestCodeFileIsNamedForTheSnapshot(t *testing.T) {
 	f, _ := empty(t)
-	for _, file := range []*os.File{f.Image.CodeFile(), f.Image.MemoryFile()} {
-		name, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
-		if name != fmt.Sprintf("/memfd:forktree:%s (deleted)", f.Image.ID()) {
-			t.Errorf("a file is named %q", name)
-		}
+	name, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", f.Image.CodeFile().Fd()))
+	if name != fmt.Sprintf("/memfd:forktree:%s (deleted)", f.Image.ID()) {
+		t.Errorf("it is named %q", name)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,9 @@ type region struct {
 	file   *os.File // read-only, for clones
 	mem    []byte   // the node's shared mapping, in whole pages
 	filler *uffd.FD // registered on mem; nil if the image is dense or no clone can be lazy
+	slots  []slot
+	huge   []atomic.Bool // by huge page: makeHugePage has seen to it
+	extent int64         // the size of the largest image that it has held
 }
 
 // newRegion returns a region that is all holes.
@@ -53,8 +57,21 @@ func (r *region) openFiller() error {
 	return err
 }
 
+// closeFiller lets plain stores create pages.
+func (r *region) closeFiller() error {
+	filler := r.filler
+	if filler == nil {
+		return nil
+	}
+	r.filler = nil
+	defer filler.Close() // not enough by itself, while a new process has a copy
+	return filler.Unregister(addressOf(r.mem), uint64(len(r.mem)))
+}
+
 // seal leaves mem as the only way to write to the file.
 func (r *region) seal(file *os.File) (err error) {
+	r.slots = make([]slot, roundUp(int64(len(r.mem)), snapshot.ChunkSize)/snapshot.ChunkSize)
+	r.huge = make([]atomic.Bool, len(r.mem)/hugePageSize)
 	if err = memfile.Seal(file); err == nil {
 		r.file, err = memfile.Reopen(file)
 	}
@@ -63,13 +80,29 @@ func (r *region) seal(file *os.File) (err error) {
 
 var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
 
-// fill puts a chunk at offset.
+// fill puts a chunk of the given size at offset, and leaves nothing foreign in its slot.
+func (r *region) fill(offset int64, size int, c snapshot.Chunk) error {
+	s := &r.slots[offset/snapshot.ChunkSize]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := r.write(offset, c); err != nil {
+		s.holds = foreign // whatever part was written
+		return err
+	}
+	if s.holds == foreign {
+		clear(r.mem[offset:][size:snapshot.ChunkSize])
+	}
+	s.holds = own
+	return nil
+}
+
+// write puts a chunk at offset.
 //
-// It must not use write or a plain store while clones rely on holes. Where shared
+// It must not use write(2) or a plain store while clones rely on holes. Where shared
 // memory has huge pages those create 2 MiB at once, and a clone would read the
 // rest as zeros without a fault. UFFDIO_COPY creates only the pages it is
 // given, and tells us if one is there already.
-func (r *region) fill(offset int64, c snapshot.Chunk) error {
+func (r *region) write(offset int64, c snapshot.Chunk) error {
 	if r.filler == nil {
 		return c.CopyTo(r.mem[offset:])
 	}
@@ -87,6 +120,14 @@ func (r *region) fill(offset int64, c snapshot.Chunk) error {
 		return ErrPoisoned
 	}
 	return err
+}
+
+// makeHugePage gives a dense region the huge page around an offset, which a blank
+// would have had. It is too slow for a chunk that somebody may be waiting for.
+func (r *region) makeHugePage(offset int64) {
+	if n := offset / hugePageSize; (n+1)*hugePageSize <= r.extent && !r.huge[n].Swap(true) {
+		_ = populateHuge(r.mem[n*hugePageSize:][:hugePageSize]) // the store that follows makes small ones
+	}
 }
 
 // copyPages creates whole pages. It fails with EEXIST on one that exists.
@@ -139,7 +180,6 @@ func unmap(mapping []byte) {
 
 func addressOf(mapping []byte) uint64 { return uint64(uintptr(unsafe.Pointer(&mapping[0]))) }
 
-func roundToPages(size int64) int64 {
-	page := int64(unix.Getpagesize())
-	return (size + page - 1) / page * page
-}
+func roundToPages(size int64) int64 { return roundUp(size, int64(unix.Getpagesize())) }
+
+func roundUp(size, unit int64) int64 { return (size + unit - 1) / unit * unit }

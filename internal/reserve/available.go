@@ -7,9 +7,9 @@ import (
 	"strings"
 )
 
-// available returns how many more bytes the machine, and the container if the
+// Available returns how many more bytes the machine, and the container if the
 // node is in one, can give without swapping or killing.
-func available() int64 {
+func Available() int64 {
 	bytes := int64(math.MaxInt64)
 	if kib, ok := numberAfter("/proc/meminfo", "MemAvailable:"); ok {
 		bytes = kib << 10

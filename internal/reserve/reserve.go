@@ -3,10 +3,12 @@
 // Creating pages is the largest cost of taking in an image. On a virtual
 // machine it is worse: memory that has never been used, or was handed back to
 // the host, stops the processor at every first touch. A reserve pays for both
-// while the node is calm. It holds nothing but zeros, and suits any snapshot.
+// while the node is calm. It belongs to no snapshot. It is made of new pages, or
+// of an image that the node has finished with.
 package reserve
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -23,6 +25,9 @@ const (
 	// watchEvery is how often the machine's free memory is looked at. The kernel
 	// cannot take a blank back by itself.
 	watchEvery = time.Second
+	// linger is how long a recycled blank is held though none is wanted. A node
+	// may drop an old revision a moment before it asks for room for the new one.
+	linger = 3 * time.Second
 )
 
 // A Reserve is safe for concurrent use.
@@ -33,12 +38,15 @@ type Reserve struct {
 	blankMu sync.Mutex // held while a few megabytes are touched; taken before mu
 	blank   *image.Blank
 
-	mu      sync.Mutex // guards the fields below
-	target  image.Size
-	held    int64
-	takenAt time.Time
-	short   bool // the machine cannot spare the target
-	broken  bool // it cannot touch memory at all
+	mu         sync.Mutex // guards the fields below
+	wanted     image.Size
+	limit      int64
+	target     image.Size // as much of what is wanted as the limit allows
+	held       int64
+	takenAt    time.Time
+	recycledAt time.Time
+	short      bool // the machine cannot spare the target
+	broken     bool // it cannot touch memory at all
 }
 
 // New returns an empty reserve that lasts until ctx ends.
@@ -48,30 +56,104 @@ func New(ctx context.Context, log *slog.Logger) *Reserve {
 	return r
 }
 
-// Keep sets the size of the blank to hold. The zero size means none.
-func (r *Reserve) Keep(size image.Size) {
+// Keep sets the size of the blank to hold, and the bytes that it may take. The
+// zero size means none. It returns the bytes that the reserve will use of them.
+func (r *Reserve) Keep(size image.Size, limit int64) int64 {
+	r.mu.Lock()
+	// The limit changes often, and fit may have to wait for a touch.
+	ample := r.target.Union(size) == r.target && r.target.Bytes() <= limit
+	same := size == r.wanted && (limit == r.limit || ample)
+	r.wanted, r.limit = size, limit
+	r.mu.Unlock()
+	if !same {
+		r.blankMu.Lock()
+		r.fit()
+		r.blankMu.Unlock()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if size != r.target && !r.broken {
-		r.target, r.short = size, false
+	return r.target.Bytes()
+}
+
+// Recycle closes an image. Its memory becomes the blank, if that is a gain.
+// Keep must have been given the limit that holds without the image.
+func (r *Reserve) Recycle(img *image.Image) {
+	r.blankMu.Lock()
+	defer r.blankMu.Unlock()
+	r.mu.Lock()
+	memory := img.Manifest().MemoryBytes + img.Surplus()
+	wanted := cmp.Or(r.wanted.Memory, memory)
+	gain := r.held < memory && max(memory, wanted) <= r.limit && img.Suits(wanted, wanted)
+	r.mu.Unlock()
+	if !gain {
+		img.Lose(image.ErrClosed)
+		go img.Close()
+	} else if b := img.Recycle(); b != nil {
+		r.replace(b)
+		r.mu.Lock()
+		r.recycledAt = time.Now()
+		r.mu.Unlock()
+		r.fit()
 		poll.Nudge(r.changed)
 	}
 }
 
-// Take hands over the blank, finished or not, for an image of the given size.
-// It returns nil if there is none, if it is too small, or if it is over twice
-// too large and so better kept for the image that it was made for.
-func (r *Reserve) Take(size image.Size) *image.Blank {
+// fit sets the target, and resizes or frees the blank. The caller holds blankMu.
+func (r *Reserve) fit() {
+	r.mu.Lock()
+	target := r.wanted
+	if b := r.blank; b != nil {
+		lingers := target.Memory == 0 && time.Since(r.recycledAt) < linger
+		if (lingers || b.Suits(target.Memory, target.Memory)) && b.Floor() <= r.limit {
+			target.Memory = max(target.Memory, b.Floor())
+		}
+	}
+	if target.Bytes() > r.limit {
+		target.Arena = 0
+	}
+	if target.Bytes() > r.limit || r.broken {
+		target = image.Size{}
+	}
+	if target != r.target {
+		r.target, r.short = target, false
+		poll.Nudge(r.changed)
+	}
+	r.mu.Unlock()
+	if r.blank != nil && (target.Bytes() == 0 || !r.blank.Resize(target)) {
+		r.replace(nil)
+	}
+	r.noteHeld()
+}
+
+// replace frees the blank, in favour of b if that is not nil. The caller holds blankMu.
+func (r *Reserve) replace(b *image.Blank) {
+	if r.blank != nil {
+		go r.blank.Close() // too slow to wait for
+	}
+	r.blank = b
+	r.noteHeld()
+}
+
+func (r *Reserve) noteHeld() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.held = 0; r.blank != nil {
+		r.held = r.blank.Touched()
+	}
+}
+
+// Take hands over the blank, finished or not, if it suits an image's memory.
+func (r *Reserve) Take(memory, maxSurplus int64) *image.Blank {
 	r.blankMu.Lock()
 	defer r.blankMu.Unlock()
 	b := r.blank
-	if b == nil || size.Memory > b.Size().Memory || size.Memory < b.Size().Memory/2 {
+	if b == nil || !b.Suits(memory, maxSurplus) {
 		return nil
 	}
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.blank, r.held, r.takenAt = nil, 0, time.Now()
-	poll.Nudge(r.changed)
+	r.blank, r.takenAt = nil, time.Now()
+	r.mu.Unlock()
+	r.fit()
 	return b
 }
 
@@ -95,7 +177,7 @@ func (r *Reserve) run(ctx context.Context) {
 		case <-again:
 		case <-r.changed:
 		case <-ctx.Done():
-			r.discardUnless(image.Size{})
+			r.Keep(image.Size{}, 0)
 			return
 		}
 	}
@@ -103,69 +185,39 @@ func (r *Reserve) run(ctx context.Context) {
 
 // step moves a little towards the target, and says whether and when to go on.
 func (r *Reserve) step() (wait time.Duration, more bool) {
-	spare := available()
+	spare := Available()
+	r.blankMu.Lock()
+	defer r.blankMu.Unlock()
+	r.fit()
 	r.mu.Lock()
-	target, wait := r.target, time.Until(r.takenAt.Add(calm))
+	target, held, wait := r.target, r.held, time.Until(r.takenAt.Add(calm))
 	// Begin only if twice its size would be left, and give up below once.
-	left := spare - max(0, target.Bytes()-r.held)
-	r.short = left < target.Bytes() || r.held == 0 && left < 2*target.Bytes()
-	short := r.short
+	left := spare - max(0, target.Bytes()-held)
+	short := left < target.Bytes() || held == 0 && left < 2*target.Bytes()
+	r.short = short
 	r.mu.Unlock()
-	if short || target.Bytes() == 0 {
-		r.discardUnless(image.Size{})
+	if short {
+		r.replace(nil)
+	}
+	if short || wait > 0 || target.Bytes() == 0 || r.blank != nil && r.blank.Finished() {
 		return watchEvery, target.Bytes() > 0
 	}
-	if r.discardUnless(target); wait > 0 {
-		return wait, true
-	}
 	began := time.Now()
-	more, err := r.touch(target)
-	if err != nil {
+	if err := r.touch(target); err != nil {
 		r.log.Warn("this node keeps no touched memory, so images will arrive more slowly", "err", err)
 		r.mu.Lock()
-		r.target, r.broken = image.Size{}, true
+		r.broken = true
 		r.mu.Unlock()
-		return 0, true
-	}
-	if !more {
-		return watchEvery, true
 	}
 	return time.Since(began), true // so it takes half a core at most
 }
 
-// discardUnless frees a blank of any other size.
-func (r *Reserve) discardUnless(size image.Size) {
-	r.blankMu.Lock()
-	b := r.blank
-	if b == nil || b.Size() == size {
-		r.blankMu.Unlock()
-		return
-	}
-	r.blank = nil
-	r.blankMu.Unlock()
-	b.Close()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.held = 0
-}
-
-func (r *Reserve) touch(target image.Size) (more bool, err error) {
-	r.blankMu.Lock()
-	defer r.blankMu.Unlock()
-	r.mu.Lock()
-	taken := time.Since(r.takenAt) < calm
-	r.mu.Unlock()
-	if taken { // since step looked
-		return true, nil
-	}
+func (r *Reserve) touch(target image.Size) (err error) {
 	if r.blank == nil {
 		if r.blank, err = image.NewBlank(target); err != nil {
-			return false, err
+			return err
 		}
 	}
-	err = r.blank.Touch()
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.held = r.blank.Touched()
-	return r.held < target.Bytes(), err
+	defer r.noteHeld()
+	return r.blank.Touch()
 }

@@ -44,7 +44,7 @@ func EmptyDense(t testing.TB, c snapshot.Contents, touched bool) *Feeder {
 	return newFeeder(t, c, func(m snapshot.Manifest) (*image.Image, error) {
 		size := image.Size{Memory: m.MemoryBytes + 3<<20, Arena: m.PackedBytes + 3<<20}
 		blank, err := image.NewBlank(size)
-		for err == nil && touched && blank.Touched() < size.Bytes() {
+		for err == nil && touched && !blank.Finished() {
 			err = blank.Touch()
 		}
 		testenv.Need(t, err == nil, fmt.Sprint("touched memory: ", err))
