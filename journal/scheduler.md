@@ -54,6 +54,16 @@ A batcher on a ticker is not unfinished work by that rule, and would lose its la
 within the grace runs once more at the end, early. Moving the clock ahead instead would have let `time.Since` expire a hold too soon.
 Before a snapshot the same rounds are waited for in real time, so that what `init` or the sample buffered is sent once, and not by every life.
 
+An outside check, with a checkout written from popular libraries, then found what that first version missed:
+
+| Found | Change |
+|---|---|
+| An overdue timer's channel gives the time at which it was due. A sale closed again for 3 s, and cron ran one overdue job of two | Overdue timers are moved to the present, in order |
+| cron, woken early, saw nothing due and slept again: 0 of 3 receipts. Waking a one-shot timer early could also open a sale early | Only tickers fire early. Other loops are waited for, within the grace |
+| A request's goroutine that polls on a ticker: 0 of 3 payments confirmed, and nothing logged | Such a ticker is waited for while its ticks lead to calls |
+| A reload on every tenth tick served data 30 s old | The deploy's trial runs 64 more rounds, and warns |
+| A job for 10:00 runs in every later life | Left: it is what firing overdue timers means. The refusal that asks for `background_hosts` now says so |
+
 ## A catch-up that fails
 
 If the price service is down, a new life's reload fails and it has only the deploy's prices. A normal server would have had the last

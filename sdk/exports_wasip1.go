@@ -107,14 +107,19 @@ func refresh(size uint32) {
 func afterClone(size uint32) {
 	goruntime.Reseed()
 	function.identity = string(host.Take(nil, size))
+	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
 	if len(function.afterClone) > 0 {
 		release := holdTimers() // the hooks renew what timers may use
+		goruntime.Unpin()
 		run(function.afterClone...)
 		host.RunUntil(goruntime.Never, atRest)
 		background.addAll()
+		goruntime.Pin()
 		release()
 	}
+	makeOverdueTimersDue()
+	goruntime.Unpin()
 	catchUp(deadlineIn(hostcall.CatchUpLimit))
 }
 

@@ -83,6 +83,7 @@ func (x *exchange) decode(ctx context.Context, encoded []byte) error {
 	}
 	if x.unread = request.Body; len(x.unread) > 0 {
 		r.Body = (*body)(x)
+		r.Header["Content-Length"] = []string{strconv.Itoa(len(x.unread))}
 	}
 	x.request = *r.WithContext(ctx)
 	return nil

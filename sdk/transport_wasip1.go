@@ -14,7 +14,7 @@ import (
 	"github.com/forktree/forktree/sdk/internal/host"
 )
 
-const noSockets = "a WebAssembly function has no sockets: for HTTP use http.DefaultTransport itself, as an http.Client does whose Transport is nil; " +
+const noSockets = "a WebAssembly function has no sockets: for HTTP give the client, or the library that makes it, http.DefaultTransport itself as its Transport; " +
 	"for PostgreSQL use github.com/forktree/forktree/sdk/postgres; for Redis or anything else deploy an ordinary server, with runtime: process"
 
 // newTransport keeps http.DefaultTransport the value that it was, since packages

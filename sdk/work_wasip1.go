@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -14,8 +15,8 @@ import (
 )
 
 // Unfinished work is an open call, a runnable goroutine, or a timer that is not
-// part of the background. The background is what would go on for ever: tickers,
-// and loops around a one-shot timer, which are known by having been there before
+// part of the background. The background is the loops that would go on for ever,
+// around a ticker or a one-shot timer. They are known by having been there before
 // any request.
 
 type backgroundTimers struct {
@@ -26,13 +27,13 @@ type backgroundTimers struct {
 var background = backgroundTimers{map[goruntime.Owner]bool{}, map[*goruntime.Timer]bool{}}
 
 func (b backgroundTimers) has(t *goruntime.Timer) bool {
-	return t.Repeats() || b.timers[t] || b.owners[t.Owner()]
+	return b.timers[t] || b.owners[t.Owner()]
 }
 
 // addAll is for a time when no request has left a timer. Later ones of the same
 // goroutines and functions are background too.
 func (b backgroundTimers) addAll() {
-	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return !t.Repeats() && !isDeadline(t) }) {
+	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return !isDeadline(t) }) {
 		if !b.timers[t] {
 			b.owners[t.Owner()] = true
 		}
@@ -43,7 +44,7 @@ func (b backgroundTimers) addAll() {
 // addPresent takes in timers that were given up waiting for. A request may set
 // another with the same function, and that one is work.
 func (b backgroundTimers) addPresent() {
-	for _, t := range timersWhere(isWork) {
+	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return !b.has(t) }) {
 		if owner := t.Owner(); owner.Goroutine != 0 {
 			b.owners[owner] = true
 		} else {
@@ -52,7 +53,10 @@ func (b backgroundTimers) addPresent() {
 	}
 }
 
-func isWork(t *goruntime.Timer) bool { return !background.has(t) }
+func isWork(t *goruntime.Timer) bool { return !t.Repeats() && !background.has(t) }
+
+// isPoll reports whether a request has left a goroutine that waits for a ticker.
+func isPoll(t *goruntime.Timer) bool { return t.Repeats() && !background.has(t) }
 
 // isDeadline reports whether a timer ends a context.
 func isDeadline(t *goruntime.Timer) bool { return strings.HasPrefix(functionOf(t), "context.") }
@@ -106,6 +110,19 @@ func awaitTimers(timers []*goruntime.Timer, deadline int64) bool {
 	})
 }
 
+// makeOverdueTimersDue keeps their order. A timer's channel gets the time at which it
+// was due, and programs take that for the present.
+func makeOverdueTimersDue() {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	now := goruntime.Now()
+	overdue := timersWhere(func(t *goruntime.Timer) bool { return t.When() < now })
+	slices.SortFunc(overdue, func(a, b *goruntime.Timer) int { return cmp.Compare(a.When(), b.When()) })
+	for i, t := range overdue {
+		t.Move(now - int64(len(overdue)-i))
+	}
+}
+
 // catchUp lets a new life's overdue timers fire, and waits for what follows from
 // them, which may include one pause such as a reload's jitter.
 func catchUp(deadline int64) {
@@ -142,20 +159,38 @@ func finishWork(deadline int64, isLast bool) bool {
 	goruntime.Pin()
 	finished := isFinished()
 	goruntime.Unpin()
+	finished = finished && len(timersWhere(isPoll)) == 0
 	// Work may fill the buffers again, but it may also never end.
-	return (finished || flush(deadline, isLast)) && flush(deadline, isLast)
+	return (finished || flush(deadline, isLast) && awaitPolls(deadline)) && flush(deadline, isLast)
+}
+
+// awaitPolls waits for the tickers that requests left, for as long as their ticks
+// lead to calls. It reports false if that outlasts the deadline.
+func awaitPolls(deadline int64) bool {
+	for called := false; ; called = true {
+		polls, calls := timersWhere(isPoll), host.CallsMade()
+		due := slices.DeleteFunc(slices.Clone(polls), func(t *goruntime.Timer) bool { return t.When() >= deadline })
+		if len(due) == 0 {
+			return len(polls) == 0 || !called
+		}
+		if !awaitTimers(due, deadline) {
+			return false
+		}
+		if host.CallsMade() == calls {
+			return true
+		}
+	}
 }
 
 // flush runs the flush hooks, and one more round of each background loop that is
 // due before the deadline, since such a loop often empties a buffer. A life that
-// is ending does not wait for that round, but has it at once.
+// is ending has its tickers' round at once. No other timer ever fires early: it may
+// stand for a time of day.
 func flush(deadline int64, isLast bool) bool {
 	goruntime.Pin()
-	loops := timersWhere(func(t *goruntime.Timer) bool {
-		return background.has(t) && t.When() < deadline && (!isLast || t.Owner().Goroutine != 0)
-	})
-	if isLast {
-		for _, t := range loops {
+	loops := timersWhere(func(t *goruntime.Timer) bool { return background.has(t) && t.When() < deadline })
+	for _, t := range loops {
+		if isLast && t.Repeats() {
 			t.Move(goruntime.Now())
 		}
 	}
@@ -188,7 +223,7 @@ func describeWork(withTimers bool) string {
 	if goruntime.OthersRunnable() {
 		counts["running goroutine"] = 1
 	}
-	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return withTimers && isWork(t) }) {
+	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return withTimers && !background.has(t) }) {
 		if t.Owner().Goroutine != 0 {
 			counts["goroutine that waits for a timer"]++
 		} else {

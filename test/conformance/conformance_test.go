@@ -98,7 +98,7 @@ var visits = []visit{
 
 	{"request", func(s *shop) []any {
 		return []any{s.get("/request?a=b%2Fc"), s.send(s.t.Context(), "PUT", "/request", "body", "Buyer", "a", "Buyer", "b")}
-	}, "200 GET /request?a=b%2Fc 127.0.0.1 <nil> 0 true [] 200 PUT /request 127.0.0.1 <nil> 4 false [a b] body"},
+	}, "200 GET /request?a=b%2Fc 127.0.0.1 <nil> 0 true [] [] 200 PUT /request 127.0.0.1 <nil> 4 false [a b] [4] body"},
 	answerTo("/short", "broken"),
 	answerTo("/panic", "broken"),
 	answerTo("/cut", "broken"),

@@ -40,12 +40,16 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 			v.warnings = append(v.warnings, fmt.Sprintf("with no request open, a trial clone opened or checked a connection to %s. Every clone will do the same. Listing it under background_hosts ends this warning", name))
 		}
 	}
+	for _, name := range calledOnlyLater(fn, calls) {
+		v.warnings = append(v.warnings, fmt.Sprintf("a background loop calls %s only on some of its rounds. A new clone runs one round before it serves, "+
+			"so if that call reloads data, the clone starts with the data of its deploy; give the reload a ticker of its own", name))
+	}
 	if len(worked) == 0 {
 		return v
 	}
 	meaning := "Adding it means that every clone makes such calls for as long as it runs: up to " + strconv.Itoa(fn.Quota) + " clones at once, and none while the function is scaled to zero."
 	if fn.Runtime == manifest.RuntimeWasm {
-		meaning += " Each new clone also makes its overdue calls before it serves, and cannot start while they get no answer."
+		meaning += " Each new clone also makes its overdue calls before it serves, and cannot start while they fail. A job for a time of day is overdue, and runs, in every clone that starts after that time."
 	}
 	v.refusal = errors.New(strings.Join([]string{
 		fmt.Sprintf("with its timers made due and no request open, a trial clone called %s. The calls were held back.", strings.Join(worked, " and ")),
@@ -55,6 +59,19 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 		meaning,
 	}, "\n"))
 	return v
+}
+
+// calledOnlyLater names the destinations of calls that the first round of timers did not make.
+func calledOnlyLater(fn manifest.Function, calls []Call) (names []string) {
+	first := map[string]bool{}
+	for _, call := range calls {
+		if !call.Later {
+			first[call.Subject()] = true
+		} else if !call.Idle && call.To != "" && !first[call.Subject()] {
+			names = appendNew(names, spelling(fn, call))
+		}
+	}
+	return names
 }
 
 // spelling returns a call's destination as the manifest spells it.

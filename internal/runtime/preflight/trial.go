@@ -3,8 +3,11 @@
 package preflight
 
 import (
+	"bytes"
 	"context"
+	"strings"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
@@ -32,4 +35,17 @@ type Call struct {
 	HTTP, Bytes []byte
 	// Idle means that the call only opened or checked a connection.
 	Idle bool
+	// Later means that the clone's timers had been made due more than once.
+	Later bool
+}
+
+// Subject tells a call from those that ask for something else. It leaves out a
+// URL's query and a statement's arguments, which often change. It may hold secrets.
+func (c Call) Subject() string {
+	if request, err := abi.ParseRequest(c.HTTP); err == nil {
+		address, _, _ := strings.Cut(request.URI, "?")
+		return request.Method + " " + address
+	}
+	statement, _, _ := bytes.Cut(c.Bytes, []byte("\n"))
+	return c.To + " " + string(statement)
 }

@@ -41,11 +41,12 @@ type instance struct {
 	trial    *preflight.Trial // nil unless it is a deploy's trial clone
 	state    wire.State       // of its snapshot; set before its first order
 
-	life     atomic.Pointer[life]
-	rebirth  atomic.Pointer[chan struct{}] // if the last request ended a life
-	retiring chan struct{}
-	retire   func() // closes retiring
-	cutOff   atomic.Pointer[string]
+	life       atomic.Pointer[life]
+	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life
+	retiring   chan struct{}
+	retire     func()      // closes retiring
+	laterTicks atomic.Bool // a trial clone is past its first round of timers
+	cutOff     atomic.Pointer[string]
 
 	// turn is held for a whole exchange with the process. It guards the
 	// connection and the fields below.

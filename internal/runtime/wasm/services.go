@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,8 +24,8 @@ type life struct {
 	database *pgpool.Client // nil if the node has no databases
 
 	mu sync.Mutex
-	// failures is nil but while the life catches up. It holds the error of the
-	// latest call to each host or database, if that call failed.
+	// failures is nil but while the life catches up. It holds an error for each
+	// database that gave one, and for each URL whose latest call failed.
 	failures map[string]error
 }
 
@@ -62,6 +63,7 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte) (answer
 	}
 	if trial := l.in.trial; trial != nil {
 		call := describe(kind, payload)
+		call.Later = l.in.laterTicks.Load()
 		if trial.Observe(call); trial.TimersDue && !call.Idle {
 			return nil, errHeldBack
 		}
@@ -108,15 +110,21 @@ func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
 		return
 	}
 	call := describe(kind, payload)
-	if response, _ := abi.ParseResponse(answer); kind == wire.HTTP && (response.Status >= 500 || response.Status == http.StatusTooManyRequests) {
+	subject := call.Subject()
+	if call.Database {
+		subject, err = call.To, cmp.Or(err, pgpool.Fault(answer))
+	} else if response, _ := abi.ParseResponse(answer); response.Status >= 500 || slices.Contains(refusals, response.Status) {
 		err = fmt.Errorf("status %d", response.Status)
 	}
 	if err != nil {
-		l.failures[call.To] = l.in.output.RedactError(fmt.Errorf("%s: %w", call.To, err))
-	} else if !call.Idle {
-		delete(l.failures, call.To)
+		l.failures[subject] = fmt.Errorf("%s: %w", call.To, err)
+	} else if !call.Database {
+		delete(l.failures, subject)
 	}
 }
+
+// refusals are the statuses below 500 that say nothing of the data that was asked for.
+var refusals = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusTooManyRequests}
 
 // failedCall ends the catching up, and returns a failure that no later call made good.
 func (l *life) failedCall() error {

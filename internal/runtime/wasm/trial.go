@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -59,7 +60,23 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 	if err := in.restore(w.code, w.memory, w.state); err != nil && (!trial.TimersDue || ctx.Err() != nil) {
 		return nil, in.postMortem(err)
 	}
+	if trial.TimersDue && in.state.Schedules {
+		in.tickOn()
+	}
 	return in, nil
+}
+
+// tickOn makes a trial clone's timers due again and again, to find the calls that a
+// loop makes only on some of its rounds. It gives up on a clone that is slow or dead.
+func (in *instance) tickOn() {
+	const rounds, patience = 64, 2 * time.Second
+	in.laterTicks.Store(true)
+	deadline := time.Now().Add(patience)
+	for range rounds {
+		if _, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.SkipAgain, nil); err != nil {
+			return
+		}
+	}
 }
 
 func (in *instance) holdsCalls() bool { return in.trial != nil && in.trial.TimersDue }

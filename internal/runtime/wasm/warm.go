@@ -47,13 +47,13 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 		run  func(*instance) error
 	}{
 		{"compiling", w.compile},
-		{"warming up", w.coldStart},
+		{"warming up, and waiting for timers that are due within the grace", w.coldStart},
 	}
 	for _, step := range steps {
 		progress(step.name)
 		if err := w.inNewProcess(step.run); err != nil {
 			w.Close()
-			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", step.name, err)
+			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", strings.Split(step.name, ",")[0], err)
 		}
 	}
 	preflight.WarnOfLibraries(module, runtime.Warner(progress))

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -84,7 +85,7 @@ const wear = "/garbage?kb=100000"
 func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "")
-	for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline"} {
+	for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline", "/after-polls"} {
 		for ending, end := range map[string]func(runtime.Instance){
 			"stopped": runtime.Instance.Stop,
 			"worn":    func(clone runtime.Instance) { get(t, clone, wear) },
@@ -102,7 +103,8 @@ func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
 				}
 			}
 			awaitGone(t, clone)
-			if calls := u.take(); !slices.Equal(calls, []string{"/receipt"}) || clone.CutOff() != "" {
+			calls := slices.DeleteFunc(u.take(), func(call string) bool { return strings.HasSuffix(call, "?poll") })
+			if !slices.Equal(calls, []string{"/receipt"}) || clone.CutOff() != "" {
 				t.Errorf("%s, %s: the calls were %q, and %q was cut off", path, ending, calls, clone.CutOff())
 			}
 		}
@@ -148,11 +150,46 @@ func TestBackgroundLoopsCatchUpAndGoOnAndAreNotWaitedFor(t *testing.T) {
 	}
 }
 
+func TestOverdueTimerTellsThePresentTime(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "tick-time")
+	time.Sleep(time.Second)
+	u.take()
+	before := time.Now()
+	s.clone(t)
+	at, _ := strconv.ParseInt(strings.TrimPrefix(u.take()[0], "/?at="), 10, 64)
+	if age := before.Sub(time.Unix(0, at)); age > 500*time.Millisecond {
+		t.Errorf("the first tick is from %v before the clone", age)
+	}
+}
+
+func TestTickerThatARequestLeftHoldsNothingUpIfItCallsNobody(t *testing.T) {
+	clone := newUpstream(t).subject(t, "").clone(t)
+	get(t, clone, "/janitor")
+	if cutOff := stop(t, clone); cutOff != "" {
+		t.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestCallOnALaterRoundIsFoundAtDeploy(t *testing.T) {
+	fn, module := newUpstream(t).function(t, "tenth")
+	var steps []string
+	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps = append(steps, step) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	if warm.Close(); !strings.Contains(strings.Join(steps, "\n"), "only on some of its rounds") {
+		t.Errorf("no warning in %q", steps)
+	}
+	fn.BackgroundHosts = nil
+	wantWarmError(t, t.Context(), fn, module, "background_hosts")
+}
+
 func TestCloneThatCannotCatchUpDoesNotStart(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "ticker")
 	time.Sleep(100 * time.Millisecond)
-	for status, says := range map[int32]string{503: "status 503", -1: "come to rest"} {
+	for status, says := range map[int32]string{503: "status 503", 403: "status 403", -1: "come to rest"} {
 		u.status.Store(status)
 		if _, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("got %v, want an error with %q", err, says)
@@ -161,7 +198,7 @@ func TestCloneThatCannotCatchUpDoesNotStart(t *testing.T) {
 }
 
 func TestBuffersAreFlushedOnceBeforeTheSnapshotAndEachEnd(t *testing.T) {
-	for kind, atDeploy := range map[string][]string{"batch": nil, "flush": {"/?buffered=1"}} {
+	for kind, atDeploy := range map[string][]string{"batch": nil, "cron": nil, "flush": {"/?buffered=1"}} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			clone := u.subject(t, kind).clone(t)

@@ -40,6 +40,9 @@ var callSlots = make(chan struct{}, hostcall.MaxOpenCalls)
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }
 
+// CallsMade counts all calls so far. It wraps around.
+func CallsMade() uint32 { return lastCall }
+
 func call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
 	select {
 	case callSlots <- struct{}{}:

@@ -35,14 +35,15 @@ type Kind uint8
 
 // Orders, from the node.
 const (
-	Compile Kind = iota + 1 // a module; Done holds its machine code
-	Load                    // Setup, with the code and memory files
-	Boot                    // the module, for its data; runs the cold start
-	Capture                 // Done holds the State
-	Restore                 // Life; starts an instance from the snapshot, in place of any before it
-	Invoke                  // a request; Done holds the response and a Ticket
-	Refresh                 // the hook's input; in place of Boot, for a memory file that holds a snapshot
-	Finish                  // ends the life's work. It may also come during an Invoke that has run too long
+	Compile   Kind = iota + 1 // a module; Done holds its machine code
+	Load                      // Setup, with the code and memory files
+	Boot                      // the module, for its data; runs the cold start
+	Capture                   // Done holds the State
+	Restore                   // Life; starts an instance from the snapshot, in place of any before it
+	Invoke                    // a request; Done holds the response and a Ticket
+	Refresh                   // the hook's input; in place of Boot, for a memory file that holds a snapshot
+	Finish                    // ends the life's work. It may also come during an Invoke that has run too long
+	SkipAgain                 // moves the clocks ahead by the Life's Skip once more, and has the guest catch up
 )
 
 // Reports, from the worker.

@@ -124,7 +124,7 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, err
 	}
 	old := w.guest
-	w.guest, w.input, w.clock.skipped = g, []byte(life.Identity), life.Skip
+	w.guest, w.input, w.skip, w.clock.skipped = g, []byte(life.Identity), life.Skip, life.Skip
 	w.preempter.disallow()
 	w.serving, w.unannounced, w.saidWorn = false, false, false
 	before := w.meter.beforeBirth()
@@ -136,4 +136,12 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		w.meter.suspendDuring(old.discard)
 	}
 	return base, nil
+}
+
+// skipAgain is for a trial clone, whose calls are held back.
+func (w *worker) skipAgain() error {
+	w.clock.skipped += w.skip
+	w.serving, w.input = false, nil
+	_, err := w.callHook(cloneExport, int32(0))
+	return err
 }

@@ -83,7 +83,8 @@ type worker struct {
 	replies         []reply // those that the guest has not had; at most openCalls
 	usedBlockingSQL bool    // in the running export
 
-	refreshed bool // the guest was made ready for a snapshot once, and is not asked again
+	skip      time.Duration // the present life's
+	refreshed bool          // the guest was made ready for a snapshot once, and is not asked again
 }
 
 // prepare does all that needs no snapshot, so that a waiting process has it done.
@@ -123,6 +124,8 @@ func (w *worker) obeyNext() error {
 	case wire.Finish:
 		report = wire.Finished
 		result, err = w.finish()
+	case wire.SkipAgain:
+		err = w.skipAgain()
 	case wire.Compile:
 		result, err = w.compile(payload)
 	case wire.Load:

@@ -16,7 +16,7 @@ import (
 var _ = route("/request", func(r *http.Request) []any {
 	client, _, err := net.SplitHostPort(r.RemoteAddr)
 	body, _ := io.ReadAll(r.Body)
-	return []any{r.Method, r.URL, client, err, r.ContentLength, r.Body == http.NoBody, r.Header["Buyer"], string(body)}
+	return []any{r.Method, r.URL, client, err, r.ContentLength, r.Body == http.NoBody, r.Header["Buyer"], r.Header["Content-Length"], string(body)}
 })
 
 var _ = route("/zone", func(*http.Request) []any {

@@ -30,6 +30,23 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		go func(url string) { <-ctx.Done(); cancel(); call(url) }(r.FormValue("url"))
 	},
 
+	"after-polls": func(r *http.Request, wait time.Duration) { // it also calls on the three ticks before
+		go func(url string) {
+			ticker := time.NewTicker(wait / 4)
+			defer ticker.Stop()
+			for _, query := range []string{"?poll", "?poll", "?poll", ""} {
+				<-ticker.C
+				call(url + query)
+			}
+		}(r.FormValue("url"))
+	},
+
+	"janitor": func(*http.Request, time.Duration) {
+		go func() {
+			for range time.Tick(period) {
+			}
+		}()
+	},
 	"park":   func(*http.Request, time.Duration) { go func() { select {} }() },
 	"buffer": func(*http.Request, time.Duration) { buffered++ },
 	"hang-up": func(r *http.Request, _ time.Duration) {
@@ -132,6 +149,26 @@ func startBackground(kind, url string) {
 		forever(tick(time.Second), func() { time.Sleep(period); reload() })
 	case "after-clone":
 		sdk.AfterClone(func() { reload(); forever(func() { time.Sleep(period) }, reload) })
+	case "tick-time":
+		go func() {
+			for now := range time.Tick(period) {
+				call(url + "?at=" + strconv.FormatInt(now.UnixNano(), 10))
+			}
+		}()
+	case "tenth":
+		rounds := 0
+		forever(tick(time.Hour), func() {
+			if rounds++; rounds%10 == 0 {
+				reload()
+			}
+		})
+	case "cron": // it acts only when the clock says so
+		next := time.Now()
+		forever(func() { next = time.Now().Add(time.Second); <-time.After(time.Second) }, func() {
+			if !time.Now().Before(next) {
+				report()
+			}
+		})
 	case "daily":
 		forever(tick(24*time.Hour), reload)
 	case "batch":
