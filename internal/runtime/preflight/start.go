@@ -2,6 +2,7 @@ package preflight
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -24,6 +25,9 @@ func checkStart(ctx context.Context, fn manifest.Function, start Starter, exchan
 	return judgeStart(fn, exchanges)
 }
 
+// ErrNeverReady quotes nothing of the answers, which may hold secrets.
+var ErrNeverReady = errors.New("no instance would ever be ready")
+
 // judgeStart refuses a snapshot whose clones would never become ready. To be
 // ready, one must answer the sample within the deadline, and not with 5xx.
 func judgeStart(fn manifest.Function, exchanges []exchange) error {
@@ -34,13 +38,13 @@ func judgeStart(fn manifest.Function, exchanges []exchange) error {
 			times = append(times, e.took)
 		}
 	}
-	const never = "no instance would ever be ready: a trial clone answered %s "
+	const never = "%w: a trial clone answered %s "
 	if len(times) == 0 {
-		return fmt.Errorf(never+"with %d each time", sampleName(fn), answer.Status)
+		return fmt.Errorf(never+"with %d each time", ErrNeverReady, sampleName(fn), answer.Status)
 	}
 	if best := slices.Min(times); best > fn.Deadline {
 		return fmt.Errorf(never+"in %v at best; raise the manifest's deadline above %v, or choose a quicker sample",
-			sampleName(fn), best.Round(time.Millisecond), fn.Deadline)
+			ErrNeverReady, sampleName(fn), best.Round(time.Millisecond), fn.Deadline)
 	}
 	return nil
 }

@@ -1,7 +1,9 @@
 package wasm
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,8 +28,8 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	secrets := w.secrets() // the checks name hosts and fields, which are the guest's own words
 	warn := func(warning string) { runtime.Warner(progress)(secrets.Redact(warning)) }
 	err := secrets.RedactError(preflight.Check(w.ctx, w.fn, w.startTrial, warn))
-	if err == nil {
-		err = w.inNewProcess(w.findHotMemory)
+	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
+		err = cmp.Or(w.inNewProcess(w.findHotMemory), err)
 	}
 	if err != nil {
 		return snapshot.Contents{}, fmt.Errorf("trying a clone: %w", err)
