@@ -103,7 +103,7 @@ Two ended the Node.js server's instance, and with it whatever else it had in han
 without notice, a connection on which it has refused a request that it could not parse, and the next request was lost on that.
 
 Refusing `CONNECT` would have mended one case of a kind. Instead the node asks a server that has hung up for its `ready` path, and ends it only
-if that fails too. A connection is not used again after a status such as 400.
+if that fails too. A connection was not used again after a status such as 400, and [now never is](server-connections.md).
 
 ## Half an answer, with status 200
 
