@@ -98,33 +98,6 @@ func BenchmarkSpread(b *testing.B) {
 	}
 }
 
-// BenchmarkTouched times one hop into fresh memory and into touched memory.
-func BenchmarkTouched(b *testing.B) {
-	for _, touched := range []bool{false, true} {
-		b.Run(fmt.Sprint(touched), func(b *testing.B) {
-			f, nodes := benchFleet(b, 1, nil)
-			n := nodes[0]
-			var cpu time.Duration
-			for b.Loop() {
-				b.StopTimer()
-				n.stop() // a new node, as a reserve waits a while before it fills again
-				if n = f.start("n1", withReserve); touched {
-					n.prepare()
-				}
-				time.Sleep(4 * time.Second) // a virtual machine hands free memory back
-				b.StartTimer()
-				before := cpuTime()
-				check(b, n.Fetch(f.manifest, from("n0", "n0", "n0", "n0")))
-				img, release, _ := n.Acquire(f.manifest.ID())
-				f.awaitWhole(img)
-				release()
-				cpu += cpuTime() - before
-			}
-			b.ReportMetric(cpu.Seconds()/float64(b.N), "cpu-s/hop")
-		})
-	}
-}
-
 // BenchmarkLoad times an image's way from the stored copy, in the page cache.
 func BenchmarkLoad(b *testing.B) {
 	f := newPlainFleet(b, benchBytes, 0.9, "n0")

@@ -54,15 +54,18 @@ func TestMain(m *testing.M) {
 }
 
 type part struct {
-	Do      string // "serve", "crash" or "fill-disk"
-	Layout  layout
-	Name    string
-	Dir     string
-	CrashAt string
+	Do          string // "serve", "clone", "crash" or "fill-disk"
+	Layout      layout
+	Name        string
+	Dir         string
+	CrashAt     string
+	MemoryBytes int64
 }
 
 func (p part) play() error {
 	switch p.Do {
+	case "clone":
+		return playPryingClone(p.MemoryBytes)
 	case "crash":
 		return saveAndCrash(p.Dir, p.CrashAt)
 	case "fill-disk":
@@ -284,14 +287,7 @@ func (n *node) fetch(feed source.Feed) *image.Image {
 	return img
 }
 
-func (n *node) status() ImageStatus {
-	for _, s := range n.Images() {
-		if s.ID == n.fleet.manifest.ID() {
-			return s
-		}
-	}
-	return ImageStatus{}
-}
+func (n *node) status() ImageStatus { return n.statusOf(n.fleet.manifest) }
 
 func (n *node) eventsOf(kind event.Kind) []event.Event {
 	n.mu.Lock()

@@ -178,12 +178,13 @@ func awaitFault(img *image.Image) {
 	}
 }
 
-// eachKind runs a test on a sparse image, a dense one, and a dense one whose
+// eachKind runs a test on a sparse image, a dense one, one in reused memory, and one whose
 // blank was taken before it was finished.
 func eachKind(t *testing.T, test func(t *testing.T, f *imagetest.Feeder, memory []byte)) {
 	contents, memory := imagetest.Synthetic(1, memoryBytes, 0.5)
 	t.Run("sparse", func(t *testing.T) { test(t, imagetest.Empty(t, contents), memory) })
 	t.Run("dense", func(t *testing.T) { test(t, imagetest.EmptyDense(t, contents, true), memory) })
+	t.Run("recycled", func(t *testing.T) { test(t, imagetest.EmptyRecycled(t, contents), memory) })
 	t.Run("untouched", func(t *testing.T) { test(t, imagetest.EmptyDense(t, contents, false), memory) })
 }
 

@@ -52,6 +52,26 @@ func EmptyDense(t testing.TB, c snapshot.Contents, touched bool) *Feeder {
 	})
 }
 
+// Marker fills the images that tests overwrite. No clone may ever find it.
+const Marker = "another's heap. "
+
+// Marked returns contents whose memory is nothing but the marker.
+func Marked(memoryBytes int) snapshot.Contents {
+	c, memory := Synthetic(0, memoryBytes, 1)
+	copy(memory, bytes.Repeat([]byte(Marker), memoryBytes/len(Marker)+1))
+	return c
+}
+
+// EmptyRecycled is Empty for an image that overwrites a larger, Marked one.
+func EmptyRecycled(t testing.TB, c snapshot.Contents) *Feeder {
+	t.Helper()
+	return newFeeder(t, c, func(m snapshot.Manifest) (*image.Image, error) {
+		blank := New(t, Marked(int(m.MemoryBytes)+3<<20)).Recycle()
+		testenv.Need(t, blank != nil, "a kernel that can reuse an image's memory")
+		return image.NewDense(m, blank)
+	})
+}
+
 func newFeeder(t testing.TB, c snapshot.Contents, newImage func(snapshot.Manifest) (*image.Image, error)) *Feeder {
 	t.Helper()
 	sealed, err := snapshot.Seal(t.Context(), c)

@@ -60,7 +60,9 @@ func (s *subject) whole() *image.Image { return imagetest.New(s.t, s.contents) }
 // lazy returns an image that gets only what is waited for, until stop.
 func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
 	feeder = imagetest.Empty(s.t, s.contents)
-	if s.fn.ShareMemory { // the harder case: what has not come is there, and wrong
+	if strings.Contains(s.t.Name(), "Recycled") {
+		feeder = imagetest.EmptyRecycled(s.t, s.contents)
+	} else if s.fn.ShareMemory { // the harder case: what has not come is there, and wrong
 		feeder = imagetest.EmptyDense(s.t, s.contents, true)
 	}
 	feeder.FeedCode()

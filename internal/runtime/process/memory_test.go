@@ -18,14 +18,34 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"golang.org/x/sys/unix"
 )
 
 // Each case works on pages that the clone has not been given yet.
 func TestLazyCloneFreesMovesAndForksItsMemory(t *testing.T) { bothWays(t, freeMoveAndFork) }
+
+func TestCloneOfARecycledImageFindsNothingOfItsPredecessor(t *testing.T) {
+	t.Run(sharing, func(t *testing.T) {
+		s := warmUnruly(t, "")
+		lazy, _ := s.lazy()
+		in := s.clone(lazy.Image)
+		expect(t, in, `answer = look(0, 64)`, "intact")
+		path := fmt.Sprintf("/proc/self/fd/%d", lazy.Image.MemoryFile().Fd())
+		if all, err := os.ReadFile(path); err != nil || bytes.Contains(all, []byte(imagetest.Marker)) {
+			t.Errorf("the file that the clone maps has another image's bytes (%v)", err)
+		}
+		in.Kill()
+		<-in.Gone()
+		if blank := lazy.Image.Recycle(); blank == nil {
+			t.Error("something still holds the file after the clone has gone")
+		} else {
+			blank.Close()
+		}
+	})
+}
 
 // bothWays runs a test with clones that copy their memory, and that share it.
 func bothWays(t *testing.T, test func(*testing.T)) {

@@ -34,7 +34,12 @@ func TestOnDenseImages(t *testing.T) {
 	t.Run("lost", TestCloneOfALostImageNeverAnswers)
 }
 
+func TestOnRecycledImages(t *testing.T) { TestOnDenseImages(t) }
+
 func emptyImage(t *testing.T, c snapshot.Contents) *imagetest.Feeder {
+	if strings.HasPrefix(t.Name(), "TestOnRecycledImages/") {
+		return imagetest.EmptyRecycled(t, c)
+	}
 	if strings.HasPrefix(t.Name(), "TestOnDenseImages/") {
 		return imagetest.EmptyDense(t, c, true)
 	}

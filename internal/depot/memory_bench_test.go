@@ -1,0 +1,81 @@
+package depot
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/plan/source"
+)
+
+// BenchmarkMemory times an image's way from each kind of source into each kind of
+// memory, until a full clone could start. Like the example checkout, it has some
+// 600 MB that mostly compress. The CPU is the sender's and the receiver's together.
+func BenchmarkMemory(b *testing.B) {
+	f := newPlainFleet(b, benchBytes, 0.1, "n0", "n1", "n2")
+	root := f.publisher("n0")
+	victim, err := root.Save(b.Context(), imagetest.Marked(benchBytes), nil)
+	check(b, err)
+	b.Logf("%d MB on the wire, %d MB of payloads", f.manifest.WireBytes/1e6, f.manifest.PackedBytes/1e6)
+	relay := f.start("n2")
+	relayed := relay.fetch(from("n0"))
+	f.awaitWhole(relayed)
+
+	nothing := func(*node) {}
+	overwriting := func(n *node) { n.rank(); n.standBy(victim, "n0") }
+	stored := func(n *node) { overwriting(n); check(b, n.Replicate(b.Context(), f.manifest, []string{"n0"})) }
+	uncache := func(n *node) {
+		file, err := os.Open(n.Path(f.manifest.ID()))
+		check(b, err)
+		defer file.Close()
+		check(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
+	}
+	fromRelay, fromFile := from("n2", "n2", "n2", "n2"), from("n0", "n0", "n0", "n0")
+	for _, c := range []struct {
+		name    string
+		prepare func(*node)
+		feed    source.Feed
+		lazy    bool // the file is handed out at once, as to a lazy clone
+	}{
+		{name: "fresh", prepare: nothing, feed: fromRelay},
+		{name: "blank", prepare: (*node).prepare, feed: fromRelay},
+		{name: "overwrite", prepare: overwriting, feed: fromRelay},
+		{name: "overwrite-cleared-first", prepare: overwriting, feed: fromRelay, lazy: true},
+		{name: "overwrite-from-warm-file", prepare: overwriting, feed: fromFile},
+		{name: "overwrite-from-cold-file", prepare: func(n *node) { overwriting(n); uncache(root) }, feed: fromFile},
+		{name: "overwrite-from-plain-image", prepare: func(n *node) { overwriting(n); relayed.DropPayloads() }, feed: fromRelay},
+		{name: "overwrite-from-own-warm-disk", prepare: stored},
+		{name: "overwrite-from-own-cold-disk", prepare: func(n *node) { stored(n); uncache(n) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			var cpu, cleared time.Duration
+			for b.Loop() {
+				b.StopTimer()
+				n := f.start("n1", withReserve) // a new node, as a reserve waits a while before it fills again
+				c.prepare(n)
+				time.Sleep(4 * time.Second) // a virtual machine hands free memory back
+				b.StartTimer()
+				began, before := time.Now(), cpuTime()
+				check(b, n.Fetch(f.manifest, c.feed))
+				img, release, _ := n.Acquire(f.manifest.ID())
+				if c.lazy {
+					img.MemoryFile()
+					cleared += time.Since(began)
+				}
+				f.awaitWhole(img)
+				img.MemoryFile()
+				cpu += cpuTime() - before
+				b.StopTimer()
+				release()
+				check(b, n.Remove(f.manifest.ID()))
+				n.stop()
+				b.StartTimer()
+			}
+			b.ReportMetric(cpu.Seconds()/float64(b.N), "cpu-s/hop")
+			b.ReportMetric(cleared.Seconds()*1000/float64(b.N), "ms-until-cleared")
+		})
+	}
+}
