@@ -14,12 +14,14 @@ import (
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/node"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // nodeLimits are the settings that `up` passes on to its nodes.
 type nodeLimits struct {
 	room, slots, waiting int
-	memoryMB, reserveMB  int64
+	memoryMB, standbyMB  int64
+	reserveMB            int64 // negative unless it is given
 	lazyLatency          time.Duration
 	logLevel             slog.Level
 }
@@ -31,7 +33,9 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.IntVar(&l.slots, "slots", depot.DefaultSlots, "most lazy links that a node has at once")
 	flags.IntVar(&l.waiting, "waiting", 2, "blank processes that a node keeps ready to become instances")
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
-	flags.Int64Var(&l.reserveMB, "reserve-mb", 2048, "most memory to keep touched for the next image, which then arrives far more cheaply; 0 keeps none")
+	flags.Int64Var(&l.standbyMB, "standby-mb", standby.DefaultMB, "most memory to keep filled with the images of functions that the node is not running")
+	flags.Int64Var(&l.reserveMB, "reserve-mb", -1, "in place of --standby-mb: copy no image ahead of demand, and keep this much memory touched for the next; 0 keeps none")
+	flags.Lookup("reserve-mb").DefValue = "0" // so that the help shows no default
 	flags.DurationVar(&l.lazyLatency, "lazy-latency", 0, "modelled latency to add to each fetch on a lazy link")
 	flags.TextVar(&l.logLevel, "log-level", slog.LevelInfo, "the least `level` that a node logs: debug, info, warn or error")
 	return flags
@@ -49,8 +53,8 @@ func changedFlags(flags *pflag.FlagSet) (args []string) {
 
 func (l nodeLimits) validate() error {
 	switch {
-	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.reserveMB < 0 || l.lazyLatency < 0:
-		return usagef("--room, --waiting, --memory-limit-mb, --reserve-mb and --lazy-latency cannot be negative")
+	case l.room < 0 || l.waiting < 0 || l.memoryMB < 0 || l.standbyMB < 0 || l.reserveMB < -1 || l.lazyLatency < 0:
+		return usagef("--room, --waiting, --memory-limit-mb, --standby-mb, --reserve-mb and --lazy-latency cannot be negative")
 	case l.slots < 1:
 		return usagef("--slots must be at least 1")
 	}
@@ -60,7 +64,10 @@ func (l nodeLimits) validate() error {
 func (l nodeLimits) apply(config *node.Config) {
 	config.Room, config.Slots, config.Waiting = l.room, l.slots, l.waiting
 	config.MemoryLimit, config.LazyLatency = l.memoryMB<<20, l.lazyLatency
-	config.MaxReserve = l.reserveMB << 20
+	config.StandbyLimit = l.standbyMB << 20
+	if config.ReserveOnly = l.reserveMB >= 0; config.ReserveOnly {
+		config.StandbyLimit = l.reserveMB << 20
+	}
 	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: l.logLevel}))
 }
 

@@ -47,8 +47,12 @@ type Config struct {
 	Slots       int           // lazy links
 	MemoryLimit int64         // bytes, for images and instances' private memory; 0 is none
 	LazyLatency time.Duration // added to each lazy fetch
-	MaxReserve  int64         // bytes kept touched for a spike; see package reserve
 	Waiting     int           // blank processes kept ready to become instances
+
+	StandbyLimit int64 // bytes of images that nothing runs, and of memory kept touched for one
+	// ReserveOnly spends StandbyLimit on touched memory alone. No image is copied ahead
+	// of demand, and one that demand has brought stays until its memory is needed.
+	ReserveOnly bool
 
 	Log   *slog.Logger
 	Hooks Hooks

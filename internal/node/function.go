@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/standby"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -29,6 +30,7 @@ type function struct {
 	record   catalog.Function
 	snapshot snapshot.ID
 	holding
+	use       standby.Use
 	fit       fitness
 	outlook   plan.Outlook
 	reachedAt time.Duration // when reachesInstances last held
@@ -97,7 +99,8 @@ func (l *loop) syncPlanned() {
 			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
-			Min: max(record.Spec.Min, f.scheduled.Min), Staged: f.scheduled.Staged, EverySite: record.Spec.EverySite,
+			Min: max(record.Spec.Min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
+			EverySite: record.Spec.EverySite,
 		})
 		if f.canary != nil {
 			planned = append(planned, f.canary.planned(f.name))

@@ -18,13 +18,14 @@ import (
 type holding struct {
 	copy      plan.Copy
 	parents   []string // while the image arrives
+	filling   bool     // a standby copy is on its way, which copy does not show
 	preloaded bool     // the stored copy has been brought into memory once
 }
 
 // update takes the depot's lists. It returns the status of the snapshot's image,
 // which is zero if that is not in memory.
 func (h *holding) update(id snapshot.ID, images []depot.ImageStatus, stored []snapshot.ID) depot.ImageStatus {
-	h.copy, h.parents = plan.None, nil
+	h.copy, h.parents, h.filling = plan.None, nil, false
 	if slices.Contains(stored, id) {
 		h.copy = plan.Stored
 	}
@@ -34,6 +35,8 @@ func (h *holding) update(id snapshot.ID, images []depot.ImageStatus, stored []sn
 		return depot.ImageStatus{}
 	case images[at].Whole:
 		h.copy = plan.Whole
+	case images[at].Standby:
+		h.filling, h.parents = true, images[at].Parents
 	default:
 		h.copy, h.parents = max(h.copy, plan.Arriving), images[at].Parents
 	}
@@ -45,7 +48,11 @@ func (l *loop) syncImages() {
 	images, stored := l.depot.Images(), l.depot.Stored()
 	for _, f := range *l.functions.Load() {
 		var from *dispatch.Source
-		if status := f.holding.update(f.snapshot, images, stored); status.Startable {
+		status := f.holding.update(f.snapshot, images, stored)
+		if status.Total > 0 && !status.Whole {
+			f.use.Arriving(l.now(), !f.filling)
+		}
+		if status.Startable {
 			from = memorySource(f.record.Spec, status)
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
@@ -60,11 +67,14 @@ func (l *loop) syncImages() {
 		f.pool.SetSource(f.snapshot, from)
 		if f.copy == plan.Stored && !f.preloaded {
 			f.preloaded = true // a first request should not wait for the disk
+			f.use.Arriving(l.now(), true)
+			l.syncPreferences()
 			l.depot.Fetch(f.record.Snapshot, source.Feed{})
 		}
 		l.paceImages(f)
 		l.dropRetired(f)
 	}
+	l.syncPreferences()
 }
 
 func (l *loop) storedSource(f *function) *dispatch.Source {
@@ -108,7 +118,7 @@ func (l *loop) dropRetired(f *function) {
 // nextImage returns a size that would hold any image that a spike could bring.
 func (l *loop) nextImage() (size image.Size) {
 	for _, f := range *l.functions.Load() {
-		if f.copy == plan.None && l.Room > 0 && f.fit.fits() {
+		if f.copy == plan.None && !f.filling && l.Room > 0 && f.fit.fits() {
 			size = size.Union(image.SizeOf(f.record.Snapshot))
 		}
 	}

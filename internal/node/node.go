@@ -164,7 +164,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		hooks.AtStep = n.Hooks.PublishStep
 	}
 	d, err := depot.Open(depot.Config{
-		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.MaxReserve, LazyLatency: n.LazyLatency,
+		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.StandbyLimit, LazyLatency: n.LazyLatency,
 		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,
 	})

@@ -15,14 +15,16 @@ import (
 func (l *loop) observe() plan.Observation {
 	l.syncImages()
 	l.clearDeleted()
-	var seen plan.Observation
+	seen := plan.Observation{StandbyBytes: l.standbyBytes()}
 	var private int64
 	for _, f := range *l.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()
 		private += status.PrivateMemoryCeiling
+		f.use.Observe(l.now(), status.Live > 0, f.record.Spec.Idle)
 		l.syncCopySearch(f, counters.Refused)
 		seen.Functions = append(seen.Functions, plan.Local{
 			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
+			Standby: f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)),
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
 			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
 			Service: status.Service, StartTime: status.StartTime,
@@ -62,6 +64,7 @@ func (l *loop) obey(f *function, order plan.Order) {
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
 		l.fetch(f, fetch.Feed)
 	}
+	l.obeyStandby(f, order)
 	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
 		f.pool.SetTarget(order.Instances)
 	}
@@ -86,6 +89,9 @@ func (l *loop) syncKeep(f *function) {
 }
 
 func (l *loop) fetch(f *function, feed source.Feed) {
+	l.stopStandby()
+	f.use.Arriving(l.now(), true)
+	l.syncPreferences()
 	var refusal string
 	if l.shared.Room.Free()+f.pool.Status().Live == 0 {
 		refusal = "the node has no room"

@@ -57,7 +57,7 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 
 // paceImages holds back the images that arrive beside one that serves.
 func (l *loop) paceImages(f *function) {
-	if f.copy != plan.Whole {
+	if f.copy != plan.Whole && !f.filling {
 		status := f.pool.Status()
 		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow)
 	}
@@ -84,7 +84,7 @@ func (f *function) patchesFrom(id snapshot.ID) bool {
 
 // syncCanary tells the pool whether it can fork the second revision.
 func (l *loop) syncCanary(f *function, images []depot.ImageStatus, stored []snapshot.ID) {
-	if f.copy != plan.Whole {
+	if f.copy != plan.Whole || !l.ReserveOnly && !f.use.Recent(l.now()) { // standby is for the main revision alone
 		f.wholeAt = time.Time{}
 	} else if f.wholeAt.IsZero() {
 		f.wholeAt = time.Now()

@@ -29,8 +29,9 @@ const (
 
 // An Observation is what the node sees of itself.
 type Observation struct {
-	Heat      *heat.Report // nil if it cannot be had
-	Functions []Local
+	Heat         *heat.Report // nil if it cannot be had
+	Functions    []Local
+	StandbyBytes int64 // as in Report
 }
 
 // Actions are what an agent asks of its node.

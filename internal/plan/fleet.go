@@ -71,6 +71,7 @@ type Function struct {
 	Minted     int // rights in existence; above Quota after it was lowered
 	Min        int
 	Staged     int           // instances to have images and rights in place for, ahead of any demand
+	Scheduled  int           // instances that the windows of the next day ask for
 	EverySite  bool          // each site keeps a copy of the image
 	Idle       time.Duration // without requests, before a site's last instance goes
 }

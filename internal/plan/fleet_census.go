@@ -8,17 +8,18 @@ import (
 
 // fleetFunction is what the lead remembers of a function between steps.
 type fleetFunction struct {
-	snapshot      string
-	imports       map[string]*importing // by site
-	lastCopies    map[string]lastCopy   // by site
-	rebalanceAt   time.Duration
-	stranded      int // rights that no site reported at the last rebalancing
-	reach         rightsInReach
-	surplusSince  time.Duration // or since some was last ordered destroyed; zero without a surplus
-	servableAt    time.Duration
-	floorTotal    int
-	floorMetAt    time.Duration // or when floorTotal was set
-	awaitingSince time.Duration // the floor has been short, with images on their way
+	snapshot       string
+	imports        map[string]*importing // by site
+	lastCopies     map[string]lastCopy   // by site
+	standbyImports map[string]string     // by site, the one that it takes a standby copy from
+	rebalanceAt    time.Duration
+	stranded       int // rights that no site reported at the last rebalancing
+	reach          rightsInReach
+	surplusSince   time.Duration // or since some was last ordered destroyed; zero without a surplus
+	servableAt     time.Duration
+	floorTotal     int
+	floorMetAt     time.Duration // or when floorTotal was set
+	awaitingSince  time.Duration // the floor has been short, with images on their way
 }
 
 // A census is one function in the whole fleet during one step.
@@ -50,7 +51,8 @@ func (l *lead) census(now time.Duration, fn *Function) *census {
 		if f != nil {
 			reach, servableAt = f.reach, f.servableAt
 		}
-		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{}, reach: reach, servableAt: servableAt}
+		f = &fleetFunction{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{},
+			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt}
 		l.states[fn.Name] = f
 	}
 	c := &census{lead: l, fleetFunction: f, now: now, fn: fn}
@@ -104,6 +106,7 @@ func (c *census) decide(plans [][]SitePlan) {
 	c.divideStaged()
 	c.planSpill(c.planCapacity())
 	c.planImports(hold)
+	c.planStandbyImports()
 	c.moveRights(hold)
 	for _, s := range c.counted {
 		plans[s.index] = append(plans[s.index], s.plan)

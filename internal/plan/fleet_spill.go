@@ -10,9 +10,9 @@ import (
 	"github.com/forktree/forktree/internal/plan/spill"
 )
 
-// standby is how many serving sites each site keeps connections to, in case its
+// standbySites is how many serving sites each site keeps connections to, in case its
 // own nodes cannot cope before the next plan.
-const standby = 3
+const standbySites = 3
 
 func (c *census) match(level float64, load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
 	sites := make([]spill.Site, len(c.counted))
@@ -105,7 +105,7 @@ func (c *census) planSpill(expected []spill.Flow) {
 	}
 	for _, s := range c.counted {
 		s.plan.Expecting = expecting
-		left := standby
+		left := standbySites
 		for _, near := range c.nearest[s.index] {
 			if to := byIndex[near]; to != nil && len(to.Serving) > 0 {
 				offer(s, to, route.Standby)

@@ -61,7 +61,7 @@ func (m *member) stir(now time.Duration) {
 }
 
 func (m *member) report(now time.Duration, seen Observation) {
-	report := &Report{Heat: seen.Heat, Functions: make([]NodeReport, len(seen.Functions))}
+	report := &Report{Heat: seen.Heat, StandbyBytes: seen.StandbyBytes, Functions: make([]NodeReport, len(seen.Functions))}
 	if seen.Heat != nil {
 		m.lastHeat = *seen.Heat
 	}
@@ -108,7 +108,7 @@ func (m *member) hearOrders(now time.Duration, from sender, orders *Orders) {
 			continue
 		}
 		f := m.function(order.Function)
-		if order.Instances != f.order.Instances || order.Fetch != nil {
+		if order.Instances != f.order.Instances || order.Fetch != nil || order.Standby != nil {
 			m.stir(now)
 		}
 		if orders.HoldStamp != m.holds.stamp {

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // A Message goes from one agent to another, and has one field set. Any message
@@ -53,6 +54,8 @@ type Report struct {
 	Beat
 	Heat      *heat.Report
 	Functions []NodeReport
+	// StandbyBytes is the limit on the images that planners may have it keep idle.
+	StandbyBytes int64 `cbor:",omitempty"`
 }
 
 // A NodeReport is one function's state on one node.
@@ -70,10 +73,11 @@ type Local struct {
 	Function string
 	Snapshot string // the newest that the node knows of
 	Copy     Copy
-	Parents  []string // for each stripe, while Arriving
-	Serving  bool     // it can fork now, perhaps from an older snapshot
-	Slow     bool     // but its clones would wait for pages
-	Speed    float64  // of its clones then, from 0 to 1
+	Standby  standby.Holding `cbor:",omitempty"` // a copy that is Filling does not show in Copy
+	Parents  []string        // for each stripe, while Arriving or Filling
+	Serving  bool            // it can fork now, perhaps from an older snapshot
+	Slow     bool            // but its clones would wait for pages
+	Speed    float64         // of its clones then, from 0 to 1
 
 	Ready    int // instances
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now
@@ -114,6 +118,10 @@ type Order struct {
 	Routes   *route.Table
 	Outlook  Outlook
 	ScaleOut *ScaleOut
+
+	Worth       float32 `cbor:",omitempty"` // of this node's copy: see package standby
+	Standby     *Fetch  `cbor:",omitempty"` // a slow copy into standby memory
+	StopStandby bool    `cbor:",omitempty"` // demand needs the links
 }
 
 // A Fetch tells a node to get an image.
@@ -165,11 +173,12 @@ type SiteReport struct {
 
 // A SiteSummary is one function's state in one site.
 type SiteSummary struct {
-	Function string
-	Snapshot string
-	Copy     Copy
-	Outdated bool   // some node serves an older snapshot
-	Refusal  string `cbor:",omitempty"` // as in Outlook
+	Function     string
+	Snapshot     string
+	Copy         Copy
+	WantsStandby bool   `cbor:",omitempty"` // it would take a standby copy from another site, or is taking one
+	Outdated     bool   // some node serves an older snapshot
+	Refusal      string `cbor:",omitempty"` // as in Outlook
 
 	Entry     demand.Trend
 	Sustained bool // requests have kept coming for a good while
@@ -228,12 +237,13 @@ type SitePlan struct {
 	// Overdue says that the floor should wait for them no longer.
 	Overdue bool `cbor:",omitempty"`
 
-	Snapshot string       // that Import and Doors are about
-	Import   [][]string   // for each stripe, whom to take it from
-	Doors    []string     // nodes that other sites will take it from
-	Give     []quota.Move // rights for other sites' nodes; sent once
-	Recall   bool         `cbor:",omitempty"` // they may be taken from running instances
-	Retain   int          `cbor:",omitempty"` // rights that Give must leave the site
+	Snapshot      string       // that Import and Doors are about
+	Import        [][]string   // for each stripe, whom to take it from
+	StandbyImport []string     `cbor:",omitempty"` // whom to take a standby copy from
+	Doors         []string     // nodes that other sites will take it from
+	Give          []quota.Move // rights for other sites' nodes; sent once
+	Recall        bool         `cbor:",omitempty"` // they may be taken from running instances
+	Retain        int          `cbor:",omitempty"` // rights that Give must leave the site
 }
 
 // A Probe asks whether a node is there, or is its answer.

@@ -23,6 +23,7 @@ type planner struct {
 	distances distances
 	// After a long stall, reports that waited to be read pass for new until then.
 	doubtUntil time.Duration
+	standbyAt  time.Duration // when standby copies may next be ordered
 
 	uplink    uplink
 	leadStamp uint64
@@ -159,6 +160,7 @@ func (p *planner) step(now time.Duration) {
 			s.decide(orders)
 			surveys = append(surveys, s)
 		}
+		p.planStandby(now, surveys, live, orders)
 	}
 	for i, n := range live {
 		orders[i].Beat = p.holds.beat(now, period, n.report.HoldStamp)

@@ -44,6 +44,8 @@ type siteFunction struct {
 	rightsCameAt  time.Duration // to any node of the site
 	rebalanceAt   time.Duration
 
+	standby siteStandby
+
 	scaleOut   *ScaleOut
 	openedAt   time.Duration
 	lastClosed string // a scale-out's ID, which members may still echo
@@ -210,6 +212,7 @@ func (s *survey) summary() SiteSummary {
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, MeanCores: s.meanCores,
 		Sustained: s.now-max(s.quietAt, s.since) > sustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order,
+		WantsStandby: s.standby.wantsImport || s.fillsStandby(),
 	}
 	if s.timed {
 		sum.Service, sum.CalmService = s.service, s.calmService

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // Standby says what idle nodes hold when a run starts. The zero value means
@@ -36,14 +37,24 @@ func (s *Standby) Set(text string) error {
 }
 
 // NodeFlags tell a real node its limits, alike on one machine and on many.
-// Nodes have no cache of images yet, so fleet.StandbyMB bounds nothing.
-func (p Policy) NodeFlags(fleet scenario.Fleet, standby Standby) []string {
+func (p Policy) NodeFlags(fleet scenario.Fleet, mode Standby) []string {
 	flags := []string{fmt.Sprint("--room=", fleet.InstancesPerNode), fmt.Sprint("--slots=", fleet.LinkSlots)}
 	if !p.Staged { // staged images cost a rival no memory
 		flags = append(flags, fmt.Sprint("--memory-limit-mb=", fleet.NodeMemoryMB))
 	}
-	if standby == StandbyOff {
-		flags = append(flags, "--reserve-mb=0")
+	switch {
+	case mode == StandbyOff:
+		return append(flags, "--reserve-mb=0")
+	case mode != StandbyOn || p.Staged:
+		return append(flags, fmt.Sprint("--reserve-mb=", StandbyMB(fleet)))
 	}
-	return flags
+	return append(flags, fmt.Sprint("--standby-mb=", StandbyMB(fleet)))
+}
+
+// StandbyMB is a node's limit in its flag's unit, 2^20 bytes. A scenario's is 10^6.
+func StandbyMB(fleet scenario.Fleet) int64 {
+	if fleet.StandbyMB == nil {
+		return standby.DefaultMB
+	}
+	return int64(*fleet.StandbyMB) * 1e6 >> 20
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -33,8 +34,10 @@ type image struct {
 	lastUse              time.Duration
 
 	fromDisk, staged bool
-	lazy             bool // faults have, or had, a fast way to be resolved
-	announced        bool // as startable
+	standby          bool     // nothing waits for it
+	pace             resource // of a standby copy
+	lazy             bool     // faults have, or had, a fast way to be resolved
+	announced        bool     // as startable
 	worthStarting    bool
 	faultTime        time.Duration
 	hotFetched       int
@@ -110,6 +113,7 @@ func (n *node) loadLazily(s *snapshot) error { return n.fetch(s, source.Feed{Laz
 func (n *node) fetch(s *snapshot, feed source.Feed) error {
 	if img := n.image(s); img != nil {
 		img.dropped, img.lastUse = false, n.now
+		img.standby, img.pace.perSecond = img.standby && img.whole, math.MaxFloat32
 		if img.steering != nil && len(feed.Lazy) > 0 {
 			img.steering.AddLazy(n.now, feed.Lazy)
 			img.act()
@@ -119,11 +123,17 @@ func (n *node) fetch(s *snapshot, feed source.Feed) error {
 		}
 		return nil
 	}
+	n.fitStandby(s.memoryBytes, nil) // it overwrites them
+	return n.begin(s, feed, false)
+}
+
+func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 	if free, idle := n.memory(); free+idle < s.memoryBytes {
 		return errNoMemory
 	}
 	n.evict(s.memoryBytes)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
+	img.standby, img.pace.perSecond = standby, standbyPace*s.wireBytes/s.memoryBytes
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
 	if img.fromDisk {
@@ -214,6 +224,7 @@ func (n *node) tidy() {
 		}
 	}
 	n.evict(0)
+	n.fitStandby(0, nil)
 }
 
 // evict frees idle images, least recently used first, until need bytes are free.

@@ -32,6 +32,9 @@ func (w *world) beginFlow(s *stream) {
 	child, snap, costs := s.image.node, s.image.snapshot, &w.Costs
 	intake := costs.intake(snap.imageSize) / snap.wireBytes / child.hardware.Speed
 	s.uses = []use{{&child.machine.cores.resource, intake}, {&s.image.threads, intake}}
+	if s.image.standby {
+		s.uses = append(s.uses, use{&s.image.pace, 1})
+	}
 	if s.from != nil {
 		sending := costs.sending(snap.imageSize) / snap.wireBytes / s.from.hardware.Speed
 		s.uses[0].perByte += child.hardware.tunnelByte()

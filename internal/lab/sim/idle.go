@@ -1,16 +1,14 @@
 package sim
 
-// mostReserve is the default of a node's --reserve-mb, in bytes.
-const mostReserve = 2048 << 20
-
-// heldBytes is what package depot would hold on the node: its images with their
-// compressed chunks and, room allowing, a blank for the largest image that it lacks.
+// heldBytes is what package depot would hold on the node: its images, the
+// compressed chunks of those in use and, room allowing, a blank for the largest image that it lacks.
 // The blank is only counted here. Copies cost the same with it and without.
 func (n *node) heldBytes(reserve bool) (held float64) {
 	free, _ := n.memory()
+	_, standby := n.standbyImages()
 	for _, img := range n.images {
 		held += img.snapshot.memoryBytes
-		if payloads := img.snapshot.payloadBytes(); payloads <= free {
+		if payloads := img.snapshot.payloadBytes(); payloads <= free && !img.idle() && !img.standby {
 			held, free = held+payloads, free-payloads
 		}
 	}
@@ -21,7 +19,7 @@ func (n *node) heldBytes(reserve bool) (held float64) {
 		}
 	}
 	for _, blank := range []float64{next.memoryBytes + next.payloadBytes(), next.memoryBytes} {
-		if blank <= min(free, mostReserve) {
+		if blank <= min(free, n.standbyLimit()-standby) {
 			return held + blank
 		}
 	}

@@ -182,7 +182,11 @@ func (n *node) syncImages() {
 		if n.stores(d.newest) {
 			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, missing: 1}
 		}
-		if img := n.image(d.newest); img != nil {
+		img := n.image(d.newest)
+		if img != nil && !img.whole {
+			d.use.Arriving(n.age(), !img.standby)
+		}
+		if img != nil && !d.filling() {
 			if d.copy = max(d.copy, plan.Arriving); img.whole {
 				d.copy = plan.Whole
 			}
@@ -215,11 +219,13 @@ func (d *deployment) paceImage() {
 
 func (n *node) observe() plan.Observation {
 	n.syncImages()
-	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments))}
+	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes()}
 	for i, d := range n.deployments {
 		serving := d.source.snapshot != nil
+		d.use.Observe(n.age(), len(d.instances) > 0, d.fn.record.Idle)
 		seen.Functions[i] = plan.Local{
 			Function: d.fn.Name, Snapshot: d.newest.id, Copy: d.copy,
+			Standby: d.use.Holding(n.age(), d.copy == plan.Whole, d.filling(), d.keeps()),
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
@@ -261,6 +267,7 @@ func (d *deployment) obey(order plan.Order) {
 	d.outlook = order.Outlook
 	d.syncKeep()
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == d.newest.id && d.copy != plan.Arriving && d.copy != plan.Whole {
+		d.stopStandby()
 		refusal := errNoRoom
 		if d.freeRoom+len(d.instances) > 0 {
 			refusal = d.fetch(d.newest, fetch.Feed)
@@ -271,6 +278,7 @@ func (d *deployment) obey(order plan.Order) {
 		}
 		d.syncImages()
 	}
+	d.obeyStandby(order)
 	d.sizer.Target = order.Instances
 	d.reconcile()
 	d.setRoutes(order.Routes)

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/standby"
 )
 
 // These, and the behaviour in this file and instance.go, mirror package dispatch.
@@ -27,6 +28,7 @@ type deployment struct {
 	retired   []*snapshot
 	copy      plan.Copy
 	preloaded bool
+	use       standby.Use
 	outlook   plan.Outlook
 	giving    bool
 

@@ -15,6 +15,8 @@ const (
 	// Lead is how long before a window its instances are started. It covers
 	// the planners' idle periods, and clocks that are a few seconds apart.
 	Lead = 10 * time.Second
+	// horizon is how long before a window it counts in the choice of standby images.
+	horizon = 24 * time.Hour
 )
 
 // A Window raises a function's minimum for a while.
@@ -69,11 +71,15 @@ func (w Window) Phase(now time.Time) Phase {
 type Demand struct {
 	Min    int // to run
 	Staged int // to be able to start without moving an image
+	Coming int // in windows that are open, or open within a day
 }
 
 // At sums the windows, since two on-sales at once bring two crowds.
 func At(now time.Time, windows []Window) (d Demand) {
 	for _, w := range windows {
+		if now.Before(w.End) && now.Add(horizon).After(w.Start) {
+			d.Coming += w.Instances
+		}
 		switch w.Phase(now) {
 		case Open:
 			d.Min += w.Instances

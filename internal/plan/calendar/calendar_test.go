@@ -12,13 +12,14 @@ func TestWindowsAreStagedOpenedAndSummed(t *testing.T) {
 		{Instances: 3, Start: ten.Add(30 * time.Minute), End: ten.Add(2 * time.Hour)},
 	}
 	for after, want := range map[time.Duration]Demand{
-		-DefaultStage - 1: {},
-		-DefaultStage:     {Staged: 10},
-		-Lead - 1:         {Staged: 10},
-		-Lead:             {10, 10},
-		29 * time.Minute:  {10, 10},
-		30 * time.Minute:  {13, 13},
-		time.Hour:         {3, 3},
+		-horizon:          {},
+		-DefaultStage - 1: {Coming: 13},
+		-DefaultStage:     {Staged: 10, Coming: 13},
+		-Lead - 1:         {Staged: 10, Coming: 13},
+		-Lead:             {10, 10, 13},
+		29 * time.Minute:  {10, 10, 13},
+		30 * time.Minute:  {13, 13, 13},
+		time.Hour:         {3, 3, 3},
 		2 * time.Hour:     {},
 	} {
 		if got := At(ten.Add(after), windows); got != want {

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"slices"
+
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/standby"
+)
+
+// standbyBytes is what planners may fill with images.
+func (l *loop) standbyBytes() int64 {
+	if l.ReserveOnly {
+		return 0
+	}
+	return l.StandbyLimit
+}
+
+// syncPreferences tells the depot which images to give up first.
+func (l *loop) syncPreferences() {
+	now := l.now()
+	functions := slices.Clone(*l.functions.Load())
+	slices.SortStableFunc(functions, func(a, b *function) int { return standby.Compare(now, &a.use, &b.use) })
+	var ranked []depot.Preference
+	for _, f := range functions {
+		ranked = append(ranked, depot.Preference{ID: f.snapshot, Kept: l.keeps(f)})
+		if f.canary != nil {
+			ranked = append(ranked, depot.Preference{ID: f.canary.snapshot, Kept: l.ReserveOnly || f.use.Recent(now)})
+		}
+		for _, id := range f.retired { // they are dropped as soon as nothing needs them
+			ranked = append(ranked, depot.Preference{ID: id, Kept: l.ReserveOnly || f.use.Recent(now) && f.copy != plan.Whole})
+		}
+	}
+	l.depot.Prefer(ranked)
+}
+
+func (l *loop) keeps(f *function) bool {
+	tooLarge := image.Footprint(f.record.Snapshot) > l.StandbyLimit
+	// The depot applies the limit as an image becomes whole, before this loop hears of that.
+	return l.ReserveOnly || tooLarge && f.copy != plan.Whole ||
+		f.use.Kept(l.now(), f.scheduled.Staged > 0 || f.record.Spec.EverySite, tooLarge)
+}
+
+// obeyStandby carries out the standby part of an order.
+func (l *loop) obeyStandby(f *function, order plan.Order) {
+	f.use.Worth = float64(order.Worth)
+	if order.Instances > 0 {
+		f.use.Demanded(l.now())
+	}
+	switch fetch := order.Standby; {
+	case order.StopStandby:
+		l.depot.CancelStandby(f.snapshot)
+	case fetch != nil && fetch.Snapshot == f.snapshot.String() && !f.filling && f.copy != plan.Arriving && f.copy != plan.Whole:
+		l.syncPreferences()
+		if err := l.depot.FetchStandby(f.record.Snapshot, fetch.Feed); err != nil {
+			f.use.Decline(l.now())
+		}
+		l.syncImages()
+	}
+}
+
+// stopStandby leaves the node's link and cores to a copy for demand. One of the same
+// image starts again, since the planner's parents for it are better.
+func (l *loop) stopStandby() {
+	for _, f := range *l.functions.Load() {
+		if f.filling {
+			l.depot.CancelStandby(f.snapshot)
+		}
+	}
+}
