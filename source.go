@@ -4,7 +4,8 @@ package forktree
 
 import "embed"
 
-// SDK holds package sdk, and all that it imports beyond the standard library.
+// SDK holds package sdk, and all that it imports beyond the standard library. Its
+// package postgres also needs pgx.
 //
 //go:embed sdk internal/abi
 var SDK embed.FS

@@ -1,5 +1,5 @@
 // Package scaffold writes a new function's project. The project carries its own
-// copy of the SDK, so it builds anywhere, with no network.
+// copy of the SDK, so it builds anywhere, with no network. Only sdk/postgres needs more.
 package scaffold
 
 import (

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -80,13 +81,22 @@ func TestNewProjectBuildsAnywhereWithNoNetwork(t *testing.T) {
 	sh.fails("not a copy of the SDK", "new", "--update-sdk", ".")
 	must(t, os.Remove(filepath.Join(sh.dir, "a folder/third_party/forktree/sdk/sdk.go")))
 	sh.run("new", "--update-sdk", "a folder")
-	for _, args := range [][]string{{"vet", ".", "github.com/forktree/forktree/sdk/..."}, {"test"}, {"mod", "tidy", "-diff"}} {
+	runGo := func(env []string, args ...string) {
 		cmd := exec.Command("go", args...)
-		cmd.Dir, cmd.Env = filepath.Join(sh.dir, "a folder"), append(os.Environ(), sh.env...)
+		cmd.Dir, cmd.Env = filepath.Join(sh.dir, "a folder"), append(os.Environ(), env...)
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Errorf("go %s: %v\n%s", args[0], err, out)
 		}
 	}
+	const sdk = "github.com/forktree/forktree/sdk"
+	runGo(sh.env, "vet", ".", sdk, sdk+"/internal/...")
+	runGo(sh.env, "test")
+	runGo(sh.env, "mod", "tidy", "-diff")
+	// Only the database's package needs a download, which docs/databases.md gives.
+	page, err := os.ReadFile(filepath.Join(clustertest.Root(t), "docs/databases.md"))
+	must(t, err)
+	runGo(nil, "get", string(regexp.MustCompile(`github.com/jackc/pgx/\S+@v[0-9.]+`).Find(page)))
+	runGo(sh.env, "vet", sdk+"/...")
 	if fn, err := manifest.Load(filepath.Join(sh.dir, "a folder")); err != nil || fn.Name != "no" {
 		t.Errorf("the manifest names %q (%v)", fn.Name, err)
 	}
