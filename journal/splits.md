@@ -43,6 +43,11 @@ Simulated: a sale enters one site two seconds after the fault, at 70% of what th
 A case also fails if the survivors do not agree one second after the fault. None fails now. On real processes the two reported cases, and a cut
 site with no copy, lost none of 825, 214 and 825 requests (`test/faults/split_test.go`).
 
+The checks between sites cost a site's planner 24, 23 and 43 more messages a second at 100, 800 and 4,000 nodes, beside about 1,600. Members and the
+lead send what they did.
+
+One more thing turned up. A hold that named nodes could not get the right of another site's last, idle instance, and failed after 28 s. It now recalls it.
+
 ## Readiness
 
 A node cannot tell from its own table whether anyone can serve: a function at rest with slow forks is listed nowhere. The lead can, so it says
@@ -56,4 +61,5 @@ is also unready when its table lists others and none has answered for a second.
 
 - Requests make one hop between sites. A site whose only instances are behind a cut needs an image and a right to move first.
 - Rights move through etcd, so a site that reaches no voter with a quorum keeps what it has.
-- The second holds for round trips of up to 60 ms. With hundreds dead in a row, an idle fleet needs a round or two more.
+- The second holds for round trips of up to 60 ms. Of twelve idle fleets of 800 with 5 to 99.5% dead, one of the three with 99.5% had not agreed by then.
+- Without etcd, a site with two rights and no image may be left unused. That cost 4.6% of a sale that needed 93% of the surviving rights.
