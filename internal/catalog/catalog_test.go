@@ -188,6 +188,17 @@ func TestScaleOuts(t *testing.T) {
 	}
 }
 
+// A request whose node died may never get a result.
+func TestScaleOutsWithNoResultAreBounded(t *testing.T) {
+	records := map[string]ScaleOut{}
+	for i := range int64(openScaleOutsKept + 2) {
+		records[fmt.Sprint(i)] = ScaleOut{ID: fmt.Sprint(i), Function: "f", Revision: i, Order: i}
+	}
+	if got := prunable(records); !slices.Equal(got, []string{"1", "0"}) {
+		t.Errorf("%v may go; want the oldest two", got)
+	}
+}
+
 func TestViewRecoversFromCompaction(t *testing.T) {
 	t.Parallel()
 	c, ctx := newCluster(t, 1, 0, "away").start(), patient(t)
