@@ -13,8 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// imageMark precedes the snapshot's id in the memory map of an instance.
-const imageMark = "memfd:forktree:"
+// In the memory map of an instance, imageMark precedes the snapshot's id. Only the
+// code's file has that, since the memory's, named memoryMark, may go to another snapshot.
+const imageMark, memoryMark = "memfd:forktree:", "memfd:forktree-memory"
 
 // processWatch follows the processes in the nodes' process groups. One
 // goroutine at a time may use it.
@@ -33,8 +34,9 @@ type processWatch struct {
 // member is a process in a node's group. Snapshot is empty while it is blank.
 type member struct {
 	Process
-	pidfd int           // tells of this process's end even if its PID is used again
-	cpu   time.Duration // what it had used when its map was last read
+	pidfd  int           // tells of this process's end even if its PID is used again
+	cpu    time.Duration // what it had used when its map was last read
+	memory string        // the inode of the image's memory, if it was seen to map that
 }
 
 func newProcessWatch(nodes []Node) *processWatch {
@@ -105,11 +107,12 @@ func (w *processWatch) classify(m *member, began time.Time) {
 		m.After = began
 		return
 	}
-	snapshots, err := mappedSnapshots(m.PID)
+	memoryMap, err := readMap(m.PID)
 	if err != nil {
 		w.blind(err)
 		return
 	}
+	snapshots := snapshotsIn(memoryMap)
 	if m.cpu = cpu; len(snapshots) == 0 {
 		m.After = began
 		return
@@ -117,6 +120,24 @@ func (w *processWatch) classify(m *member, began time.Time) {
 	m.Snapshot, m.FirstSeen = snapshots[0], time.Now()
 	if len(snapshots) > 1 {
 		w.found.add(OneSnapshot, 1, "process %d on %s mapped snapshots %s and %s at %s", m.PID, m.Node, short(snapshots[0]), short(snapshots[1]), clock(m.FirstSeen))
+	}
+	if m.memory = memoryIn(memoryMap); m.memory != "" {
+		w.compareMemory(m)
+	}
+}
+
+// compareMemory looks for an instance of another snapshot on the same memory. One that
+// maps it both before and after the newcomer was seen to did so at the same time.
+func (w *processWatch) compareMemory(m *member) {
+	for _, other := range w.members {
+		if other.memory != m.memory || other.Snapshot == m.Snapshot {
+			continue
+		}
+		if again, _ := readMap(other.PID); memoryIn(again) == m.memory && slices.Contains(snapshotsIn(again), other.Snapshot) {
+			w.found.add(OneSnapshot, 1, "processes %d and %d on %s ran snapshots %s and %s on one memory file at %s",
+				other.PID, m.PID, m.Node, short(other.Snapshot), short(m.Snapshot), clock(m.FirstSeen))
+			return
+		}
 	}
 }
 
@@ -180,8 +201,8 @@ func cpuTime(pid int) (time.Duration, error) {
 	return time.Duration(ts.Nano()), err
 }
 
-// mappedSnapshots returns the snapshots in a process's memory map.
-func mappedSnapshots(pid int) ([]string, error) {
+// readMap returns a process's memory map, or nothing if it has none of its own.
+func readMap(pid int) ([]byte, error) {
 	dir := "/proc/" + strconv.Itoa(pid)
 	stat, err := os.ReadFile(dir + "/stat")
 	// Between fork and exec a child shows its node's map, images and all.
@@ -192,7 +213,7 @@ func mappedSnapshots(pid int) ([]string, error) {
 	if errors.Is(err, fs.ErrPermission) && exiting(dir) {
 		return nil, nil
 	}
-	return snapshotsIn(memoryMap), err
+	return memoryMap, err
 }
 
 // The kernel's flags for a task, in the ninth field of its stat file.
@@ -217,6 +238,16 @@ func hasExeced(stat []byte) bool { return taskFlags(stat)&flagForkNoExec == 0 }
 func exiting(dir string) bool {
 	stat, err := os.ReadFile(dir + "/stat")
 	return err != nil || taskFlags(stat)&flagExiting != 0
+}
+
+// memoryIn returns the inode of the first image's memory in a map, or "".
+func memoryIn(memoryMap []byte) string {
+	before, _, found := bytes.Cut(memoryMap, []byte(" /"+memoryMark))
+	if !found {
+		return ""
+	}
+	before = bytes.TrimRight(before, " ") // the inode is the field before the name
+	return string(before[bytes.LastIndexByte(before, ' ')+1:])
 }
 
 func snapshotsIn(memoryMap []byte) (snapshots []string) {

@@ -19,7 +19,7 @@ import (
 )
 
 // TestMain lets the test binary stand in for a node or an instance. For each
-// line that it reads, it maps the snapshot of that name, or forks for a while.
+// line that it reads, it maps the snapshot or file of that name, or forks for a while.
 func TestMain(m *testing.M) {
 	if os.Getenv("CHECK_TEST_CHILD") == "" {
 		os.Exit(m.Run())
@@ -31,7 +31,12 @@ func TestMain(m *testing.M) {
 			}
 			continue
 		}
-		fd := must(unix.MemfdCreate("forktree:"+lines.Text(), unix.MFD_CLOEXEC))
+		var fd int
+		if filepath.IsAbs(lines.Text()) {
+			fd = must(unix.Open(lines.Text(), unix.O_RDONLY|unix.O_CLOEXEC, 0))
+		} else {
+			fd = must(unix.MemfdCreate("forktree:"+lines.Text(), unix.MFD_CLOEXEC))
+		}
 		must(unix.Mmap(fd, 0, 4096, unix.PROT_READ, unix.MAP_PRIVATE))
 	}
 }
@@ -95,6 +100,32 @@ func TestOnlyLiveProcessesWithASnapshotAreInstances(t *testing.T) {
 	if h.Found.Counts[OneSnapshot] != 1 || len(h.Unchecked) > 0 {
 		t.Errorf("found %v; unchecked %v", h.Found, h.Unchecked)
 	}
+}
+
+func TestMemoryMayServeTwoSnapshotsOnlyInTurn(t *testing.T) {
+	node, w := watchNode(t)
+	newMemory := func() string {
+		fd := must(unix.MemfdCreate("forktree-memory", unix.MFD_CLOEXEC))
+		t.Cleanup(func() { unix.Close(fd) })
+		return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), fd)
+	}
+	clone := func(memory, snapshot string, violations int) child {
+		t.Helper()
+		c := startChild(t, node.Process.Pid).do(memory).do(snapshot)
+		if w.scan(); w.found.Counts[OneSnapshot] != violations {
+			t.Fatalf("with a clone of %s it found %v", snapshot, w.found)
+		}
+		return c
+	}
+	reused := newMemory()
+	old := []child{clone(reused, "aa", 0), clone(reused, "aa", 0)}
+	clone(newMemory(), "bb", 0)
+	for _, c := range old {
+		c.Process.Kill()
+		c.Wait()
+	}
+	clone(reused, "cc", 0)
+	clone(reused, "dd", 1)
 }
 
 func TestAForkThatHasNotYetExecedIsNoInstance(t *testing.T) {

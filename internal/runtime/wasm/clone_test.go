@@ -164,8 +164,10 @@ func TestInstanceCanBeCountedFromOutside(t *testing.T) {
 	s := unruly(t)
 	pid := s.clone(t).PID()
 	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
-	if name := "memfd:forktree:" + s.image.Manifest().ID().String(); !bytes.Contains(maps, []byte(name)) {
-		t.Errorf("its maps do not show %s", name)
+	for _, name := range []string{"memfd:forktree:" + s.image.Manifest().ID().String(), "memfd:forktree-memory"} {
+		if !bytes.Contains(maps, []byte(name)) {
+			t.Errorf("its maps do not show %s", name)
+		}
 	}
 	if group, _ := syscall.Getpgid(pid); group != syscall.Getpgrp() {
 		t.Error("it left the node's process group")

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -36,7 +37,7 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 		{"/trap", runtime.ErrCrashed, "out of bounds"},
 		{"/exit", runtime.ErrCrashed, "exited with status 3"},
 		{"/hog", runtime.ErrCrashed, "wasm trap"},
-		{"/recurse", runtime.ErrCrashed, "wasm trap"}, // the native stack ends first, or Go's if it is preempted
+		{"/recurse", runtime.ErrCrashed, "call stack exhausted|unreachable"}, // the native stack ends first, or Go's if it is preempted
 	} {
 		t.Run(c.uri[1:], func(t *testing.T) {
 			s := s
@@ -44,7 +45,7 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 				s.fn.Timeout = 200 * time.Millisecond
 			}
 			clone := s.clone(t)
-			if _, err := wasmtest.Get(clone, c.uri); !errors.Is(err, c.outcome) || !strings.Contains(err.Error(), c.says) {
+			if _, err := wasmtest.Get(clone, c.uri); !errors.Is(err, c.outcome) || !regexp.MustCompile(c.says).MatchString(err.Error()) {
 				t.Errorf("got %v, want %v with %q", err, c.outcome, c.says)
 			}
 			awaitGone(t, clone)
