@@ -32,7 +32,7 @@ func TestNoRootIsNeeded(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	_, cluster := sh.up(1, 3, "--room", "1")
+	_, cluster := sh.up(1, 3, "--room", "1", noStandby)
 	sh.run("deploy", sh.smallCheckout("checkout", 3))
 	sh.run("scale", "checkout", "3", "--mode", "lazy")
 	mustContain(t, sh.run("invoke", "checkout"), `"key":42`)

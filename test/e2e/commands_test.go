@@ -156,7 +156,7 @@ func testPrivateFiles(t *testing.T, home string) {
 func TestScale(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
-	sh.up(2, 2, "--room", "4")
+	sh.up(2, 2, "--room", "4", noStandby)
 	// Twelve instances need three nodes, and only two store the snapshot.
 	for version, mode := range []string{"lazy", "full"} {
 		t.Run(mode, func(t *testing.T) {

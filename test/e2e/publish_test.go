@@ -56,11 +56,15 @@ func mustServe(t *testing.T, node *local.Node, snapshotID string, version int) {
 	})
 }
 
+// noStandby keeps images off idle nodes, so that repairs and forks must begin at a stored copy.
+const noStandby = "--reserve-mb=2048"
+
 func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 	t.Parallel()
 	// The second copy goes to the other site's only node, or else to the witness.
 	cluster := clustertest.Start(t, local.Config{
 		Sites:     []int{2, 1},
+		Args:      []string{noStandby},
 		Customize: func(spec *local.NodeSpec) { spec.Subcommand = []string{"lab", "node"} },
 	})
 	first, witness, second := cluster.Node("s0-n0"), cluster.Node("s0-n1"), cluster.Node("s1-n0")
@@ -130,7 +134,7 @@ func TestStoredCopiesAreRebuilt(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	// The victim embeds no etcd, so that it can be removed.
-	cluster := clustertest.Start(t, local.Config{Home: sh.home(), Sites: []int{1, 2, 2, 1}})
+	cluster := clustertest.Start(t, local.Config{Home: sh.home(), Sites: []int{1, 2, 2, 1}, Args: []string{noStandby}})
 	witness, victim := cluster.Nodes[0], cluster.Node("s3-n0")
 	fn, module := checkoutVersion(t, 1)
 	id := clustertest.Deploy(t, cluster, fn, module, victim.Name).Snapshot

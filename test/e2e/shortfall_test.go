@@ -73,7 +73,7 @@ func TestMinAndScheduleThatCannotBeMetSaySo(t *testing.T) {
 func TestSnapshotWithNoReachableCopySaysSo(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
-	_, cluster := sh.up(1, 5)
+	_, cluster := sh.up(1, 5, noStandby)
 	fn, module := wasmtest.Unruly(t)
 	fn.Name = "shop"
 	// The first nodes vote, and etcd survives the loss of one of them.
