@@ -6,7 +6,7 @@ can. Figures are from one 32-core VM, shared with other work.
 | Promise | Evidence | Excused |
 |---|---|---|
 | `published_twice` | the files in the data folders, when a snapshot's id first shows anywhere and at the end; deploys and reads through porcupine | a disk that a fault damaged, until the end; one site, if no other was healthy |
-| `one_snapshot` | each answer's data versions, headers, order id and the oracle's word; each instance's memory map | nothing |
+| `one_snapshot` | each answer's data versions, headers, order id and the oracle's word; each instance's memory map, which names its code's snapshot and shows whether another snapshot's instance shares its memory | nothing |
 | `one_response` | each response, or the lack of one; executions against requests that may have run | an entry node killed or paused while the request was open |
 | `scale_out_ends` | the client's clock, the nodes' events, and processes seen for each "ready" | an automatic one whose node was killed or frozen |
 | `quota` | the process list, every 15 ms | nothing |
@@ -87,4 +87,5 @@ Each was replaced, and then shown to fail with a planted bug.
 
 With every process stopped for 0.5 s after each second, the old overload test had 72.5% and failed, and the new one 93.1%. A delay
 that slows both functions alike escapes it: 40 ms after every request passed. So it has a twin with the old, absolute limits
-on a simulated clock, which failed at 84%.
+on a simulated clock, which failed at 84%. The twin has no real runtime, and 40 ms added there passed both. So the real test
+also needs one lone request at 90% of full speed, which failed at 242 ms.

@@ -42,7 +42,8 @@ allocations more, and with 64 callers took 17 µs where it took 13.
 ## What is left
 
 - When idle connections alone fill the budget, the longest idle are closed, and a close can cross with a request. That is probably
-  the one checkout lost above. In the first and last rows the idle attack therefore comes last, beside checkouts on new connections only.
+  the one checkout lost above. In the first and last rows the idle attack came last, beside checkouts on new connections only.
+  That hid whatever it does to buyers, so they now stay for it. Three runs with six such floods each lost none of their 44,930 checkouts.
 - TLS is charged a fixed 32 KiB, and a hostile handshake can hold more.
 - The kernel's receive buffers are outside the budget. Its send buffers hold 64 KiB of unsent answer each.
 - A long header that is refused is not counted as demand, as its function is not known yet.

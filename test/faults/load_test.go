@@ -41,7 +41,7 @@ func nodesMemoryMB(t *testing.T, tr *trial.Trial) (sum int) {
 
 // A slow machine makes each request hold its instance longer, so times are read from
 // a pace, which a like function keeps meanwhile. What would slow both functions
-// alike is for TestThreeTimesTheLoadOnAPerfectMachine to find.
+// alike is for requireFullPace and TestThreeTimesTheLoadOnAPerfectMachine to find.
 // Requests are large, so that any that were kept would show.
 func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
 	const (
@@ -56,7 +56,8 @@ func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
 	tr.Scale(trial.Hold("pace", 1, "s1-n1"))
 	tr.Deploy(checkout)
 	tr.Scale(trial.Hold(checkout, quota))
-	stopPace := keepPace(t, tr.Node("s1-n1").GatewayURL()+"/function/pace/", service)
+	paceURL := tr.Node("s1-n1").GatewayURL() + "/function/pace/"
+	stopPace := keepPace(t, paceURL, service)
 	buyers := tr.Offer(checkout, 3*capacity)
 	time.Sleep(from)
 	least := nodesMemoryMB(t, tr) // the deploys' garbage is still being returned, which could hide a leak
@@ -101,6 +102,7 @@ func TestThreeTimesTheLoadThatTheQuotaCanServe(t *testing.T) {
 	if grownMB > refusedMB/2 {
 		t.Error("memory should stay bounded")
 	}
+	requireFullPace(t, paceURL, service)
 }
 
 // Each node has memory for two of the four images, and the fleet has room for

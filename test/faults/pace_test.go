@@ -1,6 +1,7 @@
 package faults_test
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -9,6 +10,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/clustertest"
 )
 
 // A pace is a clock that runs as fast as the machine does. It moves on by one
@@ -18,6 +21,31 @@ type pace struct {
 	answers []time.Time
 }
 
+func askPace(t *testing.T, url string) {
+	response, err := http.Post(url, "application/json", strings.NewReader(`{"key": 42, "quantity": 2}`))
+	if err != nil {
+		t.Error(err)
+		return
+	}
+	defer response.Body.Close()
+	if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
+		t.Errorf("the function that keeps the pace answered %s: %s", response.Status, body)
+	}
+}
+
+// requireFullPace fails if the platform delays every request, which a pace would take
+// for a slow machine. A busy machine still lets one request through at full speed.
+func requireFullPace(t *testing.T, url string, service time.Duration) {
+	clustertest.Eventually(t, func() error {
+		began := time.Now()
+		askPace(t, url)
+		if took := time.Since(began); took > service*10/9 {
+			return fmt.Errorf("a lone request took %v, which is under 90%% of full speed", took)
+		}
+		return nil
+	})
+}
+
 // keepPace is for a function with one instance. It returns after the first
 // answer, and stop returns after one more.
 func keepPace(t *testing.T, url string, service time.Duration) (stop func() pace) {
@@ -25,15 +53,7 @@ func keepPace(t *testing.T, url string, service time.Duration) (stop func() pace
 	var mu sync.Mutex
 	var stopped atomic.Bool
 	ask := func() {
-		response, err := http.Post(url, "application/json", strings.NewReader(`{"key": 42, "quantity": 2}`))
-		if err != nil {
-			t.Error(err)
-			return
-		}
-		defer response.Body.Close()
-		if body, _ := io.ReadAll(response.Body); response.StatusCode != http.StatusOK {
-			t.Errorf("the function that keeps the pace answered %s: %s", response.Status, body)
-		}
+		askPace(t, url)
 		mu.Lock()
 		defer mu.Unlock()
 		p.answers = append(p.answers, time.Now())

@@ -75,30 +75,26 @@ func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 
 	const order = `{"key": 42, "quantity": 2}`
 	inChunks := fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", post, len(order), order)
-	attack := func(what, raw string, count int, meanwhile func()) {
+	attack := func(what, raw string, count int) {
 		peak := watchPeak(func() int { return memoryMB(t, node) })
 		defer peak()
 		defer stall(t, node.GatewayAddr, raw, count)()
 		for range 30 {
 			expect(t, "beside clients that "+what+", a checkout in chunks", send(t, node.GatewayAddr, inChunks), http.StatusOK, "")
 		}
-		meanwhile()
+		buyers.AwaitGood(3 * rate)
 		grown := peak() - before
 		if t.Logf("%d clients that %s: at most %d MB more", count, what, grown); grown >= mostMB {
 			t.Errorf("the node should grow by less than %d MB", mostMB)
 		}
 	}
-	sell := func() { buyers.AwaitGood(3 * rate) }
-	attack("announce 1 MiB", post+"Content-Length: 1048576\r\n\r\n", 1000, sell)
-	attack("stop in a body", post+"A: "+strings.Repeat("b", 30<<10)+"\r\nContent-Length: 16384\r\n\r\n"+strings.Repeat("x", 16383), crowd, sell)
-	attack("stop in a header of many fields", post+strings.Repeat("A: b\r\n", 5000), crowd, sell)
-	attack("stop in a large chunk", post+"Transfer-Encoding: chunked\r\n\r\nfffff\r\n"+strings.Repeat("x", 600_000), 1000, sell)
-	attack("read nothing", strings.Repeat("GET /function/unruly/bytes?n=1000000 HTTP/1.1\r\nHost: shop\r\n\r\n", 20), 600, sell)
+	attack("announce 1 MiB", post+"Content-Length: 1048576\r\n\r\n", 1000)
+	attack("stop in a body", post+"A: "+strings.Repeat("b", 30<<10)+"\r\nContent-Length: 16384\r\n\r\n"+strings.Repeat("x", 16383), crowd)
+	attack("stop in a header of many fields", post+strings.Repeat("A: b\r\n", 5000), crowd)
+	attack("stop in a large chunk", post+"Transfer-Encoding: chunked\r\n\r\nfffff\r\n"+strings.Repeat("x", 600_000), 1000)
+	attack("read nothing", strings.Repeat("GET /function/unruly/bytes?n=1000000 HTTP/1.1\r\nHost: shop\r\n\r\n", 20), 600)
+	attack("go idle", "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n", crowd)
 	t.Log(buyers.StopLossless().Endings())
-
-	// The buyers' own idle connections would be closed with these, and in HTTP/1 a
-	// close can always cross with a request. Those on new connections must be served.
-	attack("go idle", "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n", crowd, func() {})
 }
 
 // watchPeak samples until the function that it returns is called.
