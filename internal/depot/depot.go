@@ -156,10 +156,15 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 	// An image that is coming from other nodes may stall; a stored copy cannot.
 	if e != nil && e.image.Err() == nil && (c == nil || e.fetch == nil) {
 		e.feeding++
+		plain, done := e.plain, func(error) { d.unpin(e, &e.feeding) }
 		d.mu.Unlock()
-		return link.FromImage(e.image), func(error) { d.unpin(e, &e.feeding) }
+		if c == nil || !plain || !d.fileSendsBetter(e.image.Manifest()) {
+			return link.FromImage(e.image), done
+		}
+		done(nil)
+	} else {
+		d.mu.Unlock()
 	}
-	d.mu.Unlock()
 	if c == nil {
 		return nil, nil
 	}

@@ -199,24 +199,23 @@ func (d *Depot) touchLocked(e *entry) {
 	e.lastUse = d.uses
 }
 
-// tidyAndUnlock gives up what is dropped or over a limit.
-func (d *Depot) tidyAndUnlock() {
-	dropped, evicted := d.tidyLocked()
-	d.mu.Unlock()
-	d.noteEvicted(evicted)
-	if dropped || len(evicted) > 0 {
-		d.config.Changed()
-	}
+// recycleLocked takes an image that is not acquired out of the depot, and offers
+// its memory to the reserve.
+func (d *Depot) recycleLocked(e *entry) {
+	d.removeLocked(e)
+	d.fitExtrasLocked()
+	d.reserve.Recycle(e.image)
 }
 
-func (d *Depot) tidyLocked() (anyDropped bool, evicted []eviction) {
-	var dropped []*entry
+// tidyAndUnlock gives up what is dropped or over a limit.
+func (d *Depot) tidyAndUnlock() {
+	before := len(d.images)
 	for _, e := range d.images {
 		if e.dropped && e.pins == 0 && e.feeding == 0 {
-			d.removeLocked(e)
-			dropped = append(dropped, e)
+			d.recycleLocked(e)
 		}
 	}
+	var evicted []eviction
 	_, over := d.fitStandbyLocked(d.byWantLocked(), d.config.StandbyLimit)
 	for _, e := range over {
 		if e.idle() {
@@ -225,11 +224,12 @@ func (d *Depot) tidyLocked() (anyDropped bool, evicted []eviction) {
 	}
 	evicted = append(evicted, d.makeRoomLocked(0, "the node is over its memory limit")...)
 	d.fitExtrasLocked()
-	for _, e := range dropped {
-		d.reserve.Recycle(e.image)
-		d.fitExtrasLocked()
+	changed := len(d.images) < before
+	d.mu.Unlock()
+	d.noteEvicted(evicted)
+	if changed {
+		d.config.Changed()
 	}
-	return len(dropped) > 0, evicted
 }
 
 // memoryLocked returns what is free under the limit, which may be less than

@@ -52,14 +52,18 @@ func (d *Depot) FetchStandby(m snapshot.Manifest, feed source.Feed) error {
 	return err
 }
 
-// CancelStandby stops a standby copy that is still arriving, and has no clone. Its
-// children must turn to other parents, and its memory then goes the way of Drop's.
+// CancelStandby stops a standby copy that is still arriving, unless it has a clone.
+// Its children must find other parents. Its memory becomes the blank, as with Drop.
 func (d *Depot) CancelStandby(id snapshot.ID) {
 	d.mu.Lock()
-	if e := d.images[id]; e != nil && e.standby && e.filling && e.pins == 0 {
-		e.dropped = true
+	e := d.images[id]
+	if e == nil || !e.standby || !e.filling || e.pins > 0 {
+		d.mu.Unlock()
+		return
 	}
+	d.recycleLocked(e)
 	d.tidyAndUnlock()
+	d.config.Changed()
 }
 
 // rankLocked is lower for an image that is wanted more, and negative if it is kept.

@@ -200,3 +200,17 @@ func TestStandbyCopyIsPacedAndThenLosesItsPayloads(t *testing.T) {
 	defer release()
 	eventually(t, "the payloads to go", func() bool { return n.Stats().ImageBytes == image.Footprint(f.manifest) })
 }
+
+func TestImageWithoutPayloadsLeavesSendingToACachedFile(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a1", "a2")
+	publisher := f.publisher("a1")
+	check(t, publisher.Fetch(f.manifest, from()))
+	eventually(t, "the payloads to go", func() bool { return publisher.Stats().ImageBytes == image.Footprint(f.manifest) })
+	check(t, publisher.Verify(f.manifest.ID())) // which brings the file into the cache
+	child := f.start("a2", patient)
+	f.awaitRight(child.fetch(from("a1")))
+	if got := child.received(); got >= f.manifest.MemoryBytes {
+		t.Errorf("%d bytes were sent, and the file has %d", got, f.manifest.WireBytes)
+	}
+}

@@ -37,6 +37,13 @@ func (img *Image) Arrivals(stripe, stripes int) *Cursor {
 	return img.follow(&img.arrivals, stripe, stripes)
 }
 
+// relays reports whether somebody follows the arrivals of chunk i's stripe.
+func (img *Image) relays(i int) bool {
+	img.mu.Lock()
+	defer img.mu.Unlock()
+	return slices.ContainsFunc(img.arrivals.cursors, func(c *Cursor) bool { return i%c.stripes == c.stripe })
+}
+
 // Wants follows the chunks that somebody had to wait for, oldest first. Some
 // will have arrived since.
 func (img *Image) Wants() *Cursor { return img.follow(&img.wants, 0, 1) }

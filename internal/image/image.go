@@ -126,7 +126,10 @@ func (img *Image) allocate(blank *Blank) (err error) {
 	img.memory.extent = max(img.memory.extent, m.MemoryBytes)
 	if img.dense && blank.size.Arena >= m.PackedBytes {
 		img.payloads.arena = blank.takeArena(m.PackedBytes)
-	} else if img.payloads.arena, err = newArena(m.PackedBytes); err != nil {
+		return nil
+	}
+	img.payloads.frugal = img.dense
+	if img.payloads.arena, err = newArena(m.PackedBytes); err != nil {
 		img.code.close()
 		img.memory.close()
 	}
@@ -216,7 +219,7 @@ func (img *Image) Add(c snapshot.Chunk) error {
 		return nil
 	}
 	copy(img.seal(c.Index), c.Seal)
-	if !c.Raw() {
+	if !c.Raw() && (!img.payloads.frugal || img.relays(c.Index)) {
 		img.payloads.keep(c.Index, c.Payload)
 	}
 	region, offset, size := img.locate(c.Index)

@@ -39,6 +39,7 @@ func check(t testing.TB, err error) {
 func TestImagePassesOnWhatItWasGiven(t *testing.T) { eachKind(t, passOn) }
 
 func passOn(t *testing.T, f *imagetest.Feeder, memory []byte) {
+	defer f.Image.Arrivals(0, 1).Close() // as a child's stream does
 	var feeders sync.WaitGroup
 	for range 4 { // every chunk comes four times, at about the same moment
 		feeders.Go(f.FeedAll)

@@ -17,6 +17,10 @@ type payloads struct {
 	arena []byte       // nil once dropped
 	used  atomic.Int64
 	spans []span // by chunk index; each is set by the chunk's one filler
+
+	// frugal keeps only the chunks that a child is waiting for. It is for an image in
+	// touched memory whose arena is not, where that would be most of the cost.
+	frugal bool
 }
 
 type span struct{ offset, size int64 }

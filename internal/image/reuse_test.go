@@ -88,3 +88,18 @@ func TestMemoryThatAProcessMapsIsNotRecycled(t *testing.T) {
 	c.ask(4096)
 	c.expect(memory[4096])
 }
+
+func TestSuccessorKeepsPayloadsOnlyForTheStripesThatItRelays(t *testing.T) {
+	c, _ := imagetest.Synthetic(2, 1<<20, 0)
+	f := imagetest.EmptyRecycled(t, c)
+	defer f.Image.Arrivals(1, 2).Close()
+	f.FeedAll()
+	for i := f.Image.Manifest().CodeChunks(); i < f.Image.Manifest().Chunks(); i++ {
+		check(t, f.Image.WithChunk(i, func(_, payload []byte) error {
+			if packed := len(payload) < snapshot.ChunkSize; packed != (i%2 == 1) {
+				t.Errorf("chunk %d is sent in %d bytes", i, len(payload))
+			}
+			return nil
+		}))
+	}
+}
