@@ -1,7 +1,10 @@
 package faults_test
 
 import (
+	"bytes"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/forktree/forktree/internal/clustertest"
@@ -10,10 +13,23 @@ import (
 )
 
 // The long soak is the same command with --for 30m.
-func TestShortSoak(t *testing.T) {
-	testenv.Need(t, database.Installed(), database.Needs)
-	soak := exec.CommandContext(t.Context(), clustertest.Binary(t), "soak", "--seed=3", "--for=45s", "--rps=300", "--out="+t.TempDir())
-	if out, err := soak.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+func TestShortSoak(t *testing.T) { soak(t, "evicted") }
+
+func TestShortSoakWithStandby(t *testing.T) {
+	events, err := os.ReadFile(filepath.Join(soak(t, "on"), "events.jsonl"))
+	if n := bytes.Count(events, []byte("overwritten by snapshot")); n == 0 {
+		t.Errorf("no image was overwritten (%v)", err)
+	} else {
+		t.Logf("%d images were overwritten", n)
 	}
+}
+
+func soak(t *testing.T, standby string) (out string) {
+	testenv.Need(t, database.Installed(), database.Needs)
+	out = t.TempDir()
+	soak := exec.CommandContext(t.Context(), clustertest.Binary(t), "soak", "--seed=3", "--for=45s", "--rps=300", "--standby="+standby, "--out="+out)
+	if said, err := soak.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, said)
+	}
+	return out
 }

@@ -16,21 +16,23 @@ import (
 )
 
 type soakFlags struct {
-	seed   uint64
-	length time.Duration
-	rate   float64
-	out    string
-	extras []string
+	seed    uint64
+	length  time.Duration
+	rate    float64
+	out     string
+	extras  []string
+	standby policy.Standby
 }
 
 func soakCommand() *cobra.Command {
-	var flags soakFlags
+	flags := soakFlags{standby: policy.StandbyOn}
 	cmd := &cobra.Command{
 		Use:   "soak",
 		Short: "Strike real processes with random faults, and check the promises",
 		Long: `Runs two functions on nine nodes under load. Every 15 seconds brings a spike, a
 publish, a scale request and six or seven overlapping faults, and then a calm.
 The seed fixes all of it, and a shorter run is the beginning of a longer one.
+With --standby on, a third function has buyers only now and then.
 
 Each checkout pays, and writes its order to a PostgreSQL that the soak starts,
 unless --extras "" is given. No order or charge may be doubled, none that was
@@ -46,6 +48,7 @@ promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 	cmd.Flags().DurationVar(&flags.length, "for", 2*time.Minute, "how long the load lasts")
 	cmd.Flags().Float64Var(&flags.rate, "rps", 3000, "the mean requests a second")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/soak-SEED)")
+	cmd.Flags().Var(&flags.standby, "standby", "what idle nodes hold: on (one image, which they keep overwriting), evicted (touched memory alone) or off (nothing)")
 	extrasFlag(cmd, &flags.extras, backoffice.Payments)
 	return cmd
 }
@@ -55,6 +58,9 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 		return errors.New("--rps takes 1 to 1000000, and --for up to 24h")
 	}
 	o := bench.Options{Scenario: soak.Draw(flags.seed, flags.length, flags.rate), Extras: flags.extras, Out: flags.out, Progress: cmd.ErrOrStderr()}
+	if o.Standby = flags.standby; o.Standby == policy.StandbyOn {
+		soak.AddStandby(o.Scenario)
+	}
 	if o.Out == "" {
 		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))
 	}

@@ -25,6 +25,9 @@ const (
 	// diskEvery is the rounds between two spoilt disks. The promises assume that
 	// one is repaired before the next is lost.
 	diskEvery = 2
+
+	// standbyMB holds any one function's image, and no two.
+	standbyMB = 90
 )
 
 // A kind is an action and one of the targets that it can have.
@@ -89,6 +92,21 @@ func Draw(seed uint64, length time.Duration, rate float64) *scenario.Scenario {
 	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
 	s.Score = scenario.Window{To: s.Duration()}
 	return s
+}
+
+// AddStandby gives a drawn run a function that has buyers only for a moment in each
+// storm. Nodes keep it on standby, where the others' spikes and releases overwrite it.
+func AddStandby(s *scenario.Scenario) {
+	f := s.Functions[len(s.Functions)-1]
+	rate := f.Traffic.Rate(0)
+	f.Name, f.Traffic.RPS, f.Traffic.HotSetMovesAt = "gifts", []scenario.Point{{}}, nil
+	d := dealer{Scenario: s, random: s.Rand("standby")}
+	for from := time.Duration(0); from < s.Duration(); from += Round {
+		at := from + d.between(time.Second, storm-2*time.Second)
+		f.Traffic.RPS = append(f.Traffic.RPS,
+			scenario.Point{At: at}, scenario.Point{At: at + time.Second, Rate: 2 * rate}, scenario.Point{At: at + 2*time.Second}, scenario.Point{At: from + Round})
+	}
+	s.Functions, s.Fleet.StandbyMB = append(s.Functions, f), new(standbyMB)
 }
 
 // A dealer adds one round at a time.

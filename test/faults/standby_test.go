@@ -1,0 +1,128 @@
+package faults_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// A cache is a node that stores no snapshot, and has one image on standby with
+// no room for a second. Its link is so slow that another takes half a minute.
+type cache struct {
+	*trial.Trial
+	t         *testing.T
+	node      string
+	publisher string
+	held      *apiv1.Image
+	files     []string // that held it
+	speedUp   func()
+}
+
+func startCache(t *testing.T, names ...string) *cache {
+	cluster := fleet(6)
+	cluster.Args = []string{"--reserve-mb=-1", "--standby-mb=200"}
+	var functions []trial.Function
+	for _, name := range names {
+		functions = append(functions, trial.Function{Name: name, Quota: 12, HeapMB: 96, Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second }})
+	}
+	c := &cache{Trial: start(t, cluster, functions...), t: t, publisher: "s0-n0"}
+	var stores []string
+	for _, name := range names {
+		stores = append(stores, c.Deploy(name, c.publisher).StoredOn...)
+	}
+	for _, name := range names {
+		c.AwaitRights(name)
+	}
+	clustertest.Eventually(t, func() error {
+		for _, node := range c.Names() {
+			if images := c.Status(node).Images; !slices.Contains(stores, node) && len(images) == 1 && images[0].Whole {
+				c.node, c.held = node, images[0]
+				return nil
+			}
+		}
+		return fmt.Errorf("no node but %s has an image on standby", stores)
+	})
+	c.files = c.memoryFiles()
+	over := c.Struck(check.SlowLink, c.node)
+	c.setRate(30)
+	c.speedUp = func() { c.setRate(2000); over() }
+	return c
+}
+
+func (c *cache) setRate(mbit float64) {
+	if err := c.Links.SetNodeRate(c.node, mbit); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+var memoryFile = regexp.MustCompile(`\d+ +/memfd:forktree-memory`)
+
+// memoryFiles names the files of images that the node maps, by their inodes.
+func (c *cache) memoryFiles() []string {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", c.Node(c.node).PID()))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return memoryFile.FindAllString(string(maps), -1)
+}
+
+// killHalfway kills the node while its memory has chunks of two snapshots.
+func (c *cache) killHalfway() (restart func()) {
+	clustertest.Eventually(c.t, func() error {
+		images := c.Status(c.node).Images
+		if len(images) != 1 || images[0].Snapshot == c.held.Snapshot || images[0].ChunksHere == 0 || images[0].Whole {
+			return fmt.Errorf("%s should have part of another image, and has %v", c.node, images)
+		}
+		return nil
+	})
+	if files := c.memoryFiles(); !slices.ContainsFunc(files, func(f string) bool { return slices.Contains(c.files, f) }) {
+		c.t.Errorf("the image was in %s, and the next is in %s", c.files, files)
+	}
+	return c.Kill(c.node)
+}
+
+// expectRightAnswers has the node itself serve a function.
+func (c *cache) expectRightAnswers(function string) {
+	c.Scale(trial.Hold(function, 2, c.node))
+	buyers := c.Offer(function, 50, c.node)
+	buyers.AwaitGood(100)
+	buyers.StopLossless()
+}
+
+func TestNodeKilledWhileDemandOverwritesAnImageServesNoMix(t *testing.T) {
+	names := []string{checkout, "search"}
+	c := startCache(t, names...)
+	wanted := names[1-slices.Index(names, c.held.Function)]
+	request := trial.Hold(wanted, 2, c.node)
+	request.Mode = "lazy"
+	c.Scale(request)
+	c.setRate(10) // the code has come, and the rest must not
+	buyers := c.Offer(wanted, 2, c.node)
+	buyers.AwaitGood(4) // from lazy clones, between whose pages lay the other function's
+
+	restart := c.killHalfway()
+	c.speedUp()
+	restart()
+	buyers.Stop()
+	for _, name := range names {
+		c.expectRightAnswers(name)
+	}
+}
+
+func TestNodeKilledWhileAReleaseOverwritesItsStandbyImageServesNoMix(t *testing.T) {
+	c := startCache(t, checkout)
+	c.Deploy(checkout, c.publisher)
+	restart := c.killHalfway()
+	c.speedUp()
+	restart()
+	c.expectRightAnswers(checkout)
+}
