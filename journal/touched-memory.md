@@ -22,7 +22,7 @@ of all sixteen nodes over 3 s, link model included.
 | the same, with the changes below | lazy | 0.78-0.87 s | 20 s | 31 s |
 
 The first three rows depend on the host: at a better moment the ballast version took 1.3 s. One hop alone shows far less
-(`BenchmarkTouched`, means of four: 2.15 CPU-s fresh against 1.28 touched, but 1.84 against 2.34 beside a load average
+(now `BenchmarkMemory`; means of four: 2.15 CPU-s fresh against 1.28 touched, but 1.84 against 2.34 beside a load average
 of 70). It is many nodes touching fresh memory together that collapses.
 
 **Ballast** was anonymous memory that the kernel could take back. It could spare only the host's faults, and only if the

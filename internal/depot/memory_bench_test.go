@@ -1,26 +1,27 @@
 package depot
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/plan/source"
 )
 
 // BenchmarkMemory times an image's way from each kind of source into each kind of
-// memory, until a full clone could start. Like the example checkout, it has some
-// 600 MB that mostly compress. The CPU is the sender's and the receiver's together.
+// memory, until a full clone could start. It shrinks about as much as the example
+// checkout's does. The CPU is the sender's and the receiver's together.
 func BenchmarkMemory(b *testing.B) {
-	f := newPlainFleet(b, benchBytes, 0.1, "n0", "n1", "n2")
+	f := newPlainFleet(b, benchBytes, 0.6, "n0", "n1", "n2")
 	root := f.publisher("n0")
 	victim, err := root.Save(b.Context(), imagetest.Marked(benchBytes), nil)
 	check(b, err)
-	b.Logf("%d MB on the wire, %d MB of payloads", f.manifest.WireBytes/1e6, f.manifest.PackedBytes/1e6)
-	relay := f.start("n2")
+	relay := f.start("n2") // its image is acquired, so it keeps the payloads
 	relayed := relay.fetch(from("n0"))
 	f.awaitWhole(relayed)
 
@@ -75,7 +76,37 @@ func BenchmarkMemory(b *testing.B) {
 				b.StartTimer()
 			}
 			b.ReportMetric(cpu.Seconds()/float64(b.N), "cpu-s/hop")
+			b.ReportMetric(float64(f.manifest.WireBytes)/1e6, "MB-packed")
 			b.ReportMetric(cleared.Seconds()*1000/float64(b.N), "ms-until-cleared")
 		})
 	}
+}
+
+// BenchmarkStandby times paced copies down a chain of three, none of which should
+// take its parent for stalled.
+func BenchmarkStandby(b *testing.B) {
+	f, nodes := benchFleet(b, 3, nil)
+	var cpu time.Duration
+	for b.Loop() {
+		before := cpuTime()
+		for i, n := range nodes {
+			parent := fmt.Sprint("n", i)
+			check(b, n.FetchStandby(f.manifest, from(parent, parent, parent, parent)))
+		}
+		for _, n := range nodes {
+			img, release, _ := n.Acquire(f.manifest.ID())
+			f.awaitWhole(img)
+			release()
+		}
+		cpu += cpuTime() - before
+		b.StopTimer()
+		empty(b, nodes...)
+		b.StartTimer()
+	}
+	orphans := 0
+	for _, n := range nodes {
+		orphans += len(n.eventsOf(event.Orphaned))
+	}
+	b.ReportMetric(cpu.Seconds()/float64(b.N*len(nodes)), "cpu-s/hop")
+	b.ReportMetric(float64(orphans), "false-orphans")
 }

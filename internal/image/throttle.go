@@ -36,11 +36,11 @@ func (t *throttle) enter() (leave func()) {
 	began := time.Now()
 	return func() {
 		defer t.mu.Unlock()
-		rest := time.Since(began)
+		rest, shortest := time.Since(began), shortestRest
 		if t.paced() {
-			rest = max(rest, standbyChunkTime-rest)
+			rest, shortest = max(rest, standbyChunkTime-rest), longestRest/2 // fewer wakings cost less
 		}
-		if t.owed += rest; t.owed >= shortestRest && t.on.Load() {
+		if t.owed += rest; t.owed >= shortest && t.on.Load() {
 			rested := time.Now()
 			time.Sleep(min(t.owed, longestRest))
 			t.owed = max(-longestRest, min(0, t.owed-time.Since(rested))) // oversleeping counts towards the next
