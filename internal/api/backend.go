@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/readiness"
 )
 
 // A Backend is the running node, as far as the API needs it beyond the
@@ -32,6 +33,8 @@ type NodeState struct {
 	// Nodes that it plans with through others, and sites that do not answer it.
 	ReachesThroughOthers, UnreachableSites []string
 
+	StandbyLimit int64 // bytes
+
 	Draining  bool
 	Heat      float64         // see heat.Temperature
 	Instances []dispatch.Info // processes that count against their quotas
@@ -47,6 +50,7 @@ type FunctionState struct {
 	RightsLeaving  int    // the part of Rights that is set aside for other nodes
 	Ceiling        *int   // the most instances that memory and fitness allow; nil if no limit is known
 	LastFailure    string // of the last fork, if it failed
+	Readiness      readiness.Node
 	// The last scale-out request that the node has heard of, from the catalog or from
 	// other nodes: its total, or zero once its hold has ended, and its order.
 	Held      int

@@ -101,7 +101,8 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 	reading.Wait()
 	status.Stranded = stranded(ledger, status.Unreachable)
 	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
-	status.Shortfalls = census{view, status, now}.shortfalls()
+	fleet := census{view, status, now}
+	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
 	return status, nil
 }
 

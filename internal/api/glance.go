@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/readiness"
 )
 
 // A Glance is all that the dashboard shows of a node, in a few hundred bytes.
@@ -36,6 +37,8 @@ type FunctionGlance struct {
 	Image  *ImageGlance `json:"image,omitempty"`
 	Orphan event.Kind   `json:"orphan,omitempty"` // orphaned, rescued or image-lost
 
+	Readiness readiness.Node `json:"readiness,omitzero"`
+
 	ScaleOuts []ScaleOutGlance `json:"scale_outs,omitempty"` // that it planned lately
 }
 
@@ -43,7 +46,8 @@ type FunctionGlance struct {
 type ImageGlance struct {
 	Percent int    `json:"percent"`
 	Lazy    bool   `json:"lazy,omitempty"`
-	Source  string `json:"source,omitempty"` // empty for a root
+	Standby bool   `json:"standby,omitempty"` // it comes, or came, slowly and ahead of demand
+	Source  string `json:"source,omitempty"`  // empty for a root
 }
 
 // A ScaleOutGlance is a scale-out, automatic if it has a site.
@@ -78,9 +82,10 @@ func (s *Server) glance() *Glance {
 		fg := &FunctionGlance{Rights: f.Rights, Offered: f.Answered + f.Refused + f.Failed, Answered: f.Answered, Stored: slices.Contains(stored, id), Instances: map[string]int{}}
 		for _, image := range images {
 			if image.ID == id {
-				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Source: mainSource(image, stats.BytesReceived[id])}
+				fg.Image = &ImageGlance{Percent: 100 * image.Have / image.Total, Lazy: image.Lazy, Standby: image.Standby || image.Ahead, Source: mainSource(image, stats.BytesReceived[id])}
 			}
 		}
+		fg.Readiness = f.Readiness
 		fg.Orphan, fg.ScaleOuts = s.digest.read(s.config, name, id.String())
 		g.Functions[name] = fg
 	}

@@ -23,6 +23,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		Lead: state.Lead, ReachesThroughOthers: state.ReachesThroughOthers, UnreachableSites: state.UnreachableSites,
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
 		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
+		StandbyBytes: stats.StandbyBytes, StandbyLimitBytes: state.StandbyLimit,
 		Draining:  state.Draining,
 		Now:       timestamppb.Now(),
 		Functions: map[string]*apiv1.FunctionState{},
@@ -42,7 +43,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Rights: int32(f.Rights), RightsLeaving: int32(f.RightsLeaving), Queued: int32(f.Queued),
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
-			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder,
+			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder, Readiness: describeReadiness(f.Readiness),
 		}
 		if f.Ceiling != nil {
 			status.Functions[name].Ceiling = new(int32(*f.Ceiling))
@@ -52,7 +53,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		image := &apiv1.Image{
 			Snapshot: i.ID.String(), Function: functionOf(view, i.ID), Node: s.config.Name, Site: s.config.Site,
 			ChunksHere: int32(i.Have), Chunks: int32(i.Total), Faults: int32(i.Faults),
-			Startable: i.Startable, Whole: i.Whole, Lazy: i.Lazy,
+			Startable: i.Startable, Whole: i.Whole, Lazy: i.Lazy, Standby: i.Standby || i.Ahead,
 			Parents: i.Parents, LazyParent: i.LazyParent, Source: mainSource(i, stats.BytesReceived[i.ID]),
 		}
 		if request.ChunkBitmaps {

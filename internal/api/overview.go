@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/readiness"
 )
 
 // An Overview is one function in the whole fleet, for the dashboard. A viewer
@@ -19,6 +20,7 @@ type Overview struct {
 	CatalogDown  bool             `json:"catalog_down,omitempty"`
 	Functions    []string         `json:"functions"`
 	Function     OverviewFunction `json:"function"`
+	Readiness    *apiv1.Readiness `json:"readiness,omitempty"`
 	Nodes        []OverviewNode   `json:"nodes"`
 	ScaleOuts    []ScaleOutGlance `json:"scale_outs"` // newest first
 }
@@ -51,9 +53,7 @@ func (s *Server) overview(r *http.Request) Overview {
 	if !slices.Contains(o.Functions, name) {
 		name = cmp.Or(o.Functions...)
 	}
-	if fn, ok := view.Functions[name]; ok {
-		o.Function = OverviewFunction{name, fn.Main, fn.Snapshot.ID().String(), fn.Snapshot.MemoryBytes, fn.Spec.Quota}
-	}
+	answers := map[string]readiness.Node{}
 	o.ScaleOuts = requestedScaleOuts(view, name)
 	for _, m := range view.Members {
 		node := OverviewNode{Site: m.Site, Room: m.Room, Down: true, Glance: Glance{Name: m.Name}}
@@ -63,9 +63,14 @@ func (s *Server) overview(r *http.Request) Overview {
 				node.FunctionGlance = *f
 			}
 			o.ScaleOuts = append(o.ScaleOuts, node.ScaleOuts...)
-			node.Functions, node.ScaleOuts = nil, nil
+			answers[m.Name] = node.Readiness
+			node.Functions, node.ScaleOuts, node.Readiness = nil, nil, readiness.Node{}
 		}
 		o.Nodes = append(o.Nodes, node)
+	}
+	if fn, ok := view.Functions[name]; ok {
+		o.Function = OverviewFunction{name, fn.Main, fn.Snapshot.ID().String(), fn.Snapshot.MemoryBytes, fn.Spec.Quota}
+		o.Readiness = estimateReadiness(view, fn, answers, swept.catalogDown)
 	}
 	// A planner that took a scale-out over knows its end; the one before does not.
 	ended := map[string]bool{}

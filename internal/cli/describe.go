@@ -24,9 +24,12 @@ type summary struct {
 	Ready       int               `json:"ready"`
 	Starting    int               `json:"starting"`
 	ByNode      map[string]int    `json:"instances_by_node"`
+	Readiness   json.RawMessage   `json:"readiness"` // as in status
 	Requests    requestCounts     `json:"requests"`
 	URLs        []string          `json:"urls"` // one in each site, at a node that answers
 	Manifest    manifest.Function `json:"manifest"`
+
+	readiness string
 }
 
 // requestCounts run from each node's start.
@@ -57,6 +60,15 @@ func summarize(status *apiv1.StatusResponse, fn *apiv1.Function) (summary, error
 			} else {
 				s.Starting++
 			}
+		}
+	}
+	for _, r := range status.Readiness {
+		if r.Function == fn.Name {
+			text, err := protoJSON.Marshal(r)
+			if err != nil {
+				return s, err
+			}
+			s.Readiness, s.readiness = text, r.Text
 		}
 	}
 	listed := map[string]bool{}
@@ -159,6 +171,7 @@ func (s summary) print(w io.Writer) error {
 	row("Snapshot", "%s (%s), %s of memory, %s on the wire, stored on %s", shortID(s.Snapshot), fn.Runtime,
 		megabytes(s.MemoryBytes), megabytes(s.WireBytes), strings.Join(s.StoredOn, " and "))
 	row("Instances", "%d ready and %d starting, on %s; min %d, quota %d", s.Ready, s.Starting, count(len(s.ByNode), "node"), fn.Min, fn.Quota)
+	row("If a sale opened", "%s", s.readiness)
 	row("Requests", "%d answered, %d refused and %d failed since the nodes started", s.Requests.Answered, s.Requests.Refused, s.Requests.Failed)
 	row("Times", "deadline %v, timeout %v, idle %v", fn.Deadline, fn.Timeout, fn.Idle)
 	row("Idempotent", "%t", fn.Idempotent)

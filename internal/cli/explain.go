@@ -85,7 +85,11 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 			fmt.Fprintf(w, "%s  %s: refused at %s: %s\n\n", at, e.Function, e.Subject(), e.Reason)
 			continue
 		}
-		fmt.Fprintf(w, "%s  %s goes to %s as a %s fork, chosen by %s\n", at, e.Function, e.Subject(), e.Mode, e.Why.GetPlanner())
+		as := e.Mode + " fork"
+		if e.Mode == event.ModeStandby {
+			as = "standby copy"
+		}
+		fmt.Fprintf(w, "%s  %s goes to %s as a %s, chosen by %s\n", at, e.Function, e.Subject(), as, e.Why.GetPlanner())
 		if e.Why != nil {
 			printWhy(w, e.Why)
 		}

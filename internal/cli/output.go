@@ -19,10 +19,12 @@ func jsonFlag(cmd *cobra.Command) *bool {
 	return cmd.Flags().Bool("json", false, "print the result as JSON")
 }
 
-// printJSON prints a protobuf message with its .proto names and every field.
+// protoJSON gives a protobuf message its .proto names and every field.
+var protoJSON = protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}
+
 func printJSON(w io.Writer, value any) error {
 	if message, ok := value.(proto.Message); ok {
-		text, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		text, err := protoJSON.Marshal(message)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,7 @@ func Example_tree() {
 		Images: []*apiv1.Image{
 			{Snapshot: id, Node: "b", Source: "a", Whole: true},
 			{Snapshot: id, Node: "c", Source: "b", Lazy: true, ChunksHere: 1, Chunks: 4},
-			{Snapshot: id, Node: "d", Source: "a", Whole: true},
+			{Snapshot: id, Node: "d", Source: "a", Whole: true, Standby: true},
 			{Snapshot: id, Node: "x", Source: "y", Whole: true}, // a ring
 			{Snapshot: id, Node: "y", Source: "x", Whole: true},
 		},
@@ -32,7 +32,7 @@ func Example_tree() {
 	// a        no image in memory   no instances
 	// ├─ b     full fork            1 full, 1 local
 	// │  └─ c  lazy fork, 25% here  1 starting
-	// └─ d     full fork            no instances
+	// └─ d     standby copy         no instances
 	// x        full fork            no instances
 	// └─ y     full fork            no instances
 }

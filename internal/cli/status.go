@@ -16,8 +16,9 @@ func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "List the nodes and functions, and what is wrong with them",
-		Long: `List the nodes and functions. The command fails if a node or etcd does not answer,
-or if a function cannot start, or cannot have its min or its open windows.`,
+		Long: `List the nodes and functions, and estimate how many instances each function would have, and
+how soon, if it needed its whole quota now. The command fails if a node or etcd does not
+answer, or if a function cannot start, or cannot have its min or its open windows.`,
 		Example: `  forktree status
   forktree status --json | jq -r '.unreachable[].node'`,
 		Args: cobra.NoArgs,
@@ -33,6 +34,7 @@ or if a function cannot start, or cannot have its min or its open windows.`,
 		} else {
 			printNodes(cmd.OutOrStdout(), status)
 			printFunctions(cmd.OutOrStdout(), status)
+			printReadiness(cmd.OutOrStdout(), status)
 			printTroubles(cmd.OutOrStdout(), status)
 			printSplits(cmd.OutOrStdout(), status)
 		}
@@ -52,12 +54,12 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	table := newTable(w)
 	defer table.Flush()
-	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tLINKS\tROLES")
+	fmt.Fprintln(table, "NODE\tSITE\tGATEWAY\tSTATE\tINSTANCES\tIMAGES\tSTANDBY\tLINKS\tROLES")
 	for _, member := range status.Members {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", member.Name, member.Site, member.GatewayUrl)
 		node := answers[member.Name]
 		if node == nil {
-			fmt.Fprintln(table, "unreachable\t-\t-\t-\t")
+			fmt.Fprintln(table, "unreachable\t-\t-\t-\t-\t")
 			continue
 		}
 		used, free := node.Depot.GetSlotsUsed(), node.Depot.GetSlotsFree()
@@ -65,7 +67,8 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 		if node.Draining {
 			state = "draining"
 		}
-		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images), used, used+free, roles(node))
+		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
+			node.StandbyBytes>>20, megabytes(node.StandbyLimitBytes), used, used+free, roles(node))
 	}
 }
 
@@ -99,6 +102,15 @@ func printFunctions(w io.Writer, status *apiv1.StatusResponse) {
 	for _, fn := range status.Functions {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%s\n", fn.Name, shortID(fn.Snapshot), megabytes(fn.MemoryBytes),
 			instances[fn.Name], fn.Quota, strings.Join(fn.StoredOn, ", "))
+	}
+}
+
+func printReadiness(w io.Writer, status *apiv1.StatusResponse) {
+	if len(status.Readiness) > 0 {
+		fmt.Fprintln(w, "\nInstances, if the sale opened now:")
+	}
+	for _, r := range status.Readiness {
+		fmt.Fprintf(w, "  %s: %s\n", r.Function, r.Text)
 	}
 }
 

@@ -136,6 +136,8 @@ func (h *holder) describeImage() string {
 	text := "full fork"
 	if h.parent == "" {
 		text = "from its disk"
+	} else if h.image.Standby {
+		text = "standby copy"
 	} else if h.image.Lazy {
 		text = "lazy fork"
 	}

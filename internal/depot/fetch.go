@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -137,6 +138,7 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 	if base != nil {
 		base.feeding++
 	}
+	e.slowed = o.standby || base != nil
 	d.running.Go(func() { d.fill(ctx, e, o, stored, base) })
 	return evicted, nil
 }
@@ -152,6 +154,9 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		started.Reason = "from the stored copy"
 	} else if len(feed.Stripes) > 0 && len(feed.Stripes[0]) > 0 {
 		started.Parent = feed.Stripes[0][0]
+	}
+	if o.standby {
+		started.Reason = strings.TrimSpace("slowly, for standby " + started.Reason)
 	}
 	d.config.Event(started)
 	d.running.Go(func() {
@@ -188,6 +193,9 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	done.Mode = mode(e.lazy)
 	if e.lazy && e.fetch != nil {
 		done.Reason = fmt.Sprint("a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
+	}
+	if e.ahead = e.standby; !e.slowed {
+		e.took = done.Took
 	}
 	e.filling, e.fetch, e.status.LazyPending = false, nil, false
 	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents

@@ -35,6 +35,10 @@ type entry struct {
 	fromDisk bool
 	status   link.Status
 
+	ahead  bool          // it became whole as a standby copy
+	slowed bool          // it was held back for a while, or patched, so its time says nothing of a spike's
+	took   time.Duration // to become whole, unless it was slowed
+
 	feed       source.Feed // its lazy parents are from the latest that named any
 	startable  bool        // before it was whole
 	lazy       bool        // faults have, or had, a fast way to be resolved
@@ -95,6 +99,7 @@ func (d *Depot) SetUnhurried(id snapshot.ID, unhurried bool) {
 	defer d.mu.Unlock()
 	if e := d.images[id]; e != nil {
 		e.image.SetUnhurried(unhurried)
+		e.slowed = e.slowed || unhurried
 	}
 }
 

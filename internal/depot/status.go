@@ -2,6 +2,7 @@ package depot
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
@@ -27,6 +28,9 @@ type ImageStatus struct {
 	FromDisk    bool // it is or was loaded from the node's own stored copy
 	Idle        bool // it could be evicted
 	Standby     bool // it is arriving, and nobody has demanded it
+	Ahead       bool // it became whole as a standby copy
+
+	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
 
 	Parents    []string // by stripe: the present one, "" while looking for one, and the last one once whole
 	LazyParent string   // the latest to grant a link
@@ -45,7 +49,7 @@ func (d *Depot) Images() []ImageStatus {
 		s := ImageStatus{
 			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
 			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(), Standby: e.standby && e.filling,
-			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent,
+			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent, Ahead: e.ahead, Took: e.took,
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total

@@ -36,6 +36,9 @@ const (
 	ModeFull  = "full"  // it starts once the image has arrived
 )
 
+// ModeStandby is the mode of a placement that starts no instance: a slow copy ahead of demand.
+const ModeStandby = "standby"
+
 // An Event is one thing that happened. Each kind fills only the fields that
 // its comment names, beside Function or Snapshot.
 type Event struct {

@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
+	"github.com/forktree/forktree/internal/readiness"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -24,7 +25,8 @@ type function struct {
 	front *gateway.Function
 	// knownCeiling is nil, unlike the pool's, while the node's fitness is not known.
 	knownCeiling atomic.Pointer[int]
-	hold         atomic.Pointer[plan.Hold] // nil at first
+	hold         atomic.Pointer[plan.Hold]      // nil at first
+	published    atomic.Pointer[readiness.Node] // nil at first
 
 	// The rest belongs to the loop.
 	record   catalog.Function

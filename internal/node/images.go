@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
@@ -20,12 +21,16 @@ type holding struct {
 	parents   []string // while the image arrives
 	filling   bool     // a standby copy is on its way, which copy does not show
 	preloaded bool     // the stored copy has been brought into memory once
+	inMemory  float64  // the share of the image; 0 while filling
+
+	// What a chunk took when demand last brought an image from other nodes, and from the disk.
+	chunkCopy, chunkLoad time.Duration
 }
 
 // update takes the depot's lists. It returns the status of the snapshot's image,
 // which is zero if that is not in memory.
 func (h *holding) update(id snapshot.ID, images []depot.ImageStatus, stored []snapshot.ID) depot.ImageStatus {
-	h.copy, h.parents, h.filling = plan.None, nil, false
+	h.copy, h.parents, h.filling, h.inMemory = plan.None, nil, false, 0
 	if slices.Contains(stored, id) {
 		h.copy = plan.Stored
 	}
@@ -40,7 +45,19 @@ func (h *holding) update(id snapshot.ID, images []depot.ImageStatus, stored []sn
 	default:
 		h.copy, h.parents = max(h.copy, plan.Arriving), images[at].Parents
 	}
+	h.measure(images[at])
 	return images[at]
+}
+
+func (h *holding) measure(status depot.ImageStatus) {
+	if !h.filling {
+		h.inMemory = float64(status.Have) / float64(status.Total)
+	}
+	if chunk := status.Took / time.Duration(status.Total); chunk > 0 && status.FromDisk {
+		h.chunkLoad = chunk
+	} else if chunk > 0 {
+		h.chunkCopy = chunk
+	}
 }
 
 // syncImages tells each pool what it can fork from.
@@ -87,7 +104,7 @@ func (l *loop) storedSource(f *function) *dispatch.Source {
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
 	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
 	switch {
-	case status.FromDisk:
+	case status.FromDisk, status.Ahead:
 	case status.Lazy:
 		from.Mode, from.Parent = event.ModeLazy, status.LazyParent
 	case len(status.Parents) > 0:

@@ -43,6 +43,7 @@ func (l *loop) observe() plan.Observation {
 	l.shared.FreeMemory.Store(stats.MemoryFree)
 	l.setCeilings(seen.Functions, stats.MemoryFree)
 	l.understate(seen.Functions)
+	l.publishReadiness(seen.Functions, stats.MemoryFree)
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,

@@ -138,7 +138,7 @@ func (n *node) State() api.NodeState {
 	state := api.NodeState{
 		Planner: roles.planner, Leads: roles.leads, Functions: map[string]api.FunctionState{},
 		Lead: roles.lead, ReachesThroughOthers: cuts.nodes, UnreachableSites: cuts.sites,
-		Draining: n.drainer.reached(replacing), Heat: n.heat(),
+		Draining: n.drainer.reached(replacing), Heat: n.heat(), StandbyLimit: n.StandbyLimit,
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	for _, f := range *n.loop.functions.Load() {
@@ -149,6 +149,7 @@ func (n *node) State() api.NodeState {
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
+			Readiness: f.readiness(),
 		}
 		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}

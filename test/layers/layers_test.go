@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"catalog"},
 	{"depot", "link", "reserve", "image", "snapshot"},
 	{"transport", "identity", "linkmodel"},
-	{"plan"},
+	{"plan", "readiness"},
 	{"manifest", "abi", "event", "cores", "poll", "rawio", "seccomp", "tracing", "testenv"},
 }
 
@@ -68,7 +68,7 @@ func TestDecisionsDoNoIO(t *testing.T) {
 	for path, imported := range imports(t) {
 		for _, other := range imported {
 			banned := slices.ContainsFunc([]string{"os", "net", "io", "sync", "syscall", "log"}, func(p string) bool { return under(other, p) })
-			if under(path, "internal/plan") && banned {
+			if (under(path, "internal/plan") || under(path, "internal/readiness")) && banned {
 				t.Errorf("%s imports %s", path, other)
 			}
 		}

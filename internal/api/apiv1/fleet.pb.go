@@ -1495,8 +1495,10 @@ type StatusResponse struct {
 	// Why etcd cannot be used; empty if it can.
 	CatalogError string `protobuf:"bytes,5,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	// Rights held by nodes that did not answer.
-	Stranded      []*StrandedRights `protobuf:"bytes,6,rep,name=stranded,proto3" json:"stranded,omitempty"`
-	Shortfalls    []*Shortfall      `protobuf:"bytes,7,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	Stranded   []*StrandedRights `protobuf:"bytes,6,rep,name=stranded,proto3" json:"stranded,omitempty"`
+	Shortfalls []*Shortfall      `protobuf:"bytes,7,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
+	// One for each function.
+	Readiness     []*Readiness `protobuf:"bytes,8,rep,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1580,6 +1582,143 @@ func (x *StatusResponse) GetShortfalls() []*Shortfall {
 	return nil
 }
 
+func (x *StatusResponse) GetReadiness() []*Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+// Readiness estimates what a function would get if it needed its whole quota now.
+type Readiness struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
+	// For people to read.
+	Text  string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	Quota int32  `protobuf:"varint,3,opt,name=quota,proto3" json:"quota,omitempty"`
+	// Instances for which no image has to move, those that run among them.
+	AtOnce        int32   `protobuf:"varint,4,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
+	AtOnceSeconds float64 `protobuf:"fixed64,5,opt,name=at_once_seconds,json=atOnceSeconds,proto3" json:"at_once_seconds,omitempty"`
+	// Instances once as many more nodes as copies have the image in memory.
+	Most        int32   `protobuf:"varint,6,opt,name=most,proto3" json:"most,omitempty"`
+	MostSeconds float64 `protobuf:"fixed64,7,opt,name=most_seconds,json=mostSeconds,proto3" json:"most_seconds,omitempty"`
+	Copies      int32   `protobuf:"varint,8,opt,name=copies,proto3" json:"copies,omitempty"`
+	// Why most is under the quota: room, stranded, etcd or snapshot. Otherwise empty.
+	Limit string `protobuf:"bytes,9,opt,name=limit,proto3" json:"limit,omitempty"`
+	// No node has timed a start, or a copy for demand, so the seconds are a guess.
+	StartGuessed  bool `protobuf:"varint,10,opt,name=start_guessed,json=startGuessed,proto3" json:"start_guessed,omitempty"`
+	CopyGuessed   bool `protobuf:"varint,11,opt,name=copy_guessed,json=copyGuessed,proto3" json:"copy_guessed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readiness) Reset() {
+	*x = Readiness{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readiness) ProtoMessage() {}
+
+func (x *Readiness) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
+func (*Readiness) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Readiness) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *Readiness) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Readiness) GetQuota() int32 {
+	if x != nil {
+		return x.Quota
+	}
+	return 0
+}
+
+func (x *Readiness) GetAtOnce() int32 {
+	if x != nil {
+		return x.AtOnce
+	}
+	return 0
+}
+
+func (x *Readiness) GetAtOnceSeconds() float64 {
+	if x != nil {
+		return x.AtOnceSeconds
+	}
+	return 0
+}
+
+func (x *Readiness) GetMost() int32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *Readiness) GetMostSeconds() float64 {
+	if x != nil {
+		return x.MostSeconds
+	}
+	return 0
+}
+
+func (x *Readiness) GetCopies() int32 {
+	if x != nil {
+		return x.Copies
+	}
+	return 0
+}
+
+func (x *Readiness) GetLimit() string {
+	if x != nil {
+		return x.Limit
+	}
+	return ""
+}
+
+func (x *Readiness) GetStartGuessed() bool {
+	if x != nil {
+		return x.StartGuessed
+	}
+	return false
+}
+
+func (x *Readiness) GetCopyGuessed() bool {
+	if x != nil {
+		return x.CopyGuessed
+	}
+	return false
+}
+
 // A Shortfall is something that a function asks for and the fleet cannot give.
 type Shortfall struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1594,7 +1733,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1745,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1758,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Shortfall) GetFunction() string {
@@ -1654,7 +1793,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1805,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1818,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -1713,7 +1852,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1864,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1877,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1763,7 +1902,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1914,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1927,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 type DashboardRequest struct {
@@ -1799,7 +1938,7 @@ type DashboardRequest struct {
 
 func (x *DashboardRequest) Reset() {
 	*x = DashboardRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1950,7 @@ func (x *DashboardRequest) String() string {
 func (*DashboardRequest) ProtoMessage() {}
 
 func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1963,7 @@ func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
 func (*DashboardRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 type DashboardResponse struct {
@@ -1836,7 +1975,7 @@ type DashboardResponse struct {
 
 func (x *DashboardResponse) Reset() {
 	*x = DashboardResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1987,7 @@ func (x *DashboardResponse) String() string {
 func (*DashboardResponse) ProtoMessage() {}
 
 func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +2000,7 @@ func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
 func (*DashboardResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DashboardResponse) GetPath() string {
@@ -1979,7 +2118,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
 	"answeredBy\"\x0f\n" +
-	"\rStatusRequest\"\xfd\x02\n" +
+	"\rStatusRequest\"\xb3\x03\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.forktree.v1.NodeStatusResponseR\x05nodes\x12:\n" +
@@ -1989,7 +2128,21 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\bstranded\x18\x06 \x03(\v2\x1b.forktree.v1.StrandedRightsR\bstranded\x126\n" +
 	"\n" +
 	"shortfalls\x18\a \x03(\v2\x16.forktree.v1.ShortfallR\n" +
-	"shortfalls\"S\n" +
+	"shortfalls\x124\n" +
+	"\treadiness\x18\b \x03(\v2\x16.forktree.v1.ReadinessR\treadiness\"\xbf\x02\n" +
+	"\tReadiness\x12\x1a\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
+	"\x05quota\x18\x03 \x01(\x05R\x05quota\x12\x17\n" +
+	"\aat_once\x18\x04 \x01(\x05R\x06atOnce\x12&\n" +
+	"\x0fat_once_seconds\x18\x05 \x01(\x01R\ratOnceSeconds\x12\x12\n" +
+	"\x04most\x18\x06 \x01(\x05R\x04most\x12!\n" +
+	"\fmost_seconds\x18\a \x01(\x01R\vmostSeconds\x12\x16\n" +
+	"\x06copies\x18\b \x01(\x05R\x06copies\x12\x14\n" +
+	"\x05limit\x18\t \x01(\tR\x05limit\x12#\n" +
+	"\rstart_guessed\x18\n" +
+	" \x01(\bR\fstartGuessed\x12!\n" +
+	"\fcopy_guessed\x18\v \x01(\bR\vcopyGuessed\"S\n" +
 	"\tShortfall\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -2033,7 +2186,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2060,72 +2213,74 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*MembersResponse)(nil),       // 22: forktree.v1.MembersResponse
 	(*StatusRequest)(nil),         // 23: forktree.v1.StatusRequest
 	(*StatusResponse)(nil),        // 24: forktree.v1.StatusResponse
-	(*Shortfall)(nil),             // 25: forktree.v1.Shortfall
-	(*StrandedRights)(nil),        // 26: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 27: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 28: forktree.v1.RemoveNodeResponse
-	(*DashboardRequest)(nil),      // 29: forktree.v1.DashboardRequest
-	(*DashboardResponse)(nil),     // 30: forktree.v1.DashboardResponse
-	(*durationpb.Duration)(nil),   // 31: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 32: google.protobuf.Timestamp
-	(*Instance)(nil),              // 33: forktree.v1.Instance
-	(*Image)(nil),                 // 34: forktree.v1.Image
-	(*Event)(nil),                 // 35: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 36: forktree.v1.NodeStatusResponse
+	(*Readiness)(nil),             // 25: forktree.v1.Readiness
+	(*Shortfall)(nil),             // 26: forktree.v1.Shortfall
+	(*StrandedRights)(nil),        // 27: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 28: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 29: forktree.v1.RemoveNodeResponse
+	(*DashboardRequest)(nil),      // 30: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 31: forktree.v1.DashboardResponse
+	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
+	(*Instance)(nil),              // 34: forktree.v1.Instance
+	(*Image)(nil),                 // 35: forktree.v1.Image
+	(*Event)(nil),                 // 36: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 37: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	31, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	31, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	32, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	32, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	31, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	32, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	32, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	33, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	33, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	34, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	34, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	35, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	35, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	33, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	36, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	34, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
 	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	36, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	37, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	26, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	25, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
-	0,  // 22: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 23: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 24: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 25: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 26: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 27: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 28: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 29: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 30: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 31: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 32: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	29, // 33: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	27, // 34: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 35: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 36: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 37: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 38: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 39: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 40: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 41: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 42: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 43: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 44: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	30, // 45: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	28, // 46: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	35, // [35:47] is the sub-list for method output_type
-	23, // [23:35] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	27, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	26, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	25, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
+	0,  // 23: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 24: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 25: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 26: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 27: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 28: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 29: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 30: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 31: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 32: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 33: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	30, // 34: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	28, // 35: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 36: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 37: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 38: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 39: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 40: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 41: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 42: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 43: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 44: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 45: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	31, // 46: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	29, // 47: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2141,7 +2296,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

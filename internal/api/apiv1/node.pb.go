@@ -97,6 +97,9 @@ type NodeStatusResponse struct {
 	// Memory kept touched for a spike, and what is still to be touched.
 	ReserveBytes        int64 `protobuf:"varint,15,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	ReserveMissingBytes int64 `protobuf:"varint,16,opt,name=reserve_missing_bytes,json=reserveMissingBytes,proto3" json:"reserve_missing_bytes,omitempty"`
+	// Memory kept for functions that the node is not running, and the most that it may be.
+	StandbyBytes      int64 `protobuf:"varint,17,opt,name=standby_bytes,json=standbyBytes,proto3" json:"standby_bytes,omitempty"`
+	StandbyLimitBytes int64 `protobuf:"varint,18,opt,name=standby_limit_bytes,json=standbyLimitBytes,proto3" json:"standby_limit_bytes,omitempty"`
 	// The node is out of service, or on its way out.
 	Draining bool `protobuf:"varint,30,opt,name=draining,proto3" json:"draining,omitempty"`
 	// By the node's own clock.
@@ -268,6 +271,20 @@ func (x *NodeStatusResponse) GetReserveMissingBytes() int64 {
 	return 0
 }
 
+func (x *NodeStatusResponse) GetStandbyBytes() int64 {
+	if x != nil {
+		return x.StandbyBytes
+	}
+	return 0
+}
+
+func (x *NodeStatusResponse) GetStandbyLimitBytes() int64 {
+	if x != nil {
+		return x.StandbyLimitBytes
+	}
+	return 0
+}
+
 func (x *NodeStatusResponse) GetDraining() bool {
 	if x != nil {
 		return x.Draining
@@ -426,8 +443,9 @@ type FunctionState struct {
 	LastFailure string `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	// The total of the last scale request that the node has heard of, or 0 once its
 	// hold has ended, and that request's order.
-	Held          int32 `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
-	HoldOrder     int64 `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
+	Held          int32          `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
+	HoldOrder     int64          `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
+	Readiness     *NodeReadiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -560,6 +578,115 @@ func (x *FunctionState) GetHoldOrder() int64 {
 	return 0
 }
 
+func (x *FunctionState) GetReadiness() *NodeReadiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+// NodeReadiness is what a node could do for a function if asked now. Package
+// readiness explains the fields.
+type NodeReadiness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ready         int32                  `protobuf:"varint,1,opt,name=ready,proto3" json:"ready,omitempty"`
+	Most          int32                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
+	InMemory      float64                `protobuf:"fixed64,3,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
+	Stored        bool                   `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
+	SharedCores   float64                `protobuf:"fixed64,5,opt,name=shared_cores,json=sharedCores,proto3" json:"shared_cores,omitempty"`
+	Start         *durationpb.Duration   `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
+	Copy          *durationpb.Duration   `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
+	Load          *durationpb.Duration   `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReadiness) Reset() {
+	*x = NodeReadiness{}
+	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReadiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReadiness) ProtoMessage() {}
+
+func (x *NodeReadiness) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReadiness.ProtoReflect.Descriptor instead.
+func (*NodeReadiness) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeReadiness) GetReady() int32 {
+	if x != nil {
+		return x.Ready
+	}
+	return 0
+}
+
+func (x *NodeReadiness) GetMost() int32 {
+	if x != nil {
+		return x.Most
+	}
+	return 0
+}
+
+func (x *NodeReadiness) GetInMemory() float64 {
+	if x != nil {
+		return x.InMemory
+	}
+	return 0
+}
+
+func (x *NodeReadiness) GetStored() bool {
+	if x != nil {
+		return x.Stored
+	}
+	return false
+}
+
+func (x *NodeReadiness) GetSharedCores() float64 {
+	if x != nil {
+		return x.SharedCores
+	}
+	return 0
+}
+
+func (x *NodeReadiness) GetStart() *durationpb.Duration {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *NodeReadiness) GetCopy() *durationpb.Duration {
+	if x != nil {
+		return x.Copy
+	}
+	return nil
+}
+
+func (x *NodeReadiness) GetLoad() *durationpb.Duration {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
 // An Image is a node's one copy of a snapshot in memory.
 type Image struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -581,14 +708,16 @@ type Image struct {
 	// The parent that has sent the most; empty if it was loaded from the node's own disk.
 	Source string `protobuf:"bytes,13,opt,name=source,proto3" json:"source,omitempty"`
 	// Chunks that a clone or a lazy child had to wait for.
-	Faults        int32 `protobuf:"varint,14,opt,name=faults,proto3" json:"faults,omitempty"`
+	Faults int32 `protobuf:"varint,14,opt,name=faults,proto3" json:"faults,omitempty"`
+	// It is arriving, or arrived, slowly and ahead of demand.
+	Standby       bool `protobuf:"varint,15,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Image) Reset() {
 	*x = Image{}
-	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	mi := &file_forktree_v1_node_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +729,7 @@ func (x *Image) String() string {
 func (*Image) ProtoMessage() {}
 
 func (x *Image) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[4]
+	mi := &file_forktree_v1_node_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +742,7 @@ func (x *Image) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Image.ProtoReflect.Descriptor instead.
 func (*Image) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{4}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Image) GetSnapshot() string {
@@ -714,6 +843,13 @@ func (x *Image) GetFaults() int32 {
 	return 0
 }
 
+func (x *Image) GetStandby() bool {
+	if x != nil {
+		return x.Standby
+	}
+	return false
+}
+
 type DepotStats struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SlotsUsed int32                  `protobuf:"varint,1,opt,name=slots_used,json=slotsUsed,proto3" json:"slots_used,omitempty"`
@@ -737,7 +873,7 @@ type DepotStats struct {
 
 func (x *DepotStats) Reset() {
 	*x = DepotStats{}
-	mi := &file_forktree_v1_node_proto_msgTypes[5]
+	mi := &file_forktree_v1_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +885,7 @@ func (x *DepotStats) String() string {
 func (*DepotStats) ProtoMessage() {}
 
 func (x *DepotStats) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[5]
+	mi := &file_forktree_v1_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +898,7 @@ func (x *DepotStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DepotStats.ProtoReflect.Descriptor instead.
 func (*DepotStats) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{5}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DepotStats) GetSlotsUsed() int32 {
@@ -862,7 +998,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_forktree_v1_node_proto_msgTypes[6]
+	mi := &file_forktree_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1010,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[6]
+	mi := &file_forktree_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1023,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Traffic) GetSnapshot() string {
@@ -932,7 +1068,7 @@ type EventsRequest struct {
 
 func (x *EventsRequest) Reset() {
 	*x = EventsRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[7]
+	mi := &file_forktree_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1080,7 @@ func (x *EventsRequest) String() string {
 func (*EventsRequest) ProtoMessage() {}
 
 func (x *EventsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[7]
+	mi := &file_forktree_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1093,7 @@ func (x *EventsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsRequest.ProtoReflect.Descriptor instead.
 func (*EventsRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EventsRequest) GetAfter() uint64 {
@@ -992,7 +1128,7 @@ type EventsResponse struct {
 
 func (x *EventsResponse) Reset() {
 	*x = EventsResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[8]
+	mi := &file_forktree_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1140,7 @@ func (x *EventsResponse) String() string {
 func (*EventsResponse) ProtoMessage() {}
 
 func (x *EventsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[8]
+	mi := &file_forktree_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1153,7 @@ func (x *EventsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EventsResponse.ProtoReflect.Descriptor instead.
 func (*EventsResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *EventsResponse) GetEvents() []*Event {
@@ -1059,7 +1195,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_forktree_v1_node_proto_msgTypes[9]
+	mi := &file_forktree_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1207,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[9]
+	mi := &file_forktree_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1220,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Event) GetSeq() uint64 {
@@ -1214,7 +1350,7 @@ type Why struct {
 
 func (x *Why) Reset() {
 	*x = Why{}
-	mi := &file_forktree_v1_node_proto_msgTypes[10]
+	mi := &file_forktree_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1362,7 @@ func (x *Why) String() string {
 func (*Why) ProtoMessage() {}
 
 func (x *Why) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[10]
+	mi := &file_forktree_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1375,7 @@ func (x *Why) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Why.ProtoReflect.Descriptor instead.
 func (*Why) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Why) GetPlanner() string {
@@ -1295,7 +1431,7 @@ type Rating struct {
 
 func (x *Rating) Reset() {
 	*x = Rating{}
-	mi := &file_forktree_v1_node_proto_msgTypes[11]
+	mi := &file_forktree_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1443,7 @@ func (x *Rating) String() string {
 func (*Rating) ProtoMessage() {}
 
 func (x *Rating) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[11]
+	mi := &file_forktree_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1456,7 @@ func (x *Rating) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rating.ProtoReflect.Descriptor instead.
 func (*Rating) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rating) GetNode() string {
@@ -1354,7 +1490,7 @@ type Term struct {
 
 func (x *Term) Reset() {
 	*x = Term{}
-	mi := &file_forktree_v1_node_proto_msgTypes[12]
+	mi := &file_forktree_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1502,7 @@ func (x *Term) String() string {
 func (*Term) ProtoMessage() {}
 
 func (x *Term) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[12]
+	mi := &file_forktree_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1515,7 @@ func (x *Term) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Term.ProtoReflect.Descriptor instead.
 func (*Term) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Term) GetName() string {
@@ -1408,7 +1544,7 @@ type StoreRequest struct {
 
 func (x *StoreRequest) Reset() {
 	*x = StoreRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[13]
+	mi := &file_forktree_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1556,7 @@ func (x *StoreRequest) String() string {
 func (*StoreRequest) ProtoMessage() {}
 
 func (x *StoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[13]
+	mi := &file_forktree_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1569,7 @@ func (x *StoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreRequest.ProtoReflect.Descriptor instead.
 func (*StoreRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StoreRequest) GetManifest() []byte {
@@ -1458,7 +1594,7 @@ type StoreResponse struct {
 
 func (x *StoreResponse) Reset() {
 	*x = StoreResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[14]
+	mi := &file_forktree_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1606,7 @@ func (x *StoreResponse) String() string {
 func (*StoreResponse) ProtoMessage() {}
 
 func (x *StoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[14]
+	mi := &file_forktree_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1619,7 @@ func (x *StoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreResponse.ProtoReflect.Descriptor instead.
 func (*StoreResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 type HasCopyRequest struct {
@@ -1495,7 +1631,7 @@ type HasCopyRequest struct {
 
 func (x *HasCopyRequest) Reset() {
 	*x = HasCopyRequest{}
-	mi := &file_forktree_v1_node_proto_msgTypes[15]
+	mi := &file_forktree_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1643,7 @@ func (x *HasCopyRequest) String() string {
 func (*HasCopyRequest) ProtoMessage() {}
 
 func (x *HasCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[15]
+	mi := &file_forktree_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1656,7 @@ func (x *HasCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasCopyRequest.ProtoReflect.Descriptor instead.
 func (*HasCopyRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HasCopyRequest) GetSnapshot() string {
@@ -1539,7 +1675,7 @@ type HasCopyResponse struct {
 
 func (x *HasCopyResponse) Reset() {
 	*x = HasCopyResponse{}
-	mi := &file_forktree_v1_node_proto_msgTypes[16]
+	mi := &file_forktree_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1687,7 @@ func (x *HasCopyResponse) String() string {
 func (*HasCopyResponse) ProtoMessage() {}
 
 func (x *HasCopyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_node_proto_msgTypes[16]
+	mi := &file_forktree_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1700,7 @@ func (x *HasCopyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasCopyResponse.ProtoReflect.Descriptor instead.
 func (*HasCopyResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HasCopyResponse) GetHasCopy() bool {
@@ -1580,7 +1716,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xb7\a\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x8c\b\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1602,7 +1738,9 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\astarted\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x12)\n" +
 	"\x10catalog_revision\x18\x0e \x01(\x03R\x0fcatalogRevision\x12#\n" +
 	"\rreserve_bytes\x18\x0f \x01(\x03R\freserveBytes\x122\n" +
-	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x12\x1a\n" +
+	"\x15reserve_missing_bytes\x18\x10 \x01(\x03R\x13reserveMissingBytes\x12#\n" +
+	"\rstandby_bytes\x18\x11 \x01(\x03R\fstandbyBytes\x12.\n" +
+	"\x13standby_limit_bytes\x18\x12 \x01(\x03R\x11standbyLimitBytes\x12\x1a\n" +
 	"\bdraining\x18\x1e \x01(\bR\bdraining\x12,\n" +
 	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
@@ -1620,7 +1758,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xae\x03\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xe8\x03\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -1637,9 +1775,19 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\flast_failure\x18\f \x01(\tR\vlastFailure\x12\x12\n" +
 	"\x04held\x18\r \x01(\x05R\x04held\x12\x1d\n" +
 	"\n" +
-	"hold_order\x18\x0e \x01(\x03R\tholdOrderB\n" +
+	"hold_order\x18\x0e \x01(\x03R\tholdOrder\x128\n" +
+	"\treadiness\x18\x0f \x01(\v2\x1a.forktree.v1.NodeReadinessR\treadinessB\n" +
 	"\n" +
-	"\b_ceiling\"\xf6\x02\n" +
+	"\b_ceiling\"\xa0\x02\n" +
+	"\rNodeReadiness\x12\x14\n" +
+	"\x05ready\x18\x01 \x01(\x05R\x05ready\x12\x12\n" +
+	"\x04most\x18\x02 \x01(\x05R\x04most\x12\x1b\n" +
+	"\tin_memory\x18\x03 \x01(\x01R\binMemory\x12\x16\n" +
+	"\x06stored\x18\x04 \x01(\bR\x06stored\x12!\n" +
+	"\fshared_cores\x18\x05 \x01(\x01R\vsharedCores\x12/\n" +
+	"\x05start\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12-\n" +
+	"\x04copy\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04copy\x12-\n" +
+	"\x04load\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04load\"\x90\x03\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -1657,7 +1805,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"lazyParent\x12!\n" +
 	"\fchunk_bitmap\x18\f \x01(\fR\vchunkBitmap\x12\x16\n" +
 	"\x06source\x18\r \x01(\tR\x06source\x12\x16\n" +
-	"\x06faults\x18\x0e \x01(\x05R\x06faults\"\xba\x03\n" +
+	"\x06faults\x18\x0e \x01(\x05R\x06faults\x12\x18\n" +
+	"\astandby\x18\x0f \x01(\bR\astandby\"\xba\x03\n" +
 	"\n" +
 	"DepotStats\x12\x1d\n" +
 	"\n" +
@@ -1753,59 +1902,64 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
 	(*Instance)(nil),              // 2: forktree.v1.Instance
 	(*FunctionState)(nil),         // 3: forktree.v1.FunctionState
-	(*Image)(nil),                 // 4: forktree.v1.Image
-	(*DepotStats)(nil),            // 5: forktree.v1.DepotStats
-	(*Traffic)(nil),               // 6: forktree.v1.Traffic
-	(*EventsRequest)(nil),         // 7: forktree.v1.EventsRequest
-	(*EventsResponse)(nil),        // 8: forktree.v1.EventsResponse
-	(*Event)(nil),                 // 9: forktree.v1.Event
-	(*Why)(nil),                   // 10: forktree.v1.Why
-	(*Rating)(nil),                // 11: forktree.v1.Rating
-	(*Term)(nil),                  // 12: forktree.v1.Term
-	(*StoreRequest)(nil),          // 13: forktree.v1.StoreRequest
-	(*StoreResponse)(nil),         // 14: forktree.v1.StoreResponse
-	(*HasCopyRequest)(nil),        // 15: forktree.v1.HasCopyRequest
-	(*HasCopyResponse)(nil),       // 16: forktree.v1.HasCopyResponse
-	nil,                           // 17: forktree.v1.NodeStatusResponse.FunctionsEntry
-	(*timestamppb.Timestamp)(nil), // 18: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*NodeReadiness)(nil),         // 4: forktree.v1.NodeReadiness
+	(*Image)(nil),                 // 5: forktree.v1.Image
+	(*DepotStats)(nil),            // 6: forktree.v1.DepotStats
+	(*Traffic)(nil),               // 7: forktree.v1.Traffic
+	(*EventsRequest)(nil),         // 8: forktree.v1.EventsRequest
+	(*EventsResponse)(nil),        // 9: forktree.v1.EventsResponse
+	(*Event)(nil),                 // 10: forktree.v1.Event
+	(*Why)(nil),                   // 11: forktree.v1.Why
+	(*Rating)(nil),                // 12: forktree.v1.Rating
+	(*Term)(nil),                  // 13: forktree.v1.Term
+	(*StoreRequest)(nil),          // 14: forktree.v1.StoreRequest
+	(*StoreResponse)(nil),         // 15: forktree.v1.StoreResponse
+	(*HasCopyRequest)(nil),        // 16: forktree.v1.HasCopyRequest
+	(*HasCopyResponse)(nil),       // 17: forktree.v1.HasCopyResponse
+	nil,                           // 18: forktree.v1.NodeStatusResponse.FunctionsEntry
+	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
-	17, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
-	4,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
-	5,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	18, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	18, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	18, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
-	6,  // 7: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
-	9,  // 8: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	18, // 9: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	18, // 10: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	19, // 11: forktree.v1.Event.took:type_name -> google.protobuf.Duration
-	10, // 12: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	11, // 13: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	12, // 14: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 15: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 16: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	7,  // 17: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	13, // 18: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	15, // 19: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 20: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	8,  // 21: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	14, // 22: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	16, // 23: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	20, // [20:24] is the sub-list for method output_type
-	16, // [16:20] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	18, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
+	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
+	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
+	19, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	19, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	19, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	4,  // 7: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
+	20, // 8: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	20, // 9: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	20, // 10: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	7,  // 11: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
+	10, // 12: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
+	19, // 13: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	19, // 14: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	20, // 15: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	11, // 16: forktree.v1.Event.why:type_name -> forktree.v1.Why
+	12, // 17: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	13, // 18: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 19: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 20: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	8,  // 21: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	14, // 22: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	16, // 23: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	1,  // 24: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 25: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	15, // 26: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 27: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }
@@ -1820,7 +1974,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

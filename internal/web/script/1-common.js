@@ -7,6 +7,8 @@ const whole = (n) => Math.round(n).toLocaleString("en");
 const sum = (items, of) => items.reduce((total, item) => total + (of(item) ?? 0), 0);
 const instancesOf = (node) => sum(MODES, (mode) => node.instances?.[mode]);
 const plural = (n, noun) => `${whole(n)} ${noun}${n === 1 ? "" : "s"}`;
+const modeOf = (image) => (image.standby ? "standby" : image.lazy ? "lazy" : "full");
+const placedAs = (mode) => (mode === "standby" ? "standby copy" : `${mode} fork`);
 const natural = new Intl.Collator("en", { numeric: true }).compare;
 const clock = (time) => new Date(time).toTimeString().slice(0, 8);
 const duration = (seconds) => (seconds < 1 ? `${whole(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`);
@@ -33,14 +35,15 @@ function prepare(canvas) {
   pen.font = "11px system-ui, sans-serif";
   const style = getComputedStyle(canvas);
   const names = ["panel", "line", "text", "quiet", "lazy", "full", "local", "bad", "rescued"];
-  return { pen, width, height, colour: Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`)])) };
+  const colour = Object.fromEntries(names.map((name) => [name, style.getPropertyValue(`--${name}`)]));
+  return { pen, width, height, colour: { ...colour, standby: colour.quiet } };
 }
 
 function describe(node) {
   if (node.down) return ["does not answer"];
   const modes = MODES.filter((mode) => node.instances?.[mode]).map((mode) => `${node.instances[mode]} ${mode}`);
   const { image } = node;
-  const origin = image?.source ? `${image.lazy ? "lazy" : "full"} fork from ${image.source}` : "image from its own disk";
+  const origin = image?.source ? `${placedAs(modeOf(image))} from ${image.source}` : "image from its own disk";
   return [
     `${plural(instancesOf(node), "instance")}${modes.length ? ` (${modes.join(", ")})` : ""}, ${plural(node.rights ?? 0, "right")}, room for ${node.room}`,
     `heat ${node.heat.toFixed(2)}, ${node.slots_used ?? 0} of ${node.slots} link slots`,

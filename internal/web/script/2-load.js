@@ -67,18 +67,27 @@ function figure(value, label, total, parts) {
   return html("div", "panel", html("b", "", whole(value)), html("span", "quiet", label), html("div", "bar", ...segments));
 }
 
+function drawReadiness({ readiness }) {
+  const line = byId("readiness");
+  line.hidden = !readiness;
+  if (!readiness) return;
+  line.className = `panel ${readiness.limit ? "lost" : readiness.copies ? "lazy" : "local"}`;
+  line.replaceChildren(html("span", "quiet", "Instances, if the sale opened now: "), html("b", "", readiness.text));
+}
+
 function drawFigures({ nodes, function: fn }) {
   const { offered, answered } = load.points.at(-1) ?? { offered: 0, answered: 0 };
   const count = (test) => nodes.filter(test).length;
   const byMode = Object.fromEntries(MODES.map((mode) => [mode, sum(nodes, (n) => n.instances?.[mode])]));
   const [holders, arriving] = [count((n) => n.image), count((n) => n.image?.percent < 100)];
+  const filling = count((n) => n.image?.percent < 100 && n.image.standby);
   const [used, slots] = [sum(nodes, (n) => n.slots_used), sum(nodes, (n) => n.slots)];
   const exhausted = count((n) => n.slots_used >= n.slots);
   const [orphaned, rescued, lost] = ["orphaned", "rescued", "image-lost"].map((state) => count((n) => n.orphan === state));
   byId("figures").replaceChildren(
     figure(answered, `answered a second, of ${whole(offered)}`, Math.max(offered, answered), { answered, lost: Math.max(0, offered - answered) }),
     figure(sum(nodes, instancesOf), `instances, of a quota of ${whole(fn.quota)}`, fn.quota, byMode),
-    figure(holders, `of ${whole(nodes.length)} nodes have the image`, nodes.length, { full: holders - arriving, starting: arriving }),
+    figure(holders, `of ${whole(nodes.length)} nodes have the image${filling ? `; ${whole(filling)} filling standby` : ""}`, nodes.length, { full: holders - arriving, starting: arriving }),
     figure(used, `of ${whole(slots)} link slots${exhausted ? `; ${plural(exhausted, "node")} full` : " in use"}`, slots, { lazy: used }),
     figure(orphaned + rescued + lost, `orphans: ${whole(rescued)} rescued, ${whole(lost)} lost`, orphaned + rescued + lost, { rescued, lost, starting: orphaned }),
   );

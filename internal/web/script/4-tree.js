@@ -13,7 +13,7 @@ function collectForks(nodes) {
     if (!name || forks.has(name)) return;
     const [last, node] = [tree.forks.get(name), shown.nodes.get(name) ?? { down: true }];
     const source = node.image ? node.image.source : last?.source;
-    const mode = !source ? "local" : node.image ? (node.image.lazy ? "lazy" : "full") : last.mode;
+    const mode = !source ? "local" : node.image ? modeOf(node.image) : last.mode;
     forks.set(name, { name, node, source, mode, x: last?.x, y: last?.y });
     add(source);
   };

@@ -40,7 +40,7 @@ function tell(story) {
   }
   return [
     ...section("Why one more node", html("p", "", why.need)),
-    ...section(`Why this node: heat scores by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))),
+    ...(why.candidates?.length ? section(`Why this node: heat scores by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))) : []),
     ...section("Why this mode", html("p", "", why.mode)),
     ...section("From whom", html("p", "", [...new Set(why.parents)].join(", ") + (why.lazy_parent ? `; page faults go to ${why.lazy_parent}` : ""))),
     ...history,
@@ -60,7 +60,7 @@ function ratingTable(ratings) {
 
 function wordsFor({ kind, mode, parent, reason, took_ns: took = 0 }) {
   const words = {
-    placed: `chosen for a ${mode} fork`,
+    placed: `chosen for a ${placedAs(mode)}`,
     refused: "turned the order down",
     "fetch-started": "began to get the image",
     "fetch-done": `had all of it after ${duration(took / 1e9)}${parent ? `, most from ${parent}` : ""}`,

@@ -29,7 +29,7 @@ function show(overview) {
   shown.overview = overview;
   shown.nodes = new Map(overview.nodes.map((node) => [node.name, node]));
   recordLoad(overview.nodes);
-  for (const draw of [drawHeader, drawFigures, drawSites, drawScaleOuts, drawChosen, drawLoad, layOutTree]) draw(overview);
+  for (const draw of [drawHeader, drawReadiness, drawFigures, drawSites, drawScaleOuts, drawChosen, drawLoad, layOutTree]) draw(overview);
 }
 
 // A hidden tab asks nothing, and the fleet then gathers nothing.

@@ -1,0 +1,58 @@
+package readiness
+
+import (
+	"fmt"
+	"strings"
+	"time"
+)
+
+var limitWords = map[Limit]string{
+	NoRoom:     "the nodes that can run it have no more room or memory",
+	Stranded:   "nodes that do not answer hold the rest of the quota",
+	LedgerDown: "the rest of the quota cannot move to where there is room, since etcd does not answer",
+	NoSnapshot: "no node that answers has the snapshot",
+}
+
+// String words the estimate for an operator.
+func (e Estimate) String() string {
+	var parts []string
+	switch {
+	case e.Most == 0:
+	case e.AtOnce == 0:
+		parts = append(parts, "none at once")
+	case e.AtOnce == e.Quota:
+		parts = append(parts, fmt.Sprintf("%d of the quota's %[1]d at once (%s)", e.Quota, e.atOnceTime()))
+	default:
+		parts = append(parts, fmt.Sprintf("%d at once (%s)", e.AtOnce, e.atOnceTime()))
+	}
+	if e.Copies > 0 {
+		all, nodes := "", "nodes have"
+		if e.Most == e.Quota {
+			all = "all "
+		}
+		if e.Copies == 1 {
+			nodes = "node has"
+		}
+		text := fmt.Sprintf("%s%d in about %s, once %d more %s the image", all, e.Most, seconds(e.MostTime), e.Copies, nodes)
+		if e.CopyGuessed {
+			text += " (a guess from its size: no copy for demand has been timed)"
+		}
+		parts = append(parts, text)
+	}
+	if e.Limit != "" {
+		parts = append(parts, fmt.Sprintf("at most %d of %d: %s", e.Most, e.Quota, limitWords[e.Limit]))
+	}
+	return strings.Join(parts, "; ")
+}
+
+func (e Estimate) atOnceTime() string {
+	switch {
+	case e.AtOnceTime == 0:
+		return "running now"
+	case e.StartGuessed:
+		return seconds(e.AtOnceTime) + ", a guess until one has started"
+	}
+	return seconds(e.AtOnceTime)
+}
+
+func seconds(d time.Duration) string { return fmt.Sprintf("%.1f s", d.Seconds()) }
