@@ -33,6 +33,26 @@ groups:
           summary: "Clones in {{ $labels.site }} found no holder of their pages"
           description: Look at the site's link to the others.
 
+  # Standby fills slowly after a deploy or a restart, so these wait for longer than that takes.
+  - name: forktree-readiness
+    rules:
+      - alert: ForktreeNotReadyForSale
+        expr: |
+          sum by (function) (forktree_instances_at_once) < max by (function) (forktree_quota)
+          and sum by (function) (forktree_instances_at_once) < sum by (function) (forktree_instances_possible)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Only {{ $value }} instances of {{ $labels.function }} could start at once, which is under its quota"
+          description: The rest would wait for the image, and `forktree status` says how long. Raise --standby-mb, or schedule the sale.
+      - alert: ForktreeQuotaOutOfReach
+        expr: sum by (function) (forktree_instances_possible) < max by (function) (forktree_quota)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The fleet can run only {{ $value }} instances of {{ $labels.function }}, which is under its quota"
+          description: Nodes are full, unfit, draining or down. Add nodes, or lower the quota.
+
   - name: forktree-fleet
     rules:
       - alert: ForktreeNodeDown

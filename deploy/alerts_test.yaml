@@ -28,3 +28,40 @@ tests:
             exp_annotations:
               summary: Dead nodes hold over a tenth of the quota of checkout
               description: "`forktree status` names them. Restart them, or remove them."
+  - interval: 1m
+    input_series:
+      # deployed: its standby fills within three minutes of each deploy.
+      - {series: 'forktree_quota{function="deployed", node="a"}', values: 96x30}
+      - {series: 'forktree_instances_at_once{function="deployed", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_possible{function="deployed", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_at_once{function="deployed", node="b"}', values: 0x2 48x5 0x2 48x18}
+      - {series: 'forktree_instances_possible{function="deployed", node="b"}', values: 48x30}
+      # evicted: one node never has the image.
+      - {series: 'forktree_quota{function="evicted", node="a"}', values: 96x30}
+      - {series: 'forktree_instances_at_once{function="evicted", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_possible{function="evicted", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_at_once{function="evicted", node="b"}', values: 0x30}
+      - {series: 'forktree_instances_possible{function="evicted", node="b"}', values: 48x30}
+      # cramped: every node has the image, and too little room.
+      - {series: 'forktree_quota{function="cramped", node="a"}', values: 96x30}
+      - {series: 'forktree_instances_at_once{function="cramped", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_possible{function="cramped", node="a"}', values: 48x30}
+      - {series: 'forktree_instances_at_once{function="cramped", node="b"}', values: 12x30}
+      - {series: 'forktree_instances_possible{function="cramped", node="b"}', values: 12x30}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: ForktreeNotReadyForSale}
+      - {eval_time: 2m, alertname: ForktreeQuotaOutOfReach}
+      - eval_time: 11m
+        alertname: ForktreeNotReadyForSale
+        exp_alerts:
+          - exp_labels: {function: evicted, severity: warning}
+            exp_annotations:
+              summary: Only 48 instances of evicted could start at once, which is under its quota
+              description: The rest would wait for the image, and `forktree status` says how long. Raise --standby-mb, or schedule the sale.
+      - eval_time: 11m
+        alertname: ForktreeQuotaOutOfReach
+        exp_alerts:
+          - exp_labels: {function: cramped, severity: warning}
+            exp_annotations:
+              summary: The fleet can run only 60 instances of cramped, which is under its quota
+              description: Nodes are full, unfit, draining or down. Add nodes, or lower the quota.
