@@ -53,6 +53,7 @@ Read these first, in this order.
 - [revisions](revisions.md): splits, rollbacks and known on-sales
 - [canary](canary.md): a small share at a full quota, and true counts during a release
 - [commands](commands.md): a late command cannot undo a later one
+- [readiness](readiness.md): how many instances in how many seconds, and how far off that is
 - [refresh](refresh.md): changing prices without moving the heap
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
 - [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in

@@ -34,7 +34,7 @@ func estimateReadiness(view *catalog.View, fn catalog.Function, answers map[stri
 	}
 }
 
-// readiness estimates each function's.
+// readiness has an estimate for each function.
 func (c census) readiness() (list []*apiv1.Readiness) {
 	for _, name := range slices.Sorted(maps.Keys(c.view.Functions)) {
 		answers := map[string]readiness.Node{}

@@ -21,8 +21,9 @@ const (
 	wasmStart, processStart = 50 * time.Millisecond, 200 * time.Millisecond
 	bytesPerSecond          = 500 << 20
 
-	// coresPerCopy is as in package plan, where nodes that share a machine copy in waves.
+	// Nodes that share a machine copy in waves. These are as in package plan.
 	coresPerCopy = 8
+	waveLasts    = time.Second
 )
 
 // A Fleet is one function on the nodes that answered.
@@ -178,7 +179,8 @@ func (f Fleet) arrivals() (all []arrival) {
 			} else if n.SharedCores > 0 {
 				waits, inLine = inLine/wave, inLine+1
 			}
-			a.instances, a.after = n.Most-n.AtOnce(), time.Duration(float64(a.after)*(float64(waits)+1-n.InMemory))
+			a.instances = n.Most - n.AtOnce()
+			a.after = time.Duration(waits)*min(a.after, waveLasts) + time.Duration(float64(a.after)*(1-n.InMemory))
 			all = append(all, a)
 		}
 	}

@@ -38,7 +38,7 @@ func startForReadiness(t *testing.T, args ...string) (tr *trial.Trial, others []
 func TestStandbyMakesTheQuotaReadyAtOnce(t *testing.T) {
 	t.Parallel()
 	needTool(t, "chromium", "chromium")
-	tr, others := startForReadiness(t)
+	tr, others := startForReadiness(t, "--reserve-mb=-1") // a trial has no standby otherwise
 	status := awaitReadiness(t, tr, func(r *apiv1.Readiness) bool { return r.AtOnce == 8 })
 	for _, node := range status.Nodes {
 		if node.StandbyBytes == 0 || node.StandbyBytes > node.StandbyLimitBytes {
