@@ -26,7 +26,8 @@ We expected that snapshots leave their empty chunks out, and that those would sh
 travels, and fills its whole place. The danger is elsewhere. A clone gets a descriptor of the whole file, so userfaultfd
 guards only a clone that behaves. One that pries could read the tail, and every chunk that has not arrived.
 
-- **Clearing everything first** takes 33-39 ms for 600 MB on one core. It would delay every fetch and its children by that.
+- **Clearing everything first** takes at least 33-39 ms for 600 MB on one core (measured beside arriving chunks, which it skips).
+  It would delay every fetch and its children by that.
 - **Clearing only what is needed** was kept. Each 64 KiB slot knows whether it holds zeros, its own chunk or foreign bytes.
   The one function that hands the file out first clears what is still foreign, so no runtime can forget to. A full fork
   clears only the tail, and for a lazy one the clearing runs while the code arrives. Holes are skipped, and stay holes.
@@ -81,5 +82,5 @@ needs 1.8-3.6 s. Every release would also write the image to every disk. It coul
 
 - The soak with room for one image overwrote none: its two functions run nearly everywhere. With a third that is mostly idle,
   45 s overwrote 12.
-- The fault test first slowed its node to 10 Mbit/s before the lazy fork. The code alone then took about 18 s of the 20 that a
+- The fault test first slowed its node to 10 Mbit/s before the lazy fork. The code alone then took most of the 20 s that a
   scale request has, and one run in four failed. The link is now slowed that far once the clones run.
