@@ -9,7 +9,6 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/poll"
@@ -190,9 +189,6 @@ func (l *loop) act(actions plan.Actions) {
 	}
 	for _, e := range actions.Events {
 		e.Function = plan.FunctionOf(e.Function)
-		if e.Kind == event.Placed && len(e.Why.Candidates) == 0 { // only demand rates nodes
-			e.Mode = event.ModeStandby
-		}
 		l.events.Add(e)
 	}
 	if now := (roles{l.agent.Planner(), l.agent.Lead(), l.agent.Leads()}); now != *l.roles.Load() {

@@ -63,7 +63,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		}
 		j.pending = &Fetch{s.fn.Snapshot, feed}
 		s.ordered[j.name] = &ordered{j.pending, s.now}
-		s.logPlacement(j.name, feed, why)
+		s.logPlacement(j.name, event.ModeFull, feed, why)
 	}
 }
 
@@ -122,8 +122,9 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 	return parents, why
 }
 
-func (s *survey) logPlacement(node string, feed source.Feed, why *event.Why) {
-	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: event.ModeFull, Why: why}
+// logPlacement takes the mode of a feed that has no lazy parent.
+func (s *survey) logPlacement(node, mode string, feed source.Feed, why *event.Why) {
+	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: mode, Why: why}
 	for _, lineage := range feed.Stripes {
 		why.Parents = append(why.Parents, lineage[0])
 	}

@@ -158,6 +158,9 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 		slowed := s.calmService > 0 && float64(s.service) > slowedBy*float64(s.calmService)
 		return !slowed && receiving < (len(s.members)+waves-1)/waves
 	}
+	// Headroom is against the function's own growth. Room that another function's spike
+	// has taken is no reason for a copy, which would compete with that spike's.
+	lent := float64(s.total(func(n *surveyed) int { return btoi(n.equipped()) * max(0, n.heat.Room-n.heat.FreeRoom-n.Live) }))
 	needOf := func(n *surveyed) string {
 		switch {
 		case !n.eligible():
@@ -182,7 +185,7 @@ func (s *survey) chooseJoiners(importing bool) []joiner {
 			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
 		case holders == 1 && s.needsSecondHolder():
 			return "one node would run the whole quota, and stop the function by dying"
-		case unhurried() && covered*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
+		case unhurried() && (covered+lent)*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
 			return "the site's holders would have little room left for local forks"
 		case unhurried() && s.surgeCallsForMore(covered) && s.counted(n) > 0:
 			return "demand is surging, and may soon need all the room that the holders have"

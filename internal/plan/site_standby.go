@@ -123,7 +123,7 @@ func (s *survey) orderStandby(node string) bool {
 		s.standby.ordered = map[string]*ordered{}
 	}
 	s.standby.ordered[node] = &ordered{&Fetch{s.fn.Snapshot, feed}, s.now}
-	s.logPlacement(node, feed, &event.Why{Planner: s.self, Need: "the node's standby memory should hold the image", Mode: "nothing waits for it"})
+	s.logPlacement(node, event.ModeStandby, feed, &event.Why{Planner: s.self, Need: "the node's standby memory should hold the image", Mode: "nothing waits for it"})
 	return true
 }
 
