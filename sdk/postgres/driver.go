@@ -7,6 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
+
+	"github.com/forktree/forktree/internal/abi/sqltext"
 )
 
 type nodeDriver struct{}
@@ -66,7 +68,8 @@ func (c conn) PrepareContext(ctx context.Context, text string) (driver.Stmt, err
 	if err != nil {
 		return nil, err
 	}
-	return statement{c, text, len(description.ParamOIDs)}, nil
+	needsTx := sqltext.LeavesState(text) && nearestCaller("sql.(*Conn).PrepareContext") == ""
+	return statement{c, text, len(description.ParamOIDs), needsTx}, nil
 }
 
 // A statement is sent afresh each time, since any session may run it.
@@ -74,13 +77,24 @@ type statement struct {
 	conn   conn
 	text   string
 	inputs int
+	// needsTx means that it leaves state in its session, and belongs to no Conn.
+	// Tx.Stmt shares it with the *sql.DB, so only each run can be refused.
+	needsTx bool
 }
 
+func (s statement) isBare() bool { return s.needsTx && s.conn.Conn().PgConn().TxStatus() == 'I' }
+
 func (s statement) QueryContext(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {
+	if s.isBare() {
+		return nil, errBare
+	}
 	return s.conn.QueryContext(ctx, s.text, arguments)
 }
 
 func (s statement) ExecContext(ctx context.Context, arguments []driver.NamedValue) (driver.Result, error) {
+	if s.isBare() {
+		return nil, errBare
+	}
 	return s.conn.ExecContext(ctx, s.text, arguments)
 }
 

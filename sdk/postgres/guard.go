@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -70,18 +71,22 @@ func admit(ctx context.Context, conn *pgx.Conn) context.Context {
 // calledOnPool reports whether the running statement was given to a *sql.DB or a
 // *pgxpool.Pool, and not to a transaction or a Conn. Neither tells its driver.
 func calledOnPool() bool {
+	const hook = "pgxpool.(*Pool).Acquire" // which prepares the session for a statement
+	caller := nearestCaller(hook, "sql.(*DB).ExecContext", "sql.(*DB).QueryContext", "pgxpool.(*Pool).Exec", "pgxpool.(*Pool).Query", "pgxpool.(*Pool).QueryRow")
+	return caller != "" && caller != hook
+}
+
+// nearestCaller returns the first of these functions that is up the stack, or "".
+func nearestCaller(functions ...string) string {
 	var callers [32]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
 	for {
 		frame, more := frames.Next()
-		switch frame.Function[strings.LastIndexByte(frame.Function, '/')+1:] {
-		case "sql.(*DB).ExecContext", "sql.(*DB).QueryContext", "pgxpool.(*Pool).Exec", "pgxpool.(*Pool).Query", "pgxpool.(*Pool).QueryRow":
-			return true
-		case "pgxpool.(*Pool).Acquire": // a hook, which prepares the session for a statement
-			return false
+		if name := frame.Function[strings.LastIndexByte(frame.Function, '/')+1:]; slices.Contains(functions, name) {
+			return name
 		}
 		if !more {
-			return false
+			return ""
 		}
 	}
 }

@@ -62,6 +62,18 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	config.MinConns, config.MinIdleConns, config.MaxConnLifetime, config.MaxConnIdleTime = 0, 0, 0, math.MaxInt64
 
 	own := *config
+	if own.BeforeConnect != nil {
+		config.BeforeConnect = func(ctx context.Context, c *pgx.ConnConfig) error {
+			before := c.Config
+			if err := own.BeforeConnect(ctx, c); err != nil {
+				return err
+			}
+			if c.Host != before.Host || c.Port != before.Port || c.User != before.User || c.Database != before.Database {
+				return errors.New("the node opens the connections, so BeforeConnect cannot change the address that the secret " + database + " holds")
+			}
+			return connectToNode(c, database)
+		}
+	}
 	config.AfterConnect = nil
 	config.PrepareConn = func(ctx context.Context, conn *pgx.Conn) (bool, error) {
 		if own.AfterConnect != nil {
@@ -87,6 +99,9 @@ const noAddress = "host=node user=function sslmode=disable password=none"
 func connectToNode(config *pgx.ConnConfig, database string) error {
 	if len(config.RuntimeParams) > 0 {
 		return errors.New("the node opens the connections, so put run-time parameters in the address that the secret " + database + " holds")
+	}
+	if config.AfterConnect != nil {
+		return errors.New("ConnConfig.AfterConnect would prepare only the first session; use the pool's own AfterConnect")
 	}
 	config.Database, config.Fallbacks, config.TLSConfig, config.AfterNetConnect = database, nil, nil, nil
 	config.LookupFunc = func(_ context.Context, host string) ([]string, error) { return []string{host}, nil }

@@ -94,8 +94,39 @@ func TestStateThatWouldBeLostIsRefused(t *testing.T) {
 			t.Errorf("%s was sent", text)
 		}
 	}
+	hooked, err := OpenPool(l.name, func(c *pgxpool.Config) {
+		c.BeforeConnect = func(_ context.Context, c *pgx.ConnConfig) error { c.RuntimeParams["search_path"] = "x"; return nil }
+	})
+	must(t, err)
+	defer hooked.Close()
+	mustFail(t, hooked.Ping(t.Context()), "in the address")
 	_, err = OpenPool(l.name, func(c *pgxpool.Config) { c.ConnConfig.RuntimeParams["search_path"] = "x" })
 	mustFail(t, err, "in the address")
+}
+
+func TestPreparedStatementLeavesStateOnlyWhereItLasts(t *testing.T) {
+	l := newNode(t, 3).start("r", false)
+	const lock = "SELECT pg_try_advisory_lock($1)"
+	var got bool
+	prepared, err := l.Prepare(lock)
+	must(t, err)
+	mustFail(t, prepared.QueryRow(71).Scan(&got), "one Conn")
+
+	tx, err := l.Begin()
+	must(t, err)
+	must(t, tx.Stmt(prepared).QueryRow(71).Scan(&got))
+	_, err = prepared.Exec(71) // on another connection, where it is prepared again
+	mustFail(t, err, "one Conn")
+	must(t, tx.Rollback())
+
+	conn, err := l.Conn(t.Context())
+	must(t, err)
+	defer conn.Close()
+	prepared, err = conn.PrepareContext(t.Context(), lock)
+	must(t, err)
+	if must(t, prepared.QueryRow(72).Scan(&got)); ask(t, conn, "SELECT pg_advisory_unlock(72)") != "true" {
+		t.Error("a Conn did not keep its lock")
+	}
 }
 
 func TestWhatASnapshotHoldsWorksOrFailsLoudly(t *testing.T) {
