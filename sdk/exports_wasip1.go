@@ -85,6 +85,7 @@ func beforeSnapshot() {
 	goruntime.StopCollecting()
 	restOrFail("the sample request")
 	background.addPresent()
+	goruntime.EmptyPools() // again, since other goroutines have run
 	goruntime.PlugHoles()
 }
 
@@ -98,6 +99,7 @@ func refresh(size uint32) {
 	restOrFail("its refresh hooks")
 	release()
 	background.addPresent()
+	goruntime.EmptyPools()
 	if err != nil {
 		host.Respond([]byte(cmp.Or(err.Error(), "it failed")))
 	}

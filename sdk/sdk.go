@@ -14,8 +14,9 @@
 // docs/differences.md lists all that differs from a normal server.
 //
 // Each life gets new values from crypto/rand and from the top-level functions
-// of math/rand and math/rand/v2. Generators and ids that the function made
-// itself are copied with the rest of memory, so renew them in AfterClone.
+// of math/rand and math/rand/v2, and starts with every sync.Pool empty. Other
+// generators and ids that the function made itself are copied with the rest of
+// memory, so renew them in AfterClone.
 //
 // The package compiles for any platform, so handlers can be tested as usual.
 package sdk

@@ -94,6 +94,9 @@ var visits = []visit{
 	{"ids", func(s *shop) []any {
 		return []any{len(tally(strings.Fields(strings.Join(each(90, func(int) string { return s.get("/ids") }), " "))))}
 	}, "181"},
+	{"pooled randomness", func(s *shop) []any {
+		return []any{len(tally(each(40, func(int) string { return s.get("/token") })))}
+	}, "40"},
 	answerTo("/zone", "200 1814428800 2027-07-01 10:00:00 +0200 CEST 2027-07-01 17:00:00 +0900 JST <nil>"),
 
 	{"request", func(s *shop) []any {

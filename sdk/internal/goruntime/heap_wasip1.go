@@ -12,7 +12,20 @@ import (
 func StopCollecting() {
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(math.MaxInt64)
+	EmptyPools()
 	runtime.GC()
+}
+
+//go:linkname poolCleanup sync.poolCleanup
+func poolCleanup()
+
+// EmptyPools drops the content of every sync.Pool, as two collections would. Pools
+// hold generators and buffered random bytes, which all clones would otherwise share.
+func EmptyPools() {
+	Pin()
+	defer Unpin()
+	poolCleanup() // this only moves the content to the victim caches
+	poolCleanup()
 }
 
 // plug forces allocations onto the heap.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	cryptorand "crypto/rand"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -26,6 +28,21 @@ var _ = route("/zone", func(*http.Request) []any {
 })
 
 var _ = route("/ids", func(*http.Request) []any { return []any{cryptorand.Text(), rand.Uint64()} })
+
+// Tokens come from buffered randomness in a pool, as echo's do.
+var randomness = sync.Pool{New: func() any { return bufio.NewReader(cryptorand.Reader) }}
+
+func token() string {
+	reader := randomness.Get().(*bufio.Reader)
+	defer randomness.Put(reader)
+	var drawn [16]byte
+	io.ReadFull(reader, drawn[:])
+	return fmt.Sprintf("%x", drawn)
+}
+
+var _ = token() // so that the pool is in use before any snapshot
+
+var _ = route("/token", func(*http.Request) []any { return []any{token()} })
 
 // outbound describes the upstream's answer, which for /echo describes the call.
 var _ = route("/outbound", func(r *http.Request) []any {
