@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -31,7 +32,8 @@ type exchange struct {
 	status   int    // 0 until the header is written
 	response []byte // encoded, but for the length of its body
 	bodyAt   int
-	declared int64 // the Content-Length, or -1
+	declared int64      // the Content-Length, or -1
+	writeBy  *time.Time // the write deadline, if there is one
 }
 
 // handle appends the answer to an encoded request to dst. It appends nothing
@@ -135,7 +137,12 @@ func (x *exchange) writeHeader(status int) {
 			x.declared = length
 		}
 	}
-	x.response = abi.AppendResponse(x.response, status, x.header, nil)
+	header := x.header
+	if types, listed := header["Content-Type"]; listed && len(types) == 0 {
+		header = header.Clone()
+		header.Set("Content-Type", "") // so that the gateway guesses none
+	}
+	x.response = abi.AppendResponse(x.response, status, header, nil)
 	x.bodyAt = len(x.response)
 }
 
@@ -159,6 +166,22 @@ func (x *exchange) Write(data []byte) (int, error) {
 // Flush fixes the header. The response still leaves whole.
 func (x *exchange) Flush() { x.WriteHeader(http.StatusOK) }
 
+// SetReadDeadline and EnableFullDuplex have nothing to do, since the body has arrived.
+func (x *exchange) SetReadDeadline(time.Time) error { return nil }
+func (x *exchange) EnableFullDuplex() error         { return nil }
+
+// SetWriteDeadline fails a response that is not whole by then.
+func (x *exchange) SetWriteDeadline(deadline time.Time) error {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.writeBy = &deadline
+	return nil
+}
+
+func (x *exchange) isLate() bool {
+	return x.writeBy != nil && !x.writeBy.IsZero() && time.Now().After(*x.writeBy)
+}
+
 func (x *exchange) mayHaveBody() bool {
 	return x.status != http.StatusNoContent && x.status != http.StatusNotModified
 }
@@ -175,6 +198,8 @@ func (x *exchange) end() []byte {
 		log.Printf("the handler declared a Content-Length of %d, and wrote %d bytes", x.declared, written)
 	case x.status > abi.MaxStatus:
 		log.Printf("the status %d cannot be passed on", x.status)
+	case x.isLate():
+		log.Print("the handler returned after its write deadline")
 	case x.hasTrailers():
 		log.Print("the handler set trailers, which cannot be passed on")
 	default:

@@ -30,6 +30,9 @@ func (x *Exchange) readBody(limit int) *problem {
 	}
 	body, most, growth := io.Reader(x.in), x.request.Header.ContentLength(), bodyGrowth
 	if x.chunked() {
+		if len(x.request.Header.PeekTrailerKeys()) > 0 {
+			return hasTrailers
+		}
 		body, most, growth = httputil.NewChunkedReader(x.in), limit+1, chunkedGrowth
 	} else if most > limit {
 		return tooLarge

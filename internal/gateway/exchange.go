@@ -123,11 +123,15 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 	out = append(append(append(out, ' '), http.StatusText(r.Status)...), "\r\n"...)
 	typed := false
 	for _, field := range r.Header {
-		if httpguts.ValidHeaderFieldName(field.Name) && httpguts.ValidHeaderFieldValue(field.Value) &&
-			passesThrough(field.Name) && !strings.EqualFold(field.Name, "Date") {
-			out = appendField(out, field.Name, field.Value)
-			typed = typed || strings.EqualFold(field.Name, "Content-Type") || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
+		value, valid := oneLine(field.Value)
+		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) || strings.EqualFold(field.Name, "Date") {
+			continue
 		}
+		isType := strings.EqualFold(field.Name, "Content-Type")
+		if !isType || value != "" { // an empty type only says not to guess one
+			out = appendField(out, field.Name, value)
+		}
+		typed = typed || isType || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
 	}
 	for _, field := range own {
 		out = appendField(out, field.Name, field.Value)
@@ -176,6 +180,15 @@ func (x *Exchange) lengthOf(r abi.Response) (length uint64, known bool) {
 		}
 	}
 	return uint64(len(r.Body)), len(r.Body) > 0
+}
+
+// oneLine turns the line breaks in a field's value into spaces, as net/http does.
+func oneLine(value string) (_ string, valid bool) {
+	if httpguts.ValidHeaderFieldValue(value) {
+		return value, true
+	}
+	value = strings.ReplaceAll(strings.ReplaceAll(value, "\r", " "), "\n", " ")
+	return value, httpguts.ValidHeaderFieldValue(value)
 }
 
 func appendField(dst []byte, name, value string) []byte {

@@ -25,6 +25,7 @@ var (
 	tooManyHeaders  = &problem{"too_many_headers", http.StatusRequestHeaderFieldsTooLarge, false, "The request has too many header fields, or too long a header."}
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
+	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which cannot be passed on. Send them as headers."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	noSnapshot      = &problem{"snapshot_unreachable", http.StatusServiceUnavailable, false, "The function has no instance, and no copy of its snapshot can be reached to start one."}

@@ -144,6 +144,7 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 		{post + "Transfer-Encoding: identity\r\n\r\n", 400},
 		{post + "Transfer-Encoding: chunked\r\n\r\n0\r\n", 400}, // what follows is no trailer
 		{post + "Transfer-Encoding: chunked\r\n\r\n0\r\n\n", 400},
+		{post + "Transfer-Encoding: chunked\r\nTrailer: Checksum\r\n\r\n0\r\nChecksum: 1\r\n\r\n", 400},
 		{post + "A: b\n\n", 400},
 		{post + "A: b\r\n\n", 400},
 		{post + "Transfer-Encoding : chunked\r\n\r\n", 400},
