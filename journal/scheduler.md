@@ -64,6 +64,26 @@ An outside check, with a checkout written from popular libraries, then found wha
 | A reload on every tenth tick served data 30 s old | The deploy's trial runs 64 more rounds, and warns |
 | A job for 10:00 runs in every later life | Left: it is what firing overdue timers means. The refusal that asks for `background_hosts` now says so |
 
+## A second outside check
+
+| Found | Change |
+|---|---|
+| Buyers got the same CSRF token from echo, which keeps a `bufio.Reader` of `crypto/rand` in a `sync.Pool`. A pool survives one collection | All pools are emptied as the last step before each capture, also a refresh's. `sync.poolCleanup` does it with no second collection |
+| A ticker loop got a 503 in its last round and queued the item again. The life ended, and nothing was counted | A round in which a call fails earns another, a second later at most, until the grace is over and the loop is cut off. The guest cannot tell whose call it was, or whether the loop kept anything, so a failing reload holds an ending life too |
+| gorm's `PrepareStmt` took an advisory lock through a `sql.Stmt`, and held nothing. The guard looked for `*sql.DB` on the stack | A statement notes whether a `Conn` prepared it. If not, and it leaves state, it runs only in a transaction |
+| Settings from `BeforeConnect`, and a proxy or dialer on `http.DefaultTransport`, were ignored | Errors. A `net.Dialer` that sets only times passes, since it guards nothing |
+| After a timeout `httptrace` said that a request was not sent, and the upstream had it | Its hooks run before the call. A wrong "sent" is the safe error |
+| Four clones held one lease, as `wasip1-3`: on WebAssembly Go's host name and process id are constants | See below |
+
+The compiler folds those constants into their callers.
+
+| Option | |
+|---|---|
+| Warn if the module has the name `os.Hostname` | Tried on two programs. It is in the one that never calls it too, and `os.Getpid` is in neither |
+| Replace the function when the module is rewritten | Not built: after inlining there is no function to replace |
+| Overwrite the string in memory | Not built: it is also `runtime.GOOS`, and strings must not change |
+| **Compile package syscall from an edited copy, by `-toolexec`** | Chosen. The edit also notes that the program asked, so only a read before the snapshot warns. A module that is built by hand does not get it |
+
 ## A catch-up that fails
 
 If the price service is down, a new life's reload fails and it has only the deploy's prices. A normal server would have had the last

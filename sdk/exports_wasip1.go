@@ -3,6 +3,8 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -11,7 +13,8 @@ import (
 )
 
 // The exports are a function's life, in order. docs/guest-interface.md has the
-// rules. What one of them but serve responds with is why it failed.
+// rules. What one of them but serve responds with is why it failed,
+// or from warn, a warning.
 
 func init() {
 	if err := goruntime.Check(); err != nil {
@@ -89,6 +92,14 @@ func beforeSnapshot() {
 	goruntime.PlugHoles()
 }
 
+//go:wasmexport forktree_warn
+func warn() {
+	if goruntime.ProcessWasAskedFor() {
+		host.Respond([]byte("the program called os.Hostname or os.Getpid before the snapshot, and what it kept of them is the same in every clone; " +
+			"if that names the owner of a lease or a lock, ask again at each use or in sdk.AfterClone"))
+	}
+}
+
 //go:wasmexport forktree_refresh
 func refresh(size uint32) {
 	goruntime.Reseed()
@@ -109,6 +120,8 @@ func refresh(size uint32) {
 func afterClone(size uint32) {
 	goruntime.Reseed()
 	function.identity = string(host.Take(nil, size))
+	const mostProcessIDs = 1 << 22 // as on Linux
+	goruntime.NameProcess(strings.ReplaceAll(function.identity, "/", "-"), 2+rand.IntN(mostProcessIDs-2))
 	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
 	if len(function.afterClone) > 0 {

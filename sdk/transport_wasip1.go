@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -42,9 +43,16 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.ContentLength > 0 && r.ContentLength != int64(len(body)) {
 		return nil, errors.New("the request's ContentLength is not the length of its body")
 	}
-	if c := t.settings.TLSClientConfig; r.URL.Scheme == "https" && c != nil &&
-		(c.RootCAs != nil || c.Certificates != nil || c.GetClientCertificate != nil || c.VerifyConnection != nil || c.VerifyPeerCertificate != nil) {
-		return nil, errors.New("the node makes a function's TLS connections, and cannot use the certificates or checks in TLSClientConfig")
+	if len(r.Trailer) > 0 {
+		return nil, errors.New("a request's trailers cannot be passed on; send them as headers")
+	}
+	if err := checkSettings(t.settings, r); err != nil {
+		return nil, err
+	}
+	header := r.Header
+	if t.settings.DisableCompression && header.Get("Accept-Encoding") == "" {
+		header = header.Clone()
+		header.Set("Accept-Encoding", "identity") // or the node would ask for gzip
 	}
 	ctx := r.Context()
 	if limit := t.settings.ResponseHeaderTimeout; limit > 0 {
@@ -56,7 +64,11 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if method == "" {
 		method = http.MethodGet
 	}
-	answer, err := host.Call(ctx, host.HTTP, abi.AppendRequest(nil, method, r.URL.String(), r.Host, r.Header, body))
+	trace := httptrace.ContextClientTrace(ctx)
+	if trace != nil && ctx.Err() == nil {
+		traceSending(trace)
+	}
+	answer, err := host.Call(ctx, host.HTTP, abi.AppendRequest(nil, method, r.URL.String(), r.Host, header, body))
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
 	}
@@ -67,7 +79,15 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := abi.HTTPHeader(response.Header)
+	if abi.IsFailure(response.Status) {
+		host.NoteFailure()
+	}
+	if trace != nil && trace.GotFirstResponseByte != nil {
+		trace.GotFirstResponseByte()
+	}
+	header = abi.HTTPHeader(response.Header)
+	_, uncompressed := header[abi.UncompressedHeader]
+	delete(header, abi.UncompressedHeader)
 	return &http.Response{
 		Status:        strconv.Itoa(response.Status) + " " + http.StatusText(response.Status),
 		StatusCode:    response.Status,
@@ -77,6 +97,7 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		Header:        header,
 		Body:          io.NopCloser(bytes.NewReader(response.Body)),
 		ContentLength: contentLength(method, response.Status, header),
+		Uncompressed:  uncompressed,
 		Request:       r,
 	}, nil
 }

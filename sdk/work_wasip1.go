@@ -187,17 +187,55 @@ func awaitPolls(deadline int64) bool {
 // is ending has its tickers' round at once. No other timer ever fires early: it may
 // stand for a time of day.
 func flush(deadline int64, isLast bool) bool {
-	goruntime.Pin()
-	loops := timersWhere(func(t *goruntime.Timer) bool { return background.has(t) && t.When() < deadline })
-	for _, t := range loops {
-		if isLast && t.Repeats() {
-			t.Move(goruntime.Now())
-		}
+	failures, tickBy := host.Failures(), int64(goruntime.Never)
+	if isLast {
+		tickBy = goruntime.Now()
 	}
-	goruntime.Unpin()
+	loops := beginRound(nil, tickBy, deadline)
 	if !awaitTimers(loops, deadline) {
 		return false
 	}
+	failed := isLast && len(loops) > 0 && host.Failures() != failures
+	return runFlushHooks(deadline) && (!failed || retryRounds(loops, deadline))
+}
+
+// beginRound returns the timers of the loops that are due before the deadline, and the
+// tickers of the round before. The tickers among them fire at tickBy or sooner.
+func beginRound(before []*goruntime.Timer, tickBy, deadline int64) []*goruntime.Timer {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	loops := timersWhere(func(t *goruntime.Timer) bool {
+		return background.has(t) && t.When() < deadline || t.Repeats() && slices.Contains(before, t)
+	})
+	for _, t := range loops {
+		if t.Repeats() && t.When() > tickBy {
+			t.Move(tickBy)
+		}
+	}
+	return loops
+}
+
+// retryRounds follows a last round in which a call failed, since its loop may have kept
+// something to try again. It runs more until one has no failure. It reports false if a
+// loop can have no further round before the deadline.
+func retryRounds(loops []*goruntime.Timer, deadline int64) bool {
+	const longestPause = time.Second
+	for retrying = true; retrying; {
+		failures, before := host.Failures(), loops
+		loops = beginRound(before, deadlineIn(longestPause), deadline)
+		if len(loops) < len(before) || !awaitTimers(loops, deadline) {
+			return false
+		}
+		retrying = host.Failures() != failures
+	}
+	return runFlushHooks(deadline)
+}
+
+// retrying says that a call failed in the loops' latest round.
+var retrying bool
+
+// runFlushHooks also waits for unfinished work.
+func runFlushHooks(deadline int64) bool {
 	if len(function.flush) == 0 {
 		return host.RunUntil(deadline, isFinished)
 	}
@@ -220,6 +258,9 @@ var flushing int
 func describeWork(withTimers bool) string {
 	const mostKinds = 8
 	counts := map[string]int{"open call": host.OpenCalls(), "flush hook": flushing}
+	if retrying {
+		counts["background loop whose last call failed"] = 1
+	}
 	if goruntime.OthersRunnable() {
 		counts["running goroutine"] = 1
 	}

@@ -18,6 +18,16 @@ const SampleHeader = "Forktree-Sample"
 // every client's request, and a client cannot.
 const ClientAddrHeader = "Forktree-Client-Addr"
 
+// UncompressedHeader is on the answer to an outbound call if the node has decompressed it.
+const UncompressedHeader = "Forktree-Uncompressed"
+
+// IsFailure reports whether a status says nothing of what was asked for, so that the
+// same call may succeed later.
+func IsFailure(status int) bool {
+	return status >= 500 || status == http.StatusUnauthorized || status == http.StatusForbidden ||
+		status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+}
+
 // MaxFields bounds the header fields of one message.
 const MaxFields = 1024
 

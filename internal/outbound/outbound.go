@@ -55,6 +55,9 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	if int64(len(body)) > rules.MaxBodyBytes {
 		return nil, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", rules.MaxBodyBytes)
 	}
+	if delete(resp.Header, abi.UncompressedHeader); resp.Uncompressed {
+		resp.Header.Set(abi.UncompressedHeader, "1")
+	}
 	return abi.AppendResponse(nil, resp.StatusCode, resp.Header, body), nil
 }
 

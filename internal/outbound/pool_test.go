@@ -212,6 +212,9 @@ func TestCallsAreAsDefaultTransportMakesThem(t *testing.T) {
 			t.Fatal(err)
 		}
 		body, _ := io.ReadAll(want.Body)
+		if want.Uncompressed {
+			want.Header.Set(abi.UncompressedHeader, "1")
+		}
 		got := u.do(c.method, u.url(c.path), c.host, c.header, c.body)
 		if header := abi.HTTPHeader(got.Header); fmt.Sprint(header) != fmt.Sprint(want.Header) || string(got.Body) != string(body) {
 			t.Errorf("%+v:\ngot  %v %q\nwant %v %q", c, header, got.Body, want.Header, body)

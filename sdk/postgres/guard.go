@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/sdk"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
 var errBare = errors.New("the statement was not sent: its session would be cleaned as soon as it had run; " +
@@ -46,7 +47,16 @@ func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.Trace
 	return admit(ctx, conn)
 }
 
-func (guard) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData)       {}
+// retriedClasses are the SQLSTATE classes of a lost connection, a transaction that
+// was rolled back, and a server that is full, busy or stopping.
+var retriedClasses = []string{"08", "40", "53", "55", "57"}
+
+func (guard) TraceQueryEnd(_ context.Context, _ *pgx.Conn, query pgx.TraceQueryEndData) {
+	if e, ok := errors.AsType[*Error](query.Err); ok && len(e.Code) > 2 && slices.Contains(retriedClasses, e.Code[:2]) {
+		host.NoteFailure()
+	}
+}
+
 func (guard) TracePrepareEnd(context.Context, *pgx.Conn, pgx.TracePrepareEndData)   {}
 func (guard) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData)   {}
 func (guard) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)       {}

@@ -108,6 +108,9 @@ var visits = []visit{
 	answerTo("/late-header", "200 Shop: early; Content-Type: text/html; charset=utf-8; <html>"),
 	answerTo("/flush", "200 Content-Type: text/plain; rest"),
 	answerTo("/encoded", "200 Content-Encoding: br; <html>"),
+	answerTo("/untyped", "200 Shop: two lines; <html>"),
+	answerTo("/deadlines?left=1h", "200 <nil> <nil>"),
+	answerTo("/deadlines?left=-1s", "broken"),
 	{"too much body", func(s *shop) []any { return []any{s.get("/long"), s.told(), s.get("/no-content"), s.told()} }, ""},
 	{"head and range", func(s *shop) []any {
 		return []any{s.send(s.t.Context(), "HEAD", "/range", ""), s.send(s.t.Context(), "GET", "/range", "", "Range", "bytes=2-4")}
@@ -119,6 +122,12 @@ var visits = []visit{
 	answerTo("/outbound?method=HEAD&path=/echo", ""),
 	answerTo("/outbound?method=GET&path=/gzip", `200 200 OK [] [] "packed" false`),
 	answerTo("/outbound?method=GET&path=/gzip&coding=gzip", ""),
+	answerTo("/setting?name=timeout", "200 true [] []"),
+	answerTo("/setting?name=compression", "200 false [gzip] []"),
+	answerTo("/setting?name=proxy", "200 failed"),
+	answerTo("/setting?name=dial", "200 failed"),
+	answerTo("/setting?name=control", "200 failed"),
+	answerTo("/trace", "200 true true true"),
 
 	// This comes last, since it stops the shop.
 	{"work after the answer", func(s *shop) (results []any) {

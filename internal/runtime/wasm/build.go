@@ -3,6 +3,8 @@ package wasm
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	_ "embed"
 	"errors"
 	"fmt"
 	"os"
@@ -13,6 +15,9 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
+
+//go:embed goprocess.sh
+var goProcessScript []byte
 
 // Build returns the function's module: the file that its manifest names, or
 // else the Go package in dir, built with the Go toolchain on this machine.
@@ -26,11 +31,17 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	}
 	defer os.RemoveAll(scratch)
 	const name = "function.wasm"
+	script := filepath.Join(scratch, "goprocess.sh")
+	if err := os.WriteFile(script, goProcessScript, 0o600); err != nil {
+		return nil, err
+	}
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
 	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
+		// Go's cache knows nothing of the script, so a flag with no effect keeps its results apart.
+		"-toolexec=/bin/sh '"+script+"'", fmt.Sprintf("-gcflags=syscall=-env=FORKTREE=%x", sha256.Sum256(goProcessScript)),
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"slices"
 	"sync"
 
@@ -113,7 +112,7 @@ func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
 	subject := call.Subject()
 	if call.Database {
 		subject, err = call.To, cmp.Or(err, pgpool.Fault(answer))
-	} else if response, _ := abi.ParseResponse(answer); response.Status >= 500 || slices.Contains(refusals, response.Status) {
+	} else if response, _ := abi.ParseResponse(answer); abi.IsFailure(response.Status) {
 		err = fmt.Errorf("status %d", response.Status)
 	}
 	if err != nil {
@@ -122,9 +121,6 @@ func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
 		delete(l.failures, subject)
 	}
 }
-
-// refusals are the statuses below 500 that say nothing of the data that was asked for.
-var refusals = []int{http.StatusUnauthorized, http.StatusForbidden, http.StatusRequestTimeout, http.StatusTooManyRequests}
 
 // failedCall ends the catching up, and returns a failure that no later call made good.
 func (l *life) failedCall() error {

@@ -27,6 +27,9 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	progress(preflight.Step(w.fn))
 	secrets := w.secrets() // the checks name hosts and fields, which are the guest's own words
 	warn := func(warning string) { runtime.Warner(progress)(secrets.Redact(warning)) }
+	if w.warning != "" {
+		warn(w.warning)
+	}
 	err := secrets.RedactError(preflight.Check(w.ctx, w.fn, w.startTrial, warn))
 	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
 		err = cmp.Or(w.inNewProcess(w.findHotMemory), err)

@@ -31,6 +31,7 @@ type warmup struct {
 	code, memory *os.File
 	state        wire.State
 	hot          []int64
+	warning      string       // the guest's own
 	trials       atomic.Int32 // clones started so far
 }
 
@@ -142,6 +143,7 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	if w.state.MemoryBytes <= 0 || w.state.MemoryBytes > w.fn.MemoryLimitBytes {
 		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", w.state.MemoryBytes)
 	}
+	w.warning, w.state.Warning = in.quote([]byte(w.state.Warning)), ""
 	in.end() // its mapping is the last way to change the file
 	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
@@ -211,6 +212,74 @@ func TestBuffersAreFlushedOnceBeforeTheSnapshotAndEachEnd(t *testing.T) {
 				t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
 			}
 		})
+	}
+}
+
+func TestLoopWhoseLastRoundFailsGoesOnOrIsCutOff(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "retry")
+	u.status.Store(http.StatusServiceUnavailable)
+	clone := s.clone(t)
+	get(t, clone, "/buffer")
+	clone.Stop()
+	for range 6 { // more rounds than an ending life has if none fails
+		u.await(t)
+	}
+	u.status.Store(0)
+	if awaitGone(t, clone); clone.CutOff() != "" {
+		t.Errorf("%q was cut off", clone.CutOff())
+	}
+
+	u.status.Store(http.StatusServiceUnavailable)
+	s.fn.Grace = 2 * time.Second
+	clone = s.clone(t)
+	get(t, clone, "/buffer")
+	if cutOff := stop(t, clone); !strings.Contains(cutOff, "last call failed") {
+		t.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestPoolsAreEmptyInAClone(t *testing.T) {
+	deployed := newUpstream(t).subject(t, "pool")
+	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), deployed.fn, deployed.image, nil, func(string) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer warm.Close()
+	for _, s := range []subject{deployed, {deployed.fn, imagetest.New(t, contents)}} {
+		if got := get(t, s.clone(t), "/pool"); got != "<nil>" {
+			t.Errorf("the pool had something %s", got)
+		}
+	}
+}
+
+func TestEachLifeHasItsOwnHostName(t *testing.T) {
+	s, hosts, ids := unruly(t), map[string]bool{}, map[int]bool{}
+	first := s.clone(t)
+	for _, clone := range []runtime.Instance{first, first, s.clone(t)} {
+		var host string
+		var id int
+		scan(t, clone, "/process", &host, &id)
+		hosts[host], ids[id] = true, true
+		get(t, clone, wear)
+		<-clone.(runtime.Rester).Resting()
+	}
+	if len(hosts) != 3 || len(ids) == 1 {
+		t.Errorf("three lives had the names %v and the ids %v", hosts, ids)
+	}
+}
+
+func TestHostNameThatIsReadBeforeTheSnapshotIsWarnedOf(t *testing.T) {
+	for kind, want := range map[string]bool{"hostname": true, "": false} {
+		fn, module := newUpstream(t).function(t, kind)
+		var steps string
+		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps += step + "\n" })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if warm.Close(); strings.Contains(steps, "os.Hostname") != want {
+			t.Errorf("%q: the steps were\n%s", kind, steps)
+		}
 	}
 }
 

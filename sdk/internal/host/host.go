@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
 )
@@ -21,5 +22,17 @@ const (
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once.
 func Call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
-	return call(ctx, service, payload)
+	answer, err := call(ctx, service, payload)
+	if err != nil && err != context.Canceled {
+		NoteFailure()
+	}
+	return answer, err
 }
+
+var failures atomic.Uint32
+
+// NoteFailure counts a call whose answer says that it may succeed later.
+func NoteFailure() { failures.Add(1) }
+
+// Failures counts those, and the calls that had no answer. It wraps around.
+func Failures() uint32 { return failures.Load() }

@@ -115,6 +115,8 @@ type State struct {
 	// Release names the deploy that the snapshot comes from; a refresh keeps it.
 	// Only the node uses it.
 	Release string `json:",omitempty"`
+	// Warning is the guest's, at the capture. The node passes it on, and does not keep it.
+	Warning string `json:",omitempty"`
 }
 
 // A Life is one stretch of a clone's existence, from the snapshot to rebirth.

@@ -19,6 +19,7 @@ const (
 	memoryExport     = "memory"
 	initializeExport = "_initialize"
 	snapshotExport   = "forktree_snapshot"
+	warnExport       = "forktree_warn"
 	cloneExport      = "forktree_clone"
 	handleExport     = "forktree_handle"
 

@@ -82,6 +82,10 @@ func (w *worker) capture() ([]byte, error) {
 			return nil, err
 		}
 	}
+	warning, err := w.callHook(warnExport)
+	if err != nil {
+		return nil, err
+	}
 	globals, err := g.saveGlobals()
 	if err != nil {
 		return nil, err
@@ -92,6 +96,7 @@ func (w *worker) capture() ([]byte, error) {
 		Monotonic:   w.clock.monotonic(),
 		Wall:        w.clock.wall(),
 		Schedules:   g.serve != nil,
+		Warning:     string(warning),
 	})
 }
 

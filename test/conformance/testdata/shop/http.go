@@ -94,6 +94,16 @@ func init() {
 			w.Header().Set("Content-Encoding", "br")
 			io.WriteString(w, "<html>")
 		},
+		"/untyped": func(w http.ResponseWriter, _ *http.Request) {
+			w.Header()["Content-Type"] = nil
+			w.Header().Set("Shop", "two\nlines")
+			io.WriteString(w, "<html>")
+		},
+		"/deadlines": func(w http.ResponseWriter, r *http.Request) {
+			left, _ := time.ParseDuration(r.FormValue("left"))
+			c := http.NewResponseController(w)
+			fmt.Fprint(w, c.SetReadDeadline(time.Now().Add(time.Hour)), c.SetWriteDeadline(time.Now().Add(left)))
+		},
 		"/range": func(w http.ResponseWriter, r *http.Request) {
 			http.ServeContent(w, r, "seats.txt", time.Unix(1e9, 0), strings.NewReader("0123456789"))
 		},

@@ -4,7 +4,7 @@
 //	/trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //	/forge (the platform's headers; its body shows the request's)
 //
-// These report or act: /random, /clock, /life, /memory, /garbage?kb=N,
+// These report or act: /random, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
 // /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key") and
 // /file. Any other path echoes the request.
@@ -114,6 +114,11 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, int64(time.Since(snapshotAt)), time.Now().UnixNano()-snapshotAt.UnixNano())
 	case "life":
 		fmt.Fprintln(w, sdk.Identity(), births, requests)
+	case "process":
+		host, _ := os.Hostname()
+		fmt.Fprintln(w, host, os.Getpid())
+	case "pool":
+		fmt.Fprint(w, pool.Get())
 	case "memory":
 		var stats runtime.MemStats
 		runtime.ReadMemStats(&stats)

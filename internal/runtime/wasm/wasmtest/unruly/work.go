@@ -111,6 +111,8 @@ func call(url string) {
 // buffered counts the requests to /buffer that have not been reported.
 var buffered int
 
+var pool sync.Pool
+
 const period = 50 * time.Millisecond
 
 // startBackground starts a loop that calls url, or reports what is buffered to it.
@@ -173,6 +175,19 @@ func startBackground(kind, url string) {
 		forever(tick(24*time.Hour), reload)
 	case "batch":
 		forever(tick(4*time.Second), report)
+	case "retry":
+		forever(tick(period), func() {
+			if buffered > 0 {
+				if response, err := http.Get(url); err == nil && response.StatusCode == http.StatusOK {
+					buffered = 0
+				}
+			}
+		})
+	case "pool":
+		sdk.BeforeSnapshot(func() { pool.Put("from the deploy") })
+		sdk.OnRefresh(func([]byte) error { pool.Put("from a refresh"); return nil })
+	case "hostname":
+		os.Hostname()
 	case "flush":
 		buffered++
 		sdk.OnFlush(func(context.Context) { report() })
