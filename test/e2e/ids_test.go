@@ -37,8 +37,8 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 		answer, said := sh.exits(0, "deploy", folder, "--env", "ID="+generator, "--wait", "0", "--json")
 		decode(t, answer, &published)
 		mustContain(t, said, published.Warnings...)
-		mustContain(t, strings.Join(published.Warnings, "\n"), "github.com/rs/xid", "github.com/oklog/ulid")
-		return published.Warnings[2:]
+		mustContain(t, strings.Join(published.Warnings, "\n"), "github.com/rs/xid", "github.com/oklog/ulid", "os.Hostname") // xid reads it as it starts
+		return published.Warnings[3:]
 	}
 	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand"} {
 		if warnings := deploy(folder, generator); len(warnings) > 0 {
