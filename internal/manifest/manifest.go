@@ -3,6 +3,7 @@
 package manifest
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
@@ -20,6 +21,8 @@ const RuntimeWasm = "wasm"
 
 // MaxGrace leaves a scale-out or a drain time to replace an instance within its 30 s.
 const MaxGrace = 20 * time.Second
+
+const defaultGrace = 10 * time.Second
 
 // DefaultDirtyBudgetBytes is the dirty budget of a manifest that names none.
 const DefaultDirtyBudgetBytes = 40 << 20
@@ -80,7 +83,7 @@ func New(name string) Function {
 		Timeout:          10 * time.Second,
 		Idle:             30 * time.Second,
 		WarmupTimeout:    2 * time.Minute,
-		Grace:            10 * time.Second,
+		Grace:            defaultGrace,
 		MaxBodyBytes:     1 << 20,
 		DirtyBudgetBytes: DefaultDirtyBudgetBytes,
 		MemoryLimitBytes: 2 << 30,
@@ -88,6 +91,13 @@ func New(name string) Function {
 
 		DatabaseConnections: defaultDatabaseConnections,
 	}
+}
+
+// UnmarshalJSON gives the default grace to a function that was stored before there was one.
+func (f *Function) UnmarshalJSON(text []byte) error {
+	type plain Function
+	f.Grace = defaultGrace
+	return json.Unmarshal(text, (*plain)(f))
 }
 
 // TakeScaling copies the settings that belong to a function as a whole, and not

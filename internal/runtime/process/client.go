@@ -149,7 +149,9 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 		return nil, false, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
 	}
 	for _, name := range hopByHop {
-		delete(response.Header, name)
+		if name != "Content-Length" || method != http.MethodHead { // which has no body to tell it by
+			delete(response.Header, name)
+		}
 	}
 	unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
 	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), unframed, nil

@@ -41,6 +41,13 @@ func TestClientOutlivesAClosedConnection(t *testing.T) {
 	}
 }
 
+func TestAnswerToHEADKeepsItsLength(t *testing.T) {
+	raw, _, err := readResponse(nil, bytes.NewReader([]byte("HTTP/1.1 200 OK\r\nContent-Length: 42\r\n\r\n")), "HEAD", 10)
+	if got, _ := abi.ParseResponse(raw); err != nil || abi.HTTPHeader(got.Header).Get("Content-Length") != "42" {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 // The body is larger than the sockets' buffers, so neither end can finish writing first.
 func TestServerMayAnswerWhileItStillReads(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -70,6 +70,9 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 			fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
 		}
 	}
+	if failure := in.calls.EndStart(); err == nil && failure != nil {
+		err = fmt.Errorf("%w while the clone caught up, so it might serve the data of its deploy", failure)
+	}
 	if err != nil {
 		return in.postMortem("starting a clone", err)
 	}

@@ -53,7 +53,12 @@ func (in *instance) Stop() {
 }
 
 func (in *instance) terminate() {
-	defer time.AfterFunc(in.fn.Grace, func() { in.cell.Kill(errGraceOver) }).Stop()
+	defer time.AfterFunc(in.fn.Grace, func() {
+		if in.cell.Err() == nil && in.fn.Grace > 0 {
+			fmt.Fprintf(in.output, "forktree: this clone is killed, and its work cut off, since it is still running %v after SIGTERM; see grace\n", in.fn.Grace)
+		}
+		in.cell.Kill(errGraceOver)
+	}).Stop()
 	_, _ = in.cell.Run(in.runtime.ctx, warden.Order{Terminate: true}) // fails only if the cell is gone
 	<-in.gone
 }

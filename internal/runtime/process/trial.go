@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +27,11 @@ const (
 	// A trial clone whose timers are due is watched for watchTime at least. Each of
 	// its calls fails after holdTime, so that it goes on to the next.
 	watchTime, holdTime = time.Second, 30 * time.Millisecond
+	// The first is then watched for lateTime more, for calls that follow a further
+	// delay, and for as long again while it counts sleeps without a call.
+	lateTime = 5 * time.Second
+	// maxHeldBytes is how much is kept of a call that is held back.
+	maxHeldBytes = 64 << 10
 	// flushTime is how long it is then watched after SIGTERM.
 	flushTime = 500 * time.Millisecond
 	// manyCalls in watchTime are more than any timer's period explains.
@@ -43,13 +50,28 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout)
 	defer cancel()
 	w.progress(preflight.Step(w.fn))
+	var due transcript
 	start := func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
 		if trial.TimersDue {
-			return w.startAhead(ctx, t, trial.Observe)
+			return w.startAhead(ctx, t, trial.Observe, &due, w.fn.WarmupTimeout/4)
 		}
 		return w.startTrial(ctx, t, egress.Tap{Copy: func(target string, sent []byte) { trial.Observe(preflight.Call{To: target, Bytes: sent}) }})
 	}
 	if err := preflight.Check(ctx, w.fn, start, w.warn); err != nil {
+		return err
+	}
+	if err := w.judgeStaleness(slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return c.Idle })); err != nil {
+		return err
+	}
+	again := func() []preflight.Call {
+		var sent transcript
+		quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory, connections: w.connections}
+		if in, err := quiet.startAhead(ctx, t, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
+			in.end()
+		}
+		return sent.all()
+	}
+	if err := preflight.CheckBuffered(w.fn, due.all(), again, w.isConstant); err != nil {
 		return err
 	}
 
@@ -66,16 +88,24 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	return nil
 }
 
+// isConstant reports whether the function came with a value, or has sent it before.
+func (w *warmup) isConstant(value string) bool {
+	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample), value) || bytes.Contains(w.code.Bytes(), []byte(value)) ||
+		slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(value)) })
+}
+
 func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*instance, error) {
 	in := w.runtime.newInstance("warm-up", w.fn)
 	return in, in.start(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: tap})
 }
 
 // startAhead returns a clone whose timers have come due, once it has been watched.
-// It gets no after-clone hook: what that starts is meant for every clone.
-func (w *warmup) startAhead(ctx context.Context, t *template, observe func(preflight.Call)) (*instance, error) {
+// It gets no after-clone hook: what that starts is meant for every clone. held gets
+// the calls that asked for work, with those after SIGTERM marked as idle, since they
+// reload nothing. lateLimit bounds the watch for late calls.
+func (w *warmup) startAhead(ctx context.Context, t *template, observe func(preflight.Call), held *transcript, lateLimit time.Duration) (*instance, error) {
 	var calls atomic.Int64
-	var stopped atomic.Bool
+	var late, stopped, unlisted atomic.Bool
 	var called sync.Map // by host: whether that was first after SIGTERM
 	standIn := func(target string, conn net.Conn) {
 		inherited := slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == conn.RemoteAddr().(*net.TCPAddr).Port })
@@ -84,11 +114,19 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 				observe(preflight.Call{To: target, Idle: idle})
 			}
 		}
-		if standin.Serve(conn, target, inherited, func() { report(true) }) {
+		heard := &overheard{Conn: conn}
+		if standin.Serve(heard, target, inherited, func() { report(true) }) {
+			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load()}
+			if !outbound.Lists(w.fn.BackgroundHosts, target) {
+				unlisted.Store(true)
+			}
 			calls.Add(1)
 			called.LoadOrStore(target, stopped.Load())
 			report(false)
-			time.Sleep(holdTime)
+			_ = conn.SetReadDeadline(time.Now().Add(holdTime)) // on a closed connection the read fails too
+			_, _ = io.Copy(io.Discard, heard)
+			call.Bytes = heard.bytes
+			held.add(call)
 		}
 	}
 	in := w.runtime.newInstance("warm-up", w.fn)
@@ -112,6 +150,13 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 			"does that in each new clone, the more the older the snapshot is. In Java, use scheduleWithFixedDelay or Timer.schedule in place of scheduleAtFixedRate")
 	}
 	if mayCall {
+		late.Store(true)
+		for until := time.Now().Add(lateLimit); !unlisted.Load() && in.cell.Err() == nil && time.Until(until) > 0; {
+			naps, before := in.cell.Naps(), calls.Load()
+			if !poll.Sleep(ctx, min(lateTime, time.Until(until))) || in.cell.Naps() == naps || calls.Load() > before {
+				break
+			}
+		}
 		stopped.Store(true)
 		in.Stop()
 		poll.Sleep(ctx, flushTime)
@@ -123,4 +168,16 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 		}
 	}
 	return in, nil
+}
+
+// An overheard connection keeps the first of what is read from it.
+type overheard struct {
+	net.Conn
+	bytes []byte
+}
+
+func (o *overheard) Read(p []byte) (int, error) {
+	n, err := o.Conn.Read(p)
+	o.bytes = append(o.bytes, p[:min(n, maxHeldBytes-len(o.bytes))]...)
+	return n, err
 }

@@ -34,6 +34,8 @@ func TestDeploySaysWhatEveryCloneWouldDo(t *testing.T) {
 dial = lambda: socket.create_connection(("localhost", %d))
 hourly = lambda work: threading.Timer(3600, work).start()
 def query(conn, text): conn.sendall(b"Q" + (len(text) + 5).to_bytes(4, "big") + text + b"\0"); conn.recv(99)
+def send(line, body=""): dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+def ticking(work): threading.Thread(target=lambda: (time.sleep(3600), [time.sleep(1) for _ in range(8)], work())).start()
 `
 	for name, c := range map[string]struct {
 		code, refusal, warning string
@@ -45,6 +47,12 @@ def query(conn, text): conn.sendall(b"Q" + (len(text) + 5).to_bytes(4, "big") + 
 		"a ping on an old one":        {code: `old = dial(); hourly(lambda: query(old, b"SELECT 1"))`, warning: "opened or checked"},
 		"an old one that is not used": {code: `old = dial()`, warning: "dead in every clone"},
 		"a buffer sent at the end":    {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: dial().sendall(b"started"))`, warning: "on SIGTERM"},
+		"a call after some jitter":    {code: `hourly(lambda: threading.Timer(3, send, ["POST /payout"]).start())`, refusal: "background_hosts: ["},
+		"a call after short sleeps":   {code: `ticking(lambda: send("POST /payout"))`, refusal: "background_hosts: ["},
+		"a late one that is listed":   {code: `ticking(lambda: send("POST /beat"))`, listed: true, warning: "only some time after"},
+		"a buffered id":               {code: `id = os.urandom(16).hex(); hourly(lambda: send("POST /views", id))`, listed: true, refusal: "sent the same id"},
+		"a fresh id, and a key":       {code: `hourly(lambda: send("POST /views", os.urandom(16).hex() + " 9f86d081884c7d659a2feaa0c55ad015"))`, listed: true},
+		"SQLite's generator":          {code: `db = sqlite3.connect(":memory:"); sql = "select hex(randomblob(16))"`, warning: "randomblob"},
 		"a reconnect":                 {code: `hourly(dial)`, warning: "opened or checked"},
 		"a schedule that catches up": {listed: true, warning: "scheduleAtFixedRate", code: `
 def tick(due):

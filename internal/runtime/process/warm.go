@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -52,6 +53,10 @@ type warmup struct {
 
 	rested      bool             // the parent was at rest at its checkpoint
 	connections []heldConnection // that it held then
+	holds       []egress.Hold    // that hosts kept for it
+	schedulers  []string         // libraries that it had loaded, and that skip overdue jobs
+	sent        *transcript      // by the parent
+	startUp     []preflight.Call // the part of that from before it was ready
 
 	mu  sync.Mutex // guards hot
 	hot []int64
@@ -106,6 +111,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	defer parent.end()
+	w.startUp = w.sent.all()
 	files := tmpFiles(parent.cell)
 	if err = w.exercise(ctx, parent); err == nil {
 		err = w.settle(ctx, parent)
@@ -124,6 +130,9 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	server := reseed.Server{Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
 	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
+		return err
+	}
+	if w.schedulers, err = skippingSchedulers(w.memory); err != nil {
 		return err
 	}
 	return w.packCode(j, parent.cell, checkpoint)
@@ -177,7 +186,10 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		return nil, 0, err
 	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
-	if err := parent.open(j, jail.Files{}, egress.Tap{}, func() {}); err != nil {
+	sent := &transcript{}
+	w.sent = sent
+	tap := egress.Tap{Copy: func(target string, data []byte) { sent.add(preflight.Call{To: target, Bytes: data}) }}
+	if err := parent.open(j, jail.Files{}, tap, func() {}); err != nil {
 		return nil, 0, err
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
@@ -222,6 +234,9 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
+	if err := w.noteHolds(parent); err != nil {
+		return err
+	}
 	parent.calls.Sever()
 	time.Sleep(settleTime)
 	w.rested = parent.awaitRest(ctx, parentRestLimit)

@@ -22,8 +22,11 @@ const (
 type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
 	accepted        chan *net.TCPConn
+	target          string
+	outcomes        *outcomes
 
 	mu         sync.Mutex // guards the rest
+	dialogue   dialogue
 	tls        bool
 	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
 	asked      bool      // the server has spoken last
@@ -53,6 +56,16 @@ func (c *connection) note(f func()) {
 	f()
 }
 
+// follow calls f, under the lock, while the session's calls are followed.
+func (c *connection) follow(f func(*dialogue) (subject, failure string)) {
+	if !c.outcomes.over.Load() {
+		c.note(func() {
+			subject, failure := f(&c.dialogue)
+			c.outcomes.note(call{c.target, subject}, failure)
+		})
+	}
+}
+
 func (c *connection) close() {
 	for _, conn := range []*net.TCPConn{c.inside.Load(), c.outside.Load()} {
 		if conn != nil {
@@ -79,6 +92,7 @@ func (c *connection) carry(sent func([]byte)) {
 	var refused atomic.Bool
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
+			c.follow(func(d *dialogue) (string, string) { return d.received(data) })
 			c.note(func() { c.asked, c.delivering = false, true })
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
@@ -86,6 +100,7 @@ func (c *connection) carry(sent func([]byte)) {
 		}) {
 			refused.Store(true)
 		}
+		c.follow(func(d *dialogue) (string, string) { return d.pending, "got no answer" })
 		c.note(func() { c.done = true })
 	})
 	if !pour(outside, inside, func(data []byte) error {
@@ -93,6 +108,7 @@ func (c *connection) carry(sent func([]byte)) {
 			c.tls = c.tls || c.taken == 0 && data[0] == tlsHandshake
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
+		c.follow(func(d *dialogue) (string, string) { d.sent(data); return "", "" })
 		sent(data)
 		_, err := outside.Write(data)
 		return err

@@ -65,7 +65,8 @@ type Session struct {
 	tap   Tap
 	ctx   context.Context // ends with the instance
 
-	gates []*gate
+	gates    []*gate
+	outcomes outcomes
 
 	mu      sync.Mutex // guards the rest
 	conns   map[ends]*connection
@@ -77,6 +78,7 @@ type ends struct{ from, to netip.AddrPort }
 // NewSession returns one that lasts until ctx ends.
 func (r *Relay) NewSession(ctx context.Context, tap Tap) *Session {
 	s := &Session{relay: r, tap: tap, ctx: ctx, conns: map[ends]*connection{}}
+	s.outcomes.failed = map[call]string{}
 	s.afterDrain(func() { s.each((*connection).close) })
 	return s
 }
@@ -127,7 +129,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		}
 		dials++
 		places <- struct{}{}
-		c := &connection{accepted: make(chan *net.TCPConn, 1)}
+		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), outcomes: &s.outcomes}
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
@@ -166,10 +168,13 @@ func (s *Session) acceptAll(g *gate, route Route) {
 func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if s.tap.StandIn == nil {
 		outside, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", target)
+		opening := call{target, "a connection"}
 		if err != nil {
+			s.outcomes.note(opening, "could not connect")
 			g.refuse(first)
 			return
 		}
+		s.outcomes.note(opening, "")
 		c.outside.Store(outside.(*net.TCPConn))
 	}
 	g.admit(first)

@@ -14,6 +14,7 @@ const (
 	maxNote, maxStocks = 1024, 10
 
 	objectIDAdvice = "ObjectId counts on from the snapshot in every clone; let the database make the id, or make one of 12 random bytes"
+	sqliteAdvice   = "SQLite seeds its generator once in a process; make the id outside it, and pass it as a parameter"
 )
 
 var stockNote = regexp.MustCompile(`^(/[[:print:]]+)\x00`)
@@ -24,6 +25,8 @@ var statefulLibraries = []struct{ trace, name, advice string }{
 	{"/node_modules/bson/lib/", "bson", objectIDAdvice},
 	{"/bson/objectid.py", "bson", objectIDAdvice},
 	{"org/bson/types/ObjectId", "org.bson", objectIDAdvice},
+	{"randomblob(", "SQL that calls SQLite's randomblob", sqliteAdvice},
+	{"RANDOMBLOB(", "SQL that calls SQLite's randomblob", sqliteAdvice},
 }
 
 // examineMemory finds libraries that the sample request may not reach, and so the
