@@ -46,3 +46,28 @@ So the default is now only what a node sets aside at first, and a clone asks for
 
 In 40 s of `wrk -c4` at the defaults, one clone of Express answered 106,822 requests and one of Java 210,373, growing to 445 MB. Neither was recycled. gunicorn with
 `--max-requests 100` answered 8,123 with no error.
+
+## What an outside check found
+
+Someone who had not seen the runtime wrote servers as a team would, and ran each normally and cloned. All of these deployed, and answered wrongly.
+
+| Server | Why we missed it | Now |
+|---|---|---|
+| A leader by `pg_try_advisory_lock`: four clones, four leaders | We warned of sockets that were open at the checkpoint, but had closed them just before, and node-postgres noticed | The relay reads the parent's statements, and the deploy is refused |
+| `LISTEN`, with a reconnect | The same | Refused, unless it reads again or has a hook |
+| APScheduler, node-cron | They take an overdue job for a missed one | Found by their paths in memory, and refused or warned of |
+| A reload that gets a 500 | Rest was all that we asked for | The start fails, as in WebAssembly |
+| Jitter after a timer, and `for _ in range(10): sleep(1)` | The trial lasted a second, and moving the clock ends only one sleep | It lasts 6 s, and longer while a thread counts sleeps |
+| A batch of the sample's page views, sent by every clone | Its host was listed | A second trial clone shows the same id |
+| SQLite's `randomblob()` | It has a generator of its own | A warning |
+
+A lock is counted off when it is released, since migrations take one at start-up and leave the connection in a pool.
+
+For late calls we weighed three ways, and built one. A running process's time namespace cannot be moved again, and a faster clock would have to be faked in
+the preloaded library, which Go does not use. A fixed watch long enough for twenty sleeps would cost every deploy that long, and a node does one deploy at a time. So the watch goes on,
+5 s at a time, only while a thread in `nanosleep` keeps waking and no call is made. The server with twenty sleeps was refused after 24 s, on a busy machine. Loops of
+`Event.wait(1)` or Java's `Thread.sleep` wait on a futex, as every runtime's housekeeping does, so they get only the 6 s.
+
+Two clones also send the same API key. So only bodies are compared, and a value is let through if the function's files or manifest hold it, or the parent sent it.
+
+None of this sees into TLS, which most hosted databases use. There a lock, a `LISTEN` and a failed reload still pass unnoticed.

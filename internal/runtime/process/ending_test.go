@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
@@ -54,11 +56,19 @@ signal.signal(signal.SIGTERM, flush)`, port)
 func TestCloneThatIgnoresSIGTERMIsKilledAfterItsGrace(t *testing.T) {
 	s := warmUnruly(t, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
 	s.fn.Grace = 300 * time.Millisecond
+	var logged atomic.Bool
+	s.Runtime = process.New(process.Config{Output: func(_, _, line string) {
+		logged.CompareAndSwap(false, strings.Contains(line, "work cut off"))
+	}})
+	defer s.Close()
 	in := s.clone(s.whole())
 	began := time.Now()
 	in.Stop()
 	if <-in.Gone(); in.CutOff() == "" || time.Since(began) < s.fn.Grace {
 		t.Errorf("after %v it was cut off in %q", time.Since(began), in.CutOff())
+	}
+	if !logged.Load() {
+		t.Error("the function's log does not say so")
 	}
 }
 

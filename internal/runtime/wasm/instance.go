@@ -86,6 +86,9 @@ func (in *instance) supervise() {
 	}
 	in.turn.Lock()
 	defer in.turn.Unlock()
+	if work := in.CutOff(); work != "" {
+		fmt.Fprintln(in.output, "forktree: this instance ended, and its work was cut off:", work)
+	}
 	in.life.Load().end()
 	in.stopWatching()
 	in.closeSockets()

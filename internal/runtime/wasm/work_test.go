@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 )
 
@@ -129,6 +130,23 @@ func TestWorkBeyondTheGraceIsCutOffAndNamed(t *testing.T) {
 		}
 	}
 	// Closing the upstream waits for its calls, so this also shows that they end with their instance.
+}
+
+func TestWorkThatIsCutOffIsInTheFunctionsLog(t *testing.T) {
+	s := unruly(t)
+	s.fn.Grace = time.Second
+	var logged atomic.Bool
+	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
+		logged.CompareAndSwap(false, strings.Contains(line, "cut off: 1 x timer"))
+	}}})
+	defer r.Close()
+	clone, err := r.Clone(t.Context(), s.spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	get(t, clone, "/after?ms=3600000")
+	stop(t, clone)
+	eventually(t, "it is logged", logged.Load)
 }
 
 func TestBackgroundLoopsCatchUpAndGoOnAndAreNotWaitedFor(t *testing.T) {
