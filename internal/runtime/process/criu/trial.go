@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/forktree/forktree/internal/image/pager"
@@ -67,6 +68,10 @@ func installSpecimen(j *jail.Jail) error {
 	if err := errors.Join(j.Root.Mkdir("app", 0o755), j.Root.Chmod("app", 0o755)); err != nil {
 		return err
 	}
+	// A child that was forked meanwhile would have the file open for writing until its
+	// exec, and nothing could run it.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	file, err := j.Root.Create(specimen.Path[1:])
 	if err != nil {
 		return err
