@@ -1,12 +1,15 @@
 package faults_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -51,6 +54,64 @@ func stall(t *testing.T, addr, raw string, count int) (hangUp func()) {
 	return hangUp
 }
 
+const smallOrder = `{"key": 42, "quantity": 2}`
+
+// buySlowly keeps honest buyers on slow links coming, each on a new connection,
+// until the function that it returns is called. Under 0.1% of them may be lost.
+func buySlowly(t *testing.T, addr, beside string) (stop func()) {
+	const pause, each = 100 * time.Millisecond, 20
+	header := fmt.Sprintf("%sContent-Length: %d\r\n\r\n", post, len(smallOrder))
+	kinds := []struct{ late, before, after string }{
+		{"first byte", "", header + smallOrder},
+		{"body", header, smallOrder},
+		{"reading", "GET /function/unruly/bytes?n=50000 HTTP/1.1\r\nHost: shop\r\n\r\n", ""},
+	}
+	buy := func(before, after string) error {
+		conn, err := net.DialTimeout("tcp", addr, time.Minute)
+		if err != nil {
+			return err
+		}
+		defer conn.Close()
+		conn.(*net.TCPConn).SetLinger(0)
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, before) // a failure shows in the read
+		time.Sleep(pause)
+		io.WriteString(conn, after)
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if err != nil {
+			return err
+		}
+		// The readers share their function with an attack, which may fill its queue.
+		if response.StatusCode != http.StatusOK && (after != "" || response.StatusCode != http.StatusTooManyRequests) {
+			return errors.New(response.Status)
+		}
+		_, err = io.Copy(io.Discard, response.Body)
+		return err
+	}
+	var (
+		buying      sync.WaitGroup
+		stopped     atomic.Bool
+		tried, lost atomic.Int64
+	)
+	for i := range each * len(kinds) {
+		kind := kinds[i%len(kinds)]
+		buying.Go(func() {
+			for ; !stopped.Load(); tried.Add(1) {
+				if err := buy(kind.before, kind.after); err != nil && lost.Add(1) <= 5 {
+					t.Logf("a buyer whose %s was late: %v", kind.late, err)
+				}
+			}
+		})
+	}
+	return func() {
+		stopped.Store(true)
+		buying.Wait()
+		if t.Logf("beside %s, %d of %d slow buyers were lost", beside, lost.Load(), tried.Load()); lost.Load()*1000 >= tried.Load() {
+			t.Error("under 0.1% should be")
+		}
+	}
+}
+
 // One node takes every attack in turn, so that what one leaves behind counts against the next.
 func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 	const crowd, mostMB, rate = 15_000, 300, 300
@@ -73,11 +134,11 @@ func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 	buyers.AwaitGood(rate)
 	before := memoryMB(t, node)
 
-	const order = `{"key": 42, "quantity": 2}`
-	inChunks := fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", post, len(order), order)
+	inChunks := fmt.Sprintf("%sTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", post, len(smallOrder), smallOrder)
 	attack := func(what, raw string, count int) {
 		peak := watchPeak(func() int { return memoryMB(t, node) })
 		defer peak()
+		defer buySlowly(t, node.GatewayAddr, "clients that "+what)()
 		defer stall(t, node.GatewayAddr, raw, count)()
 		for range 30 {
 			expect(t, "beside clients that "+what+", a checkout in chunks", send(t, node.GatewayAddr, inChunks), http.StatusOK, "")
@@ -93,6 +154,7 @@ func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 	attack("stop in a header of many fields", post+strings.Repeat("A: b\r\n", 5000), crowd)
 	attack("stop in a large chunk", post+"Transfer-Encoding: chunked\r\n\r\nfffff\r\n"+strings.Repeat("x", 600_000), 1000)
 	attack("read nothing", strings.Repeat("GET /function/unruly/bytes?n=1000000 HTTP/1.1\r\nHost: shop\r\n\r\n", 20), 600)
+	attack("send nothing", "", crowd)
 	attack("go idle", "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n", crowd)
 	t.Log(buyers.StopLossless().Endings())
 }
