@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -46,6 +48,17 @@ func TestACallThatIsGivenUpIsCancelled(t *testing.T) {
 		t.Fatal(err)
 	}
 	<-ended
+}
+
+// Version 0.1 knows ten kinds, hangs up on any other, and ignores the seventh.
+func TestLaterKindsAreOnesThatTheFirstVersionIgnores(t *testing.T) {
+	for _, k := range []kind{kindCancel, kindFailed, 255} {
+		sent := appendFrame(nil, k, 7)
+		r := frameReader{in: bufio.NewReader(bytes.NewReader(sent))}
+		if f, err := r.next(); sent[4] != 6 || f.kind != k || f.id != 7 || err != nil {
+			t.Errorf("kind %d is sent as %v, and read as %+v, %v", k, sent, f, err)
+		}
+	}
 }
 
 // A machine that loses its power closes nothing.

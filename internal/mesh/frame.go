@@ -31,6 +31,8 @@ const (
 	kindPiece   // the next part of the long frame's payload
 	kindAbandon // the rest will not come
 
+	// Version 0.1 hangs up on a kind that it does not know. So these later ones travel
+	// as the one byte of a kindAlive's payload, which a peer is free to ignore.
 	kindCancel // the caller has no more use for a call; it is answered all the same
 	kindFailed // answers a call that was served, and gave no reply
 )
@@ -54,6 +56,9 @@ func appendHeader(dst []byte, k kind, id uint64, size int) []byte {
 }
 
 func appendFrame(dst []byte, k kind, id uint64, parts ...[]byte) []byte {
+	if k > kindAbandon {
+		return append(appendHeader(dst, kindAlive, id, 1), byte(k))
+	}
 	dst = appendHeader(dst, k, id, sizeOf(parts))
 	for _, part := range parts {
 		dst = append(dst, part...)
@@ -68,7 +73,7 @@ func readHeader(r *bufio.Reader) (f frame, size int, err error) {
 	}
 	size = int(binary.LittleEndian.Uint32(header))
 	f = frame{kind: kind(header[4]), id: binary.LittleEndian.Uint64(header[5:])}
-	if size > MaxPayload || f.kind > kindFailed {
+	if size > MaxPayload || f.kind > kindAbandon {
 		return frame{}, 0, badFrame(f, size)
 	}
 	r.Discard(headerSize)
@@ -94,10 +99,12 @@ func (r *frameReader) next() (frame, error) {
 	case f.kind < kindLong:
 		f.payload = make([]byte, size)
 		_, err = io.ReadFull(r.in, f.payload)
+		if f.kind == kindAlive && size == 1 && kind(f.payload[0]) > kindAbandon {
+			f.kind, f.payload = kind(f.payload[0]), nil
+		}
 	case f.kind == kindLong && size == headerSize:
 		r.long, size, err = readHeader(r.in)
 		r.long.payload = make([]byte, 0, size)
-	case f.kind > kindAbandon && size == 0:
 	case f.kind == kindAbandon && size == 0:
 		r.long = frame{}
 	case f.kind == kindPiece && size > 0 && size <= cap(r.long.payload)-len(r.long.payload):
