@@ -109,11 +109,13 @@ func (c *Cluster) createLinkModel(spec linkmodel.Spec) error {
 }
 
 func (c *Cluster) revive(ctx context.Context, config Config) error {
-	if !slices.ContainsFunc(c.Nodes, func(n *Node) bool { return !n.Running() }) {
+	stopped := len(slices.DeleteFunc(slices.Clone(c.Nodes), (*Node).Running))
+	if stopped == 0 {
 		return fmt.Errorf("a cluster is already up in %s; run `forktree down` first, or set FORKTREE_HOME to another folder", c.home)
 	}
 	if !slices.Equal(config.Sites, c.state.Sites) {
-		return fmt.Errorf("%s holds a stopped cluster with sites of %v nodes; ask for that shape to restart it, or run `forktree down` to delete it", c.home, c.state.Sites)
+		return fmt.Errorf("%s holds a cluster with sites of %v nodes, and %d of its %d nodes stopped; ask for that shape to restart what is stopped, or run `forktree down` to delete it all",
+			c.home, c.state.Sites, stopped, len(c.Nodes))
 	}
 	c.detach = config.Detach
 	return c.startDead(ctx)

@@ -88,7 +88,7 @@ func TestUpRevivesACrashedCluster(t *testing.T) {
 		}
 	}
 	sh.fails("forktree up", "status")
-	sh.fails("stopped cluster", "up", "--sites", "3", "--detach")
+	sh.fails("4 of its 4 nodes stopped", "up", "--sites", "3", "--detach")
 	address := func(link string) string { return strings.Split(link, "?")[0] } // each link has a ticket of its own
 	if after, _ := sh.up(2, 2); address(after.Dashboard) != address(before.Dashboard) {
 		t.Errorf("the dashboard moved from %s to %s", before.Dashboard, after.Dashboard)
