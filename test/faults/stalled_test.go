@@ -61,12 +61,19 @@ const smallOrder = `{"key": 42, "quantity": 2}`
 func buySlowly(t *testing.T, addr, beside string) (stop func()) {
 	const pause, each = 100 * time.Millisecond, 20
 	header := fmt.Sprintf("%sContent-Length: %d\r\n\r\n", post, len(smallOrder))
-	kinds := []struct{ late, before, after string }{
-		{"first byte", "", header + smallOrder},
-		{"body", header, smallOrder},
-		{"reading", "GET /function/unruly/bytes?n=50000 HTTP/1.1\r\nHost: shop\r\n\r\n", ""},
+	// A pause can pass in the kernel's queue of connections, which a flood makes long.
+	// So some buyers begin theirs only when they have heard from the node.
+	type buyer struct {
+		late, before, after string
+		listens             bool
 	}
-	buy := func(before, after string) error {
+	kinds := []buyer{
+		{"first byte", "", header + smallOrder, false},
+		{"body", header, smallOrder, false},
+		{"invited body", strings.Replace(header, post, post+"Expect: 100-continue\r\n", 1), smallOrder, true},
+		{"reading", "GET /function/unruly/bytes?n=50000 HTTP/1.1\r\nHost: shop\r\n\r\n", "", true},
+	}
+	buy := func(b buyer) error {
 		conn, err := net.DialTimeout("tcp", addr, time.Minute)
 		if err != nil {
 			return err
@@ -74,15 +81,22 @@ func buySlowly(t *testing.T, addr, beside string) (stop func()) {
 		defer conn.Close()
 		conn.(*net.TCPConn).SetLinger(0)
 		conn.SetDeadline(time.Now().Add(time.Minute))
-		io.WriteString(conn, before) // a failure shows in the read
+		in := bufio.NewReader(conn)
+		io.WriteString(conn, b.before) // a failure shows in the read
+		if b.listens {
+			in.Peek(1)
+		}
 		time.Sleep(pause)
-		io.WriteString(conn, after)
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		io.WriteString(conn, b.after)
+		response, err := http.ReadResponse(in, nil)
+		if err == nil && response.StatusCode == http.StatusContinue {
+			response, err = http.ReadResponse(in, nil)
+		}
 		if err != nil {
 			return err
 		}
 		// The readers share their function with an attack, which may fill its queue.
-		if response.StatusCode != http.StatusOK && (after != "" || response.StatusCode != http.StatusTooManyRequests) {
+		if response.StatusCode != http.StatusOK && (b.after != "" || response.StatusCode != http.StatusTooManyRequests) {
 			return errors.New(response.Status)
 		}
 		_, err = io.Copy(io.Discard, response.Body)
@@ -97,7 +111,7 @@ func buySlowly(t *testing.T, addr, beside string) (stop func()) {
 		kind := kinds[i%len(kinds)]
 		buying.Go(func() {
 			for ; !stopped.Load(); tried.Add(1) {
-				if err := buy(kind.before, kind.after); err != nil && lost.Add(1) <= 5 {
+				if err := buy(kind); err != nil && lost.Add(1) <= 5 {
 					t.Logf("a buyer whose %s was late: %v", kind.late, err)
 				}
 			}
