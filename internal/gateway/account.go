@@ -29,10 +29,10 @@ type account struct {
 	held     int64
 	blocked  int16 // POLLIN or POLLOUT during a read or a write, else 0
 	deadline time.Time
-	patience time.Duration // from which the deadline came
-	since    time.Time     // when the client last made progress
-	moved    int           // bytes since then
-	shed     bool          // the budget counts neither its bytes nor its descriptor
+	uses     int       // how often it has been used, while it is idle; otherwise 0
+	since    time.Time // when the client last made progress
+	moved    int       // bytes since then
+	shed     bool      // the budget counts neither its bytes nor its descriptor
 }
 
 // readiness returns an account's ready for a real socket.
@@ -94,25 +94,28 @@ func (a *account) end(moved int, err error) {
 }
 
 // awaitClient gives the client that long for its next step, to send or to read.
-func (a *account) awaitClient(patience time.Duration) {
+func (a *account) awaitClient(patience time.Duration) { a.await(patience, 0) }
+
+// await is awaitClient, between requests. A connection that has not been used yet
+// was opened for a request, and so is not idle.
+func (a *account) await(patience time.Duration, uses int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.shed {
 		patience = lastWordTime
 	}
-	a.since, a.moved, a.patience = time.Now(), 0, patience
+	a.since, a.moved, a.uses = time.Now(), 0, uses
 	a.deadline = a.since.Add(patience)
 	a.SetDeadline(a.deadline)
 }
 
-// waste is the bytes held times the share of its patience that a stalled client has
-// used up, so an idle connection outlasts an unfinished request. mu is held.
+// waste is the bytes that a stalled client holds, times the seconds for which it has stalled. mu is held.
 func (a *account) waste(now time.Time) float64 {
 	waited := now.Sub(a.since)
 	if a.shed || a.blocked == 0 || waited < stallTime {
 		return 0
 	}
-	return float64(a.held) * float64(waited) / float64(a.patience)
+	return float64(a.held) * waited.Seconds()
 }
 
 // shedIfStalled asks the kernel too, since on a busy node it may be the node that is late.

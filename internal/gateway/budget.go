@@ -24,6 +24,11 @@ const (
 	// quarter, so that uploads cannot keep buyers out.
 	smallRequest = 64 << 10
 
+	// honestWaste is what a buyer on a slow link may come to, in byte-seconds: an
+	// ordinary request that is half a second late. In a fast flood the attackers are
+	// younger than that, so it is better to accept more slowly than to shed below it.
+	honestWaste = 32 << 10 * 0.5
+
 	// shedPause follows a search that found too few stalled clients.
 	shedPause = stallTime / 4
 )
@@ -87,10 +92,13 @@ func (b *Budget) admitsConnection() bool {
 // strained reports whether shedding is behind, and half of the overdraft is gone.
 func (b *Budget) strained() bool { return b.held.Load() > b.limit.Load()/8*9 }
 
+// desperate reports whether three quarters of the overdraft are gone, so that small requests will soon be refused.
+func (b *Budget) desperate() bool { return b.held.Load() > b.limit.Load()/16*19 }
+
 // freeDescriptors is for when the process has run out before the budget has.
 func (b *Budget) freeDescriptors() { b.shed(b.connections.Load() - 1) }
 
-// shed drops stalled clients, the worst first, if too many bytes or connections
+// shed drops idle and then stalled clients, if too many bytes or connections
 // are held. It frees an eighth more than it must, since it looks at every client.
 func (b *Budget) shed(maxConnections int64) {
 	b.mu.Lock()
@@ -102,27 +110,51 @@ func (b *Budget) shed(maxConnections int64) {
 	}
 	maxBytes, maxConnections = maxBytes-maxBytes/8, maxConnections-maxConnections/8
 
-	type suspect struct {
-		*account
-		waste float64
-	}
-	var stalled []suspect
-	for a := range b.accounts {
-		a.mu.Lock()
-		if waste := a.waste(now); waste > 0 {
-			stalled = append(stalled, suspect{a, waste})
-		}
-		a.mu.Unlock()
-	}
-	slices.SortFunc(stalled, func(a, b suspect) int { return cmp.Compare(b.waste, a.waste) })
+	idle, stalled := b.suspects(now)
 	before := b.held.Load()
-	for i := 0; i < len(stalled) && over(); i++ {
-		stalled[i].shedIfStalled(now)
+	// To close an idle connection loses a request only if one crosses with it. That is
+	// not worth risking for a few, so together they may keep half of the budget.
+	var idleBytes int64
+	for _, s := range idle {
+		idleBytes += s.bytes
+	}
+	for ; over() && len(idle) > 0 && (idleBytes > maxBytes/2 || int64(len(idle)) > maxConnections/2); idle = idle[1:] {
+		idle[0].shedIfStalled(now)
+		idleBytes -= idle[0].bytes
+	}
+	for ; over() && len(stalled) > 0 && (stalled[0].waste > honestWaste || b.desperate()); stalled = stalled[1:] {
+		stalled[0].shedIfStalled(now)
 	}
 	if over() {
 		b.shedAt = time.Now().Add(shedPause)
 	}
 	b.discard(max(0, before-b.held.Load()))
+}
+
+// A suspect is an account that could be shed, as it was when the budget looked.
+type suspect struct {
+	*account
+	bytes int64
+	uses  int
+	waste float64
+}
+
+// suspects returns the idle connections and the stalled requests, each in the order of shedding.
+// A connection that was used often is likely to be used again, so it goes late. mu is held.
+func (b *Budget) suspects(now time.Time) (idle, stalled []suspect) {
+	for a := range b.accounts {
+		a.mu.Lock()
+		if s := (suspect{a, a.held, a.uses, a.waste(now)}); s.waste > 0 && s.uses > 0 {
+			idle = append(idle, s)
+		} else if s.waste > 0 {
+			stalled = append(stalled, s)
+		}
+		a.mu.Unlock()
+	}
+	worstFirst := func(a, b suspect) int { return cmp.Or(cmp.Compare(a.uses, b.uses), cmp.Compare(b.waste, a.waste)) }
+	slices.SortFunc(idle, worstFirst)
+	slices.SortFunc(stalled, worstFirst)
+	return idle, stalled
 }
 
 // tight reports whether more than half of the budget is held.

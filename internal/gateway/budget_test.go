@@ -14,7 +14,7 @@ import (
 
 const postToF = "POST /function/f/ HTTP/1.1\r\nHost: shop\r\n"
 
-func TestTheStalledAreShedBeforeTheIdleAndTheServed(t *testing.T) {
+func TestTheStalledAreShedBeforeAFewIdleAndTheServed(t *testing.T) {
 	for name, shrink := range map[string]func(*Budget){
 		"memory":      func(b *Budget) { b.limit.Store(1 << 20) },
 		"descriptors": func(b *Budget) { b.maxConnections = 16 },
@@ -55,6 +55,42 @@ func TestTheStalledAreShedBeforeTheIdleAndTheServed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAFloodOfIdleConnectionsIsShedBeforeASlowBuyerOrAPool(t *testing.T) {
+	s := newShop(t, false, Options{})
+	budget := newBudget(DefaultMemory)
+	budget.limit.Store(256 << 10)
+	s.Server = serve(t, s.handler, func(s *Server) { s.budget = budget })
+	pooled := call(t, s.Server, "")
+	usePooled := func() {
+		io.WriteString(pooled, getOf("/pooled"))
+		s.next(t, "/pooled").answer()
+		pooled.expect(t, "GET", 200, "/pooled")
+	}
+	for range 10 { // requests that come close together may count as one use
+		usePooled()
+		time.Sleep(stallTime)
+	}
+	silent := call(t, s.Server, "")
+	late := call(t, s.Server, postToF+"Expect: 100-continue\r\nContent-Length: 2\r\n\r\n")
+	late.expect(t, "POST", 100, "")
+	for range 40 {
+		c := call(t, s.Server, getOf("/idle"))
+		s.next(t, "/idle").answer()
+		c.expect(t, "GET", 200, "/idle")
+		time.Sleep(stallTime)
+	}
+	if open := budget.connections.Load(); open > 32 {
+		t.Errorf("%d connections are open", open)
+	}
+	usePooled()
+	io.WriteString(late, "ab")
+	s.next(t, "/").answer()
+	late.expect(t, "POST", 200, "/")
+	io.WriteString(silent, getOf("/silent"))
+	s.next(t, "/silent").answer()
+	silent.expect(t, "GET", 200, "/silent")
 }
 
 func TestAFullBudgetRefusesLargeRequestsFirstAndCountsThemAsDemand(t *testing.T) {

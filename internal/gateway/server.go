@@ -180,7 +180,7 @@ func (c *client) serve() {
 		c.server.log.Warn("the gateway cannot watch a connection", "err", err)
 		return
 	}
-	for patience := readTimeout; c.await(patience); patience = idleTimeout {
+	for uses := 0; c.await(uses); uses++ {
 		if open, answered := c.serveArrived(); !open {
 			if answered && !c.account.wasShed() {
 				c.linger()
@@ -191,12 +191,16 @@ func (c *client) serve() {
 }
 
 // await reports whether another request has begun to arrive.
-func (c *client) await(patience time.Duration) bool {
+func (c *client) await(uses int) bool {
+	patience := readTimeout
+	if uses > 0 {
+		patience = idleTimeout
+	}
 	c.mu.Lock()
 	if c.idle = true; c.server.draining.Load() {
 		patience = drainGrace
 	}
-	c.account.awaitClient(patience)
+	c.account.await(patience, uses)
 	c.mu.Unlock()
 
 	err := c.conn.Await()
