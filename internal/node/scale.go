@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -184,6 +185,11 @@ func (s *scaleOuts) end(w *watch, result catalog.ScaleResult) {
 
 // record writes a request, and its result if it has one, to the catalog.
 func (s *scaleOuts) record(request catalog.ScaleOut, result *catalog.ScaleResult) {
+	defer func() { // it has a goroutine of its own, where a panic would end the node
+		if bug := recover(); bug != nil {
+			s.log.Error("the node failed to record a scale-out", "id", request.ID, "panic", bug, "stack", string(debug.Stack()))
+		}
+	}()
 	ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
 	defer cancel()
 	err := s.catalog.PutScaleOut(ctx, request)

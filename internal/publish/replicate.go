@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -101,6 +102,12 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 }
 
 func (p *Publisher) probe(ctx context.Context, node string, id snapshot.ID) (hasCopy bool, err error) {
+	defer func() { // probes have goroutines of their own, where a panic would end the node
+		if bug := recover(); bug != nil {
+			p.config.Log.Error("the node failed on a probe", "peer", node, "panic", bug, "stack", string(debug.Stack()))
+			err = fmt.Errorf("the probe failed: %v", bug)
+		}
+	}()
 	ctx, cancel := context.WithTimeout(ctx, p.timing.probe)
 	defer cancel()
 	return p.config.Peers.HasCopy(ctx, node, id)
