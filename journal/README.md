@@ -26,6 +26,7 @@ Read these first, in this order.
 - [holds](holds.md): keeping a held total through changes of planner
 - [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen
+- [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
 - [draining](draining.md): others start before a node stops
 - [deleting](deleting.md): removing a function without breaking its quota
