@@ -84,6 +84,15 @@ The compiler folds those constants into their callers.
 | Overwrite the string in memory | Not built: it is also `runtime.GOOS`, and strings must not change |
 | **Compile package syscall from an edited copy, by `-toolexec`** | Chosen. The edit also notes that the program asked, so only a read before the snapshot warns. A module that is built by hand does not get it |
 
+A third check found these:
+
+| Found | Change |
+|---|---|
+| A request's ticker that counts down to a call was dropped with no word | Logged, with the function that started it. Waiting for every such ticker would hold each life for its whole grace |
+| A 5-minute `AfterFunc` held the instance for the whole grace, and at a full quota 216 of 300 requests were refused | A sleep or an `AfterFunc` that cannot fire in time is cut off at once. A timeout still holds it, since what it bounds may end sooner |
+| Two batchers in a chain lost their contents | Tickers get one last round for each of them, three at most |
+| sentry-go has its own transport and drops its errors: 0 of 5 events, and no word | Each refused connection is logged |
+
 ## A catch-up that fails
 
 If the price service is down, a new life's reload fails and it has only the deploy's prices. A normal server would have had the last

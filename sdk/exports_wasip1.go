@@ -74,7 +74,11 @@ func finish(graceMillis, isLast uint32) {
 		}
 	}
 	grace := time.Duration(graceMillis) * time.Millisecond
-	if !finishWork(deadlineIn(grace), isLast != 0) && isLast != 0 {
+	switch finished := finishWork(deadlineIn(grace), isLast != 0); {
+	case isLast == 0:
+	case finished:
+		logAbandonedTickers()
+	default:
 		host.Respond([]byte(describeWork(true)))
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/sdk/internal/goruntime"
@@ -77,17 +79,24 @@ func timersWhere(wanted func(*goruntime.Timer) bool) (found []*goruntime.Timer) 
 // atRest reports whether nothing will happen until a timer fires.
 func atRest() bool { return host.OpenCalls() == 0 && !goruntime.OthersRunnable() }
 
-// isFinished reports whether there is no unfinished work. The caller is pinned.
-func isFinished() bool {
+// isFinished reports whether there is no unfinished work to wait for. The caller is pinned.
+func isFinished(deadline int64) bool {
 	if !atRest() {
 		return false
 	}
 	for t := range goruntime.Timers() {
-		if isWork(t) {
+		if isWork(t) && (t.When() < deadline || isTimeout(t)) {
 			return false
 		}
 	}
 	return true
+}
+
+// isTimeout reports whether a timer may only bound a wait for something else, which
+// can end long before it fires.
+func isTimeout(t *goruntime.Timer) bool {
+	owner := t.Owner()
+	return owner.Goroutine != 0 && !owner.Sleeps || isDeadline(t)
 }
 
 // awaitTimers runs the program until each timer has fired or been stopped, and
@@ -157,11 +166,12 @@ func holdTimers() (release func()) {
 // reports false if the deadline came first. isLast means that the life is ending.
 func finishWork(deadline int64, isLast bool) bool {
 	goruntime.Pin()
-	finished := isFinished()
+	finished := isFinished(deadline)
 	goruntime.Unpin()
 	finished = finished && len(timersWhere(isPoll)) == 0
 	// Work may fill the buffers again, but it may also never end.
-	return (finished || flush(deadline, isLast) && awaitPolls(deadline)) && flush(deadline, isLast)
+	finished = (finished || flush(deadline, isLast) && awaitPolls(deadline)) && flush(deadline, isLast)
+	return finished && len(timersWhere(isWork)) == 0
 }
 
 // awaitPolls waits for the tickers that requests left, for as long as their ticks
@@ -195,8 +205,27 @@ func flush(deadline int64, isLast bool) bool {
 	if !awaitTimers(loops, deadline) {
 		return false
 	}
+	// One loop may feed another whose turn has passed.
+	const longestChain = 3
+	tickers := slices.DeleteFunc(slices.Clone(loops), func(t *goruntime.Timer) bool { return !isLast || !t.Repeats() })
+	for range min(len(tickers), longestChain) - 1 {
+		if !awaitTimers(tickNow(tickers), deadline) {
+			return false
+		}
+	}
 	failed := isLast && len(loops) > 0 && host.Failures() != failures
 	return runFlushHooks(deadline) && (!failed || retryRounds(loops, deadline))
+}
+
+// tickNow fires those of the tickers that still have a goroutine waiting, and returns them.
+func tickNow(tickers []*goruntime.Timer) []*goruntime.Timer {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	waiting := timersWhere(func(t *goruntime.Timer) bool { return slices.Contains(tickers, t) })
+	for _, t := range waiting {
+		t.Move(goruntime.Now())
+	}
+	return waiting
 }
 
 // beginRound returns the timers of the loops that are due before the deadline, and the
@@ -237,7 +266,7 @@ var retrying bool
 // runFlushHooks also waits for unfinished work.
 func runFlushHooks(deadline int64) bool {
 	if len(function.flush) == 0 {
-		return host.RunUntil(deadline, isFinished)
+		return host.RunUntil(deadline, func() bool { return isFinished(deadline) })
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(deadline-goruntime.Now()))
 	flushing++
@@ -248,7 +277,7 @@ func runFlushHooks(deadline int64) bool {
 			hook(ctx)
 		}
 	}()
-	return host.RunUntil(deadline, func() bool { return flushing == 0 && isFinished() })
+	return host.RunUntil(deadline, func() bool { return flushing == 0 && isFinished(deadline) })
 }
 
 // flushing counts the runs of the flush hooks that have not returned.
@@ -257,6 +286,7 @@ var flushing int
 // describeWork says what is unfinished, for a log.
 func describeWork(withTimers bool) string {
 	const mostKinds = 8
+	stacks := sync.OnceValue(allStacks)
 	counts := map[string]int{"open call": host.OpenCalls(), "flush hook": flushing}
 	if retrying {
 		counts["background loop whose last call failed"] = 1
@@ -265,8 +295,8 @@ func describeWork(withTimers bool) string {
 		counts["running goroutine"] = 1
 	}
 	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return withTimers && !background.has(t) }) {
-		if t.Owner().Goroutine != 0 {
-			counts["goroutine that waits for a timer"]++
+		if id := t.Owner().Goroutine; id != 0 {
+			counts["goroutine that waits for a timer"+startedBy(stacks(), id)]++
 		} else {
 			counts["timer for "+functionOf(t)]++
 		}
@@ -278,4 +308,29 @@ func describeWork(withTimers bool) string {
 		}
 	}
 	return strings.Join(parts, ", ")
+}
+
+// logAbandonedTickers is for a life that ends with nothing cut off. A ticker is no
+// unfinished work, but one that a request left may have been counting down to some.
+func logAbandonedTickers() {
+	if polls := timersWhere(isPoll); len(polls) > 0 {
+		fmt.Fprintf(os.Stderr, "forktree: this life ends without waiting for %d tickers that requests left, such as that of a goroutine%s; "+
+			"work that must be done needs a one-shot timer, or sdk.OnFlush\n", len(polls), startedBy(allStacks(), polls[0].Owner().Goroutine))
+	}
+}
+
+func allStacks() string {
+	text := make([]byte, 256<<10)
+	return "\n" + string(text[:runtime.Stack(text, true)])
+}
+
+// startedBy is empty for a goroutine that stacks had no room for.
+func startedBy(stacks string, goroutine uint64) string {
+	_, own, _ := strings.Cut(stacks, fmt.Sprint("\ngoroutine ", goroutine, " "))
+	own, _, _ = strings.Cut(own, "\n\n")
+	if _, creator, found := strings.Cut(own, "\ncreated by "); found {
+		function, _, _ := strings.Cut(creator, " ")
+		return " from " + function
+	}
+	return ""
 }

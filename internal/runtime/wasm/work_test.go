@@ -1,8 +1,10 @@
 package wasm_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -120,7 +122,7 @@ func TestWorkBeyondTheGraceIsCutOffAndNamed(t *testing.T) {
 	u.status.Store(-1)
 	for uri, says := range map[string]string{
 		"/after?ms=3600000":        "1 x timer for main.",
-		"/after-sleep?ms=3600000":  "1 x goroutine that waits for a timer",
+		"/after-sleep?ms=3600000":  "1 x goroutine that waits for a timer from main.",
 		"/after?ms=0&url=" + u.URL: "1 x open call",
 	} {
 		clone := s.clone(t)
@@ -190,6 +192,39 @@ func TestTickerThatARequestLeftHoldsNothingUpIfItCallsNobody(t *testing.T) {
 	}
 }
 
+func TestTimerBeyondTheGraceIsNotWaitedFor(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "ticker") // which shows for how long the instance goes on
+	for _, uri := range []string{"/after?ms=3600000", "/after-sleep?ms=3600000"} {
+		clone := s.clone(t)
+		get(t, clone, uri)
+		u.take()
+		if cutOff, ticks := stop(t, clone), len(u.take()); cutOff == "" || ticks > 100 {
+			t.Errorf("%s: %q was cut off, after %d of the 400 ticks that fit in the grace", uri, cutOff, ticks)
+		}
+	}
+}
+
+func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
+	for uri, says := range map[string]string{
+		"/janitor":                          "tickers that requests left, such as that of a goroutine from main.",
+		"/dial-quietly?to=127.0.0.1:5432":   "has no sockets",
+		"/dial-quietly?to=sentry.example:1": "has no sockets",
+	} {
+		var log bytes.Buffer
+		r, _ := wasm.New(wasm.Config{Log: slog.New(slog.NewTextHandler(&log, nil))})
+		clone, err := r.Clone(t.Context(), unruly(t).spec())
+		if err != nil {
+			t.Fatal(err)
+		}
+		get(t, clone, uri)
+		stop(t, clone)
+		if r.Close(); !strings.Contains(log.String(), says) {
+			t.Errorf("%s: the log is %q", uri, &log)
+		}
+	}
+}
+
 func TestCallOnALaterRoundIsFoundAtDeploy(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "tenth")
 	var steps []string
@@ -217,7 +252,7 @@ func TestCloneThatCannotCatchUpDoesNotStart(t *testing.T) {
 }
 
 func TestBuffersAreFlushedOnceBeforeTheSnapshotAndEachEnd(t *testing.T) {
-	for kind, atDeploy := range map[string][]string{"batch": nil, "cron": nil, "flush": {"/?buffered=1"}} {
+	for kind, atDeploy := range map[string][]string{"batch": nil, "cron": nil, "two-batches": nil, "flush": {"/?buffered=1"}} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			clone := u.subject(t, kind).clone(t)

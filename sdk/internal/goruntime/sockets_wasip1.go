@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"syscall"
 	_ "unsafe" // for go:linkname
 )
@@ -18,5 +19,24 @@ var errnoTexts [syscall.ENOTCAPABLE + 1]string
 func ExplainSockets(advice string) {
 	errnoTexts[syscall.ECONNREFUSED] = advice
 	errnoTexts[syscall.ECONNRESET] = advice // for a datagram that nobody listens for
-	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New(advice) }
+	// Libraries that report in the background often drop their errors, so it is logged too.
+	refused := func() { os.Stderr.WriteString("forktree: a connection was refused, because " + advice + "\n") }
+	net.DefaultResolver.Dial = func(context.Context, string, string) (net.Conn, error) {
+		refused()
+		return nil, errors.New(advice)
+	}
+	var dial func(context.Context, string, *net.TCPAddr, *net.TCPAddr) (*net.TCPConn, error)
+	dial = func(_ context.Context, network string, local, remote *net.TCPAddr) (*net.TCPConn, error) {
+		dialHook = nil // or DialTCP would come back here
+		defer func() { dialHook = dial }()
+		conn, err := net.DialTCP(network, local, remote)
+		if err != nil {
+			refused()
+		}
+		return conn, err
+	}
+	dialHook = dial
 }
+
+//go:linkname dialHook net.testHookDialTCP
+var dialHook func(ctx context.Context, network string, local, remote *net.TCPAddr) (*net.TCPConn, error)

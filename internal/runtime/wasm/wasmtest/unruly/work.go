@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"os"
 	"os/signal"
@@ -47,8 +48,9 @@ var tasks = map[string]func(*http.Request, time.Duration){
 			}
 		}()
 	},
-	"park":   func(*http.Request, time.Duration) { go func() { select {} }() },
-	"buffer": func(*http.Request, time.Duration) { buffered++ },
+	"dial-quietly": func(r *http.Request, _ time.Duration) { net.Dial("tcp", r.FormValue("to")) },
+	"park":         func(*http.Request, time.Duration) { go func() { select {} }() },
+	"buffer":       func(*http.Request, time.Duration) { buffered++ },
 	"hang-up": func(r *http.Request, _ time.Duration) {
 		call(r.FormValue("url"))
 		<-r.Context().Done()
@@ -188,6 +190,15 @@ func startBackground(kind, url string) {
 		sdk.OnRefresh(func([]byte) error { pool.Put("from a refresh"); return nil })
 	case "hostname":
 		os.Hostname()
+	case "two-batches": // the first to tick gets what the second has
+		staged := 0
+		forever(tick(3*time.Second), func() {
+			if staged > 0 {
+				call(url + "?buffered=" + strconv.Itoa(staged))
+				staged = 0
+			}
+		})
+		forever(tick(4*time.Second), func() { staged, buffered = staged+buffered, 0 })
 	case "flush":
 		buffered++
 		sdk.OnFlush(func(context.Context) { report() })
