@@ -76,6 +76,14 @@ orders, so this is inferred. But toy nodes with a lagging ledger do the same, wh
 In that one, a node had not yet set its rights aside, and the next round chose them as the ones to be left. The quota's argument
 is untouched: all this only makes gifts smaller.
 
+## A later revision ended the wait
+
+A deploy stopped waiting for its lowered quota as soon as it saw a later revision, which we took to have set a quota of its own. A refresh
+sets none, and another deploy may set the same. With a node frozen, a deploy from 12 to 3 that a refresh overtook reported success over 7 processes.
+
+The wait now follows the function's record, whatever its revision, until the rights fit the quota in force. A deploy fails if that is
+higher than its own. Changes of traffic end with the same wait. They take effect first, so a rollback is not delayed, but its answer is.
+
 ## Never all on one node
 
 A node with room for the whole quota, and all the buyers, was given every right, or forked them all just after its deploy. Its death

@@ -42,6 +42,9 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 	if !deployed { // it has been deleted since
 		return &apiv1.RevisionsResponse{Function: request.Function}, nil
 	}
+	if _, err := s.config.Publisher.AwaitQuota(ctx, changed, func(string, int64, int64) {}); err != nil {
+		return nil, errorf(connect.CodeFailedPrecondition, "the change of traffic is recorded, but %w", err)
+	}
 	return s.describeRevisions(ctx, changed), nil
 }
 

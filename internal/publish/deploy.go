@@ -68,7 +68,7 @@ func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapsho
 	}
 	p.config.Step(StepCommitted)
 	p.config.Log.Info("published", "function", fn.Name, "revision", published.Generation, "snapshot", m.ID().Short())
-	return p.awaitQuota(ctx, published, progress)
+	return p.awaitOwnQuota(ctx, published, m.ID(), progress)
 }
 
 // capture makes the snapshot, and its first stored copy.

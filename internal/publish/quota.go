@@ -72,28 +72,44 @@ func (p *Publisher) strandedRights(ctx context.Context, function string) (map[st
 	return stranded, ctx.Err()
 }
 
-// awaitQuota returns once no more rights exist than the function's quota, so
-// that a lowered quota holds from the moment the deploy returns.
-func (p *Publisher) awaitQuota(ctx context.Context, published catalog.Function, progress Progress) (catalog.Function, error) {
+// AwaitQuota returns a function's record once it has no more rights than its quota,
+// which a later deploy may change meanwhile. Every command that changes revisions or
+// traffic ends with it, so that none reports success while a lowered quota is exceeded.
+// known is the record as the command left it, which the view may not show yet.
+func (p *Publisher) AwaitQuota(ctx context.Context, known catalog.Function, progress Progress) (catalog.Function, error) {
 	ctx, cancel := context.WithTimeout(ctx, quotaPatience)
 	defer cancel()
-	name, quota := published.Spec.Name, published.Spec.Quota
-	for excess := int64(published.Minted - quota); published.Minted > quota; {
-		progress(fmt.Sprintf("lowering the quota to %d", quota), excess-int64(published.Minted-quota), excess)
+	name, before := known.Spec.Name, known.Minted
+	for known.Minted > known.Spec.Quota {
+		progress(fmt.Sprintf("lowering the quota to %d", known.Spec.Quota), int64(max(before-known.Minted, 0)), int64(max(before, known.Minted)-known.Spec.Quota))
 		view := p.config.Catalog.View()
-		switch now := view.Functions[name]; {
-		case now.Generation > published.Generation:
-			return published, nil // a later deploy has set its own quota
-		case now.Generation == published.Generation && now.Minted < published.Minted:
-			published = now
+		if _, deleted := view.Deleted[name]; deleted {
+			return known, fmt.Errorf("the function was deleted before its quota had come down to %d", known.Spec.Quota)
+		}
+		// Within a generation the quota is fixed, and rights only fall.
+		if now := view.Functions[name]; now.Generation > known.Generation || now.Generation == known.Generation && now.Minted < known.Minted {
+			known = now
 			continue
 		}
 		select {
 		case <-view.Stale():
 		case <-ctx.Done():
-			return published, fmt.Errorf("snapshot %s is published, but nodes still hold %d rights against the new quota of %d; "+
-				"the old quota is the bound until they give them up, and `forktree status` shows any that a dead node strands", published.Snapshot.ID().Short(), published.Minted, quota)
+			return known, fmt.Errorf("nodes still hold %d rights against the new quota of %d; "+
+				"the old quota is the bound until they give them up, and `forktree status` shows any that a dead node strands", known.Minted, known.Spec.Quota)
 		}
 	}
+	return known, nil
+}
+
+// awaitOwnQuota succeeds only if the quota that a revision was published with holds.
+func (p *Publisher) awaitOwnQuota(ctx context.Context, published catalog.Function, id snapshot.ID, progress Progress) (catalog.Function, error) {
+	now, err := p.AwaitQuota(ctx, published, progress)
+	if err == nil && now.Minted > published.Spec.Quota {
+		err = fmt.Errorf("a later deploy raised the quota to %d while it was coming down to %d", now.Spec.Quota, published.Spec.Quota)
+	}
+	if err != nil {
+		return published, fmt.Errorf("snapshot %s (revision %d) is published, but %w", id.Short(), published.Generation, err)
+	}
+	published.Minted = now.Minted
 	return published, nil
 }

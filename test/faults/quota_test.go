@@ -264,6 +264,10 @@ func TestFunctionServesOnWhenANodeFreezesWhileItsQuotaIsLowered(t *testing.T) {
 	if f := published(t, tr); f.Minted != 6+after {
 		t.Errorf("%d rights exist; the nodes that answer should have come down to %d, beside the sleeper's 6", f.Minted, after)
 	}
+	// The newest revision has all the traffic already, so this changes nothing else.
+	if _, err := tr.Client("s0-n0").SetTraffic(t.Context(), checkout, map[int32]int32{2: 100}); err == nil || !strings.Contains(err.Error(), "is recorded, but") {
+		t.Errorf("a change of traffic should say that the quota has not come down: %v", err)
+	}
 	resume()
 	clustertest.Eventually(t, func() error {
 		if f := published(t, tr); f.Minted != after {
