@@ -178,19 +178,32 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		c.outside.Store(outside.(*net.TCPConn))
 	}
 	g.admit(first)
-	select {
-	case inside := <-c.accepted:
-		if s.tap.StandIn != nil {
-			s.tap.StandIn(target, inside)
-			return
-		}
+	switch inside := c.awaitInside(); {
+	case inside == nil: // the server has given up
+	case s.tap.StandIn != nil:
+		s.tap.StandIn(target, inside)
+	default:
 		c.carry(func(sent []byte) {
 			if s.tap.Copy != nil {
 				s.tap.Copy(target, sent)
 			}
 		})
-	case <-time.After(synRetry): // the server has given up
 	}
+}
+
+// awaitInside returns the server's side of an admitted connection, or nil if none
+// comes within synRetry. It waits in steps, so that a freeze of the node uses up
+// only one: the kernel completes the handshake meanwhile, and the server goes on.
+func (c *connection) awaitInside() *net.TCPConn {
+	const steps = 20
+	for range steps {
+		select {
+		case inside := <-c.accepted:
+			return inside
+		case <-time.After(synRetry / steps):
+		}
+	}
+	return nil
 }
 
 // Busy reports whether the instance seems to be waiting for a host.
