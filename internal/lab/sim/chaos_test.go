@@ -177,12 +177,16 @@ func justLogged(w *world, kind event.Kind) bool {
 // which the fleet had not recovered by the end. It adds the situations that
 // arose to met.
 func flaws(t *testing.T, s *scenario.Scenario, costs Costs, met map[string]bool) (found []string) {
+	return flawsOf(t, Options{Scenario: s, Policy: policy.All()[0], Costs: costs}, situations, met)
+}
+
+func flawsOf(t *testing.T, o Options, situations map[string]func(*world) bool, met map[string]bool) (found []string) {
 	defer func() {
 		if p := recover(); p != nil {
 			found = append(found, fmt.Sprintf("panic: %v\n%s", p, debug.Stack()))
 		}
 	}()
-	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: costs})
+	w := newWorld(o)
 	w.every(report.Step, nil, func() bool {
 		for name, holds := range situations {
 			met[name] = met[name] || w.now > w.zero && holds(w)
