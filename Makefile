@@ -7,19 +7,22 @@ SCENARIO ?= scenarios/onsale-16.yaml
 TEST_PACKAGES_AT_ONCE ?= $(shell n=$$(($$(nproc) / 4)); echo $$((n < 1 ? 1 : n > 4 ? 4 : n)))
 TEST_FLAGS ?=
 
-.PHONY: build test test-quick lint demo bench generate generate-agents clean
+.PHONY: build test test-long lint demo bench generate generate-agents clean
 
 build:
 	go build -o bin/forktree ./cmd/forktree
 
-# The timeout is a whole package's, and only there to end a hang. On two cores test/faults takes 15 minutes.
+# The packages that run many clusters or servers, which take most of the time.
+LONG := /test/(conformance|e2e|faults|netns|ops|process|servers)$$|/lab/(bench|fleet)$$|/runtime/process$$
+# The timeout is a whole package's, and only there to end a hang.
+GO_TEST = go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 80m $(TEST_FLAGS)
+
 test: lint
-	go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 45m $(TEST_FLAGS) ./...
+	$(GO_TEST) $$(go list ./... | grep -Ev '$(LONG)')
 	cd rivals/knative && go test ./...
 
-# Leaves out the packages that run many clusters, which take most of the time.
-test-quick: lint
-	go test -p $(TEST_PACKAGES_AT_ONCE) $(TEST_FLAGS) $$(go list ./... | grep -Ev '/test/(conformance|e2e|faults|netns|ops|process|servers)$$|/lab/(bench|fleet)$$')
+test-long:
+	$(GO_TEST) $$(go list ./... | grep -E '$(LONG)')
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \

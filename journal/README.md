@@ -12,6 +12,7 @@ Read these first, in this order.
 - [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
+- [standby](standby.md): which images idle memory holds, and how they get there
 - [heat](heat.md): the score that chooses a destination
 - [routing](routing.md): where a request goes when its own node is full
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops

@@ -88,7 +88,7 @@ func memory() Finding {
 	fmt.Sscan(rest, &kilobytes) // none is reported as none
 	free := kilobytes * 1024 / gigabyte
 	return judge("memory", free >= 2, Warning, fmt.Sprintf("%.1f GB available", free),
-		"a node holds each function's image, and as much again in reserve; set --memory-limit-mb and --reserve-mb to fit")
+		"a node holds each function's image, also while it does not run it; set --memory-limit-mb and --standby-mb to fit")
 }
 
 func hugePages() Finding {
