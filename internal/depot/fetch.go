@@ -46,6 +46,7 @@ type order struct {
 	manifest snapshot.Manifest
 	feed     source.Feed
 	standby  bool
+	preload  bool
 
 	patch        snapshot.Manifest // zero if none leads to the snapshot
 	patchHolders []string
@@ -68,7 +69,7 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 		err = ErrClosed
 	} else if e != nil && e.image.Err() == nil {
 		e.dropped = false
-		changed = !o.standby && d.demandLocked(e, o.feed)
+		changed = !o.standby && !o.preload && d.demandLocked(e, o.feed)
 	} else {
 		if e != nil {
 			d.retireLocked(e, e.image.Err())
@@ -87,7 +88,8 @@ func (d *Depot) fetch(o order) (changed bool, err error) {
 // demandLocked is Fetch for an image that is here, or on its way.
 func (d *Depot) demandLocked(e *entry, feed source.Feed) (changed bool) {
 	d.touchLocked(e)
-	e.awaitedUntil = time.Now().Add(firstCloneWait)
+	d.awaitLocked(e)
+	e.preload = false
 	if changed = e.standby && e.filling; e.standby {
 		e.standby, e.lastBusy = false, time.Now()
 		e.image.SetStandby(false)
@@ -110,7 +112,7 @@ func (d *Depot) demandLocked(e *entry, feed source.Feed) (changed bool) {
 func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 	id, lazy := o.manifest.ID(), len(o.feed.Lazy) > 0
 	place := d.placeDemandLocked
-	if o.standby {
+	if o.standby || o.preload {
 		place = d.placeStandbyLocked
 	}
 	p, err := place(o)
@@ -127,7 +129,7 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 		img.ExpectLazyClone()
 	}
 	stored := d.copies[id]
-	e := &entry{image: img, filling: true, standby: o.standby, feed: o.feed, fromDisk: stored != nil}
+	e := &entry{image: img, filling: true, standby: o.standby, preload: o.preload, feed: o.feed, fromDisk: stored != nil}
 	e.lazy = e.fromDisk && lazy // the disk resolves faults, and takes no slot
 	e.status.LazyPending = !e.fromDisk && lazy
 	var ctx context.Context
@@ -200,8 +202,8 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	e.filling, e.fetch, e.status.LazyPending = false, nil, false
 	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents
 	d.touchLocked(e)
-	if e.lastBusy = time.Now(); !e.standby && e.pins == 0 {
-		e.awaitedUntil = time.Now().Add(firstCloneWait)
+	if e.lastBusy = time.Now(); e.forDemand() && e.pins == 0 {
+		d.awaitLocked(e)
 	}
 	d.tidyAndUnlock()
 	d.config.Event(done)

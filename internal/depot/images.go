@@ -19,15 +19,16 @@ import (
 type entry struct {
 	image *image.Image
 
-	pins         int // clones, and others who may have its files
-	feeding      int // children, and images that are being patched from it
-	lastUse      uint64
-	lastBusy     time.Time // when its payloads were last worth having
-	awaitedUntil time.Time // a demand's first clone may be on its way
-	standby      bool      // it was fetched in case, and nobody has demanded it since
-	dropped      bool      // goes as soon as nobody uses it
-	plain        bool      // its compressed payloads were given up
-	retired      bool      // it is out of the map, and lost
+	pins     int // clones, and others who may have its files
+	feeding  int // children, and images that are being patched from it
+	lastUse  uint64
+	lastBusy time.Time   // when its payloads were last worth having
+	awaited  *time.Timer // not nil while a demand's first clone may be on its way
+	standby  bool        // it was fetched in case, and nobody has demanded it since
+	preload  bool        // the same, but by Preload
+	dropped  bool        // goes as soon as nobody uses it
+	plain    bool        // its compressed payloads were given up
+	retired  bool        // it is out of the map, and lost
 
 	stop     context.CancelFunc // ends the filling
 	filling  bool
@@ -63,8 +64,10 @@ func (e *entry) dropPayloads() {
 	}
 }
 
+func (e *entry) forDemand() bool { return !e.standby && !e.preload }
+
 // demanded reports whether it runs clones, or is arriving in order to.
-func (e *entry) demanded() bool { return e.pins > 0 || e.filling && !e.standby }
+func (e *entry) demanded() bool { return e.pins > 0 || e.filling && e.forDemand() }
 
 func (e *entry) idle() bool { return !e.demanded() && e.feeding == 0 }
 
@@ -78,7 +81,7 @@ func (d *Depot) Acquire(id snapshot.ID) (img *image.Image, release func(), ok bo
 		return nil, nil, false
 	}
 	e.pins++
-	e.awaitedUntil = time.Time{}
+	e.stopAwaiting()
 	return e.image, sync.OnceFunc(func() { d.unpin(e, &e.pins) }), true
 }
 
@@ -188,6 +191,7 @@ func (d *Depot) removeLocked(e *entry) {
 		delete(d.images, id)
 	}
 	e.retired = true
+	e.stopAwaiting()
 	e.stop()
 }
 

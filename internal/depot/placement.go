@@ -71,7 +71,9 @@ func (d *Depot) placeStandbyLocked(o order) (p placement, err error) {
 			p.victims = append(p.victims, e)
 		}
 	}
-	p.maxSurplus = max(0, min(room, o.manifest.MemoryBytes/standbySurplusShare))
+	if p.maxSurplus = max(0, room); o.standby {
+		p.maxSurplus = min(p.maxSurplus, o.manifest.MemoryBytes/standbySurplusShare)
+	}
 	return p, nil
 }
 

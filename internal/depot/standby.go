@@ -52,6 +52,14 @@ func (d *Depot) FetchStandby(m snapshot.Manifest, feed source.Feed) error {
 	return err
 }
 
+// Preload brings a stored copy into memory at full speed, though nobody waits for it.
+// It finds room, or fails, as a standby copy does, and counts against the standby
+// limit from the start.
+func (d *Depot) Preload(m snapshot.Manifest) error {
+	_, err := d.fetch(order{manifest: m, preload: true})
+	return err
+}
+
 // CancelStandby stops a standby copy that is still arriving, unless it has a clone.
 // Its children must find other parents. Its memory becomes the blank, as with Drop.
 func (d *Depot) CancelStandby(id snapshot.ID) {
@@ -90,7 +98,29 @@ func (d *Depot) byWantLocked() []*entry {
 // countsLocked reports whether an image counts against the standby limit. One
 // that is being read does, though it cannot go before its readers have done.
 func (d *Depot) countsLocked(e *entry) bool {
-	return d.rankLocked(e.image.ID()) >= 0 && !e.demanded() && time.Now().After(e.awaitedUntil)
+	return d.rankLocked(e.image.ID()) >= 0 && !e.demanded() && e.awaited == nil
+}
+
+// awaitLocked keeps an image outside the standby limit for its first clone. The wait
+// ends under the same lock that makes room for the image, so the limit holds throughout.
+func (d *Depot) awaitLocked(e *entry) {
+	e.stopAwaiting()
+	var timer *time.Timer
+	timer = time.AfterFunc(firstCloneWait, func() {
+		d.mu.Lock()
+		if e.awaited == timer {
+			e.awaited = nil
+		}
+		d.tidyAndUnlock()
+	})
+	e.awaited = timer
+}
+
+func (e *entry) stopAwaiting() {
+	if e.awaited != nil {
+		e.awaited.Stop()
+		e.awaited = nil
+	}
 }
 
 // spareLocked reports whether an image may be overwritten.

@@ -83,10 +83,7 @@ func (l *loop) syncImages() {
 		l.syncKeep(f)
 		f.pool.SetSource(f.snapshot, from)
 		if f.copy == plan.Stored && !f.preloaded {
-			f.preloaded = true // a first request should not wait for the disk
-			f.use.Arriving(l.now(), true)
-			l.syncPreferences()
-			l.depot.Fetch(f.record.Snapshot, source.Feed{})
+			l.preload(f)
 		}
 		l.paceImages(f)
 		l.dropRetired(f)

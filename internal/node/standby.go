@@ -36,10 +36,27 @@ func (l *loop) syncPreferences() {
 }
 
 func (l *loop) keeps(f *function) bool {
-	tooLarge := image.Footprint(f.record.Snapshot) > l.StandbyLimit
+	tooLarge := l.tooLarge(f)
 	// The depot applies the limit as an image becomes whole, before this loop hears of that.
 	return l.ReserveOnly || tooLarge && f.copy != plan.Whole ||
-		f.use.Kept(l.now(), f.scheduled.Staged > 0 || f.record.Spec.EverySite, tooLarge)
+		f.use.Kept(l.now(), f.reserved(), tooLarge)
+}
+
+func (l *loop) tooLarge(f *function) bool { return image.Footprint(f.record.Snapshot) > l.StandbyLimit }
+
+// reserved reports whether a schedule or every_site asks for the function's images.
+func (f *function) reserved() bool { return f.scheduled.Staged > 0 || f.record.Spec.EverySite }
+
+// preload brings a stored copy into memory, so that a first request does not wait for
+// the disk. It tries once, and only within the standby limit unless the image is kept.
+func (l *loop) preload(f *function) {
+	f.preloaded = true
+	if l.tooLarge(f) && !l.ReserveOnly && !f.reserved() && !f.use.Recent(l.now()) {
+		return
+	}
+	f.use.Arriving(l.now(), true)
+	l.syncPreferences()
+	_ = l.depot.Preload(f.record.Snapshot) // demand can still load it
 }
 
 // obeyStandby carries out the standby part of an order.
