@@ -28,6 +28,7 @@ type ImageStatus struct {
 	FromDisk    bool // it is or was loaded from the node's own stored copy
 	Idle        bool // it could be evicted
 	Standby     bool // it is arriving, and nobody has demanded it
+	Preload     bool // the same, but by Preload
 	Ahead       bool // it became whole as a standby copy
 
 	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
@@ -49,7 +50,7 @@ func (d *Depot) Images() []ImageStatus {
 		s := ImageStatus{
 			ID: id, Total: img.Manifest().Chunks(), Held: img.Bitmap(), Faults: img.Faults(),
 			Lazy: e.lazy, LazyPending: e.status.LazyPending, FromDisk: e.fromDisk, Idle: e.idle(), Standby: e.standby && e.filling,
-			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent, Ahead: e.ahead, Took: e.took,
+			Parents: slices.Clone(e.status.Parents), LazyParent: e.lazyParent, Preload: e.preload && e.filling, Ahead: e.ahead, Took: e.took,
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total

@@ -66,7 +66,9 @@ func (l *loop) syncImages() {
 	for _, f := range *l.functions.Load() {
 		var from *dispatch.Source
 		status := f.holding.update(f.snapshot, images, stored)
-		if status.Total > 0 && !status.Whole {
+		if status.Preload {
+			f.use.Preloading(l.now())
+		} else if status.Total > 0 && !status.Whole {
 			f.use.Arriving(l.now(), !f.filling)
 		}
 		if status.Startable {

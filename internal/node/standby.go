@@ -54,7 +54,7 @@ func (l *loop) preload(f *function) {
 	if l.tooLarge(f) && !l.ReserveOnly && !f.reserved() && !f.use.Recent(l.now()) {
 		return
 	}
-	f.use.Arriving(l.now(), true)
+	f.use.Preloading(l.now())
 	l.syncPreferences()
 	_ = l.depot.Preload(f.record.Snapshot) // demand can still load it
 }

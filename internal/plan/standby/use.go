@@ -29,7 +29,7 @@ type Use struct {
 	runningSince time.Duration
 	ordered      bool // demand, and not standby, brought the image
 
-	pressingUntil, usedUntil, declinedUntil time.Duration
+	pressingUntil, preloadUntil, usedUntil, declinedUntil time.Duration
 }
 
 // Observe says whether the node has instances of the function. idle is how long the
@@ -52,6 +52,10 @@ func (u *Use) Arriving(now time.Duration, forDemand bool) {
 		u.Demanded(now)
 	}
 }
+
+// Preloading records that the node is loading its stored copy unasked. The image then
+// outranks those that demand has not asked for, but the function has not been used.
+func (u *Use) Preloading(now time.Duration) { u.ordered, u.preloadUntil = true, now+pressingFor }
 
 // Decline records that a standby copy did not fit after all.
 func (u *Use) Decline(now time.Duration) { u.declinedUntil = now + declineFor }
@@ -83,7 +87,11 @@ func (u *Use) Holding(now time.Duration, whole, filling, kept bool) Holding {
 
 // Compare orders a node's images, the most wanted first.
 func Compare(now time.Duration, a, b *Use) int {
-	return cmp.Or(cmp.Compare(max(b.pressingUntil, now), max(a.pressingUntil, now)), cmp.Compare(b.Worth, a.Worth))
+	return cmp.Or(
+		cmp.Compare(max(b.pressingUntil, now), max(a.pressingUntil, now)),
+		cmp.Compare(max(b.preloadUntil, now), max(a.preloadUntil, now)),
+		cmp.Compare(b.Worth, a.Worth),
+	)
 }
 
 // A Peak is the most instances that a site has wanted, fading with time.
