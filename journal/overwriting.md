@@ -78,6 +78,20 @@ A warm file is memory by another name, at two thirds of the image's size. A cold
 disk gave 2.5 GB/s, probably from its host's cache. By arithmetic a 10 Gbit/s link needs 0.36 s, and a cloud volume of 125-250 MB/s
 needs 1.8-3.6 s. Every release would also write the image to every disk. It could pay with local NVMe behind links of 1 Gbit/s.
 
+## Over the limit for half a second
+
+An outside check of nine nodes with a limit of 130 MiB saw `standby_bytes` at up to 220 MiB for a poll or two, often just after a deploy.
+We suspected a blank that was freed late, and images that were feeding children. Reading the code found three other causes:
+
+- **An image began to count by the clock.** Its 2 s wait for a first clone ended with nobody acting on it, and the blank and the
+  payloads gave way only at the next sweep, up to 0.5 s later. A test saw 9.2 MB under a limit of 4.3. Now a timer ends the wait and
+  makes room under one lock.
+- **A preload was a demand.** So it stood outside the limit while it loaded and for those 2 s, though nobody waited. It is now placed
+  and counted like a standby copy. It is not made one, since that is paced, is cancelled by any demand, and does not time the disk.
+- **A preload was a use.** For the function's idle time, that kept a canary or an image larger than the limit on a node that had run nothing.
+
+[What stays outside the limit](../docs/operations.md#the-standby-limit) is listed for operators.
+
 ## Tests that were wrong at first
 
 - The soak with room for one image overwrote none: its two functions run nearly everywhere. With a third that is mostly idle,
