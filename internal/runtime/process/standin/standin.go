@@ -57,10 +57,14 @@ func isText(data []byte) bool {
 	return !bytes.ContainsFunc(data, func(r rune) bool { return r < '\t' || r > '~' })
 }
 
+// redisHello is the three pairs of a greeting, but for the protocol's version at their end.
+const redisHello = "\r\n$6\r\nserver\r\n$5\r\nredis\r\n$7\r\nversion\r\n$5\r\n7.0.0\r\n$5\r\nproto\r\n:"
+
 var (
 	redisCommand = regexp.MustCompile(`^\*\d+\r\n\$`)
 	redisUpkeep  = map[string]string{
 		"PING": "+PONG", "AUTH": "+OK", "SELECT": "+OK", "CLIENT": "+OK", "QUIT": "+OK", "INFO": "$9\r\nloading:0",
+		"READONLY": "+OK", "HELLO": "*6" + redisHello + "2", "HELLO 3": "%3" + redisHello + "3",
 		"SUBSCRIBE": "", "PSUBSCRIBE": "", // the client just goes on waiting
 	}
 )
@@ -84,6 +88,8 @@ func serveRedis(in *bufio.Reader, out io.Writer, upkeep func()) (work bool) {
 			}
 			if i == 0 {
 				command = strings.ToUpper(string(word[:size]))
+			} else if i == 1 && command == "HELLO" && string(word[:size]) == "3" {
+				command = "HELLO 3"
 			}
 			_, _ = in.Discard(len(word)) // they are in the buffer
 		}

@@ -55,6 +55,7 @@ func TestWhatCannotBeToldApartIsWork(t *testing.T) {
 		"one that awaits MySQL":   {target: "db:3306", waits: true, work: true},
 		"HTTP":                    {says: "POST /refund HTTP/1.1\r\n\r\n", inherited: true, work: true},
 		"a ping of Redis":         {says: ping},
+		"a greeting of Redis":     {says: "*5\r\n$5\r\nhello\r\n$1\r\n3\r\n$4\r\nAUTH\r\n$1\r\nu\r\n$1\r\np\r\n"},
 		"a ping, and then a pop":  {says: ping + "*2\r\n$4\r\nLPOP\r\n$6\r\noutbox\r\n", waits: true, work: true},
 		"a goodbye under TLS":     {says: tls, inherited: true},
 		"a question under TLS":    {says: tls, inherited: true, waits: true, work: true},
