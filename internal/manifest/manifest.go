@@ -120,7 +120,19 @@ func (f Function) Alongside(other Function) Function {
 func (f Function) SampleRequest() []byte {
 	header := http.Header{abi.SampleHeader: {"1"}}
 	maps.Copy(header, f.Sample.Header)
-	return abi.AppendRequest(nil, f.Sample.Method, f.Sample.Path, f.Name, header, []byte(f.Sample.Body))
+	return abi.AppendRequest(nil, f.Sample.Method, f.Sample.Path, f.ProbeHost(), header, []byte(f.Sample.Body))
+}
+
+// ProbeHost is the Host of a node's own requests. A server may refuse names that it
+// does not know, so it gets the sample's, or else that of a local health check.
+func (f Function) ProbeHost() string {
+	if f.Runtime != RuntimeProcess {
+		return f.Name
+	}
+	if host := f.Sample.Header.Get("Host"); host != "" {
+		return host
+	}
+	return fmt.Sprint("127.0.0.1:", f.Port)
 }
 
 // MaxMessageBytes bounds an encoded request or response: a body and its header.

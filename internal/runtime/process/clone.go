@@ -111,7 +111,7 @@ func (in *instance) afterClone() error {
 	var seed [32]byte
 	rand.Read(seed[:])
 	header := http.Header{seedHeader: {hex.EncodeToString(seed[:])}, instanceHeader: {in.id}}
-	answer, err := in.ask(abi.AppendRequest(nil, http.MethodPost, in.fn.AfterClone, in.fn.Name, header, nil))
+	answer, err := in.ask(abi.AppendRequest(nil, http.MethodPost, in.fn.AfterClone, in.fn.ProbeHost(), header, nil))
 	if err == nil && answer.Status > 299 {
 		err = fmt.Errorf("POST %s was answered with %d, and must be with 2xx: %.200q", in.fn.AfterClone, answer.Status, answer.Body)
 	}

@@ -160,14 +160,16 @@ func (in *instance) probe(request []byte, deadline time.Time) (answered, busy bo
 }
 
 func (in *instance) readyRequest() []byte {
-	return abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.Name, nil, nil)
+	return abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.ProbeHost(), nil, nil)
 }
 
-// ready reports whether the server answers at the manifest's ready path.
-func (in *instance) ready() bool {
+// readyStatus returns the server's status at the manifest's ready path, or 0 for no answer.
+func (in *instance) readyStatus() int {
 	response, _, _ := in.client.do(context.Background(), nil, in.readyRequest(), time.Time{})
-	answer, err := abi.ParseResponse(response)
-	return err == nil && answer.Status <= 299
+	if answer, err := abi.ParseResponse(response); err == nil {
+		return answer.Status
+	}
+	return 0
 }
 
 // ask is Invoke for the runtime's own requests.

@@ -3,6 +3,7 @@ package process
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -194,11 +195,15 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
 	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: env, Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
+	status := 0
 	for ; err == nil; err = parent.cell.Err() {
-		if parent.ready() {
+		if status = cmp.Or(parent.readyStatus(), status); status/100 == 2 {
 			return parent, pid, nil
 		}
 		time.Sleep(readyPeriod)
+	}
+	if status != 0 {
+		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that", err, status, w.fn.ProbeHost())
 	}
 	return nil, 0, parent.postMortem("starting the server", err)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -71,5 +72,30 @@ func TestWarmGivesUpIfNoPageIsEverLazy(t *testing.T) {
 	fn, artifact, _ := unluckyServer(t, 1000)
 	if _, _, err := newRuntime(t).Warm(t.Context(), fn, artifact, nil); !errors.Is(err, criu.ErrNothingLazy) {
 		t.Fatalf("got %v, want %v", err, criu.ErrNothingLazy)
+	}
+}
+
+func TestServerThatChecksItsHostDeploys(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ allowed, sample, refusal string }{
+		{allowed: "127.0.0.1:8080"},
+		{allowed: "shop.example", sample: "shop.example"},
+		{allowed: "shop.example", refusal: `400, to "Host: 127.0.0.1:8080"`},
+	} {
+		fn, artifact := processtest.Unruly(t)
+		fn.Env["BEFORE"] = `Handler.do_GET = lambda self: Handler.do_POST(self) if self.headers["Host"] == "` + c.allowed + `" else self.send_error(400)`
+		if c.sample != "" {
+			fn.Sample.Header = map[string][]string{"Host": {c.sample}}
+		}
+		if c.refusal != "" {
+			fn.WarmupTimeout = 10 * time.Second
+		}
+		_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, nil)
+		if err == nil {
+			closer.Close()
+		}
+		if (err != nil) != (c.refusal != "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%+v: %v", c, err)
+		}
 	}
 }
