@@ -61,6 +61,11 @@ func TestCloneWhoseReloadFailsDoesNotStart(t *testing.T) {
 	var status atomic.Int64
 	status.Store(http.StatusOK)
 	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if status.Load() == http.StatusPartialContent {
+			w.(http.Flusher).Flush()
+			time.Sleep(100 * time.Millisecond) // longer than a finished host's silence
+			panic(http.ErrAbortHandler)
+		}
 		if status.Load() == 0 {
 			panic(http.ErrAbortHandler)
 		}
@@ -71,7 +76,7 @@ def reload():
     while True:
         time.sleep(2)
         try: urllib.request.urlopen("http://localhost:%d/price").read()
-        except OSError: pass
+        except Exception: pass
 threading.Thread(target=reload).start()`, port), []string{host}, host)
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +92,7 @@ threading.Thread(target=reload).start()`, port), []string{host}, host)
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	for code, want := range map[int64]string{200: "", 404: "", 500: "answered with 500", 429: "answered with 429", 0: "got no answer"} {
+	for code, want := range map[int64]string{200: "", 404: "", 500: "answered with 500", 429: "answered with 429", 0: "got no answer", 206: "only a part"} {
 		status.Store(code)
 		start(want)
 	}

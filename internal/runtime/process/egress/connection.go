@@ -47,7 +47,7 @@ func (c *connection) busy() bool {
 	if c.tls {
 		silence = tlsSilence
 	}
-	return !c.done && (c.asked || c.delivering || time.Since(c.delivered) < silence || infoOf(inside).Bytes_received > c.taken)
+	return !c.done && (c.asked || c.delivering || c.dialogue.answer.partial() && !c.dialogue.left || time.Since(c.delivered) < silence || infoOf(inside).Bytes_received > c.taken)
 }
 
 func (c *connection) note(f func()) {
@@ -57,13 +57,14 @@ func (c *connection) note(f func()) {
 }
 
 // follow calls f, under the lock, while the session's calls are followed.
-func (c *connection) follow(f func(*dialogue) (subject, failure string)) {
+func (c *connection) follow(f func(*dialogue)) {
 	if !c.outcomes.over.Load() {
-		c.note(func() {
-			subject, failure := f(&c.dialogue)
-			c.outcomes.note(call{c.target, subject}, failure)
-		})
+		c.note(func() { f(&c.dialogue) })
 	}
+}
+
+func (c *connection) report(subject, failure string) {
+	c.outcomes.note(call{c.target, subject}, failure)
 }
 
 func (c *connection) close() {
@@ -92,15 +93,14 @@ func (c *connection) carry(sent func([]byte)) {
 	var refused atomic.Bool
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
-			c.follow(func(d *dialogue) (string, string) { return d.received(data) })
+			c.follow(func(d *dialogue) { d.received(data, c.report) })
 			c.note(func() { c.asked, c.delivering = false, true })
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
 			return err
-		}) {
+		}, func(clean bool) { c.follow(func(d *dialogue) { d.hostEnded(clean, c.report) }) }) {
 			refused.Store(true)
 		}
-		c.follow(func(d *dialogue) (string, string) { return d.pending, "got no answer" })
 		c.note(func() { c.done = true })
 	})
 	if !pour(outside, inside, func(data []byte) error {
@@ -108,11 +108,11 @@ func (c *connection) carry(sent func([]byte)) {
 			c.tls = c.tls || c.taken == 0 && data[0] == tlsHandshake
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
-		c.follow(func(d *dialogue) (string, string) { d.sent(data); return "", "" })
+		c.follow(func(d *dialogue) { d.sent(data) })
 		sent(data)
 		_, err := outside.Write(data)
 		return err
-	}) {
+	}, func(bool) { c.note(func() { c.dialogue.left = true }) }) {
 		refused.Store(true)
 	}
 	c.note(func() { c.taken, c.delivered = c.taken+1, time.Time{} })
@@ -122,16 +122,19 @@ func (c *connection) carry(sent func([]byte)) {
 	}
 }
 
-// pour copies one direction, and reports whether to took all of it.
-func pour(to, from *end, write func([]byte) error) bool {
+// pour copies one direction, and reports whether to took all of it. It calls ended
+// before to can know that from has ended.
+func pour(to, from *end, write func([]byte) error, ended func(clean bool)) bool {
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := from.Read(buffer)
 		switch {
 		case err == io.EOF && !from.wasReset():
+			ended(true)
 			to.shut.Store(true)
 			_ = to.CloseWrite() // if it has been reset, the other direction reads that
 			return true
 		case err != nil:
+			ended(false)
 			reset(to.TCPConn)
 			reset(from.TCPConn)
 			return true

@@ -24,11 +24,12 @@ const (
 
 var (
 	httpRequest = regexp.MustCompile(`^([A-Z]+ [^ ?]+)\S* HTTP/1\.`)
-	httpStatus  = regexp.MustCompile(`^HTTP/1\.\d (\d{3})`)
+	httpStatus  = regexp.MustCompile(`^http/1\.\d (\d{3})`)
 	// These say nothing of the data that was asked for.
 	httpFailure = regexp.MustCompile(`^(5..|401|403|408|429)$`)
 	// An error's SQLSTATE. Classes 22, 23 and P0 are about the data.
 	postgresError = regexp.MustCompile(`(?s)S(?:ERROR|FATAL|PANIC)\x00(?:V[A-Z]+\x00)?C([0-9A-Z]{5})\x00M`)
+	postgresReady = regexp.MustCompile(`Z\x00\x00\x00\x05[ITE]`)
 	postgresData  = regexp.MustCompile(`^(22|23|P0)`)
 
 	postgresHold   = regexp.MustCompile(`(?i)\bpg_(?:try_)?advisory_(lock|unlock|unlock_all)(?:_shared)?\s*\(|(?:^|;)\s*(listen\b|unlisten\s*\*|unlisten\b|discard all)`)
@@ -49,21 +50,29 @@ type dialogue struct {
 	begun, postgres bool
 	unread          int    // bytes of a PostgreSQL message that are still to come
 	header          []byte // the start of one whose length has not all come
+	querying        bool   // PostgreSQL has yet to say that it is ready again
 
-	pending string // the subject of an HTTP request with no answer yet
-	holds   map[HoldKind]int
+	answer httpAnswer // to the latest HTTP request
+	redis  *redisDialogue
+	left   bool // the server has closed its side
+	holds  map[HoldKind]int
 }
 
 func (d *dialogue) sent(data []byte) {
 	if !d.begun {
 		d.begun, d.postgres, d.holds = true, len(data) >= 8 && data[0] == 0 && data[1] == 0 && (data[4] == 4 || data[4] == 0 && data[5] == 3), map[HoldKind]int{}
+		if redisCommand.Match(data) {
+			d.redis = &redisDialogue{}
+		}
 	}
 	if d.postgres {
 		d.sentToPostgres(data)
+	} else if d.redis != nil {
+		if d.redis.sent(data); redisSubscribe.Match(data) {
+			d.holds[Subscription] = 1
+		}
 	} else if subject := Subject(data); subject != "" {
-		d.pending = subject
-	} else if data[0] == '*' && redisSubscribe.Match(data) {
-		d.holds[Subscription] = 1
+		d.answer = httpAnswer{subject: subject, stage: inHeader}
 	}
 }
 
@@ -85,6 +94,7 @@ func (d *dialogue) sentToPostgres(data []byte) {
 		default:
 			d.unread = max(1+int(binary.BigEndian.Uint32(data[1:])), headerBytes)
 			text := data[headerBytes:min(d.unread, len(data))]
+			d.querying = d.querying || kind == 'Q' || kind == 'S'
 			if kind == 'P' {
 				_, text, _ = bytes.Cut(text, []byte{0}) // after its name
 			}
@@ -117,21 +127,40 @@ func (d *dialogue) statement(text []byte) {
 	}
 }
 
-// received returns the subject of the call that data answers, if that can be told,
-// and how the call failed, if it did.
-func (d *dialogue) received(data []byte) (subject, failure string) {
-	if d.postgres {
+// A reporter is told how a call ended. An empty failure is a success.
+type reporter func(subject, failure string)
+
+const postgresSubject, postgresReadyBytes = "a statement", 6
+
+func (d *dialogue) received(data []byte, report reporter) {
+	switch {
+	case d.postgres:
 		if found := postgresError.FindSubmatch(data); found != nil && !postgresData.Match(found[1]) {
-			return "a statement", "was answered with SQLSTATE " + string(found[1])
+			report(postgresSubject, "was answered with SQLSTATE "+string(found[1]))
 		}
-		return "", ""
+		d.querying = d.querying && !postgresReady.Match(data[max(len(data)-postgresReadyBytes, 0):])
+	case d.redis != nil:
+		d.redis.received(data, report)
+	case !d.answer.read(data):
+	case httpFailure.MatchString(d.answer.status):
+		report(d.answer.subject, "was answered with "+d.answer.status)
+	default:
+		report(d.answer.subject, "")
 	}
-	found := httpStatus.FindSubmatch(data)
-	if found == nil || d.pending == "" {
-		return "", ""
+}
+
+// hostEnded reports the call that the end of the host's side leaves unfinished.
+func (d *dialogue) hostEnded(clean bool, report reporter) {
+	const none = "got no answer"
+	switch {
+	case d.answer.stage == inHeader:
+		report(d.answer.subject, none)
+	case d.left: // it may not have wanted the rest
+	case d.answer.partial(), d.answer.stage == untilClosed && !clean:
+		report(d.answer.subject, "got only a part of its answer")
+	case d.querying:
+		report(postgresSubject, none)
+	case d.redis != nil && len(d.redis.waiting) > 0:
+		report(d.redis.waiting[0], none)
 	}
-	if subject, d.pending = d.pending, ""; httpFailure.Match(found[1]) {
-		failure = "was answered with " + string(found[1])
-	}
-	return subject, failure
 }
