@@ -104,6 +104,9 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 	p.mu.Unlock()
 
 	sample, err := prove(ctx, process, fn, img.Whole())
+	if settler, ok := process.(runtime.Settler); ok && err == nil {
+		err = settler.Settle(ctx)
+	}
 	if err != nil {
 		process.Kill()
 	} else {

@@ -80,6 +80,14 @@ type Rester interface {
 	Resting() <-chan struct{}
 }
 
+// A Settler is an Instance whose sample may leave work behind that requests rely on,
+// such as the refresh of a cache.
+type Settler interface {
+	// Settle waits for that work, once, between the sample and the first request.
+	// After an error the instance must not serve.
+	Settle(ctx context.Context) error
+}
+
 // A Liner is an Instance of one lane that can be given its next request while it
 // runs one. It then goes on without waiting for the node, whose threads may be
 // kept from a core for longer than a request takes.

@@ -65,16 +65,36 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	}
 	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })()
 	err := in.afterClone()
-	if err == nil && !in.awaitRest(ctx, restLimit) {
-		if err = cmp.Or(in.cell.Err(), context.Cause(ctx)); err == nil {
-			fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
-		}
-	}
-	if failure := in.calls.EndStart(); err == nil && failure != nil {
-		err = fmt.Errorf("%w while the clone caught up, so it might serve the data of its deploy", failure)
+	if err == nil {
+		err = in.catchUp(ctx)
 	}
 	if err != nil {
 		return in.postMortem("starting a clone", err)
+	}
+	return nil
+}
+
+// Settle lets a cache that answered the sample with an old value fetch the new one.
+// Calls that ended before that answer were the sample's own to judge.
+func (in *instance) Settle(ctx context.Context) error {
+	defer in.calls.EndStart()
+	if len(in.fn.AllowHosts) == 0 || in.restless {
+		return nil
+	}
+	in.calls.ForgetAnswered()
+	return in.catchUp(ctx)
+}
+
+// catchUp waits for rest, and returns an error if a call has failed for good.
+func (in *instance) catchUp(ctx context.Context) error {
+	if in.restless = !in.awaitRest(ctx, restLimit); in.restless {
+		if err := cmp.Or(in.cell.Err(), context.Cause(ctx)); err != nil {
+			return err
+		}
+		fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
+	}
+	if failure := in.calls.Failure(); failure != nil {
+		return fmt.Errorf("%w while the clone caught up, so it might serve the data of its deploy", failure)
 	}
 	return nil
 }

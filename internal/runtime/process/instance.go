@@ -31,6 +31,7 @@ type instance struct {
 	missed  atomic.Int64 // requests in a row that it left unanswered
 	gone    chan struct{}
 
+	restless bool          // it did not come to rest as it started, and is not waited for again
 	retiring chan struct{} // closed once it has more memory than it may keep
 
 	mu       sync.Mutex // guards the rest

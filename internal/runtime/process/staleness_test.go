@@ -99,3 +99,29 @@ threading.Thread(target=reload).start()`, port), []string{host}, host)
 	listener.Close()
 	start("could not connect")
 }
+
+func TestCloneWaitsForTheRefreshThatItsSampleStarts(t *testing.T) {
+	t.Parallel()
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	var price atomic.Int64
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(200 * time.Millisecond)
+		fmt.Fprint(w, price.Load())
+	}))
+	s, _, err := deployUnruly(t, fmt.Sprintf(`import threading, urllib.request
+def refresh():
+    global price
+    price = int(urllib.request.urlopen("http://localhost:%d/price").read())
+Handler.do_GET = lambda self: (threading.Thread(target=refresh).start(), Handler.do_POST(self))`, port), []string{host})
+	if err != nil {
+		t.Fatal(err)
+	}
+	price.Store(7)
+	in := s.clone(s.whole())
+	ask(t, in, s.fn.SampleRequest())
+	if err := in.(runtime.Settler).Settle(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, in, "answer = price", "7")
+}

@@ -82,7 +82,10 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return fmt.Errorf("trying a clone: %w", err)
 	}
 	defer clone.end()
-	if err := clone.sample(); err != nil {
+	if err = clone.sample(); err == nil {
+		err = clone.Settle(ctx)
+	}
+	if err != nil {
 		return clone.postMortem("trying a clone", err)
 	}
 	return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const maxFailures = 256
@@ -32,11 +33,21 @@ func (o *outcomes) note(c call, failure string) {
 	}
 }
 
-// EndStart returns an error if a call so far has failed for good. From then on the
-// session reads nothing of what it carries. The error names no path, which may hold a secret.
-func (s *Session) EndStart() error {
+// EndStart has the session read no more of what it carries.
+func (s *Session) EndStart() { s.outcomes.over.Store(true) }
+
+// ForgetAnswered takes each call whose host has spoken last for finished, and for a success.
+func (s *Session) ForgetAnswered() {
+	s.each(func(c *connection) { c.note(func() { c.delivered = time.Time{} }) })
+	s.outcomes.mu.Lock()
+	defer s.outcomes.mu.Unlock()
+	clear(s.outcomes.failed)
+}
+
+// Failure returns an error if a call so far has failed for good. It names no path,
+// which may hold a secret.
+func (s *Session) Failure() error {
 	o := &s.outcomes
-	o.over.Store(true)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for c, failure := range o.failed {
