@@ -37,6 +37,8 @@ type Call struct {
 	Idle bool
 	// Later means that the clone's timers had been made due more than once.
 	Later bool
+	// Inherited means that the connection was opened before the snapshot.
+	Inherited bool
 }
 
 // Subject tells a call from those that ask for something else. It leaves out a

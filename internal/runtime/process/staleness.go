@@ -91,6 +91,29 @@ func (w *warmup) judgeStaleness(due []preflight.Call) error {
 		"A plain timer, such as setInterval or one sleep for the whole period, needs no hook", strings.Join(refusals, "; and "))
 }
 
+// judgeDeadConnections looks for a timer whose call is lost on a connection of the
+// parent's. due are the calls of a trial clone in which those worked, and without
+// gives those of one in which they are dead, as in every real clone.
+func (w *warmup) judgeDeadConnections(due []preflight.Call, without func() []preflight.Call) error {
+	without = sync.OnceValue(without)
+	warned := map[string]bool{}
+	for _, call := range due {
+		if !call.Inherited || call.Idle || call.Later || slices.ContainsFunc(without(), func(c preflight.Call) bool { return c.To == call.To && !c.Idle }) {
+			continue
+		}
+		text := fmt.Sprintf("an overdue timer calls %s on a connection from before the checkpoint. That is dead in a clone, and a trial clone did not make the call again on a new one", call.To)
+		reloads := slices.ContainsFunc(w.startUp, func(c preflight.Call) bool { return c.To == call.To && bytes.Contains(c.Bytes, call.Bytes) })
+		if reloads && w.fn.AfterClone == "" {
+			return fmt.Errorf("clones would serve old data: %s.\nRetry the call when it fails, or give it a connection of its own, or reload in an after_clone hook", text)
+		}
+		if !warned[call.To] {
+			warned[call.To] = true
+			w.warn(text + ". If that call reloads data, retry it when it fails, or reload in the after_clone hook")
+		}
+	}
+	return nil
+}
+
 // skippingSchedulers returns the libraries in a snapshot's memory that go by the wall
 // clock, and drop a job whose time has passed. A runtime keeps the paths of what it has loaded.
 func skippingSchedulers(memory io.ReaderAt) (names []string, err error) {

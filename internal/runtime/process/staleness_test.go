@@ -21,6 +21,13 @@ def session(*statements):
     conn = dial(); ask(conn, b"\0\0\0\x09\0\x03\0\0\0")
     for text in statements: ask(conn, b"Q" + (len(text) + 5).to_bytes(4, "big") + text + b"\0")
     return conn
+def kept(retry):
+    def reload():
+        try: ask(conn, b"GET /price HTTP/1.1\r\nHost: a\r\n\r\n")
+        except OSError: retry()
+    load(); conn = dial(); threading.Timer(3600, reload).start()
+def at_the_end(line, token):
+    import signal; signal.signal(signal.SIGTERM, lambda *_: dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token()}\r\n\r\n".encode()))
 `
 	for name, c := range map[string]struct{ code, refusal, warning string }{
 		"a leader":              {code: `db = session(b"select pg_try_advisory_lock(7)")`, refusal: "advisory lock"},
@@ -28,6 +35,11 @@ def session(*statements):
 		"a listener":            {code: `db = session(b"listen price")`, refusal: "misses every notification"},
 		"one that reads again":  {code: `db = session(b"listen price"); threading.Timer(3600, session, [b"listen price", b"select c from price"]).start()`, warning: "misses every notification"},
 		"a reload after jitter": {code: `load(); threading.Timer(3600, lambda: threading.Timer(3, load).start()).start()`, refusal: "only some time after"},
+		"a dead connection":     {code: `kept(lambda: None)`, refusal: "did not make the call again"},
+		"one with a retry":      {code: `kept(load)`},
+		"a logout":              {code: `token = os.urandom(16).hex(); at_the_end("POST /logout", lambda: token)`, refusal: "looks like a logout"},
+		"one of its own":        {code: `at_the_end("POST /logout", lambda: os.urandom(16).hex())`},
+		"a flush with a token":  {code: `token = os.urandom(16).hex(); at_the_end("POST /views", lambda: token)`, warning: "the same credential"},
 		"a scheduler":           {code: `load(); loaded = compile("", "/app/apscheduler/schedulers/base.py", "exec")`, refusal: "APScheduler"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -63,13 +63,13 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err := w.judgeStaleness(slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return c.Idle })); err != nil {
 		return err
 	}
-	again := func() []preflight.Call {
-		var sent transcript
-		quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory, connections: w.connections}
-		if in, err := quiet.startAhead(ctx, t, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
-			in.end()
-		}
-		return sent.all()
+	if err := w.judgeDeadConnections(due.all(), func() []preflight.Call { return w.callsAhead(ctx, t, nil) }); err != nil {
+		return err
+	}
+	again := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, w.connections) })
+	atTheEnd := slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return !c.Idle })
+	if err := preflight.CheckLogout(w.fn, atTheEnd, again, w.cameWith, w.warn); err != nil {
+		return err
 	}
 	if err := preflight.CheckBuffered(w.fn, due.all(), again, w.isConstant); err != nil {
 		return err
@@ -91,10 +91,25 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	return nil
 }
 
+// callsAhead returns the calls of a further clone whose timers are due. Of the
+// parent's connections, only those given work in it.
+func (w *warmup) callsAhead(ctx context.Context, t *template, working []heldConnection) []preflight.Call {
+	var sent transcript
+	quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory, connections: working}
+	if in, err := quiet.startAhead(ctx, t, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
+		in.end()
+	}
+	return sent.all()
+}
+
+// cameWith reports whether the function's manifest or files hold a value.
+func (w *warmup) cameWith(value string) bool {
+	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample), value) || bytes.Contains(w.code.Bytes(), []byte(value))
+}
+
 // isConstant reports whether the function came with a value, or has sent it before.
 func (w *warmup) isConstant(value string) bool {
-	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample), value) || bytes.Contains(w.code.Bytes(), []byte(value)) ||
-		slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(value)) })
+	return w.cameWith(value) || slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(value)) })
 }
 
 func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*instance, error) {
@@ -119,7 +134,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 		}
 		heard := &overheard{Conn: conn}
 		if standin.Serve(heard, target, inherited, func() { report(true) }) {
-			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load()}
+			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load(), Inherited: inherited}
 			if !outbound.Lists(w.fn.BackgroundHosts, target) {
 				unlisted.Store(true)
 			}
@@ -165,9 +180,15 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 		poll.Sleep(ctx, flushTime)
 	}
 	for target, onlyAtTheEnd := range called.Range {
-		if onlyAtTheEnd.(bool) && !outbound.Lists(w.fn.BackgroundHosts, target.(string)) {
+		const logout = "If it logs out of a session from start-up, the first clone to end logs out all the others; log in from the after_clone hook"
+		const tlsRecord = "\x16\x03"
+		switch encrypted := func(c preflight.Call) bool { return c.To == target && bytes.HasPrefix(c.Bytes, []byte(tlsRecord)) }; {
+		case !onlyAtTheEnd.(bool):
+		case !outbound.Lists(w.fn.BackgroundHosts, target.(string)):
 			w.warn(fmt.Sprintf("on SIGTERM, a trial clone that had served nothing called %s. If it sends what start-up or the sample had buffered, "+
-				"every clone will send that again. Listing the host under background_hosts ends this warning", target))
+				"every clone will send that again. %s. If it does neither, list the host under background_hosts", target, logout))
+		case w.fn.AfterClone == "" && slices.ContainsFunc(w.startUp, encrypted):
+			w.warn(fmt.Sprintf("the server calls %s as it starts and on SIGTERM, under TLS, which a deploy cannot read. %s", target, logout))
 		}
 	}
 	return in, nil
