@@ -24,6 +24,9 @@ import (
 const (
 	// farAhead passes a monthly timer, but not the 49 days that 32 bits of milliseconds hold.
 	farAhead = 32 * 24 * time.Hour
+	// nearAhead fits in 31 bits of milliseconds. Beyond those libuv looks at its sockets
+	// before its timers, and so notices a dead connection sooner than a real clone does.
+	nearAhead = 20 * 24 * time.Hour
 	// A trial clone whose timers are due is watched for watchTime at least. Each of
 	// its calls fails after holdTime, so that it goes on to the next.
 	watchTime, holdTime = time.Second, 30 * time.Millisecond
@@ -53,7 +56,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	var due transcript
 	start := func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
 		if trial.TimersDue {
-			return w.startAhead(ctx, t, trial.Observe, &due, w.fn.WarmupTimeout/4)
+			return w.startAhead(ctx, t, farAhead, trial.Observe, &due, w.fn.WarmupTimeout/4)
 		}
 		return w.startTrial(ctx, t, egress.Tap{Copy: func(target string, sent []byte) { trial.Observe(preflight.Call{To: target, Bytes: sent}) }})
 	}
@@ -63,10 +66,10 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err := w.judgeStaleness(slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return c.Idle })); err != nil {
 		return err
 	}
-	if err := w.judgeDeadConnections(due.all(), func() []preflight.Call { return w.callsAhead(ctx, t, nil) }); err != nil {
+	if err := w.judgeDeadConnections(due.all(), func() []preflight.Call { return w.callsAhead(ctx, t, nearAhead, nil) }); err != nil {
 		return err
 	}
-	again := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, w.connections) })
+	again := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, farAhead, w.connections) })
 	atTheEnd := slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return !c.Idle })
 	if err := preflight.CheckLogout(w.fn, atTheEnd, again, w.cameWith, w.warn); err != nil {
 		return err
@@ -93,10 +96,10 @@ func (w *warmup) tryClones(ctx context.Context) error {
 
 // callsAhead returns the calls of a further clone whose timers are due. Of the
 // parent's connections, only those given work in it.
-func (w *warmup) callsAhead(ctx context.Context, t *template, working []heldConnection) []preflight.Call {
+func (w *warmup) callsAhead(ctx context.Context, t *template, ahead time.Duration, working []heldConnection) []preflight.Call {
 	var sent transcript
 	quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory, connections: working}
-	if in, err := quiet.startAhead(ctx, t, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
+	if in, err := quiet.startAhead(ctx, t, ahead, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
 		in.end()
 	}
 	return sent.all()
@@ -121,7 +124,7 @@ func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*
 // It gets no after-clone hook: what that starts is meant for every clone. held gets
 // the calls that asked for work, with those after SIGTERM marked as idle, since they
 // reload nothing. lateLimit bounds the watch for late calls.
-func (w *warmup) startAhead(ctx context.Context, t *template, observe func(preflight.Call), held *transcript, lateLimit time.Duration) (*instance, error) {
+func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duration, observe func(preflight.Call), held *transcript, lateLimit time.Duration) (*instance, error) {
 	var calls atomic.Int64
 	var late, stopped, unlisted atomic.Bool
 	var called sync.Map // by host: whether that was first after SIGTERM
@@ -149,7 +152,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, observe func(prefl
 	}
 	in := w.runtime.newInstance("warm-up", w.fn)
 	err := in.restore(ctx, t, birth{
-		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: farAhead,
+		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: ahead,
 		whileStopped: func() { reconnect(in.cell, w.connections) },
 	})
 	if err != nil {
