@@ -71,3 +71,24 @@ the preloaded library, which Go does not use. A fixed watch long enough for twen
 Two clones also send the same API key. So only bodies are compared, and a value is let through if the function's files or manifest hold it, or the parent sent it.
 
 None of this sees into TLS, which most hosted databases use. There a lock, a `LISTEN` and a failed reload still pass unnoticed.
+
+## What a second check found
+
+| Server | Why we missed it | Now |
+|---|---|---|
+| A reload whose answer is cut short | A status line counted as the whole answer | The relay follows the length or the chunks. The clone waits for the rest, and does not start without it |
+| A reload that gets `-MASTERDOWN` | Redis's replies were not read | Replies are paired with commands, so that a retry can clear a failure |
+| A stale-while-revalidate cache: 50 of 600 buyers got the deploy's price | The sample began the refresh, after the wait for rest | A second wait follows the sample: 0 of 600 |
+| node-redis 4 reloads on a dead connection: 200 of 200 stale | The write fails inside the clone, where the relay sees nothing, and the trial had mended that connection | A further trial leaves it dead, and the deploy is refused if the call does not come again |
+| A logout on SIGTERM revoked every clone's token | Headers were not compared, since keys repeat there | Refused, if two clones send a credential that the function did not come with |
+| ioredis, refused in 4 of 6 deploys | The stand-in took `HELLO` for work | 4 of 4 deploy |
+| Django's `ALLOWED_HOSTS` | Probes had the function's name for their `Host` | They have `127.0.0.1:<port>`, or the sample's |
+
+**The trial with dead connections first let node-redis through,** although its Python test passed. Like the others it ran 32 days ahead. We took libuv's 31 bits
+for the cause again: the loop then sees the dead socket before the timer, and reconnects in time. At 20 days node-redis 4 was refused twice in two, and ioredis,
+which sends a lost command again, still deployed.
+
+The second wait ignores the calls that the sample itself waited for. Otherwise a sample that uses TLS would cost each clone the second of silence, and one that
+expects a 401 would never start. The price is that a refresh which fails before the sample is answered goes unseen.
+
+A logout and a last flush can carry the same token, and nothing but the method and the path tells them apart. So only those refuse, and the rest warns.
