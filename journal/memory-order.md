@@ -52,8 +52,9 @@ Waiting for the move's own event brought it to 73 of 400. No clone of the `reall
 |---|---|---|---|
 | `realloc`, 1,000 in each of the four modes | 4,000 | 0 | 0 |
 | the fuzzer, 37 minutes in all four at once | not counted | 0 | not counted |
+| the fuzzer, a whole hour in all four at once | 40,695 | 0 | 6,978 |
 
-That run was meant to last an hour, but ran out of descriptors, which killed 16 clones and stopped it before it had printed its counts. We suspected
+The first of those runs was meant to last an hour, but ran out of descriptors, which killed 16 clones and stopped it before it had printed its counts. We suspected
 the pager. It was the test, which kept a spare image open for each lazy, shared clone. It now keeps nothing.
 
 ```

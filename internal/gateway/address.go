@@ -10,7 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 )
 
-const forwardedFor = "X-Forwarded-For"
+const forwardedFor, forwardedProto = "X-Forwarded-For", "X-Forwarded-Proto"
 
 // Proxies are the networks of the load balancers whose X-Forwarded-For is believed.
 type Proxies []netip.Prefix

@@ -121,6 +121,10 @@ func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLi
 		}
 	}
 	client.addTo(&b)
+	// Without this a server sets no secure cookie. A proxy in front knows better.
+	if _, secure := x.conn.(*secureStream); secure && x.request.Header.Peek(forwardedProto) == nil {
+		b.AddField([]byte(forwardedProto), []byte("https"))
+	}
 	b.AddField([]byte(id.Name), []byte(id.Value))
 	if b.Fields() > abi.MaxFields {
 		return tooManyHeaders

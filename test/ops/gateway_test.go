@@ -75,6 +75,7 @@ func TestGatewayServesHostNamesOverTLS(t *testing.T) {
 		"https://echo.fn.example.com/cart":           "GET echo.fn.example.com /cart",
 		"https://127.0.0.1/function/echo/cart":       "GET 127.0.0.1 /cart",
 		"https://missing.fn.example.com/":            "unknown_function",
+		"https://shop.example.com/forge":             "X-Forwarded-Proto: https",
 		"https://127.0.0.1/cart":                     "not_found",
 		"https://shop.example.com/readyz?from=probe": "ok\n",
 	} {

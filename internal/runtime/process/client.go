@@ -137,7 +137,7 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	for _, values := range response.Header {
 		fields += len(values)
 	}
-	if response.StatusCode > 599 || fields > abi.MaxFields {
+	if response.StatusCode > 599 || fields >= abi.MaxFields {
 		return nil, false, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
 	}
 	limit.N = math.MaxInt64
@@ -147,6 +147,12 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	}
 	if int64(len(body)) > maxBodyBytes {
 		return nil, false, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
+	}
+	if len(response.Trailer) > 0 { // one may say that the body is not to be trusted
+		return nil, false, errors.New("the response has trailers, which cannot be passed on")
+	}
+	if response.Header["Content-Type"] == nil {
+		response.Header.Set("Content-Type", "") // so that the gateway guesses none
 	}
 	for _, name := range hopByHop {
 		if name != "Content-Length" || method != http.MethodHead { // which has no body to tell it by

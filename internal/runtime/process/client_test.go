@@ -48,6 +48,20 @@ func TestAnswerToHEADKeepsItsLength(t *testing.T) {
 	}
 }
 
+func TestAnswerGainsNoTypeAndLosesNoTrailer(t *testing.T) {
+	read := func(text string) ([]byte, error) {
+		raw, _, err := readResponse(nil, bytes.NewReader([]byte("HTTP/1.1 200 OK\r\n"+text)), "GET", 10)
+		return raw, err
+	}
+	raw, err := read("Content-Length: 6\r\n\r\n<html>")
+	if got, _ := abi.ParseResponse(raw); err != nil || len(got.Header) != 1 || got.Header[0] != (abi.Field{Name: "Content-Type"}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	if _, err := read("Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\nX-Status: failed\r\n\r\n"); err == nil {
+		t.Error("a trailer was dropped")
+	}
+}
+
 // The body is larger than the sockets' buffers, so neither end can finish writing first.
 func TestServerMayAnswerWhileItStillReads(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

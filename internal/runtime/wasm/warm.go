@@ -113,7 +113,7 @@ func (w *warmup) coldStart(in *instance) error {
 	if err == nil {
 		err = w.capture(in, deadline)
 	}
-	if errors.Is(err, runtime.ErrTimeout) {
+	if errors.Is(err, runtime.ErrTimeout) || err != nil && time.Now().After(deadline) { // perhaps while an order was sent
 		return fmt.Errorf("it had not finished after %v; fix the function's start-up, or raise warmup_timeout in the manifest", w.fn.WarmupTimeout)
 	}
 	return err
