@@ -17,8 +17,11 @@ import (
 // command runs first, on this machine, in a copy.
 func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
 	packed, err := pack(dir)
-	if err != nil || fn.Build == "" {
-		return packed, err
+	if err != nil {
+		return nil, err
+	}
+	if fn.Build == "" {
+		return packed, checkLinks(dir, dir)
 	}
 	scratch, err := os.MkdirTemp("", "forktree-build-")
 	if err != nil {
@@ -37,6 +40,9 @@ func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error
 	cmd.Dir = scratch
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
+	}
+	if err := checkLinks(dir, scratch); err != nil {
+		return nil, err
 	}
 	return pack(scratch)
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,7 @@ import (
 var shown = []string{
 	"/usr", "/opt", "/bin", "/sbin", "/lib", "/lib64",
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/ssl/certs", "/etc/ssl/openssl.cnf", "/etc/java*", "/etc/python3*",
+	"/etc/mime.types", "/etc/fonts", "/etc/services", "/etc/protocols",
 	"/sys/devices/system/cpu", "/sys/kernel/mm",
 }
 
@@ -29,6 +31,22 @@ var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/d
 var links = map[string]string{
 	"dev/shm": "/tmp", "dev/fd": "/proc/self/fd",
 	"dev/stdin": "/proc/self/fd/0", "dev/stdout": "/proc/self/fd/1", "dev/stderr": "/proc/self/fd/2",
+}
+
+// Has reports whether a clean, absolute path means in a jail what it does on the machine.
+func Has(path string) bool {
+	if path == "/tmp" || slices.Contains(devices, path) || links[path[1:]] != "" {
+		return true
+	}
+	for ; path != "/"; path = filepath.Dir(path) {
+		if path == "/proc" || slices.ContainsFunc(shown, func(pattern string) bool {
+			matches, _ := filepath.Match(pattern, path) // the patterns are well formed
+			return matches
+		}) {
+			return true
+		}
+	}
+	return false
 }
 
 // ErrClosed is returned by a jail that has been closed.
