@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -39,7 +40,9 @@ func check(t testing.TB, err error) {
 func TestImagePassesOnWhatItWasGiven(t *testing.T) { eachKind(t, passOn) }
 
 func passOn(t *testing.T, f *imagetest.Feeder, memory []byte) {
-	defer f.Image.Arrivals(0, 1).Close() // as a child's stream does
+	if strings.HasSuffix(t.Name(), "/recycled") { // reused memory keeps payloads only for a child
+		defer f.Image.Arrivals(0, 1).Close()
+	}
 	var feeders sync.WaitGroup
 	for range 4 { // every chunk comes four times, at about the same moment
 		feeders.Go(f.FeedAll)

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A cache is a node that stores no snapshot, and has one image on standby with
@@ -25,6 +26,7 @@ type cache struct {
 	held      *apiv1.Image
 	files     []string // that held it
 	speedUp   func()
+	code      int32 // chunks of code, which come before those of memory
 }
 
 func startCache(t *testing.T, names ...string) *cache {
@@ -37,7 +39,9 @@ func startCache(t *testing.T, names ...string) *cache {
 	c := &cache{Trial: start(t, cluster, functions...), t: t, publisher: "s0-n0"}
 	var stores []string
 	for _, name := range names {
-		stores = append(stores, c.Deploy(name, c.publisher).StoredOn...)
+		fn := c.Deploy(name, c.publisher)
+		stores = append(stores, fn.StoredOn...)
+		c.code = int32(snapshot.Manifest{CodeBytes: fn.CodeBytes}.CodeChunks())
 	}
 	for _, name := range names {
 		c.AwaitRights(name)
@@ -79,7 +83,7 @@ func (c *cache) memoryFiles() []string {
 func (c *cache) killHalfway() (restart func()) {
 	clustertest.Eventually(c.t, func() error {
 		images := c.Status(c.node).Images
-		if len(images) != 1 || images[0].Snapshot == c.held.Snapshot || images[0].ChunksHere == 0 || images[0].Whole {
+		if len(images) != 1 || images[0].Snapshot == c.held.Snapshot || images[0].ChunksHere <= c.code || images[0].Whole {
 			return fmt.Errorf("%s should have part of another image, and has %v", c.node, images)
 		}
 		return nil

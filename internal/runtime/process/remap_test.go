@@ -3,6 +3,7 @@ package process_test
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
@@ -24,7 +26,7 @@ func TestThreadsThatReallocKeepTheirMemory(t *testing.T) { remapInClones(t, "rea
 
 // A fork that races with the freeing of memory may leave the pager unsure of a
 // page. Here it does in about one clone in five; a pager that always gave up must not pass.
-func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) { remapInClones(t, "fuzz", 0.6) }
+func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) { remapInClones(t, "fuzz", 0.25) }
 
 // remapInClones has each of many new clones of the remapper do its work once.
 func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
@@ -34,6 +36,12 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			fn, artifact := processtest.Remapper(t)
 			fn.ShareMemory = strings.HasSuffix(mode, "shared")
 			s := warm(t, fn, artifact)
+			s.Runtime = process.New(process.Config{Output: func(_, _, line string) {
+				if strings.Contains(line, "differs: ") { // seen even if the clone is then killed
+					t.Error(line)
+				}
+			}})
+			defer s.Close()
 			whole := s.whole()
 			clones, unsure := 0, 0
 			for began := time.Now(); clones < *remapClones || time.Since(began) < *remapFor; clones++ {
@@ -46,7 +54,8 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 				}
 			}
 			t.Logf("%d clones, of which %d were killed because the pager was unsure", clones, unsure)
-			if float64(unsure) > mayBeUnsure*float64(clones) {
+			// Three standard deviations of chance are allowed: 11 of 20, or 26.5% of 10,000.
+			if share := mayBeUnsure * float64(clones); float64(unsure) > share+3*math.Sqrt(share) {
 				t.Error("that is too many")
 			}
 		})

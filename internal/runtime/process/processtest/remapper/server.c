@@ -60,8 +60,10 @@ static uint64_t *last_word(struct region *r, size_t n) { return first_word(r, n 
 static void check(struct region *r, size_t from, size_t end)
 {
 	for (size_t n = from; n < end; n++)
-		if (*first_word(r, n) != r->tags[n] || *last_word(r, n) != r->tags[n])
+		if (*first_word(r, n) != r->tags[n] || *last_word(r, n) != r->tags[n]) {
 			REPORT("process %d: page %zu of region %td holds %lx, not %lx", getpid(), n, r - regions, *first_word(r, n), r->tags[n]);
+			dprintf(2, "differs: %s\n", verdict);
+		}
 }
 
 static void stamp(struct region *r, size_t n) { *first_word(r, n) = *last_word(r, n) = r->tags[n] = 1 + draw(1ul << 39); }
