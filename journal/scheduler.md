@@ -108,3 +108,22 @@ timeout the instance still ends, but with its grace if it had other work when th
 
 The first version made a clone with no waiting process 28% slower (9.6 to 12.3 ms). We guessed at the new thread and socket. It was one
 import: the worker took its constants from a package that links net/http, so a hundred more initialisers ran before it could start.
+
+The whole change, at 3074406, in turn with 0.1 on one 32-vCPU EPYC, three runs each:
+
+| | 0.1 | Now |
+|---|---|---|
+| CPU for a checkout at 1,100 a second, µs | 408, 392, 355 | 438, 369, 447 |
+| the same at saturation | 291, 273, 249 | 316, 282, 325 |
+| first answer of a clone, with a waiting process, ms | 4.23, 3.54, 3.10 | 4.99, 3.55, 3.75 |
+| without one | 10.4, 9.0, 7.9 | 10.7, 8.2, 8.6 |
+| `onsale-16` without standby, lost, % | 0.013, 0, 0 | 0.003, 0, 0 |
+| the same with a ticker, or with an `AfterFunc` for each request | | 0, 0, 0 |
+| the same with orders (`extra_orders.go`) | | **30.7, 14.6, 17.9** |
+
+We wanted a request to cost at most a tenth more. The medians say 12 to 16%, and the runs of one commit differ by as much.
+
+The checkout with orders misses by far, and with standby too: 10 to 22% in six runs at b8386f0 and 3690d4c. It is not slow to scale.
+All 96 instances of its quota run from the end of the ramp, and serve about 13,500 of the 18,000 requests a second. So a request holds its
+instance for about 7 ms, where the quota allows 5.3. Nodes and PostgreSQL share the machine, which is 72% busy. We have not
+split the added time between the database, cleaning its sessions and waiting for a core, nor tried a larger quota.

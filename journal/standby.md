@@ -50,3 +50,42 @@ took their holders' room, the planner copied them elsewhere for headroom, and th
 Without a limit each such copy had happened once, and gone unnoticed.
 
 Our guess that the remaining loss came from too few copies at once was wrong by a factor of ten or more: the sixteen nodes share their cores.
+
+Two more seeds of the chosen row lost 6.8 and 9.5% of their worst function, on a host that was busy at times. **So the target
+of 0.1% is missed by far.** One run with `--policy full-only` lost nothing, which points at lazy clones: they take
+requests, and then wait for pages on cores that the copies are using. One run is not proof.
+
+## On 32 machines
+
+Four cores each, four sites, the checkout. Each figure is one run. The on-sales and bursts are of 3074406, and their reports are in
+[docs/reports/fleet](../docs/reports/fleet/). The first `prestarted`, steady and release runs are of 5f61e66.
+One more on-sale, at b8386f0, lost nothing, with a p99 of 19.5 ms.
+
+| | Lost, % | p99, ms | Cost | Idle node, MB |
+|---|---|---|---|---|
+| `onsale-32`, five seeds | 0 in each | 16.5, 14.3, 16.7, 16.3, 19.6 | 1.29 to 1.33 | 686 to 688 |
+| `prestarted`, the first three | 0 in each | 12.6, 15.0, 13.8 | 1.43 to 1.44 | |
+| `burst-32`, five seeds | 0 in each | 30.3, 20.9, 21.8, 22.5, 16.1 | 1.35 to 1.37 | 685 to 687 |
+| steady load | 0, 0 | 14.9, 14.2 | | |
+| and a release during it | 0, 0, 0 | 17.6, 14.6, 20.1 | | |
+
+Nothing is copied during these spikes, so they measure local clones and routing alone. We did not measure a refresh.
+Seen from outside during a release, the median machine used 14% of its CPU and 11% of its memory, and the busiest 27% of its CPU.
+
+## When the image has been evicted
+
+This must be no worse than 0.1. Lost, in per cent, on the same machines, in turn:
+
+| | `onsale-32` | `burst-32` |
+|---|---|---|
+| 0.1 | 2.02, 1.39, 1.54, 1.18; 2.74, 1.45 | 20.4, 21.8, 22.2, 19.4; 21.6, 23.1 |
+| 5f61e66; b8386f0 | 2.94, 1.33, 1.50, 1.54; 3.70, 3.81 | 24.3, 24.1, 24.9, 25.6; 23.5, 25.3 |
+| 3074406 | | 23.9, 22.6, 22.5 |
+| 3074406, new clones taking their full share at once | | 25.5, 23.4, 25.3 |
+| 3074406, running 0.1's module | | 22.9, 21.7, 27.0 |
+| febd62e, the last before standby | 1.47, 2.12, 1.26 | 22.2, 24.1 |
+
+The first two rows are pairs. The burst lost more than 0.1 in all six, by an eighth at the median, and the on-sale in four.
+After four pairs we had thought the on-sale level. We guessed at the slow start of new clones, at the larger module and at standby
+itself, and taking each away did not bring 0.1's figure back. **This is a regression, and its cause is not found.** The commit
+before standby seems to have it too, so the next thing to time is a lazy clone's first answers under the new scheduler.
