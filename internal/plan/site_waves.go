@@ -9,11 +9,11 @@ import (
 // slows no other. Where nodes share a machine, copies that start together all end
 // late, and starve the requests meanwhile. So there they go a few at a time.
 const (
-	// coresPerCopy leaves as much again as a copy takes, at both its ends, to the requests.
-	coresPerCopy = 8
-	// waveLasts is how long copies can hold up others. Any that take longer are
+	// CoresPerCopy leaves as much again as a copy takes, at both its ends, to the requests.
+	CoresPerCopy = 8
+	// WaveLasts is how long copies can hold up others. Any that take longer are
 	// waiting for a link and not for a core, or are stuck.
-	waveLasts = time.Second
+	WaveLasts = time.Second
 )
 
 func (n *nodeState) sharesCores() bool { return n.heat.Neighbours > 0 }
@@ -26,13 +26,13 @@ func (s *survey) waveSize() int {
 			cores += n.heat.Cores / float64(1+n.heat.Neighbours)
 		}
 	}
-	return max(1, int(math.Round(cores/coresPerCopy)))
+	return max(1, int(math.Round(cores/CoresPerCopy)))
 }
 
 // roomInWave is how many more of the nodes that share cores may start a copy now.
 func (s *survey) roomInWave() int {
 	receiving := s.total(func(n *surveyed) int { return btoi(n.sharesCores() && n.receiving()) })
-	if s.now > s.waveAt+waveLasts {
+	if s.now > s.waveAt+WaveLasts {
 		return max(s.waveSize(), receiving)
 	}
 	return s.waveSize() - receiving

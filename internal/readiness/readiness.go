@@ -10,6 +10,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/forktree/forktree/internal/plan"
 )
 
 const (
@@ -20,10 +22,6 @@ const (
 	// Guesses, for as long as no node has measured.
 	wasmStart, processStart = 50 * time.Millisecond, 200 * time.Millisecond
 	bytesPerSecond          = 500 << 20
-
-	// Nodes that share a machine copy in waves. These are as in package plan.
-	coresPerCopy = 8
-	waveLasts    = time.Second
 )
 
 // A Fleet is one function on the nodes that answered.
@@ -166,7 +164,7 @@ func (f Fleet) arrivals() (all []arrival) {
 		for _, n := range site {
 			cores += n.SharedCores
 		}
-		wave, inLine := max(1, int(math.Round(cores/coresPerCopy))), 0
+		wave, inLine := max(1, int(math.Round(cores/plan.CoresPerCopy))), 0
 		for _, n := range slices.SortedStableFunc(slices.Values(site), func(a, b Node) int {
 			return cmp.Or(cmp.Compare(b.InMemory, a.InMemory), cmp.Compare(b.Most, a.Most))
 		}) {
@@ -180,7 +178,7 @@ func (f Fleet) arrivals() (all []arrival) {
 				waits, inLine = inLine/wave, inLine+1
 			}
 			a.instances = n.Most - n.AtOnce()
-			a.after = time.Duration(waits)*min(a.after, waveLasts) + time.Duration(float64(a.after)*(1-n.InMemory))
+			a.after = time.Duration(waits)*min(a.after, plan.WaveLasts) + time.Duration(float64(a.after)*(1-n.InMemory))
 			all = append(all, a)
 		}
 	}
