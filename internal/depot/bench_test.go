@@ -71,31 +71,38 @@ func BenchmarkSpread(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			f, nodes := benchFleet(b, c.nodes, c.links)
-			var cpu time.Duration
-			for b.Loop() {
-				before := cpuTime()
-				for i, n := range nodes {
-					parent := fmt.Sprintf("n%d ", i/c.fanOut)
-					check(b, n.Fetch(f.manifest, from(strings.Fields(strings.Repeat(parent, c.stripes))...)))
-				}
-				for _, n := range nodes {
-					img, release, _ := n.Acquire(f.manifest.ID())
-					f.awaitWhole(img)
-					release()
-				}
-				cpu += cpuTime() - before
-				b.StopTimer()
-				empty(b, nodes...)
-				b.StartTimer()
-			}
-			orphans := 0
-			for _, n := range nodes {
-				orphans += len(n.eventsOf(event.Orphaned))
-			}
-			b.ReportMetric(cpu.Seconds()/float64(b.N*c.nodes), "cpu-s/hop")
-			b.ReportMetric(float64(orphans), "false-orphans")
+			timeCopies(b, f, nodes, func(i int, n *node) error {
+				parent := fmt.Sprintf("n%d ", i/c.fanOut)
+				return n.Fetch(f.manifest, from(strings.Fields(strings.Repeat(parent, c.stripes))...))
+			})
 		})
 	}
+}
+
+// timeCopies has every node fetch the image in each round, and waits until all have it whole.
+func timeCopies(b *testing.B, f *fleet, nodes []*node, fetch func(i int, n *node) error) {
+	var cpu time.Duration
+	for b.Loop() {
+		before := cpuTime()
+		for i, n := range nodes {
+			check(b, fetch(i, n))
+		}
+		for _, n := range nodes {
+			img, release, _ := n.Acquire(f.manifest.ID())
+			f.awaitWhole(img)
+			release()
+		}
+		cpu += cpuTime() - before
+		b.StopTimer()
+		empty(b, nodes...)
+		b.StartTimer()
+	}
+	orphans := 0
+	for _, n := range nodes {
+		orphans += len(n.eventsOf(event.Orphaned))
+	}
+	b.ReportMetric(cpu.Seconds()/float64(b.N*len(nodes)), "cpu-s/hop")
+	b.ReportMetric(float64(orphans), "false-orphans")
 }
 
 // BenchmarkLoad times an image's way from the stored copy, in the page cache.

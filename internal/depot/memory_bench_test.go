@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/plan/source"
 )
@@ -86,27 +85,8 @@ func BenchmarkMemory(b *testing.B) {
 // take its parent for stalled.
 func BenchmarkStandby(b *testing.B) {
 	f, nodes := benchFleet(b, 3, nil)
-	var cpu time.Duration
-	for b.Loop() {
-		before := cpuTime()
-		for i, n := range nodes {
-			parent := fmt.Sprint("n", i)
-			check(b, n.FetchStandby(f.manifest, from(parent, parent, parent, parent)))
-		}
-		for _, n := range nodes {
-			img, release, _ := n.Acquire(f.manifest.ID())
-			f.awaitWhole(img)
-			release()
-		}
-		cpu += cpuTime() - before
-		b.StopTimer()
-		empty(b, nodes...)
-		b.StartTimer()
-	}
-	orphans := 0
-	for _, n := range nodes {
-		orphans += len(n.eventsOf(event.Orphaned))
-	}
-	b.ReportMetric(cpu.Seconds()/float64(b.N*len(nodes)), "cpu-s/hop")
-	b.ReportMetric(float64(orphans), "false-orphans")
+	timeCopies(b, f, nodes, func(i int, n *node) error {
+		parent := fmt.Sprint("n", i)
+		return n.FetchStandby(f.manifest, from(parent, parent, parent, parent))
+	})
 }
