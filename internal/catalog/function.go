@@ -63,17 +63,19 @@ func (f Function) History() []Publication {
 // functionRecord keeps the snapshot's manifest as the bytes that its ID hashes.
 type functionRecord struct {
 	Function
-	Manifest []byte `json:"manifest"`
+	Manifest []byte          `json:"manifest"`
+	Hot      snapshot.Bitmap `json:"hot,omitempty"`
 }
 
 func putFunction(key string, f Function) clientv3.Op {
-	return put(key, functionRecord{f, f.Snapshot.Marshal()})
+	return put(key, functionRecord{f, f.Snapshot.Marshal(), f.Snapshot.Hot})
 }
 
 func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 	decoded, err := decodeJSON[functionRecord](record)
 	if err == nil && !decoded.Deleted {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
+		decoded.Snapshot.Hot = decoded.Hot
 	}
 	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
 	decoded.Code = cmp.Or(decoded.Code, decoded.Main)

@@ -66,6 +66,7 @@ type Kept struct {
 	Spec     manifest.Function `json:"spec"`
 	Manifest []byte            `json:"manifest"`
 	Patch    *Patch            `json:"patch,omitempty"`
+	Hot      snapshot.Bitmap   `json:"hot,omitempty"`
 }
 
 // Revisions returns those that may be given traffic, the main one first. Each
@@ -81,6 +82,7 @@ func (f Function) Revisions() []Revision {
 		if err != nil {
 			continue // it was parsed before it was first written
 		}
+		m.Hot = p.Kept.Hot
 		r := Revision{p.Generation, cmp.Or(p.Kept.Code, p.Generation), p.Kept.Spec, m, p.Kept.Patch, p.Published, p.Stored, 0}
 		if r.Number == f.Canary.Revision {
 			r.Percent = f.Canary.Percent
@@ -138,7 +140,7 @@ func (f *Function) promote(r Revision) {
 			f.Former = f.Main
 		}
 		former := f.History()[0]
-		former.Kept = &Kept{f.Code, f.Spec, f.Snapshot.Marshal(), f.Patch}
+		former.Kept = &Kept{f.Code, f.Spec, f.Snapshot.Marshal(), f.Patch, f.Snapshot.Hot}
 		id := r.Snapshot.ID()
 		f.Previous = slices.DeleteFunc(append([]Publication{former}, f.Previous...), func(p Publication) bool { return p.Snapshot == id })
 	}

@@ -11,6 +11,9 @@ const (
 	Refused Kind = "refused" // a node or a parent turned a decision down; see Reason
 
 	FetchStarted Kind = "fetch-started" // Mode, Parent
+	Connected    Kind = "connected"     // a copy's first parent accepted it: Parent
+	FirstByte    Kind = "first-byte"    // its first chunk came: Parent
+	Startable    Kind = "startable"     // its working set is here, so far that lazy clones would answer in time: Reason
 	FetchDone    Kind = "fetch-done"    // Mode, Parent (which sent the most), Took
 	Orphaned     Kind = "orphaned"      // Parent died, froze or crawled
 	Rescued      Kind = "rescued"       // Parent is the new source; Took counts from the old one's last sign of life

@@ -44,6 +44,7 @@ type Image struct {
 	seals        []byte // every chunk's, by index
 	payloads     payloads
 	throttle     throttle
+	workingSet   workingSet
 	exposed      atomic.Bool // the memory's file has been handed out, so nothing in it is foreign
 
 	codeReady, whole, lost chan struct{}
@@ -92,6 +93,7 @@ func newImage(m snapshot.Manifest, blank *Blank) (*Image, error) {
 		seals: make([]byte, n*m.SealSize()), payloads: payloads{spans: make([]span, n)}, sleepers: make(map[int][]*watch),
 	}
 	img.released.L = &img.mu
+	img.ResetWorkingSet()
 	if err := img.allocate(blank); err != nil {
 		return nil, err
 	}

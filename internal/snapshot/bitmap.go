@@ -22,3 +22,15 @@ func (b Bitmap) Count() int {
 	}
 	return n
 }
+
+// Add adds the chunks of another set that are below limit, and reports whether any was new.
+func (b Bitmap) Add(other Bitmap, limit int) (grew bool) {
+	for at, x := range other[:min(len(other), len(b), (limit+7)/8)] {
+		if spare := 8*(at+1) - limit; spare > 0 {
+			x &= 0xff >> spare
+		}
+		grew = grew || x&^b[at] != 0
+		b[at] |= x
+	}
+	return grew
+}

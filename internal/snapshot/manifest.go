@@ -62,7 +62,7 @@ func (id *ID) UnmarshalText(text []byte) (err error) {
 }
 
 // A Manifest describes a snapshot and is enough to verify any chunk of it.
-// Every field counts toward the ID, so pass it on whole or as Marshal's bytes.
+// Every field but Hot counts toward the ID, so pass it on whole or as Marshal's bytes.
 type Manifest struct {
 	Runtime     string // which runtime can clone it
 	CodeBytes   int64
@@ -71,6 +71,10 @@ type Manifest struct {
 	PackedBytes int64    // the compressed payloads among them, which a holder may keep beside the image
 	Root        [32]byte // of the Merkle tree over the chunks
 	State       []byte   // the runtime's own, such as globals
+
+	// Hot is the memory that a new clone touched first at the deploy. It is only
+	// advice on what to send first, and Marshal leaves it out.
+	Hot Bitmap
 }
 
 // manifestHead is the fixed-size start of a marshalled manifest.

@@ -46,6 +46,14 @@ func Seal(ctx context.Context, c Contents) (*Sealed, error) {
 	if err := m.Validate(); err != nil {
 		return nil, err
 	}
+	for _, offset := range c.Hot {
+		if offset >= 0 && offset < m.MemoryBytes {
+			if m.Hot == nil {
+				m.Hot = NewBitmap(m.Chunks())
+			}
+			m.Hot.Set(m.CodeChunks() + int(offset/ChunkSize))
+		}
+	}
 	s := &Sealed{contents: c, manifest: m, heads: make([]head, m.Chunks())}
 	leaves := make([]digest, m.Chunks())
 	var wire, packed atomic.Int64

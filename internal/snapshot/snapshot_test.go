@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"reflect"
 	"slices"
 	"testing"
 )
@@ -65,7 +64,7 @@ func TestRoundTripThroughAFile(t *testing.T) {
 		f, err := OpenFile(stored(t, s))
 		check(t, err)
 		defer f.Close()
-		if !reflect.DeepEqual(f.Manifest(), s.Manifest()) || !slices.Equal(f.Order(), s.Order()) {
+		if !bytes.Equal(f.Manifest().Marshal(), s.Manifest().Marshal()) || !slices.Equal(f.Order(), s.Order()) {
 			t.Fatalf("%v: the file has manifest %+v and order %v", size, f.Manifest(), f.Order())
 		}
 		var got []byte
