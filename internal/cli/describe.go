@@ -179,6 +179,7 @@ func (s summary) print(w io.Writer) error {
 	row("Environment", "%s", strings.Join(slices.Sorted(maps.Keys(fn.Env)), ", "))
 	row("Hosts", "%s", strings.Join(fn.AllowHosts, ", "))
 	row("Secrets", "%s", strings.Join(fn.Secrets, ", "))
+	row("Secrets in the snapshot", "%s", strings.Join(fn.SecretsInSnapshot(), ", "))
 	if len(fn.Databases) > 0 {
 		row("Databases", "%s; at most %s to each from a node", strings.Join(fn.Databases, ", "), count(fn.DatabaseConnections, "connection"))
 	}

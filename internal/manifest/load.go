@@ -105,6 +105,10 @@ func settingsOf(f *Function) settings {
 		"background_hosts": &f.BackgroundHosts,
 		"repeating_ids":    &f.RepeatingIDs,
 
+		"before_checkpoint": &f.BeforeCheckpoint,
+
+		"start_secrets":        &f.StartSecrets,
+		"secret_env":           &f.SecretEnv,
 		"secrets":              &f.Secrets,
 		"databases":            &f.Databases,
 		"database_connections": &f.DatabaseConnections,

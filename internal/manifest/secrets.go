@@ -2,8 +2,10 @@ package manifest
 
 import (
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
+	"strings"
 )
 
 const (
@@ -33,17 +35,30 @@ func CheckSecret(name string, value []byte) error {
 
 // SecretsUsed lists the secrets that the function reads, or its node reads for it.
 func (f Function) SecretsUsed() []string {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.Secrets, f.Databases))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(f.Secrets, f.Databases, f.SecretsInSnapshot()))))
+}
+
+// SecretsInSnapshot lists the secrets that a server is given as it starts.
+func (f Function) SecretsInSnapshot() []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Clone(f.StartSecrets), maps.Values(f.SecretEnv)))))
 }
 
 func (f Function) validateSecrets(require func(ok bool, key, advice string, args ...any)) {
-	for _, name := range f.Secrets {
-		err := checkSecretName(name)
-		require(err == nil, "secrets", "%v", err)
+	named := func(key string, names ...string) {
+		for _, name := range names {
+			err := checkSecretName(name)
+			require(err == nil, key, "%v", err)
+		}
 	}
-	for _, name := range f.Databases {
-		err := checkSecretName(name)
-		require(err == nil, "databases", "%v", err)
+	named("secrets", f.Secrets...)
+	named("databases", f.Databases...)
+	named("start_secrets", f.StartSecrets...)
+	for _, variable := range slices.Sorted(maps.Keys(f.SecretEnv)) {
+		key := "secret_env." + variable
+		_, plain := f.Env[variable]
+		require(variable != "" && !strings.ContainsAny(variable, "=\x00"), key, "a name may not be empty, or hold '=' or a zero byte")
+		require(!plain, key, "is also set under env; remove one")
+		named(key, f.SecretEnv[variable])
 	}
 	unset := f.DatabaseConnections == 0 && len(f.Databases) == 0
 	require(unset || f.DatabaseConnections >= 1 && f.DatabaseConnections <= maxDatabaseConnections,

@@ -17,6 +17,12 @@ type Server struct {
 	Ready      string   `json:"ready,omitempty"`       // a path that answers GET with 2xx once the server is warm
 	AfterClone string   `json:"after_clone,omitempty"` // a path that each clone is sent a POST at, before any traffic
 
+	BeforeCheckpoint string `json:"before_checkpoint,omitempty"` // a path that the parent is sent a POST at, after its warm-up
+
+	// These secrets are given to the parent, so they are in the snapshot.
+	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
+	SecretEnv    map[string]string `json:"secret_env,omitempty"`    // as variables: the secret's name by the variable's
+
 	// ShareMemory has clones map the heap from the node's image, copy-on-write.
 	ShareMemory bool `json:"share_memory,omitempty"`
 
@@ -35,6 +41,9 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.Port == 0, "port", advice)
 		require(f.Ready == "", "ready", advice)
 		require(f.AfterClone == "", "after_clone", advice)
+		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)
+		require(len(f.StartSecrets) == 0, "start_secrets", advice)
+		require(len(f.SecretEnv) == 0, "secret_env", advice)
 		require(!f.ShareMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
@@ -45,13 +54,13 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		return err == nil && strings.HasPrefix(path, "/") && !strings.Contains(path, " ")
 	}
 	require(f.Module == "", "module", "is only for runtime: "+RuntimeWasm)
-	require(len(f.Secrets) == 0, "secrets", "runtime: process has no way to read them yet; use env")
 	require(len(f.Databases) == 0, "databases", "is only for runtime: wasm; name the database's host and port in allow_hosts")
 	hasZero := slices.ContainsFunc(f.Command, func(word string) bool { return strings.Contains(word, "\x00") })
 	require(len(f.Command) > 0 && f.Command[0] != "" && !hasZero, "command", "must start the server, as in [node, server.js]")
 	require(f.Port >= 1024 && f.Port <= 65535, "port", "must be the one that the server listens on, from 1024 to 65535")
 	require(isPath(f.Ready), "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
 	require(f.AfterClone == "" || isPath(f.AfterClone), "after_clone", "%q is not a path that starts with /", f.AfterClone)
+	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
 	for _, host := range f.AllowHosts {

@@ -93,7 +93,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.depot.Close()
-	services := wasm.Services{Secret: n.secretReader(), Output: n.output.Add}
+	secrets := secrets{n.catalog, identity.NewSealer(n.Token)}
+	services := wasm.Services{Secret: secrets.Read, Output: n.output.Add}
 	n.databases = pgpool.New(n.Name, services.Secret)
 	services.Databases = n.databases
 	defer n.databases.Close()
@@ -101,7 +102,8 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: process.New(process.Config{Log: n.Log, Output: n.output.Add})}
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets})
+	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {
 		n.runtime = n.Hooks.WrapRuntime(n.runtime)

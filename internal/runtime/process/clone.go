@@ -18,7 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-// The after-clone hook's request has these. A gateway strips them from clients'.
+// A hook's request has these, the seed only after a clone. A gateway strips them from clients'.
 const (
 	seedHeader     = "Forktree-Seed" // 32 fresh random bytes, in hexadecimal
 	instanceHeader = "Forktree-Instance"
@@ -104,8 +104,13 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err != nil {
 		return err
 	}
+	leave, err := t.secrets.admit(in.runtime.secrets, in.fn.Secrets, in.output)
+	if err != nil {
+		pages.Close()
+		return err
+	}
 	b.files.Anchor = pages.Anchor()
-	if err := in.open(t.jail, b.files, b.tap, pages.Close); err != nil {
+	if err := in.open(t.jail, b.files, b.tap, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
@@ -125,18 +130,23 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 }
 
 func (in *instance) afterClone() error {
-	if in.fn.AfterClone == "" {
-		return nil
-	}
 	var seed [32]byte
 	rand.Read(seed[:])
-	header := http.Header{seedHeader: {hex.EncodeToString(seed[:])}, instanceHeader: {in.id}}
-	answer, err := in.ask(abi.AppendRequest(nil, http.MethodPost, in.fn.AfterClone, in.fn.ProbeHost(), header, nil))
+	return in.callHook("after-clone", in.fn.AfterClone, http.Header{seedHeader: {hex.EncodeToString(seed[:])}})
+}
+
+// callHook does nothing for an empty path.
+func (in *instance) callHook(name, path string, header http.Header) error {
+	if path == "" {
+		return nil
+	}
+	header.Set(instanceHeader, in.id)
+	answer, err := in.ask(abi.AppendRequest(nil, http.MethodPost, path, in.fn.ProbeHost(), header, nil))
 	if err == nil && answer.Status > 299 {
-		err = fmt.Errorf("POST %s was answered with %d, and must be with 2xx: %.200q", in.fn.AfterClone, answer.Status, answer.Body)
+		err = fmt.Errorf("POST %s was answered with %d, and must be with 2xx: %.200q", path, answer.Status, in.output.Redact(string(answer.Body)))
 	}
 	if err != nil {
-		return fmt.Errorf("the after-clone hook failed: %w", err)
+		return fmt.Errorf("the %s hook failed: %w", name, err)
 	}
 	return nil
 }

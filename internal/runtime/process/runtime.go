@@ -25,6 +25,8 @@ type Config struct {
 	Log *slog.Logger // also gets what functions print
 	// Output, if set, is given each printed line too. It must not block.
 	Output func(function, instance, line string)
+	// Secrets may be nil, and then no function that names one can be deployed.
+	Secrets Secrets
 }
 
 var errClosed = errors.New("the runtime is closed")
@@ -32,6 +34,7 @@ var errClosed = errors.New("the runtime is closed")
 type processRuntime struct {
 	log     *slog.Logger
 	keep    func(function, instance, line string)
+	secrets Secrets
 	relay   egress.Relay
 	digests digests
 
@@ -49,6 +52,7 @@ type processRuntime struct {
 // New returns a runtime. Closing it kills all its processes.
 func New(config Config) runtime.Runtime {
 	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, templates: map[*image.Image]func() (*template, error){}}
+	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

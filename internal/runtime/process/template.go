@@ -30,6 +30,7 @@ type template struct {
 	tool       *criu.Tool
 	jail       *jail.Jail
 	checkpoint criu.Checkpoint
+	secrets    *secretFiles
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -54,10 +55,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				return nil, err
 			}
 			r.spawn(func() {
-				select {
-				case <-img.Lost():
-				case <-r.ctx.Done():
-				}
+				r.followSecrets(t.secrets, img.Lost())
 				forget()
 				t.jail.Close()
 			})
@@ -80,6 +78,9 @@ func (r *processRuntime) unpack(code io.Reader) (_ *template, err error) {
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
 		text, readErr := t.jail.Root.ReadFile(checkpointPath)
 		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint))
+	}
+	if err == nil {
+		t.secrets, err = restoreSecretFiles(t.jail.Root)
 	}
 	if err != nil {
 		t.jail.Close()

@@ -105,9 +105,9 @@ func (w *warmup) callsAhead(ctx context.Context, t *template, ahead time.Duratio
 	return sent.all()
 }
 
-// cameWith reports whether the function's manifest or files hold a value.
+// cameWith reports whether the function's manifest, secrets or files hold a value.
 func (w *warmup) cameWith(value string) bool {
-	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample), value) || bytes.Contains(w.code.Bytes(), []byte(value))
+	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample)+fmt.Sprintf("%s", w.secrets), value) || bytes.Contains(w.code.Bytes(), []byte(value))
 }
 
 // isConstant reports whether the function came with a value, or has sent it before.

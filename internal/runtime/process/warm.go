@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -48,6 +50,10 @@ type warmup struct {
 	fn       manifest.Function
 	progress func(string)
 
+	secrets  map[string][]byte // all of the function's, by name
+	given    startSecrets      // to the parent
+	redactor output.Redactor
+
 	code   bytes.Buffer
 	memory *os.File
 	state  []byte
@@ -74,8 +80,11 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	if err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, fn: fn, progress: progress, memory: memory}
-	err = w.capture(ctx, artifact)
+	w := &warmup{runtime: r, fn: fn, memory: memory}
+	w.progress = func(step string) { progress(w.redactor.Redact(step)) }
+	if err = w.readSecrets(); err == nil {
+		err = w.capture(ctx, artifact)
+	}
 	for tries := 1; tries < criu.Tries && errors.Is(err, criu.ErrNothingLazy); tries++ {
 		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)
 		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
@@ -88,7 +97,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := errors.Join(err, seekErr); err != nil {
 		w.memory.Close()
-		return snapshot.Contents{}, nil, err
+		return snapshot.Contents{}, nil, w.redactor.RedactError(err)
 	}
 	return snapshot.Contents{
 		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.takeHot(),
@@ -118,7 +127,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		err = w.settle(ctx, parent)
 	}
 	if err != nil {
-		return parent.postMortem("warming up", err)
+		return w.adviseOnSecrets(parent.postMortem("warming up", err))
 	}
 	if names := stateFiles(parent.cell, files); len(names) > 0 {
 		w.warn(filesWarning(names))
@@ -167,6 +176,9 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
 	}
 	maps.Copy(env, w.fn.Env)
+	for variable, value := range w.given.Env {
+		env[variable] = string(value)
+	}
 	// A JVM sizes its heap by its cgroup, or else by the machine. Later options win.
 	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 %s", w.fn.MemoryLimitBytes, env["JAVA_TOOL_OPTIONS"]))
 	err = reseed.Install(j.Root, env)
@@ -186,7 +198,13 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if err != nil {
 		return nil, 0, err
 	}
+	if _, err := newSecretFiles(j.Root, w.given); err != nil {
+		return nil, 0, err
+	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
+	for _, value := range w.secrets {
+		parent.output.Hide(value)
+	}
 	sent := &transcript{}
 	w.sent = sent
 	tap := egress.Tap{Copy: func(target string, data []byte) { sent.add(preflight.Call{To: target, Bytes: data}) }}
@@ -205,7 +223,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if status != 0 {
 		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that", err, status, w.fn.ProbeHost())
 	}
-	return nil, 0, parent.postMortem("starting the server", err)
+	return nil, 0, w.adviseOnSecrets(parent.postMortem("starting the server", err))
 }
 
 // limit kills the instance if a step outlasts ctx or the manifest's timeout.
@@ -238,6 +256,9 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) error {
 // that notices now does not hand one to a clone's first overdue timer.
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
+	if err := parent.callHook("before-checkpoint", w.fn.BeforeCheckpoint, http.Header{}); err != nil {
+		return err
+	}
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
 	if err := w.noteHolds(parent); err != nil {
 		return err
@@ -267,7 +288,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 func (in *instance) sample() error {
 	answer, err := in.ask(in.fn.SampleRequest())
 	if err == nil && answer.Status >= 500 {
-		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, answer.Body)
+		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, in.output.Redact(string(answer.Body)))
 	}
 	if err != nil {
 		return fmt.Errorf("the sample request failed: %w", err)
@@ -295,6 +316,9 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 	var packedTmp bytes.Buffer
 	if err := archive.PackInUse(&packedTmp, tmp); err != nil {
 		return fmt.Errorf("packing the server's /tmp: %w", err)
+	}
+	if err := w.packSecrets(j.Root, checkpoint); err != nil {
+		return err
 	}
 	text, err := json.Marshal(checkpoint)
 	if err := errors.Join(err, j.Root.WriteFile(checkpointPath, text, 0o600), j.Root.WriteFile(tmpPath, packedTmp.Bytes(), 0o600)); err != nil {

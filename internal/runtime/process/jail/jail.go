@@ -52,8 +52,8 @@ func Has(path string) bool {
 // ErrClosed is returned by a jail that has been closed.
 var ErrClosed = errors.New("the instance's files have been dropped")
 
-// A Jail is a root folder in memory, which its cells share. Its /run is for
-// root alone, and nothing in it can be written by a function.
+// A Jail is a root folder in memory, which its cells share. A function cannot
+// list its /run, and can write nothing in it.
 type Jail struct {
 	// Root is the folder, for the node to fill.
 	Root *os.Root
@@ -147,7 +147,7 @@ func enterNewRoot() error {
 // populate fills the working directory.
 func populate() error {
 	err := errors.Join(
-		os.Mkdir("run", 0o700), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755),
+		os.Mkdir("run", 0o711), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755),
 		unix.Mount("proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""), // each warden covers it with its own
 		os.WriteFile("etc/passwd", fmt.Appendf(nil, "function:x:%d:%[1]d::/tmp:/bin/false\n", warden.User), 0o644),
 		os.WriteFile("etc/group", fmt.Appendf(nil, "function:x:%d:\n", warden.User), 0o644),

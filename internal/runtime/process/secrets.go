@@ -1,0 +1,199 @@
+package process
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+)
+
+const (
+	// secretsDir is where container runtimes put secrets, and so where servers look.
+	secretsDir = "run/secrets"
+	// startSecretsPath has the values that the parent was given, for root alone.
+	startSecretsPath = criu.Images + "/secrets.json"
+)
+
+// Secrets is a node's way to the cluster's secrets.
+type Secrets interface {
+	// Read returns a secret as it is now.
+	Read(name string) ([]byte, error)
+	// Changed returns a channel that is closed once Read may give something else.
+	Changed() <-chan struct{}
+}
+
+type noSecrets struct{}
+
+func (noSecrets) Read(string) ([]byte, error) { return nil, errors.New("this node has no secrets") }
+func (noSecrets) Changed() <-chan struct{}    { return nil }
+
+// startSecrets are the values that a parent gets. They end up in its snapshot.
+type startSecrets struct {
+	Files map[string][]byte // by the secret's name
+	Env   map[string][]byte // by the variable's
+}
+
+// readSecrets fetches what the parent is to get, and keeps all of the function's
+// secrets out of what the deploy says.
+func (w *warmup) readSecrets() error {
+	w.given = startSecrets{Files: map[string][]byte{}, Env: map[string][]byte{}}
+	w.secrets = map[string][]byte{}
+	for _, name := range w.fn.SecretsUsed() {
+		value, err := w.runtime.secrets.Read(name)
+		if err != nil {
+			return err
+		}
+		w.secrets[name] = value
+		w.redactor.Hide(value)
+	}
+	for _, name := range w.fn.StartSecrets {
+		w.given.Files[name] = w.secrets[name]
+	}
+	for variable, name := range w.fn.SecretEnv {
+		if bytes.IndexByte(w.secrets[name], 0) >= 0 {
+			return fmt.Errorf("the secret %s holds a zero byte, so it cannot be the variable %s; list it under start_secrets, which gives it as a file", name, variable)
+		}
+		w.given.Env[variable] = w.secrets[name]
+	}
+	return nil
+}
+
+// adviseOnSecrets adds to the error of a parent that may have looked for a secret too early.
+func (w *warmup) adviseOnSecrets(err error) error {
+	late := slices.DeleteFunc(slices.Clone(w.fn.Secrets), func(name string) bool { return w.given.Files[name] != nil })
+	if len(late) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nOnly clones have %s in /%s. If start-up or the sample needs a secret, list it under start_secrets or secret_env", err, strings.Join(late, ", "), secretsDir)
+}
+
+// packSecrets leaves the parent's secrets where the snapshot's code will have them.
+func (w *warmup) packSecrets(root *os.Root, checkpoint criu.Checkpoint) error {
+	for _, name := range w.fn.Secrets {
+		// CRIU opens a file again by its name, and would find another after a rotation.
+		if path := "/" + secretsDir + "/" + name; slices.Contains(checkpoint.Files, path) {
+			return fmt.Errorf("the server keeps %s open, which a rotation replaces; close it before reporting ready, or list the secret under start_secrets alone", path)
+		}
+	}
+	text, err := json.Marshal(w.given)
+	return errors.Join(err, root.WriteFile(startSecretsPath, text, 0o600))
+}
+
+// secretFiles keeps the folder of secrets in one jail, which all its instances see.
+type secretFiles struct {
+	root  *os.Root
+	given startSecrets
+
+	mu      sync.Mutex        // guards the rest
+	current map[string][]byte // the secrets that follow rotations; nil for one that cannot be read
+	readers map[*output.Writer]bool
+}
+
+func newSecretFiles(root *os.Root, given startSecrets) (*secretFiles, error) {
+	s := &secretFiles{root: root, given: given, current: map[string][]byte{}, readers: map[*output.Writer]bool{}}
+	err := errors.Join(root.MkdirAll(secretsDir, 0o755), root.Chmod(secretsDir, 0o755))
+	for name, value := range given.Files {
+		err = errors.Join(err, s.write(name, value))
+	}
+	return s, err
+}
+
+// restoreSecretFiles is for a jail with a snapshot's code. An older snapshot has no secrets.
+func restoreSecretFiles(root *os.Root) (*secretFiles, error) {
+	var given startSecrets
+	text, err := root.ReadFile(startSecretsPath)
+	if err == nil {
+		err = json.Unmarshal(text, &given)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return newSecretFiles(root, given)
+}
+
+// write replaces a file in one step, so that a reader gets the old value or the new.
+func (s *secretFiles) write(name string, value []byte) error {
+	const staging = "run/secret-staging"
+	err := errors.Join(s.root.WriteFile(staging, value, 0o400), s.root.Chmod(staging, 0o444))
+	if err != nil {
+		return err
+	}
+	return s.root.Rename(staging, secretsDir+"/"+name)
+}
+
+// admit brings the named secrets up to date for an instance that is about to start.
+// Until leave is called, its output is searched for every value that it could have read.
+func (s *secretFiles) admit(from Secrets, names []string, out *output.Writer) (leave func(), err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.update(from, names); err != nil {
+		return nil, fmt.Errorf("putting the secrets in place: %w", err)
+	}
+	for _, values := range []map[string][]byte{s.given.Files, s.given.Env, s.current} {
+		for _, value := range values {
+			out.Hide(value)
+		}
+	}
+	s.readers[out] = true
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.readers, out)
+	}, nil
+}
+
+// rotate brings up to date the secrets that any instance has asked for.
+func (s *secretFiles) rotate(from Secrets) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.update(from, slices.Collect(maps.Keys(s.current)))
+}
+
+// update needs the lock. A secret that has been deleted loses its file.
+func (s *secretFiles) update(from Secrets, names []string) error {
+	for _, name := range names {
+		value, err := from.Read(name)
+		if old, known := s.current[name]; known && bytes.Equal(old, value) {
+			continue
+		}
+		if err != nil {
+			err = s.root.RemoveAll(secretsDir + "/" + name)
+		} else {
+			for out := range s.readers {
+				out.Hide(value)
+			}
+			err = s.write(name, value)
+		}
+		if err != nil {
+			return err
+		}
+		s.current[name] = value
+	}
+	return nil
+}
+
+// followSecrets keeps a template's files current until lost is closed, or the runtime is.
+func (r *processRuntime) followSecrets(files *secretFiles, lost <-chan struct{}) {
+	for {
+		changed := r.secrets.Changed()
+		if err := files.rotate(r.secrets); err != nil {
+			r.log.Warn("running servers keep a secret's former value", "err", err)
+		}
+		select {
+		case <-changed:
+		case <-lost:
+			return
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}

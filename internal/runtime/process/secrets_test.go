@@ -1,0 +1,169 @@
+package process_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+)
+
+// A vault holds a test's secrets, and what the function has printed.
+type vault struct {
+	mu      sync.Mutex
+	values  map[string]string
+	changed chan struct{}
+	printed string
+}
+
+func newVault(values map[string]string) *vault {
+	return &vault{values: values, changed: make(chan struct{})}
+}
+
+func (v *vault) Read(name string) ([]byte, error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.values[name] == "" {
+		return nil, errors.New("there is no secret " + name)
+	}
+	return []byte(v.values[name]), nil
+}
+
+func (v *vault) Changed() <-chan struct{} {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.changed
+}
+
+func (v *vault) set(name, value string) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.values[name] = value
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+// awaitLine returns all that was printed, once that holds text.
+func (v *vault) awaitLine(t *testing.T, text string) string {
+	for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+		v.mu.Lock()
+		printed := v.printed
+		v.mu.Unlock()
+		if strings.Contains(printed, text) {
+			return printed
+		}
+	}
+	return ""
+}
+
+func (v *vault) warm(t *testing.T, before string, adjust func(*manifest.Function)) (*subject, error) {
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"] = before
+	adjust(&fn)
+	s := &subject{t: t, fn: fn, Runtime: process.New(process.Config{
+		Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Secrets: v,
+		Output: func(_, _, line string) {
+			v.mu.Lock()
+			defer v.mu.Unlock()
+			v.printed += line + "\n"
+		},
+	})}
+	t.Cleanup(func() { s.Close() })
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
+	if err == nil {
+		s.contents = contents
+		t.Cleanup(func() { closer.Close() })
+	}
+	return s, err
+}
+
+func (s *subject) snapshotHolds(text string) bool {
+	all := io.MultiReader(io.NewSectionReader(s.contents.Code, 0, s.contents.Code.Size()), io.NewSectionReader(s.contents.Memory, 0, s.contents.Memory.Size()))
+	return bytes.Contains(must(io.ReadAll(all)), []byte(text))
+}
+
+func TestSecretFilesReachOnlyClonesAndFollowRotations(t *testing.T) {
+	t.Parallel()
+	first, second := rand.Text(), rand.Text()+"longer"
+	v := newVault(map[string]string{"key": first, "unlisted": rand.Text()})
+	s := must(v.warm(t, `in_parent = os.listdir("/run/secrets"); key = lambda: open("/run/secrets/key").read()`, func(fn *manifest.Function) { fn.Secrets = []string{"key"} }))
+	if s.snapshotHolds(first) {
+		t.Error("the snapshot holds the secret")
+	}
+	img := s.whole()
+	in := s.clone(img)
+	expect(t, in, `answer = in_parent, os.listdir("/run/secrets"), key()`, fmt.Sprintf("([], ['key'], '%s')", first))
+	expect(t, in, `open("/run/secrets/key", "w")`, refused(syscall.EACCES))
+	expect(t, in, `open("/run/images/secrets.json")`, refused(syscall.EACCES))
+
+	v.set("key", second)
+	expect(t, s.clone(img), `answer = key()`, second)
+	expect(t, in, `answer = key(); print("now", answer, "end", flush=True)`, second)
+	if printed := v.awaitLine(t, "end"); !strings.Contains(printed, "now [secret] end") {
+		t.Errorf("it printed %q", printed)
+	}
+	v.set("key", "")
+	expect(t, in, `while os.path.exists("/run/secrets/key"): time.sleep(0.01)`, "")
+}
+
+func TestSecretsGivenAtStart(t *testing.T) {
+	t.Parallel()
+	file, variable := rand.Text(), rand.Text()
+	v := newVault(map[string]string{"file": file, "variable": variable})
+	given := func(fn *manifest.Function) {
+		fn.StartSecrets, fn.SecretEnv = []string{"file"}, map[string]string{"PASSWORD": "variable"}
+	}
+	const start = `kept = open("/run/secrets/file"); read = kept.read() + " " + os.environ["PASSWORD"]`
+	s := must(v.warm(t, start, given))
+	if !s.snapshotHolds(variable) {
+		t.Error("the search finds nothing")
+	}
+	v.set("file", "another length")
+	v.set("variable", rand.Text())
+	expect(t, s.clone(s.whole()), `kept.seek(0); answer = read + " " + kept.read(); print(answer, "end", flush=True)`, file+" "+variable+" "+file)
+	if printed := v.awaitLine(t, "end"); !strings.Contains(printed, "[secret] [secret] [secret] end") {
+		t.Errorf("a clone that outlived its secrets printed %q", printed)
+	}
+
+	for _, refusal := range []struct {
+		before, want string
+		adjust       func(*manifest.Function)
+	}{
+		{start + "; raise SystemExit(read)", "it printed: [secret] [secret]", given},
+		{start, "keeps /run/secrets/file open", func(fn *manifest.Function) { given(fn); fn.Secrets = fn.StartSecrets }},
+		{start, "list it under start_secrets", func(fn *manifest.Function) { fn.Secrets = []string{"file"} }},
+	} {
+		if _, err := v.warm(t, refusal.before, refusal.adjust); err == nil || !strings.Contains(err.Error(), refusal.want) {
+			t.Errorf("got %v, want %q", err, refusal.want)
+		}
+	}
+}
+
+func TestHookRunsOnceBetweenWarmUpAndCheckpoint(t *testing.T) {
+	t.Parallel()
+	const start = `seen = []
+def note(self):
+    seen.append((self.path, self.headers["Forktree-Instance"]))
+    self.send_error(503) if self.path == "/failing" else Handler.do_GET(self)
+Handler.do_POST = note`
+	hooked := func(path string) func(*manifest.Function) {
+		return func(fn *manifest.Function) {
+			fn.BeforeCheckpoint, fn.WarmupRequests, fn.Sample.Method, fn.Sample.Path = path, 2, "POST", "/sample"
+		}
+	}
+	s := must(newVault(nil).warm(t, start, hooked("/quiesce")))
+	expect(t, s.clone(s.whole()), `answer = [s for s in seen if s[0] != "/sample"], seen[-3][0]`, "([('/quiesce', 'warm-up'), ('/', None)], '/sample')")
+	if _, err := newVault(nil).warm(t, start, hooked("/failing")); err == nil || !strings.Contains(err.Error(), "before-checkpoint hook failed") {
+		t.Errorf("a hook that fails gave %v", err)
+	}
+}
