@@ -18,6 +18,7 @@ export function readSettings(env) {
   const z = 2.326347874; // the standard normal's 99th percentile
   return {
     offers,
+    showOffers: Math.max(Math.floor(Math.min(number('WORKING_SET', 1), 1) * offers + 0.5), 1),
     randomWords,
     sealWords: Math.min(Math.max(wordsEach, randomWords), detailBytes / 8),
     lookups: number('LOOKUPS', 20),
@@ -27,6 +28,12 @@ export function readSettings(env) {
     mean,
     sigma: p99 > mean && mean > 0 ? z - Math.sqrt(Math.max(z * z - 2 * Math.log(p99 / mean), 0)) : 0,
   };
+}
+
+// showOf returns the first offer of the show that offer i belongs to, and how many it has.
+export function showOf({ offers, showOffers }, i) {
+  const first = i - (i % showOffers);
+  return [first, Math.min(showOffers, offers - first)];
 }
 
 // serviceMillis draws how long a checkout takes, from a log-normal.

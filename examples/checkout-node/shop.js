@@ -1,7 +1,7 @@
 // The data and the prices of ../checkout/README.md, as ordinary objects and
 // strings on V8's heap.
 import { createHash } from 'node:crypto';
-import { detailBytes } from './settings.js';
+import { detailBytes, showOf } from './settings.js';
 
 const wrap = (x) => BigInt.asUintN(64, x);
 
@@ -47,7 +47,8 @@ export class Shop {
     const buffer = Buffer.alloc(detailBytes + 8);
     const view = new DataView(buffer.buffer);
     for (let n = 0; n < offers; n++) {
-      const i = (n * 1_000_003) % offers; // a large prime visits every offer once, and scatters neighbours
+      const [first, size] = showOf(settings, n);
+      const i = first + (((n - first) * 1_000_003) % size); // a large prime visits every offer of a show once, and scatters neighbours
       const base = mix(dataKey ^ BigInt(i));
       for (let j = 0; j < sealWords; j++) view.setBigUint64(8 * j, mix(wrap(base + BigInt(j))), true);
       writeTerms(view, 8 * sealWords, Number(base & 0x7fffffffn));
@@ -70,18 +71,19 @@ export class Shop {
     const [offers, words] = [BigInt(this.settings.offers), BigInt(this.settings.randomWords)];
     const versions = [];
     let [i, state, totalCents] = [key % offers, mix(key), 0];
+    const [first, size] = showOf(this.settings, Number(i)).map(BigInt);
     const venue = this.#find(i).venue.name;
     while (versions.length < lookups) {
       const offer = this.#find(i);
       totalCents += (offer.priceCents + offer.venue.feeCents) * quantity;
       versions.push(offer.version);
       state = mix(state ^ word(offer.details, Number(state % words)));
-      i = state % offers;
+      i = first + (state % size);
     }
     const digest = state.toString(16).padStart(16, '0');
     for (let n = 0; n < writes; n++) {
       state = mix(state);
-      this.#find(state % offers).sold += quantity;
+      this.#find(first + (state % size)).sold += quantity;
     }
     return { totalCents, digest, versions, venue };
   }

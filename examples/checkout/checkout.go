@@ -122,6 +122,7 @@ func readCart(r *http.Request) (cart, error) {
 
 func (s *shop) sell(c cart) *order {
 	i, state := c.Key%s.offers, mix(c.Key)
+	first, size := s.showOf(i)
 	versions = slices.Grow(versions[:0], int(s.lookups))[:s.lookups]
 	o := &order{
 		Key:      c.Key,
@@ -135,12 +136,12 @@ func (s *shop) sell(c cart) *order {
 		o.TotalCents += (offer.priceCents + offer.venue.feeCents) * c.Quantity
 		o.Versions[n] = offer.version
 		state = mix(state ^ word(offer.seal, state%s.randomWords))
-		i = state % s.offers
+		i = first + state%size
 	}
 	o.Digest = state
 	for range s.writes {
 		state = mix(state)
-		s.find(state % s.offers).sold += c.Quantity
+		s.find(first + state%size).sold += c.Quantity
 	}
 	return o
 }

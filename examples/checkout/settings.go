@@ -11,6 +11,7 @@ import (
 
 type settings struct {
 	offers      uint64
+	showOffers  uint64 // in each show but the last
 	sealWords   uint64 // random words in each offer
 	randomWords uint64 // those of them that a checkout may read
 	lookups     uint64
@@ -54,6 +55,7 @@ func readSettings(getenv func(string) string) (settings, error) {
 		version:       whole("DATA_VERSION", 1, math.MaxUint64),
 		serviceMillis: real("SERVICE_MS", 0, 600_000),
 	}
+	s.showOffers = max(uint64(float64(real("WORKING_SET", 1, 1)*float64(s.offers))+0.5), 1)
 	// The Go runtime's part of the heap is not random, so offers make up for it.
 	wordsEach := math.Ceil(randomShare * float64(heapMB<<20) / float64(s.offers*wordBytes))
 	s.sealWords = min(max(uint64(wordsEach), s.randomWords), detailBytes/wordBytes)
@@ -64,6 +66,12 @@ func readSettings(getenv func(string) string) (settings, error) {
 		s.serviceSigma = z - math.Sqrt(max(z*z-2*math.Log(p99/s.serviceMillis), 0))
 	}
 	return s, errors.Join(problems...)
+}
+
+// showOf returns the range of offers that belong to the same show as offer i.
+func (s settings) showOf(i uint64) (first, size uint64) {
+	first = i - i%s.showOffers
+	return first, min(s.showOffers, s.offers-first)
 }
 
 // serviceTime draws how long a checkout holds its instance.

@@ -46,13 +46,14 @@ func newShop(settings settings) *shop {
 	for i := range venues {
 		venues[i] = &venue{name: fmt.Sprint("Hall ", i), feeCents: 100 + 25*uint64(i)}
 	}
-	// Stepping by a large prime visits every offer once, and scatters neighbours.
+	// Stepping by a large prime visits every offer of a show once, and scatters neighbours.
 	const step = 1_000_003
 	writer, dataKey := newTermsWriter(), mix(mix(s.seed)^s.version)
 	sealBytes := s.sealWords * wordBytes
 	var buffer [detailBytes + wordBytes]byte
 	for n := range s.offers {
-		i := n * step % s.offers
+		first, size := s.showOf(n)
+		i := first + (n-first)*step%size
 		base := mix(dataKey ^ i)
 		for j := range s.sealWords {
 			binary.LittleEndian.PutUint64(buffer[j*wordBytes:], mix(base+j))

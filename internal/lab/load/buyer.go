@@ -40,7 +40,7 @@ type function struct {
 func newFunctions(s *scenario.Scenario) (functions []*function, records []uint64) {
 	for _, f := range s.Functions {
 		o := oracle.New(oracle.Settings{
-			HeapMB: f.HeapMB, Incompressible: f.Incompressible, Lookups: f.Lookups, DataSeed: s.DataSeed(f.Name),
+			HeapMB: f.HeapMB, Incompressible: f.Incompressible, WorkingSet: f.WorkingSet, Lookups: f.Lookups, DataSeed: s.DataSeed(f.Name),
 		})
 		functions, records = append(functions, &function{Function: f, oracle: o}), append(records, o.Offers())
 	}

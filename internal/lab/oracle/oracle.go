@@ -8,6 +8,7 @@ package oracle
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -19,6 +20,7 @@ import (
 type Settings struct {
 	HeapMB         int
 	Incompressible float64
+	WorkingSet     float64 // 0 means 1
 	Lookups        int
 	DataSeed       uint64
 }
@@ -26,6 +28,7 @@ type Settings struct {
 // An Oracle checks the answers of one deployment. It is safe for concurrent use.
 type Oracle struct {
 	offers, words uint64
+	show          uint64 // offers in a full show
 	lookups       int
 	seed          uint64
 }
@@ -34,8 +37,11 @@ type Oracle struct {
 func New(s Settings) *Oracle {
 	// The conversion forbids a fused multiply-add, which would round differently.
 	words := math.Floor(float64(s.Incompressible*275) + 0.5)
+	offers := 470 * uint64(max(s.HeapMB-6, 1))
+	show := math.Floor(float64(cmp.Or(s.WorkingSet, 1)*float64(offers)) + 0.5)
 	return &Oracle{
-		offers:  470 * uint64(max(s.HeapMB-6, 1)),
+		offers:  offers,
+		show:    uint64(max(show, 1)),
 		words:   uint64(min(max(words, 1), 256)),
 		lookups: s.Lookups,
 		seed:    s.DataSeed,
@@ -152,11 +158,13 @@ func (o *Oracle) hall(r Request, version uint64) uint64 {
 func (o *Oracle) appendAnswer(dst []byte, r Request, orderID string, version, hall uint64) []byte {
 	data := o.data(version)
 	state, offer, cents := mix(r.Key), r.Key%o.offers, uint64(0)
+	from := offer / o.show * o.show
+	to := min(from+o.show, o.offers)
 	for range o.lookups {
 		base := mix(data ^ offer)
 		cents += 1500 + base%18500 + 100 + 25*venue(base)
 		state = mix(state ^ mix(base+state%o.words))
-		offer = state % o.offers
+		offer = from + state%(to-from)
 	}
 	quantity := uint64(r.Quantity)
 	cents *= quantity

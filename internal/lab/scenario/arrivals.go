@@ -157,28 +157,39 @@ func (st *stream) advance() bool {
 
 // keys draws the records that one function's buyers ask for.
 type keys struct {
-	rand    *rand.Rand
-	ranks   zipf
-	scatter shuffle
-	hotSets *rand.Rand      // the same in every share
-	moves   []time.Duration // those still to come
+	rand        *rand.Rand
+	ranks       zipf
+	scatter     shuffle         // of the records of one show
+	show, shows uint64          // the one that sells now, and how many have all their records
+	hotSets     *rand.Rand      // the same in every share
+	moves       []time.Duration // those still to come
 }
 
 func (s *Scenario) newKeys(function int, share Share, records uint64) *keys {
 	f := s.Functions[function]
+	inShow := max(uint64(float64(f.ShowShare()*float64(records))+0.5), 1)
 	k := &keys{
+		shows:   records / inShow,
 		rand:    s.Rand(fmt.Sprint("keys of ", f.Name, share)),
-		ranks:   newZipf(records, f.Traffic.KeySkew),
+		ranks:   newZipf(inShow, f.Traffic.KeySkew),
 		hotSets: s.Rand("hot sets of " + f.Name),
 		moves:   f.Traffic.HotSetMovesAt,
 	}
-	k.scatter = newShuffle(records, k.hotSets)
+	k.move(inShow)
 	return k
+}
+
+// move picks new busiest keys, in another show if there is one.
+func (k *keys) move(inShow uint64) {
+	k.scatter = newShuffle(inShow, k.hotSets)
+	if k.shows > 1 {
+		k.show = (k.show + 1 + k.hotSets.Uint64N(k.shows-1)) % k.shows
+	}
 }
 
 func (k *keys) draw(at time.Duration) uint64 {
 	for ; len(k.moves) > 0 && k.moves[0] <= at; k.moves = k.moves[1:] {
-		k.scatter = newShuffle(k.scatter.n, k.hotSets)
+		k.move(k.scatter.n)
 	}
-	return k.scatter.at(k.ranks.draw(k.rand))
+	return k.show*k.scatter.n + k.scatter.at(k.ranks.draw(k.rand))
 }

@@ -174,6 +174,24 @@ func TestSharesAgreeOnAHotSetThatMoves(t *testing.T) {
 	}
 }
 
+func TestKeysStayInOneShowUntilTheHotSetMoves(t *testing.T) {
+	const records, inShow = 279_180, 27_918
+	s := load(t, "one-show-16") // it moves at 1 s
+	shows := map[bool]uint64{}
+	for site := range 2 {
+		for _, a := range collect(s.Arrivals(Share{Sites: []int{site}}, []uint64{records})) {
+			moved := a.Due >= time.Second
+			if show, seen := shows[moved]; seen && show != a.Key/inShow || a.Key >= records {
+				t.Fatalf("key %d at %v is not in show %d", a.Key, a.Due, show)
+			}
+			shows[moved] = a.Key / inShow
+		}
+	}
+	if shows[false] == shows[true] {
+		t.Error("the move should bring another show")
+	}
+}
+
 func BenchmarkArrivals(b *testing.B) {
 	s := load(b, "onsale-4000")
 	for name, records := range map[string][]uint64{"keyless": nil, "keyed": {279_180}} {

@@ -166,12 +166,13 @@ var functionName = regexp.MustCompile(`^[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 func parseFunction(v value, fleet Fleet) Function {
 	v.name = "a function"
-	v.mapping("name", "heap_mb", "incompressible", "cold_start_s", "service_ms", "service_p99_ms",
+	v.mapping("name", "heap_mb", "incompressible", "working_set", "cold_start_s", "service_ms", "service_p99_ms",
 		"lookups", "writes", "request_kb", "quota", "start", "traffic")
 	f := Function{
 		Name:           v.key("name").required().text(""),
 		HeapMB:         v.key("heap_mb").required().integer(1, 1, 1<<20),
 		Incompressible: v.key("incompressible").number(0.3, 0, 1),
+		WorkingSet:     v.key("working_set").number(1, 0.0001, 1),
 		ColdStart:      v.key("cold_start_s").duration(time.Second, 4, 0),
 		Service:        v.key("service_ms").required().duration(time.Millisecond, 1, 0.001),
 		ServiceP99:     v.key("service_p99_ms").duration(time.Millisecond, 0, 0.001),

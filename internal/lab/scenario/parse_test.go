@@ -51,7 +51,7 @@ func TestDocumentedExample(t *testing.T) {
 			NodeRTT: ms / 5, LinkSlots: 16, InstancesPerNode: 8, NodeMemoryMB: 4096,
 		},
 		Functions: []Function{{
-			Name: "checkout", HeapMB: 600, Incompressible: 0.3, ColdStart: 4 * s, Service: 3 * ms, ServiceP99: 9 * ms,
+			Name: "checkout", HeapMB: 600, Incompressible: 0.3, WorkingSet: 1, ColdStart: 4 * s, Service: 3 * ms, ServiceP99: 9 * ms,
 			Lookups: 20, Quota: 96, Start: Start{Instances: 2, Where: Spread},
 			Traffic: Traffic{RPS: []Point{{0, 800}, {2 * s, 800}, {5 * s, 18000}, {12 * s, 18000}}, Retry: Retry{100 * ms, 2}},
 		}},

@@ -7,7 +7,10 @@
 // another seed, set Scenario.Seed before drawing.
 package scenario
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Scenario is one run. Its times count from the start of the traffic. It
 // survives a round trip through JSON, which is how load generators receive it.
@@ -47,6 +50,7 @@ type Function struct {
 	Name           string
 	HeapMB         int
 	Incompressible float64 // share of the heap that is random bytes
+	WorkingSet     float64 // share of the records that make up one show; 0 means 1
 	ColdStart      time.Duration
 	Service        time.Duration // the mean
 	ServiceP99     time.Duration // 0 means that every request takes Service
@@ -57,6 +61,9 @@ type Function struct {
 	Start          Start
 	Traffic        Traffic
 }
+
+// ShowShare is the share of the records that lookups stay within, between two moves of the hot set.
+func (f Function) ShowShare() float64 { return cmp.Or(f.WorkingSet, 1) }
 
 // Start says which instances run before the traffic begins.
 type Start struct {

@@ -78,9 +78,10 @@ func compareWithParent(t *testing.T, name string) {
 
 func TestNodeCheckoutMeetsTheSpecification(t *testing.T) {
 	fn, artifact := processtest.Example(t, "checkout-node")
+	fn.Env["WORKING_SET"] = "0.3"
 	s := warm(t, fn, artifact)
 	clone := s.clone(s.whole())
-	judge := oracle.New(oracle.Settings{HeapMB: processtest.HeapMB, Incompressible: 0.3, Lookups: 20, DataSeed: 1})
+	judge := oracle.New(oracle.Settings{HeapMB: processtest.HeapMB, Incompressible: 0.3, WorkingSet: 0.3, Lookups: 20, DataSeed: 1})
 	for _, key := range []uint64{0, 42, 1<<53 + 1, 1<<64 - 1} {
 		asked := oracle.Request{Key: key, Quantity: 3}
 		if _, err := judge.Check(asked, []byte(ask(t, clone, request("POST", "/", string(asked.AppendBody(nil, 1024)))))); err != nil {

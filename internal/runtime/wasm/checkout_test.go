@@ -1,6 +1,7 @@
 package wasm_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -35,6 +36,7 @@ func checkedOrder(fn manifest.Function, instance runtime.Instance, key uint64) (
 	verdict, err := oracle.New(oracle.Settings{
 		HeapMB:         value(strconv.Atoi(fn.Env["HEAP_MB"])),
 		Incompressible: value(strconv.ParseFloat(fn.Env["INCOMPRESSIBLE"], 64)),
+		WorkingSet:     value(strconv.ParseFloat(cmp.Or(fn.Env["WORKING_SET"], "1"), 64)),
 		Lookups:        value(strconv.Atoi(fn.Env["LOOKUPS"])),
 		DataSeed:       value(strconv.ParseUint(fn.Env["DATA_SEED"], 10, 64)),
 	}).Check(request, response.Body)
@@ -65,6 +67,15 @@ func TestCloneAnswersAsItsParentOverTheWholeHeap(t *testing.T) {
 	}
 	if clones := get(t, clone, "/checksum"); clones != parents {
 		t.Errorf("the parent said %s and the clone %s", parents, clones)
+	}
+}
+
+func TestCheckoutStaysInTheShowOfItsKey(t *testing.T) {
+	fn, module := wasmtest.Checkout(t, 16)
+	fn.Timeout, fn.Env["WORKING_SET"] = patience, "0.3" // the last show is a short one
+	clone := newSubject(t, fn, module).clone(t)
+	for key := uint64(0); key < 10_000; key += 47 {
+		buy(t, fn, clone, key)
 	}
 }
 
