@@ -173,7 +173,7 @@ func (s *server) serve() {
 		go s.serve()
 	}()
 	for request := range s.next {
-		s.buffer = handle(s.ctx, function.handler, request, s.buffer[:0])
+		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
 		s.respond(s.buffer)
 	}
 }

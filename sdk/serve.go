@@ -34,12 +34,14 @@ type exchange struct {
 	bodyAt   int
 	declared int64      // the Content-Length, or -1
 	writeBy  *time.Time // the write deadline, if there is one
+	hangUp   func()     // ends the request's context
+	stream   bool       // the response is an event stream, which is not passed on
 }
 
 // handle appends the answer to an encoded request to dst. It appends nothing
 // where net/http would break the connection.
-func handle(ctx context.Context, handler http.Handler, encoded, dst []byte) (response []byte) {
-	x := &exchange{header: http.Header{}, response: dst}
+func handle(ctx context.Context, hangUp func(), handler http.Handler, encoded, dst []byte) (response []byte) {
+	x := &exchange{header: http.Header{}, response: dst, hangUp: hangUp}
 	defer func() {
 		bug := recover()
 		if response = x.end(); bug != nil {
@@ -142,6 +144,10 @@ func (x *exchange) writeHeader(status int) {
 		header = header.Clone()
 		header.Set("Content-Type", "") // so that the gateway guesses none
 	}
+	if x.stream = abi.IsEventStream(header.Get("Content-Type")); x.stream {
+		x.hangUp() // or the handler would go on until its timeout
+		status = http.StatusNotImplemented
+	}
 	x.response = abi.AppendResponse(x.response, status, header, nil)
 	x.bodyAt = len(x.response)
 }
@@ -151,7 +157,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 	defer x.mu.Unlock()
 	x.writeHeader(http.StatusOK)
 	switch {
-	case x.ended:
+	case x.ended, x.stream:
 		return 0, io.ErrClosedPipe
 	case len(data) == 0:
 	case !x.mayHaveBody():

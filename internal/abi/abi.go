@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/http"
+	"strings"
 )
 
 // SampleHeader is set to "1" on the manifest's sample request when forktree
@@ -26,6 +27,15 @@ const UncompressedHeader = "Forktree-Uncompressed"
 func IsFailure(status int) bool {
 	return status >= 500 || status == http.StatusUnauthorized || status == http.StatusForbidden ||
 		status == http.StatusRequestTimeout || status == http.StatusTooManyRequests
+}
+
+// EventStream is the media type of server-sent events. Such an answer need never end,
+// so a runtime passes on only its header, and the gateway makes an error of it.
+const EventStream = "text/event-stream"
+
+// IsEventStream reports whether a Content-Type is EventStream.
+func IsEventStream(contentType string) bool {
+	return len(contentType) >= len(EventStream) && strings.EqualFold(contentType[:len(EventStream)], EventStream)
 }
 
 // MaxFields bounds the header fields of one message.

@@ -130,14 +130,14 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		fences = append(fences, fenceKey(node))
 	}
 	reads := append([]string{key}, fences...)
-	if len(spec.SecretsUsed()) > 0 {
+	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 {
 		reads = append(reads, lastCommandKey)
 	}
 	err := c.apply(ctx, Command{Since: rollout.Since}, releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
 		}
-		if err := c.View().CheckSecrets(spec); err != nil {
+		if err := errors.Join(c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
 			return nil, err
 		}
 		old, err := r.function(spec.Name)

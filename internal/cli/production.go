@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,11 +22,12 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	flags.StringArrayVar(&c.GatewayKeys, "gateway-key", nil, "`file` of its key; renewing the two needs no restart")
 	flags.StringToStringVar(&c.Hosts.Functions, "host", nil, "serve a function at a host name, as `HOST=FUNCTION`; may be repeated")
 	flags.StringVar(&c.Hosts.Domain, "domain", "", "serve every function at its own name under this domain")
-	flags.Func("trusted-proxy", "`network` of load balancers whose X-Forwarded-For is believed, as in 10.0.0.0/24; may be repeated", func(text string) error {
+	flags.Func("trusted-proxy", "`network` of load balancers that are believed about their clients, as in 10.0.0.0/24; may be repeated", func(text string) error {
 		network, err := netip.ParsePrefix(text)
-		c.TrustedProxies = append(c.TrustedProxies, network)
+		c.TrustedProxies.Networks = append(c.TrustedProxies.Networks, network)
 		return err
 	})
+	flags.StringVar(&c.TrustedProxies.Header, "proxy-header", gateway.XForwardedFor, "where they name the client: x-forwarded-for, forwarded or proxy-protocol")
 	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
@@ -42,6 +44,10 @@ func resolveProduction(c *node.Config, logFormat string, level slog.Level) error
 		return usagef("--log-format must be text or json")
 	case len(c.GatewayCerts) != len(c.GatewayKeys):
 		return usagef("give one --gateway-key for each --gateway-cert, in the same order")
+	case !slices.Contains([]string{gateway.XForwardedFor, gateway.Forwarded, gateway.ProxyProtocol}, c.TrustedProxies.Header):
+		return usagef("--proxy-header must be x-forwarded-for, forwarded or proxy-protocol")
+	case c.TrustedProxies.Header != gateway.XForwardedFor && len(c.TrustedProxies.Networks) == 0:
+		return usagef("--proxy-header is read only from a --trusted-proxy; name its network")
 	case c.ClientMemoryMB < 1:
 		return usagef("--client-memory-mb must be at least 1")
 	case c.Tracing.Ratio < 0 || c.Tracing.Ratio > 1:

@@ -4,20 +4,18 @@ import (
 	"bytes"
 	"net"
 	"net/netip"
-	"slices"
-	"strings"
+
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/forktree/forktree/internal/abi"
 )
 
-const forwardedFor, forwardedProto = "X-Forwarded-For", "X-Forwarded-Proto"
-
-// Proxies are the networks of the load balancers whose X-Forwarded-For is believed.
-type Proxies []netip.Prefix
-
-func (p Proxies) include(ip netip.Addr) bool {
-	return slices.ContainsFunc(p, func(network netip.Prefix) bool { return network.Contains(ip) })
-}
+const (
+	forwarded      = "Forwarded"
+	forwardedFor   = "X-Forwarded-For"
+	forwardedHost  = "X-Forwarded-Host"
+	forwardedProto = "X-Forwarded-Proto"
+)
 
 // An address is a client's, spelt once for all its requests.
 type address struct {
@@ -30,38 +28,39 @@ func newAddress(a netip.AddrPort) address {
 	return address{ip, ip.AppendTo(nil), netip.AddrPortFrom(ip, a.Port()).AppendTo(nil)}
 }
 
-func addressOf(conn net.Conn) address {
-	tcp, _ := conn.RemoteAddr().(*net.TCPAddr)
+func addressOf(a net.Addr) address {
+	tcp, _ := a.(*net.TCPAddr)
 	return newAddress(tcp.AddrPort())
 }
 
-func (a address) addTo(request *abi.Builder) {
-	request.AddField([]byte(forwardedFor), a.host)
-	request.AddField([]byte(abi.ClientAddrHeader), a.socket)
+// A sender is the client of a request, and how it reached the first proxy or this node.
+type sender struct {
+	address
+	https   bool
+	asked   []byte // the host that it asked for
+	proxied bool   // a trusted proxy wrote the request's header
 }
 
-// clientOf returns the nearest address on the request's way that is not a proxy's.
-// Each proxy appends the one that it heard from, so all before that may be forged.
-func (p Proxies) clientOf(x *Exchange) address {
-	if !p.include(x.peer.ip) {
-		return x.peer
+func (s sender) addTo(request *abi.Builder) {
+	scheme := []byte("http")
+	if s.https {
+		scheme = []byte("https")
 	}
-	nearest := x.peer
-	hops := bytes.Split(bytes.Join(x.request.Header.PeekAll(forwardedFor), []byte(",")), []byte(","))
-	for _, hop := range slices.Backward(hops) {
-		text := strings.TrimSpace(string(hop))
-		if ip, err := netip.ParseAddr(text); err == nil {
-			nearest = newAddress(netip.AddrPortFrom(ip, 0))
-		} else if socket, err := netip.ParseAddrPort(text); err == nil {
-			nearest = newAddress(socket)
-		} else {
-			break
-		}
-		if !p.include(nearest.ip) {
-			break
-		}
+	element := append(make([]byte, 0, 128), "for="...)
+	if s.ip.Is6() {
+		element = append(append(append(element, `"[`...), s.host...), `]"`...)
+	} else {
+		element = append(element, s.host...)
 	}
-	return nearest
+	// Any other host could end its quotes, and forge a second client.
+	if len(s.asked) > 0 && httpguts.ValidHostHeader(string(s.asked)) && !bytes.ContainsAny(s.asked, ",;=") {
+		element = append(append(append(element, `;host="`...), s.asked...), '"')
+		request.AddField([]byte(forwardedHost), s.asked)
+	}
+	request.AddField([]byte(forwarded), append(append(element, ";proto="...), scheme...))
+	request.AddField([]byte(forwardedFor), s.host)
+	request.AddField([]byte(forwardedProto), scheme)
+	request.AddField([]byte(abi.ClientAddrHeader), s.socket)
 }
 
 // addressSuffixes end the names of the fields in which proxies and CDNs give a
@@ -72,8 +71,10 @@ var addressSuffixes = []string{
 	"remoteip", "userip", "socketip", "remoteaddr", "remoteaddress", "clientaddr", "clientaddress", "externaladdress", "vieweraddress",
 }
 
-// claimsAddress reports whether a field of this name may be taken for the client's address.
-func claimsAddress(name []byte) bool {
+// maySend reports whether a field of this name may reach the function as it came.
+// It may not if addTo writes it, or if it could be taken for the client's address.
+// The other X-Forwarded- fields are for trusted proxies alone.
+func (s sender) maySend(name []byte) bool {
 	letters := make([]byte, 0, 64)
 	for _, c := range name {
 		if isAlphanumeric(c) {
@@ -82,10 +83,11 @@ func claimsAddress(name []byte) bool {
 	}
 	for _, suffix := range addressSuffixes {
 		if at := len(letters) - len(suffix); at >= 0 && letters[at] == suffix[0] && string(letters[at:]) == suffix {
-			return true
+			return false
 		}
 	}
-	return false
+	rest, ok := bytes.CutPrefix(letters, []byte("xforwarded"))
+	return !ok || s.proxied && string(rest) != "host" && string(rest) != "proto"
 }
 
 func isAlphanumeric(c byte) bool { return '0' <= c && c <= '9' || 'a' <= c|0x20 && c|0x20 <= 'z' }

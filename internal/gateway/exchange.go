@@ -24,6 +24,7 @@ const (
 type connection struct {
 	conn     stream  // the account, or TLS over it
 	peer     address // the other end, which may be a proxy
+	https    bool    // the client speaks TLS
 	hangUp   *hangUp
 	account  *account
 	draining *atomic.Bool

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -49,7 +48,7 @@ type Gateway struct {
 	idPrefix  string // differs after a restart
 	lastID    atomic.Uint64
 	budget    *Budget
-	functions atomic.Pointer[map[string]*Function]
+	directory atomic.Pointer[directory]
 }
 
 // New returns a gateway with no functions. wake is called, and must not block,
@@ -59,7 +58,7 @@ func New(node string, peers Peers, wake func(), options Options) *Gateway {
 		node: node, peers: peers, wake: wake, born: time.Now(), options: options,
 		idPrefix: fmt.Sprintf("%016x-", rand.Uint64()), budget: newBudget(cmp.Or(options.Memory, DefaultMemory)),
 	}
-	g.functions.Store(&map[string]*Function{})
+	g.directory.Store(&directory{functions: map[string]*Function{}, hosts: options.Hosts})
 	return g
 }
 
@@ -99,23 +98,18 @@ func (g *Gateway) Add(spec manifest.Function, pool *dispatch.Pool, rank int) *Fu
 
 // Withdraw makes the function unknown to new requests. Those that it has are
 // still answered. Only the goroutine that calls Add may call it, or Reinstate.
-func (f *Function) Withdraw() {
-	functions := maps.Clone(*f.gateway.functions.Load())
-	delete(functions, f.spec.Load().Name)
-	f.gateway.functions.Store(&functions)
-}
+func (f *Function) Withdraw() { f.gateway.list(f.spec.Load().Name, nil) }
 
 // Reinstate undoes Withdraw. The counters carry on.
-func (f *Function) Reinstate() {
-	functions := maps.Clone(*f.gateway.functions.Load())
-	functions[f.spec.Load().Name] = f
-	f.gateway.functions.Store(&functions)
-}
+func (f *Function) Reinstate() { f.gateway.list(f.spec.Load().Name, f) }
 
 // SetSpec replaces the function's settings. Only the goroutine that calls Add may call it.
 func (f *Function) SetSpec(spec manifest.Function) {
 	f.gateway.budget.allowBodies(spec.MaxBodyBytes)
 	f.spec.Store(&spec)
+	if f.gateway.directory.Load().functions[spec.Name] == f {
+		f.gateway.list(spec.Name, f) // its hosts may have changed
+	}
 }
 
 // SetSnapshotUnreachable makes refusals say that they are not for overload.

@@ -4,13 +4,9 @@ import (
 	"bufio"
 	"context"
 	"crypto/tls"
-	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/netip"
-	"strings"
 	"testing"
 	"time"
 
@@ -118,7 +114,7 @@ func newShop(t *testing.T, forwarded bool, options Options) shop {
 		s.front.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
 		await(t, "the peer is connected", func() bool { return s.peers.Usable("peer") })
 	}
-	s.Server = serve(t, g.Handle, func(s *Server) { s.budget = g.budget })
+	s.Server = serve(t, g.Handle, func(s *Server) { s.budget, s.proxies = g.budget, options.Proxies })
 	return s
 }
 
@@ -248,36 +244,4 @@ func TestAHangUpIsSeenThroughTLS(t *testing.T) {
 	conn.Close()
 	running.awaitHangUp(t)
 	running.answer()
-}
-
-func TestTheFunctionGetsTheClientsRealAddress(t *testing.T) {
-	forged := ""
-	for name := range strings.FieldsSeq(`X-Forwarded-For x_forwarded_for X.Forwarded.For Forwarded X-Real-IP True-Client-IP
-		CF-Connecting-IP X-Cluster-Client-Ip Client_IP X-Original-Forwarded-For Remote-Addr Forktree-Client-Addr forktree.client.addr`) {
-		forged += name + ": 6.6.6.6\r\n"
-	}
-	proxies := Proxies{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("10.0.0.0/8")}
-	for _, c := range []struct {
-		proxies    Proxies
-		sent, want string
-	}{
-		{nil, forged, ""},
-		{proxies, "", ""},
-		{proxies, forged + "X-Forwarded-For: 6.6.6.6, 1.2.3.4, 10.0.0.1\r\n", "1.2.3.4:0"},
-		{proxies, "X-Forwarded-For: [2001:db8::1]:80\r\n", "[2001:db8::1]:80"},
-		{proxies, "X-Forwarded-For: 6.6.6.6, unknown\r\n", ""},
-	} {
-		s := newShop(t, true, Options{Proxies: c.proxies})
-		client := call(t, s.Server, "GET /function/f HTTP/1.1\r\nHost: shop\r\nX-Zip: 1\r\n"+c.sent+"\r\n")
-		if c.want == "" {
-			c.want = client.LocalAddr().String()
-		}
-		host, _, _ := net.SplitHostPort(c.want)
-		i := s.next(t, "/")
-		i.answer()
-		fields := i.request.Header
-		if got, want := fmt.Sprint(fields[:len(fields)-1]), fmt.Sprintf("[{X-Zip 1} {X-Forwarded-For %s} {%s %s}]", host, abi.ClientAddrHeader, c.want); got != want {
-			t.Errorf("got %s; want %s", got, want)
-		}
-	}
 }

@@ -1,12 +1,36 @@
 package gateway
 
-import "strings"
+import (
+	"maps"
+	"strings"
+)
 
-// Hosts give functions host names of their own, at which they get every path
-// but the health checks'. All names are in lower case.
+// Hosts give functions host names of their own, beside those in their manifests.
+// There a function gets every path but the health checks'. All names are in lower case.
 type Hosts struct {
-	Functions map[string]string // by host
+	Functions map[string]string // by host; these win over a manifest's
 	Domain    string            // if set, each function is also <name>.<Domain>
+}
+
+// A directory finds the function that a request is for. It is replaced, never changed.
+type directory struct {
+	functions map[string]*Function
+	hosts     Hosts // with the manifests' names, in which "*" stands for one label
+}
+
+// list makes the gateway serve f under a name, or nothing if f is nil.
+func (g *Gateway) list(name string, f *Function) {
+	d := &directory{functions: maps.Clone(g.directory.Load().functions), hosts: Hosts{map[string]string{}, g.options.Hosts.Domain}}
+	if d.functions[name] = f; f == nil {
+		delete(d.functions, name)
+	}
+	for name, f := range d.functions {
+		for _, host := range f.spec.Load().Hosts {
+			d.hosts.Functions[host] = name // the catalog lets only one function have it
+		}
+	}
+	maps.Copy(d.hosts.Functions, g.options.Hosts.Functions)
+	g.directory.Store(d)
 }
 
 // locate returns the function that a request is for, and the URI that it sees.
@@ -16,10 +40,14 @@ func (h Hosts) locate(host, uri string) (function, rest string, ok bool) {
 	}
 	host, _, _ = strings.Cut(host, ":")
 	host = strings.ToLower(strings.TrimSuffix(host, "."))
+	label, domain, _ := strings.Cut(host, ".")
 	if function, ok := h.Functions[host]; ok {
 		return function, uri, true
 	}
-	if function, domain, _ := strings.Cut(host, "."); h.Domain != "" && domain == h.Domain {
+	if h.Domain != "" && domain == h.Domain {
+		return label, uri, true
+	}
+	if function, ok := h.Functions["*."+domain]; ok {
 		return function, uri, true
 	}
 	return splitURI(uri)

@@ -24,8 +24,9 @@ const (
 func (g *Gateway) Handle(x *Exchange) {
 	id := abi.Field{Name: requestIDHeader, Value: g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)}
 	uri, host := x.Target()
-	name, rest, ok := g.options.Hosts.locate(host, uri)
-	f := (*g.functions.Load())[name]
+	directory := g.directory.Load()
+	name, rest, ok := directory.hosts.locate(host, uri)
+	f := directory.functions[name]
 	x.last = x.last || g.draining.Load()
 	switch {
 	case x.unreadable != nil:
@@ -36,6 +37,8 @@ func (g *Gateway) Handle(x *Exchange) {
 		notFound.write(x, id)
 	case f == nil:
 		unknownFunction.write(x, id)
+	case x.asksForStream():
+		streamAsked.write(x, id)
 	default:
 		f.handle(x, rest, host, id)
 	}
@@ -48,14 +51,18 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 		span.End(outcomeOf(id.Value, answer, trouble))
 	}
 	if trouble == nil {
-		if response, err := abi.ParseResponse(answer.Response); err == nil {
+		switch response, err := abi.ParseResponse(answer.Response); {
+		case err != nil:
+			trouble = badResponse
+		case isStream(response):
+			trouble = streamAnswered
+		default:
 			f.answered.Add(1)
 			x.answer(response, id,
 				abi.Field{Name: InstanceHeader, Value: answer.Instance},
 				abi.Field{Name: snapshotHeader, Value: answer.Snapshot})
 			return
 		}
-		trouble = badResponse
 	}
 	if trouble == overloaded || trouble == hungUp {
 		f.refused.Add(1)
@@ -87,7 +94,7 @@ func splitURI(uri string) (name, rest string, ok bool) {
 // body, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
-	trouble := x.encode(uri, host, g.options.Proxies.clientOf(x), id, int(spec.MaxBodyBytes))
+	trouble := x.encode(uri, host, g.options.Proxies.senderOf(x, host), id, int(spec.MaxBodyBytes))
 	if trouble == nil && !x.hold(0) {
 		trouble = x.refusal()
 	}
@@ -108,23 +115,19 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 }
 
 // encode reads the body, and leaves the request in x.encoded.
-func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLimit int) *problem {
+func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit int) *problem {
 	b := abi.BeginRequest(x.encoded[:0], string(x.request.Header.Method()), uri, host)
 	traced := x.traceparent != ""
 	if traced {
 		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
 	}
 	for rawName, value := range x.request.Header.AllInOrder() {
-		if name := string(rawName); passesThrough(name) && !claimsAddress(rawName) &&
+		if name := string(rawName); passesThrough(name) && from.maySend(rawName) &&
 			!strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
 		}
 	}
-	client.addTo(&b)
-	// Without this a server sets no secure cookie. A proxy in front knows better.
-	if _, secure := x.conn.(*secureStream); secure && x.request.Header.Peek(forwardedProto) == nil {
-		b.AddField([]byte(forwardedProto), []byte("https"))
-	}
+	from.addTo(&b)
 	b.AddField([]byte(id.Name), []byte(id.Value))
 	if b.Fields() > abi.MaxFields {
 		return tooManyHeaders
@@ -137,7 +140,7 @@ func (x *Exchange) encode(uri, host string, client address, id abi.Field, bodyLi
 	return trouble
 }
 
-var connectionHeaders = []string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Content-Length"}
+var connectionHeaders = []string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Http2-Settings", "Content-Length"}
 
 // passesThrough keeps clients and functions from forging the platform's headers,
 // and from speaking for the connection.

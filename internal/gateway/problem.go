@@ -26,6 +26,8 @@ var (
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
 	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which cannot be passed on. Send them as headers."}
+	streamAsked     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "WebSocket and event streams are not supported: an answer is passed on only once it is whole."}
+	streamAnswered  = &problem{"streaming_unsupported", http.StatusNotImplemented, true, "The function began an event stream, but an answer is passed on only once it is whole."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
 	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	noSnapshot      = &problem{"snapshot_unreachable", http.StatusServiceUnavailable, false, "The function has no instance, and no copy of its snapshot can be reached to start one."}

@@ -134,7 +134,7 @@ var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
 // ServePeer answers a request that another node has handed over.
 func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byte {
 	call, ok := parseHandOver(payload)
-	f := (*g.functions.Load())[call.function]
+	f := g.directory.Load().functions[call.function]
 	if !ok || f == nil {
 		return handBack{wait: pool.Never, problem: overloaded}.encode()
 	}

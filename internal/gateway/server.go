@@ -45,6 +45,7 @@ type Server struct {
 	listener net.Listener
 	handler  Handler
 	tls      *tls.Config // nil for plain HTTP
+	proxies  Proxies
 	log      *slog.Logger
 	hangUps  *hangUpPoller
 	budget   *Budget
@@ -137,8 +138,9 @@ func (s *Server) stop(each func(*client)) {
 // A client is one connection. Between requests it holds no buffer.
 type client struct {
 	connection
-	server *Server
-	socket *net.TCPConn
+	server  *Server
+	socket  *net.TCPConn
+	proxied *proxiedStream // nil unless the peer may send the PROXY protocol
 
 	mu   sync.Mutex // guards idle, and the deadline that goes with it
 	idle bool
@@ -153,10 +155,16 @@ func (s *Server) newClient(socket *net.TCPConn) *client {
 		fixed += tlsBytes
 	}
 	account := s.budget.open(rawio.Wrap(socket), readiness(socket), fixed)
-	stream := s.streamOf(account)
-	return &client{server: s, socket: socket, connection: connection{
-		conn: stream, peer: addressOf(socket), hangUp: newHangUp(stream), account: account, draining: &s.draining,
+	c := &client{server: s, socket: socket, connection: connection{
+		conn: account, peer: addressOf(socket.RemoteAddr()), https: s.tls != nil, account: account, draining: &s.draining,
 	}}
+	if s.proxies.Header == ProxyProtocol && s.proxies.include(c.peer.ip) {
+		c.proxied = &proxiedStream{stream: account}
+		c.conn = c.proxied
+	}
+	c.conn = s.streamOf(c.conn)
+	c.hangUp = newHangUp(c.conn)
+	return c
 }
 
 func (c *client) close() {
@@ -203,7 +211,13 @@ func (c *client) await(uses int) bool {
 	c.account.await(patience, uses)
 	c.mu.Unlock()
 
-	err := c.conn.Await()
+	var err error
+	if c.proxied != nil && uses == 0 {
+		err = c.proxied.readHeader(&c.connection)
+	}
+	if err == nil {
+		err = c.conn.Await()
+	}
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

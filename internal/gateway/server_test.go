@@ -25,7 +25,7 @@ func echo(x *Exchange) {
 	uri, host := x.Target()
 	trouble := x.unreadable
 	if trouble == nil {
-		trouble = x.encode(uri, host, x.peer, testID, 1<<20)
+		trouble = x.encode(uri, host, sender{address: x.peer}, testID, 1<<20)
 	}
 	if trouble != nil {
 		trouble.write(x, testID)
@@ -38,7 +38,7 @@ func echo(x *Exchange) {
 	x.answer(abi.Response{
 		Status: http.StatusOK,
 		Header: []abi.Field{{Name: "Split", Value: "a\r\nForged: 1"}, {Name: "Forged: 1\r\nSplit"}, {Name: "content-length", Value: "1"}},
-		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-3], r.Body),
+		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-5], r.Body),
 	}, testID)
 }
 
@@ -167,7 +167,7 @@ func TestALargeBodyIsNotCopied(t *testing.T) {
 	const size, requests = 500_000, 40
 	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
 	s := serve(t, func(x *Exchange) {
-		x.encode("/", "shop", x.peer, testID, size)
+		x.encode("/", "shop", sender{address: x.peer}, testID, size)
 		overloaded.write(x, testID)
 	})
 	var before, after runtime.MemStats

@@ -74,6 +74,7 @@ func settingsOf(f *Function) settings {
 		"runtime":         &f.Runtime,
 		"module":          &f.Module,
 		"env":             &f.Env,
+		"hosts":           &f.Hosts,
 		"quota":           &f.Quota,
 		"min":             &f.Min,
 		"every_site":      &f.EverySite,

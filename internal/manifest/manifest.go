@@ -34,6 +34,8 @@ type Function struct {
 	Module  string            `json:"module,omitempty"` // a ready-made module; empty means build the folder's Go package
 	Env     map[string]string `json:"env,omitempty"`
 
+	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
+
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
 
@@ -104,6 +106,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 // to one of its revisions.
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
+	f.Hosts = from.Hosts
 }
 
 // Alongside returns f with limits that also suit a request that the other
@@ -186,6 +189,7 @@ func (f Function) Validate() error {
 	for _, name := range f.RepeatingIDs {
 		require(name != "", "repeating_ids", "must name headers, cookies or fields")
 	}
+	f.validateHosts(require)
 	f.validateSecrets(require)
 	require(methodPattern.MatchString(f.Sample.Method), "sample.method", "%q is not a method such as GET or POST", f.Sample.Method)
 	_, err := url.ParseRequestURI(f.Sample.Path)

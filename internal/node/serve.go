@@ -65,6 +65,7 @@ func (n *node) serve(stop context.Context) error {
 	if err != nil {
 		return fmt.Errorf("opening the gateway: %w", err)
 	}
+	front.TrustProxies(n.TrustedProxies)
 	if n.certificates != nil {
 		front.UseTLS(n.certificates)
 	}

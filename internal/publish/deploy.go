@@ -30,10 +30,11 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	if _, err := p.now(ctx); err != nil {
 		return catalog.Function{}, err
 	}
-	if err := p.config.Catalog.View().CheckSecrets(fn); err != nil {
+	view := p.config.Catalog.View()
+	if err := errors.Join(view.CheckSecrets(fn), view.CheckHosts(fn)); err != nil {
 		return catalog.Function{}, err
 	}
-	if len(p.config.Catalog.View().Members) < 2 {
+	if len(view.Members) < 2 {
 		return catalog.Function{}, ErrOneNode
 	}
 	if err := p.checkQuota(ctx, fn, progress); err != nil {

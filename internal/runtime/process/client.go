@@ -140,6 +140,9 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	if response.StatusCode > 599 || fields >= abi.MaxFields {
 		return nil, false, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
 	}
+	if abi.IsEventStream(response.Header.Get("Content-Type")) {
+		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), false, nil
+	}
 	limit.N = math.MaxInt64
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes+1))
 	if err != nil {

@@ -6,8 +6,8 @@
 //
 // These report or act: /random, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
 // /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U, /head?url=U,
-// /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key") and
-// /file. Any other path echoes the request.
+// /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
+// /stream?type=T&n=N and /file. Any other path echoes the request.
 //
 // work.go has the paths that leave work behind, and background work.
 //
@@ -142,6 +142,13 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Forktree-Instance", "forged")
 		w.Header().Set("Forktree-Request-Id", "forged")
 		r.Header.Write(w)
+	case "stream":
+		w.Header().Set("Content-Type", r.FormValue("type"))
+		for left := number("n"); left > 0 && r.Context().Err() == nil; left-- {
+			fmt.Fprint(w, "piece")
+			w.(http.Flusher).Flush()
+			time.Sleep(time.Millisecond)
+		}
 	case "bytes":
 		w.Write(make([]byte, number("n")))
 	case "fetch":
