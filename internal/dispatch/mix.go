@@ -117,9 +117,7 @@ func (p *Pool) changeMix(want int) {
 	p.retireSome(-change.Main, "no longer needed", isMain)
 	p.retireSome(-change.Canary, "no longer needed", p.isCanary)
 	if change.Main > 0 && p.source.Load != nil {
-		if err := p.source.Load(); err != nil {
-			p.fail(err)
-		}
+		p.load()
 		return
 	}
 	for ; change.Main > 0 && p.node.Room.take(); change.Main-- {

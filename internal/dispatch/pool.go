@@ -68,7 +68,7 @@ type Source struct {
 	CopyBytes int64
 	Missing   float64 // the share of it that is not in memory
 	// Load is set while the snapshot is only on the node's disk. It starts
-	// loading it, and does not block.
+	// loading it, and is called with no lock held.
 	Load func() error
 	// How the image came here. The instances that it came for are labelled so.
 	Mode, Parent string
@@ -95,6 +95,7 @@ type Pool struct {
 	idle      []*instance // those with a free lane
 	ceiling   *int
 	stopping  bool // the node is about to exit
+	loading   bool // a call of Source.Load is under way
 	lanes     int  // of the instance that answered last
 	ready     int
 	starting  int
@@ -272,12 +273,27 @@ func (p *Pool) reconcile() {
 		return
 	}
 	if want > p.ready+p.starting && p.source.Load != nil {
-		if err := p.source.Load(); err != nil {
-			p.fail(err)
-		}
+		p.load()
 		return
 	}
 	for p.ready+p.starting < want && len(p.instances) < p.allowed() && p.node.Room.take() {
 		p.fork(*p.source)
 	}
+}
+
+// load has the source brought into memory. The depot has a lock of its own and may free
+// images meanwhile, so it is called outside the pool's, which every request takes.
+func (p *Pool) load() {
+	if p.loading {
+		return
+	}
+	p.loading = true
+	go func(load func() error) {
+		err := load()
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if p.loading = false; err != nil {
+			p.fail(err)
+		}
+	}(p.source.Load)
 }
