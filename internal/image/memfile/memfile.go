@@ -38,3 +38,24 @@ func Seal(file *os.File) error {
 func Reopen(file *os.File) (*os.File, error) {
 	return os.Open(fmt.Sprintf("/proc/self/fd/%d", file.Fd()))
 }
+
+// Fill returns what write puts in a new file. The bytes are read-only, lie outside Go's
+// heap, which would otherwise grow to twice their size, and last until release is called.
+func Fill(name string, write func(*os.File) error) (content []byte, release func(), err error) {
+	file, err := New(name, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	if err := write(file); err != nil {
+		return nil, nil, err
+	}
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return nil, func() {}, err
+	}
+	if content, err = unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return nil, nil, fmt.Errorf("mapping an in-memory file: %w", err)
+	}
+	return content, func() { _ = unix.Munmap(content) }, nil // it fails only on bad arguments
+}
