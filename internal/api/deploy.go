@@ -35,8 +35,16 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	}
 	defer s.deploys.leave()
 
+	artifact := upload{content: request.Artifact, release: func() {}}
+	if request.Upload != "" {
+		if artifact, err = s.uploads.take(request.Upload); err != nil {
+			return err
+		}
+	}
+	defer artifact.release()
+
 	progress := progressStream{stream: stream}
-	published, err := s.config.Publisher.Deploy(ctx, fn, request.Artifact, rollout, progress.send)
+	published, err := s.config.Publisher.Deploy(ctx, fn, artifact.content, rollout, progress.send)
 	if err != nil {
 		slog.Warn("a deploy failed", "function", fn.Name, "err", err)
 		return commandError(err)

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	maxDeployBytes  = 256 << 20 // a function's code and manifest
+	maxDeployBytes  = 256 << 20 // of one call; larger code is uploaded first
 	maxRequestBytes = 1 << 20
 	maxAnswerBytes  = 32 << 20 // from another node
 
@@ -54,6 +54,7 @@ type Server struct {
 	guard   guard
 	deploys turnstile
 	scales  turnstile
+	uploads uploads
 	sweeper sweeper
 	digest  digest
 
@@ -73,6 +74,7 @@ func (s *Server) Control() http.Handler {
 	private.Handle(apiv1.NewAuthorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
 	private.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.Handle("GET /metrics", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
 	private.HandleFunc("/debug/pprof/profile", pprof.Profile)

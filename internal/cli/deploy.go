@@ -11,26 +11,34 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/artifact"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 )
 
 func deployCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "deploy FOLDER",
+		Use:   "deploy [FOLDER]",
 		Short: "Build, warm and snapshot a function, and publish it",
 		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
 take its snapshot. The snapshot is synced to disk on two nodes, and then published.
 If a step fails, the function stays as it was, unless the error says that the
 snapshot is or may be published.
 
+With --image, or image: in the manifest, the function is a container image: a
+registry's, an OCI layout or an archive from docker save. The node pulls it with
+this machine's Docker credentials. FOLDER may then be left out.
+
 Each deploy makes a numbered revision. On every node it takes over from the old
 one once it has as many instances ready. The command waits for that, and warns if
 it takes longer than --wait.`,
 		Example: `  forktree deploy examples/checkout
   forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8
-  forktree deploy examples/checkout --traffic 10`,
-		Args: cobra.ExactArgs(1),
+  forktree deploy examples/checkout --traffic 10
+  forktree deploy --image registry.example.com/shop:1.4
+  forktree deploy shop --image ./shop.tar`,
+		Args: cobra.MaximumNArgs(1),
 	}
 	name := cmd.Flags().String("name", "", "deploy under this name instead of the manifest's")
+	image := cmd.Flags().String("image", "", "run this container image, instead of the manifest's")
 	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
 	share := trafficFlag(cmd)
@@ -38,7 +46,7 @@ it takes longer than --wait.`,
 	asJSON := jsonFlag(cmd)
 
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		fn, err := manifest.Load(args[0])
+		dir, fn, err := loadFunction(args, *image)
 		if err != nil {
 			return err
 		}
@@ -56,9 +64,30 @@ it takes longer than --wait.`,
 		if err != nil {
 			return err
 		}
-		return deploy(cmd, args[0], fn, percent, *wait, *asJSON)
+		return deploy(cmd, dir, fn, percent, *wait, *asJSON)
 	}
 	return cmd
+}
+
+// loadFunction needs no manifest if there is an image and no folder.
+func loadFunction(args []string, image string) (dir string, fn manifest.Function, err error) {
+	if image != "" {
+		if image, err = oci.Absolute(image); err != nil {
+			return "", fn, err
+		}
+	}
+	switch {
+	case len(args) > 0:
+		if fn, err = manifest.LoadWithImage(args[0], image); image != "" {
+			fn.Build = "" // it would make another image
+		}
+		return args[0], fn, err
+	case image == "":
+		return "", fn, usagef("name the function's folder, or an image with --image")
+	}
+	fn = manifest.New(oci.ShortName(image))
+	fn.Runtime, fn.Image = manifest.RuntimeProcess, image
+	return ".", fn, nil
 }
 
 func setEnv(fn *manifest.Function, pairs []string) error {
@@ -86,8 +115,11 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	}
 	steps := newStepPrinter(cmd.ErrOrStderr())
 	defer steps.endLine()
-	steps.print("building "+dir, 0, 0)
-	built, err := artifact.Build(cmd.Context(), dir, fn)
+	if fn.Image == "" || fn.Build != "" {
+		steps.print("building "+dir, 0, 0)
+		steps.endLine()
+	}
+	built, err := artifact.BuildAloud(cmd.Context(), dir, fn, cmd.ErrOrStderr())
 	if err != nil {
 		return err
 	}
@@ -114,8 +146,12 @@ type stepPrinter struct {
 	w      io.Writer
 	redraw bool
 	began  time.Time
-	step   string // on the line that has not been ended
+	step   string    // on the line that has not been ended
+	shown  time.Time // when a line was last begun
 }
+
+// logPeriod is how often a long step says how far it has come, where lines cannot be redrawn.
+const logPeriod = 2 * time.Second
 
 func newStepPrinter(w io.Writer) *stepPrinter {
 	return &stepPrinter{w: w, redraw: isTerminal(w), began: time.Now()}
@@ -124,7 +160,7 @@ func newStepPrinter(w io.Writer) *stepPrinter {
 func (p *stepPrinter) print(step string, done, total int64) {
 	if step != p.step {
 		p.endLine()
-		p.step = step
+		p.step, p.shown = step, time.Now()
 		fmt.Fprintf(p.w, "%5.1f s  %s", time.Since(p.began).Seconds(), step)
 		if !p.redraw {
 			fmt.Fprintln(p.w)
@@ -132,6 +168,9 @@ func (p *stepPrinter) print(step string, done, total int64) {
 	}
 	if p.redraw && total > 0 {
 		fmt.Fprintf(p.w, " %3d%%\b\b\b\b\b", 100*done/total)
+	} else if total > 0 && time.Since(p.shown) > logPeriod {
+		p.shown = time.Now()
+		fmt.Fprintf(p.w, "%5.1f s  %s: %d%%\n", time.Since(p.began).Seconds(), step, 100*done/total)
 	}
 }
 

@@ -170,6 +170,7 @@ func (s summary) print(w io.Writer) error {
 	row("URLs", "%s", firstOf(s.URLs, 3))
 	row("Snapshot", "%s (%s), %s of memory, %s on the wire, stored on %s", shortID(s.Snapshot), fn.Runtime,
 		megabytes(s.MemoryBytes), megabytes(s.WireBytes), strings.Join(s.StoredOn, " and "))
+	row("Image", "%s", fn.Image)
 	row("Instances", "%d ready and %d starting, on %s; min %d, quota %d", s.Ready, s.Starting, count(len(s.ByNode), "node"), fn.Min, fn.Quota)
 	row("If a sale opened", "%s", s.readiness)
 	row("Requests", "%d answered, %d refused and %d failed since the nodes started", s.Requests.Answered, s.Requests.Refused, s.Requests.Failed)

@@ -21,7 +21,10 @@ import (
 const FileName = "forktree.yaml"
 
 // Load reads and validates the manifest in dir.
-func Load(dir string) (Function, error) {
+func Load(dir string) (Function, error) { return LoadWithImage(dir, "") }
+
+// LoadWithImage is Load with an image in place of the manifest's, unless it is empty.
+func LoadWithImage(dir, image string) (Function, error) {
 	path := filepath.Join(dir, FileName)
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -30,13 +33,15 @@ func Load(dir string) (Function, error) {
 	if err != nil {
 		return Function{}, err
 	}
-	return Parse(path, text)
+	return parse(path, text, image)
 }
 
 var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 
 // Parse reads and validates a manifest. Errors start with "path:line:".
-func Parse(path string, text []byte) (Function, error) {
+func Parse(path string, text []byte) (Function, error) { return parse(path, text, "") }
+
+func parse(path string, text []byte, image string) (Function, error) {
 	var document yaml.Node
 	if err := yaml.Unmarshal(text, &document); err != nil {
 		if m := syntaxErrorPattern.FindStringSubmatch(err.Error()); m != nil {
@@ -49,6 +54,12 @@ func Parse(path string, text []byte) (Function, error) {
 	var err error
 	if len(document.Content) > 0 {
 		err = lines.decode("", document.Content[0], settingsOf(&f))
+	}
+	if image != "" {
+		f.Image = image
+	}
+	if f.Image != "" && lines["runtime"] == 0 {
+		f.Runtime = RuntimeProcess
 	}
 	if err == nil {
 		err = f.Validate()
@@ -88,6 +99,7 @@ func settingsOf(f *Function) settings {
 		"max_body_kb":     size{&f.MaxBodyBytes, 1 << 10},
 		"dirty_budget_mb": size{&f.DirtyBudgetBytes, 1 << 20},
 		"memory_limit_mb": size{&f.MemoryLimitBytes, 1 << 20},
+		"image":           &f.Image,
 		"build":           &f.Build,
 		"command":         &f.Command,
 		"port":            &f.Port,

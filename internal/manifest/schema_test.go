@@ -83,6 +83,7 @@ func TestSchemaHasTheParsersKeysAndDefaults(t *testing.T) {
 var bases = []map[string]string{
 	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "databases": "[d]"},
 	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "runtime": "process", "command": "[server]", "port": "8080", "ready": "/"},
+	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "image": "shop:1"},
 }
 
 // valuesFor returns right and wrong values for a setting.

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strings"
@@ -11,6 +12,10 @@ const RuntimeProcess = "process"
 
 // A Server holds the settings that only RuntimeProcess has.
 type Server struct {
+	// Image is a container image: a registry's, or the path of an OCI layout or an archive.
+	// In a published revision it ends in its digest.
+	Image string `json:"image,omitempty"`
+
 	Build      string   `json:"build,omitempty"` // a shell command that the client runs in a copy of the folder
 	Command    []string `json:"command,omitempty"`
 	Port       int      `json:"port,omitempty"`
@@ -33,9 +38,19 @@ type Server struct {
 // Lanes is the number of requests that an instance takes at once.
 func (s Server) Lanes() int { return max(s.Concurrency, 1) }
 
+// ReadyPath is where a server is asked whether it is up.
+func (s Server) ReadyPath() string { return cmp.Or(s.Ready, "/") }
+
+// MeansReady judges a status at ReadyPath, which is 0 for no answer. A server with no
+// path for the purpose may well redirect there, or find nothing.
+func (s Server) MeansReady(status int) bool {
+	return status/100 == 2 || s.Ready == "" && status != 0 && status < 500
+}
+
 func (f Function) validateServer(require func(ok bool, key, advice string, args ...any)) {
 	if f.Runtime != RuntimeProcess {
 		const advice = "is only for runtime: " + RuntimeProcess
+		require(f.Image == "", "image", advice)
 		require(f.Build == "", "build", advice)
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
@@ -56,9 +71,10 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(f.Module == "", "module", "is only for runtime: "+RuntimeWasm)
 	require(len(f.Databases) == 0, "databases", "is only for runtime: wasm; name the database's host and port in allow_hosts")
 	hasZero := slices.ContainsFunc(f.Command, func(word string) bool { return strings.Contains(word, "\x00") })
-	require(len(f.Command) > 0 && f.Command[0] != "" && !hasZero, "command", "must start the server, as in [node, server.js]")
-	require(f.Port >= 1024 && f.Port <= 65535, "port", "must be the one that the server listens on, from 1024 to 65535")
-	require(isPath(f.Ready), "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
+	hasImage := f.Image != "" // which may supply the command and the port
+	require(hasImage && len(f.Command) == 0 || len(f.Command) > 0 && f.Command[0] != "" && !hasZero, "command", "must start the server, as in [node, server.js]")
+	require((f.Port >= 1024 || hasImage && f.Port >= 0) && f.Port <= 65535, "port", "must be the one that the server listens on, from 1024 to 65535, or with an image from 1")
+	require(isPath(f.Ready) || hasImage && f.Ready == "", "ready", "must be a path such as /healthz, which answers 200 once the server is warm")
 	require(f.AfterClone == "" || isPath(f.AfterClone), "after_clone", "%q is not a path that starts with /", f.AfterClone)
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")

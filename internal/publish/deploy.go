@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -39,6 +40,14 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	}
 	if err := p.checkQuota(ctx, fn, progress); err != nil {
 		return catalog.Function{}, err
+	}
+	if fn.Image != "" {
+		bundle, release, err := oci.Fetch(ctx, &fn, artifact, progress)
+		if err != nil {
+			return catalog.Function{}, err
+		}
+		defer release()
+		artifact = bundle
 	}
 	if preparer, able := p.config.Runtime.(runtime.Preparer); able {
 		if err := preparer.Prepare(ctx, fn, artifact, func(step string) { progress(step, 0, 0) }); err != nil {

@@ -257,10 +257,12 @@ type DeployRequest struct {
 	Artifact []byte `protobuf:"bytes,2,opt,name=artifact,proto3" json:"artifact,omitempty"`
 	// The new revision's share of the traffic; all of it if absent. The main
 	// revision keeps the rest.
-	TrafficPercent *int32   `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
-	Command        *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TrafficPercent *int32 `protobuf:"varint,3,opt,name=traffic_percent,json=trafficPercent,proto3,oneof" json:"traffic_percent,omitempty"`
+	// In place of a large artifact: what `POST /uploads` on this node answered to it.
+	Upload        string   `protobuf:"bytes,4,opt,name=upload,proto3" json:"upload,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeployRequest) Reset() {
@@ -312,6 +314,13 @@ func (x *DeployRequest) GetTrafficPercent() int32 {
 		return *x.TrafficPercent
 	}
 	return 0
+}
+
+func (x *DeployRequest) GetUpload() string {
+	if x != nil {
+		return x.Upload
+	}
+	return ""
 }
 
 func (x *DeployRequest) GetCommand() *Command {
@@ -2024,11 +2033,12 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x11OrderScaleRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\"*\n" +
 	"\x12OrderScaleResponse\x12\x14\n" +
-	"\x05order\x18\x01 \x01(\x03R\x05order\"\xc2\x01\n" +
+	"\x05order\x18\x01 \x01(\x03R\x05order\"\xda\x01\n" +
 	"\rDeployRequest\x12#\n" +
 	"\rmanifest_json\x18\x01 \x01(\fR\fmanifestJson\x12\x1a\n" +
 	"\bartifact\x18\x02 \x01(\fR\bartifact\x12,\n" +
-	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12.\n" +
+	"\x0ftraffic_percent\x18\x03 \x01(\x05H\x00R\x0etrafficPercent\x88\x01\x01\x12\x16\n" +
+	"\x06upload\x18\x04 \x01(\tR\x06upload\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommandB\x12\n" +
 	"\x10_traffic_percent\"\x83\x01\n" +
 	"\x0eDeployResponse\x12\x12\n" +

@@ -48,7 +48,15 @@ func (c *Client) DeployShare(ctx context.Context, fn manifest.Function, artifact
 		return nil, err
 	}
 	return c.publish(ctx, progress, func(ctx context.Context, node *Node, cmd *apiv1.Command) (*deployStream, error) {
-		return node.Deploy(ctx, &apiv1.DeployRequest{Command: cmd, ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent})
+		request := &apiv1.DeployRequest{Command: cmd, ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent}
+		if len(artifact) > maxInlineBytes {
+			var err error
+			if request.Upload, err = node.upload(ctx, artifact, progress); err != nil {
+				return nil, err
+			}
+			request.Artifact = nil
+		}
+		return node.Deploy(ctx, request)
 	})
 }
 

@@ -15,7 +15,8 @@ import (
 
 // A Node talks to one node's control port, and never to another.
 type Node struct {
-	URL string
+	URL  string
+	http *http.Client
 	apiv1.FleetServiceClient
 	apiv1.NodeServiceClient
 	apiv1.ReleaseServiceClient
@@ -29,6 +30,7 @@ func NewNode(url, apiToken string) *Node {
 	httpClient := &http.Client{Transport: bearer{apiToken, transportFor(apiToken)}}
 	return &Node{
 		URL:                   url,
+		http:                  httpClient,
 		FleetServiceClient:    apiv1.NewFleetServiceClient(httpClient, url),
 		NodeServiceClient:     apiv1.NewNodeServiceClient(httpClient, url),
 		AuthorServiceClient:   apiv1.NewAuthorServiceClient(httpClient, url),

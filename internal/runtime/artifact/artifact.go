@@ -3,6 +3,7 @@ package artifact
 
 import (
 	"context"
+	"io"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process"
@@ -11,8 +12,13 @@ import (
 
 // Build runs on the client, with the toolchains that it has. The tags are Go's.
 func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string) ([]byte, error) {
+	return BuildAloud(ctx, dir, fn, nil, tags...)
+}
+
+// BuildAloud is Build, and passes on what the manifest's build command prints.
+func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io.Writer, tags ...string) ([]byte, error) {
 	if fn.Runtime == manifest.RuntimeProcess {
-		return process.Build(ctx, dir, fn)
+		return process.BuildAloud(ctx, dir, fn, output)
 	}
 	return wasm.Build(ctx, dir, fn, tags...)
 }

@@ -3,19 +3,31 @@ package process
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 )
 
-// Build returns an archive of the function's folder. The manifest's build
-// command runs first, on this machine, in a copy.
+// Build returns an archive of the function's folder, or what package oci sends for
+// its image. The manifest's build command runs first, on this machine, in a copy.
 func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error) {
+	return BuildAloud(ctx, dir, fn, nil)
+}
+
+// BuildAloud is Build, and passes on what the command prints unless output is nil.
+func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io.Writer) ([]byte, error) {
+	if fn.Image != "" && fn.Build == "" {
+		return oci.Pack(ctx, dir, fn.Image)
+	}
 	packed, err := pack(dir)
 	if err != nil {
 		return nil, err
@@ -37,9 +49,14 @@ func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, "sh", "-ec", fn.Build)
-	cmd.Dir = scratch
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
+	var unseen bytes.Buffer
+	output = cmp.Or[io.Writer](output, &unseen)
+	cmd.Dir, cmd.Stdout, cmd.Stderr = scratch, output, output
+	if err := cmd.Run(); err != nil {
+		return nil, fmt.Errorf("building %s: %w%s", dir, err, strings.TrimRight("\n"+unseen.String(), " \n"))
+	}
+	if fn.Image != "" {
+		return oci.Pack(ctx, scratch, fn.Image)
 	}
 	if err := checkLinks(dir, scratch); err != nil {
 		return nil, err

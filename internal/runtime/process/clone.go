@@ -115,7 +115,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Trial: b.files.Mark == nil, Ahead: b.ahead, WhileStopped: b.whileStopped,
-		SetUp: warden.Order{MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
+		SetUp: warden.Order{Account: t.checkpoint.Account, MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
 	})
 	if err != nil {
 		in.end()

@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -27,6 +28,8 @@ type platform struct {
 	Kernel string            // the series, such as 6.1; the vDSO's functions and the saved registers vary with it
 	CPU    []string          // the server may have chosen, or compiled, code for any of these
 	Files  map[string]string // the digests of the machine's files that are open or mapped
+
+	Image bool // its files are a container image's
 
 	CopyBytes int64 // see runtime.Fit
 }
@@ -53,7 +56,7 @@ var thisMachine = sync.OnceValue(func() platform {
 	return p
 })
 
-func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint) ([]byte, error) {
+func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bool) ([]byte, error) {
 	p := thisMachine()
 	p.Files, p.CopyBytes = map[string]string{}, checkpoint.CopyBytes
 	for _, path := range checkpoint.Files {
@@ -65,6 +68,7 @@ func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint) ([]byte, er
 			return nil, err
 		}
 	}
+	p.Image = hasImage
 	return json.Marshal(p)
 }
 
@@ -95,6 +99,9 @@ func (r *processRuntime) compare(want platform) error {
 		return fmt.Errorf("this node's CPU lacks %s; deploy through a node with the fleet's oldest CPU", strings.Join(lacking, ", "))
 	case want.Kernel != have.Kernel:
 		return fmt.Errorf("the snapshot was taken on Linux %s, and this node runs %s; run one series on all nodes, and deploy again", want.Kernel, have.Kernel)
+	}
+	if want.Image {
+		return rootfs.Supported()
 	}
 	for _, path := range slices.Sorted(maps.Keys(want.Files)) {
 		digest, err := r.digests.of(path)

@@ -161,7 +161,7 @@ func (in *instance) probe(request []byte, deadline time.Time) (answered, busy bo
 }
 
 func (in *instance) readyRequest() []byte {
-	return abi.AppendRequest(nil, http.MethodGet, in.fn.Ready, in.fn.ProbeHost(), nil, nil)
+	return abi.AppendRequest(nil, http.MethodGet, in.fn.ReadyPath(), in.fn.ProbeHost(), nil, nil)
 }
 
 // readyStatus returns the server's status at the manifest's ready path, or 0 for no answer.

@@ -80,7 +80,7 @@ func (w *warmup) adviseOnSecrets(err error) error {
 func (w *warmup) packSecrets(root *os.Root, checkpoint criu.Checkpoint) error {
 	for _, name := range w.fn.Secrets {
 		// CRIU opens a file again by its name, and would find another after a rotation.
-		if path := "/" + secretsDir + "/" + name; slices.Contains(checkpoint.Files, path) {
+		if path := "/" + secretsDir + "/" + name; slices.ContainsFunc(checkpoint.Files, func(open string) bool { return serversName(open) == path }) {
 			return fmt.Errorf("the server keeps %s open, which a rotation replaces; close it before reporting ready, or list the secret under start_secrets alone", path)
 		}
 	}

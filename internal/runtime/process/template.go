@@ -48,7 +48,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 			var t *template
 			err := r.fit(img.Manifest()).Err
 			if err == nil {
-				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes))
+				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes), imageReader{r.ctx, img})
 			}
 			if err != nil {
 				forget()
@@ -67,7 +67,8 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 	return get()
 }
 
-func (r *processRuntime) unpack(code io.Reader) (_ *template, err error) {
+// unpack reads memory only if the snapshot has a container image.
+func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template, err error) {
 	t := &template{}
 	if t.tool, err = r.criu(); err != nil {
 		return nil, err
@@ -77,7 +78,7 @@ func (r *processRuntime) unpack(code io.Reader) (_ *template, err error) {
 	}
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
 		text, readErr := t.jail.Root.ReadFile(checkpointPath)
-		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint))
+		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), mountSaved(t.jail, memory))
 	}
 	if err == nil {
 		t.secrets, err = restoreSecretFiles(t.jail.Root)

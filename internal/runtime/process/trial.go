@@ -45,7 +45,11 @@ const (
 // replicas do, before anyone relies on it. It also finds the memory that a new
 // clone needs first.
 func (w *warmup) tryClones(ctx context.Context) error {
-	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()))
+	var files io.ReaderAt
+	if w.container != nil {
+		files = &w.container.clonesRead
+	}
+	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()), files)
 	if err != nil {
 		return err
 	}
@@ -107,7 +111,7 @@ func (w *warmup) callsAhead(ctx context.Context, t *template, ahead time.Duratio
 
 // cameWith reports whether the function's manifest, secrets or files hold a value.
 func (w *warmup) cameWith(value string) bool {
-	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample)+fmt.Sprintf("%s", w.secrets), value) || bytes.Contains(w.code.Bytes(), []byte(value))
+	return strings.Contains(fmt.Sprint(w.fn.Env, w.fn.Command, w.fn.Sample)+fmt.Sprintf("%s", w.secrets), value) || bytes.Contains(w.code.Bytes(), []byte(value)) || w.container.holds(value)
 }
 
 // isConstant reports whether the function came with a value, or has sent it before.

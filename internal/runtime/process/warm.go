@@ -58,6 +58,8 @@ type warmup struct {
 	memory *os.File
 	state  []byte
 
+	container *container // nil unless the function has an image
+
 	rested      bool             // the parent was at rest at its checkpoint
 	connections []heldConnection // that it held then
 	holds       []egress.Hold    // that hosts kept for it
@@ -96,13 +98,23 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	}
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
 	if err := errors.Join(err, seekErr); err != nil {
-		w.memory.Close()
+		w.Close()
 		return snapshot.Contents{}, nil, w.redactor.RedactError(err)
 	}
-	return snapshot.Contents{
+	contents := snapshot.Contents{
 		Runtime: manifest.RuntimeProcess, State: w.state, Hot: w.takeHot(),
 		Code: io.NewSectionReader(bytes.NewReader(w.code.Bytes()), 0, int64(w.code.Len())), Memory: io.NewSectionReader(w.memory, 0, size),
-	}, w.memory, nil
+	}
+	if w.container != nil {
+		w.container.addTo(&contents)
+	}
+	return contents, w, nil
+}
+
+// Close frees the snapshot's contents.
+func (w *warmup) Close() error {
+	w.container.close()
+	return w.memory.Close()
 }
 
 // capture runs the parent, and returns only when it is gone.
@@ -116,6 +128,11 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	defer j.Close()
+	if w.container.close(); w.fn.Image != "" { // there is one from an earlier try, or none
+		if w.container, err = openContainer(artifact); err != nil {
+			return err
+		}
+	}
 	parent, pid, err := w.startParent(ctx, j, artifact)
 	if err != nil {
 		return err
@@ -138,7 +155,13 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
-	server := reseed.Server{Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
+	if w.container != nil {
+		checkpoint.Account = w.container.account
+		if err := w.container.save(j, parent.cell, w.memory); err != nil {
+			return fmt.Errorf("keeping the files that the server has written: %w", err)
+		}
+	}
+	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
 	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
 		return err
 	}
@@ -152,7 +175,7 @@ func (w *warmup) install(j *jail.Jail, artifact []byte) error {
 	err := errors.Join(j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
 		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644),
 		j.Root.WriteFile(warmupPath, nil, 0o644))
-	if err != nil {
+	if err != nil || w.container != nil {
 		return err
 	}
 	app, err := j.Root.OpenRoot(appPath)
@@ -174,6 +197,9 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	}
 	if w.fn.ShareMemory {
 		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
+	}
+	if w.container != nil {
+		w.container.setDefaults(env)
 	}
 	maps.Copy(env, w.fn.Env)
 	for variable, value := range w.given.Env {
@@ -201,6 +227,12 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if _, err := newSecretFiles(j.Root, w.given); err != nil {
 		return nil, 0, err
 	}
+	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, MemoryLimit: w.fn.MemoryLimitBytes}
+	if w.container != nil {
+		if err := w.container.mount(j, &order); err != nil {
+			return nil, 0, err
+		}
+	}
 	parent = w.runtime.newInstance("warm-up", w.fn)
 	for _, value := range w.secrets {
 		parent.output.Hide(value)
@@ -211,11 +243,11 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if err := parent.open(j, jail.Files{}, tap, func() {}); err != nil {
 		return nil, 0, err
 	}
-	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.Ready, w.fn.Port))()
-	pid, err = parent.cell.Run(ctx, warden.Order{Argv: w.fn.Command, Env: env, Server: true, MemoryLimit: w.fn.MemoryLimitBytes})
+	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
+	pid, err = parent.cell.Run(ctx, order)
 	status := 0
 	for ; err == nil; err = parent.cell.Err() {
-		if status = cmp.Or(parent.readyStatus(), status); status/100 == 2 {
+		if status = cmp.Or(parent.readyStatus(), status); w.fn.MeansReady(status) {
 			return parent, pid, nil
 		}
 		time.Sleep(readyPeriod)
@@ -305,7 +337,7 @@ func (in *instance) postMortem(step string, err error) error {
 }
 
 func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Checkpoint) (err error) {
-	if w.state, err = w.runtime.describeMachine(checkpoint); err != nil {
+	if w.state, err = w.runtime.describeMachine(checkpoint, w.container != nil); err != nil {
 		return err
 	}
 	tmp, err := os.OpenRoot(parent.Path("/tmp"))

@@ -21,8 +21,11 @@ const maxSkipped = 20000
 // Unpack is the inverse of Pack and PackInUse. What it makes belongs to owner, as
 // user and group. If that is negative it belongs to the caller, and gets only plain
 // permissions. It replaces no file.
-func Unpack(r io.Reader, root *os.Root, owner int) error {
-	u := unpacker{root: root, owner: owner, buffer: make([]byte, 128<<10)}
+func Unpack(r io.Reader, root *os.Root, owner int) error { return UnpackFor(r, root, owner, owner) }
+
+// UnpackFor is Unpack for an owner whose group has another number.
+func UnpackFor(r io.Reader, root *os.Root, owner, group int) error {
+	u := unpacker{root: root, owner: owner, group: group, buffer: make([]byte, 128<<10)}
 	defer u.leave()
 	var folders []*tar.Header
 	for in := tar.NewReader(r); ; {
@@ -53,6 +56,7 @@ func Unpack(r io.Reader, root *os.Root, owner int) error {
 type unpacker struct {
 	root   *os.Root
 	owner  int
+	group  int
 	buffer []byte
 	dir    *os.File
 	dirOf  string
@@ -133,7 +137,7 @@ func (u *unpacker) write(dir int, name string, content io.Reader) error {
 func (u *unpacker) describe(dir int, name string, header *tar.Header) (err error) {
 	mode := uint32(header.Mode & 0o777)
 	if u.owner >= 0 {
-		mode, err = uint32(header.Mode&0o7777), unix.Fchownat(dir, name, u.owner, u.owner, unix.AT_SYMLINK_NOFOLLOW)
+		mode, err = uint32(header.Mode&0o7777), unix.Fchownat(dir, name, u.owner, u.group, unix.AT_SYMLINK_NOFOLLOW)
 	}
 	if header.Typeflag != tar.TypeSymlink {
 		err = errors.Join(err, unix.Fchmodat(dir, name, mode, 0))

@@ -31,6 +31,7 @@ const lazyFlag = 2
 // A Checkpoint is what a restore needs to know beside the folder Images.
 type Checkpoint struct {
 	PID     int                   // the server's first process
+	Account warden.Account        // that it runs as
 	Output  string                // the pipe that it printed to, as /proc names it
 	Extents map[int]pager.Extents // for each process
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
@@ -112,7 +113,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	c.Files, err = s.files()
-	return c, err
+	return c, errors.Join(err, s.rootSockets())
 }
 
 // wipedOnFork returns the areas that a process has asked not to pass on. The

@@ -194,3 +194,14 @@ func show(path string, flags uintptr) error {
 	}
 	return nil
 }
+
+// MountFUSE makes a folder, and mounts a read-only file system on it for the cells that
+// are opened afterwards. The mount ends with the jail and the last of them.
+func (j *Jail) MountFUSE(folder, options string) error {
+	return j.inside(func() error {
+		if err := os.Mkdir(folder, 0o700); err != nil {
+			return err
+		}
+		return unix.Mount("forktree", folder, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+	})
+}

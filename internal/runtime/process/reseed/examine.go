@@ -48,8 +48,9 @@ var goDraws = regexp.MustCompile(`math/rand(/v2)?\.((Int|Uint|Float|NormFloat|Ex
 type Server struct {
 	Proc   string // its /proc, where its processes still are
 	PIDs   []int
-	Memory io.ReaderAt // the snapshot's
-	Hooked bool        // it has an after-clone hook
+	Name   func(string) string // turns the name that /proc has for a file into the server's
+	Memory io.ReaderAt         // the snapshot's
+	Hooked bool                // it has an after-clone hook
 }
 
 // Examine warns of each generator that it finds, and that clones will share.
@@ -71,6 +72,12 @@ func examineFiles(server Server, warn func(string)) error {
 		if err != nil {
 			return err
 		}
+		mapped := map[string]bool{}
+		for line := range strings.Lines(string(maps)) {
+			if at := strings.IndexByte(line, '/'); at >= 0 {
+				mapped[server.Name(strings.TrimSpace(line[at:]))] = true
+			}
+		}
 		for line := range strings.Lines(string(maps)) {
 			var start, end uint64
 			var access string
@@ -78,13 +85,13 @@ func examineFiles(server Server, warn func(string)) error {
 			if fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); at < 0 || !strings.Contains(access, "x") {
 				continue
 			}
-			name := strings.TrimSpace(line[at:])
+			name := server.Name(strings.TrimSpace(line[at:]))
 			if _, done := known[name]; !done {
 				// The node opens a mapping's own file, since a path could lead it anywhere.
 				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), server.Hooked, warn)
 			}
 			for _, s := range known[name] {
-				if s.renewedWith == "" || !bytes.Contains(maps, []byte(" "+s.renewedWith+"\n")) {
+				if !mapped[s.renewedWith] {
 					warn(fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
 				}
 			}

@@ -23,6 +23,9 @@ const (
 	// Switch is the variable that leaves the agents out if it is "off".
 	Switch = "FORKTREE_RESEED"
 
+	// PreloadList names the libraries that glibc loads into every program.
+	PreloadList = "etc/ld.so.preload"
+
 	library = "/" + Dir + "/preload.so"
 	// activeMark is mapped by every process whose language's agent is at work.
 	activeMark = "/" + Dir + "/active"
@@ -49,7 +52,7 @@ func Install(root *os.Root, env map[string]string) error {
 	}
 	if env[Switch] != "off" {
 		// The file survives a script that overwrites the variable, but musl does not read it.
-		files["/etc/ld.so.preload"] = []byte(library + "\n")
+		files["/"+PreloadList] = []byte(library + "\n")
 		env["LD_PRELOAD"] = strings.TrimSpace(library + " " + env["LD_PRELOAD"])
 	}
 	for name, content := range files {

@@ -12,8 +12,22 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// Device is what a node needs in order to serve files.
-const Device = "/dev/fuse"
+// Supported returns what the machine lacks for serving an image's files, or nil.
+func Supported() error {
+	fd, err := openDevice()
+	if err == nil {
+		unix.Close(fd)
+	}
+	return err
+}
+
+func openDevice() (int, error) {
+	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return 0, fmt.Errorf("a container image needs /dev/fuse, and this node cannot open it (%w); run `modprobe fuse`, or give the node's container that device", err)
+	}
+	return fd, nil
+}
 
 // forever is how many seconds the kernel may keep an answer. Nothing ever changes,
 // so a node is asked once for each name and page, whatever the number of its clones.
@@ -26,9 +40,9 @@ const forever = math.MaxInt32
 // This process must never look a name up in the mount. If it were killed meanwhile, it
 // would wait for its own answer and never end.
 func Serve(index Index, contents io.ReaderAt, mount func(options string) error) error {
-	fd, err := unix.Open(Device, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	fd, err := openDevice()
 	if err != nil {
-		return fmt.Errorf("opening %s: %w", Device, err)
+		return err
 	}
 	if err := mount(fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions", fd)); err != nil {
 		unix.Close(fd)

@@ -177,10 +177,21 @@ func (t *Tree) MkdirAll(name string) error {
 	return nil
 }
 
-// MountPoint makes a name in the root a real folder. A mount would follow a link.
+// MountPoint makes each step of a clean path a real folder, since a mount would follow a link.
 func (t *Tree) MountPoint(name string) {
-	if n := t.root.children[name]; n == nil || !n.is(unix.S_IFDIR) {
-		t.root.children[name] = t.newFolder()
+	dir := t.root
+	for step := range strings.SplitSeq(strings.TrimPrefix(name, "/"), "/") {
+		if n := dir.children[step]; n == nil || !n.is(unix.S_IFDIR) {
+			dir.children[step] = t.newFolder()
+		}
+		dir = dir.children[step]
+	}
+}
+
+// Remove takes a name away, if it exists.
+func (t *Tree) Remove(name string) {
+	if dir, err := t.walk(path.Dir(name), false); err == nil {
+		delete(dir.children, path.Base(name))
 	}
 }
 

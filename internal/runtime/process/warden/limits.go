@@ -41,18 +41,19 @@ func setLimits(memory int64) error {
 
 // checkLimits looks at the function's processes together, at its /tmp and at its other files in memory.
 func checkLimits(memory int64, shmem *shmemMeter) error {
-	var tmp unix.Statfs_t
+	var tmp, changes unix.Statfs_t
+	_ = unix.Statfs(changesMount, &changes) // only a server from an image has any
 	entries, err := os.ReadDir("/proc")
 	if err := errors.Join(err, unix.Statfs("/tmp", &tmp)); err != nil {
 		return err
 	}
-	used, tasks := int64(tmp.Blocks-tmp.Bfree)*tmp.Bsize, int64(0)
+	used, tasks := int64(tmp.Blocks-tmp.Bfree+changes.Blocks-changes.Bfree)*tmp.Bsize, int64(0)
 	var processes []string
 	var mappedShmem int64
 	for _, entry := range entries {
 		if pid, _ := strconv.Atoi(entry.Name()); pid > 1 {
 			status, _ := os.ReadFile("/proc/" + entry.Name() + "/status") // it may just have ended
-			if field(status, "Uid") == User {
+			if field(status, "Uid") != 0 {
 				processes = append(processes, "/proc/"+entry.Name())
 				used += (field(status, "RssAnon") + field(status, "VmSwap")) << 10
 				mappedShmem += field(status, "RssShmem") << 10

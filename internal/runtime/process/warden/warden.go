@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/pager"
-	"github.com/forktree/forktree/internal/runtime/process/archive"
 )
 
 const (
@@ -28,6 +27,8 @@ const (
 	// User is the user and group of every function. Debian and systemd assign
 	// it to nobody.
 	User = 60999
+	// Hostname is every server's.
+	Hostname = "function"
 	// The numbers below firstServerPID stay free for the warden and CRIU, since
 	// a clone's processes must get those of its parent's.
 	firstServerPID = 1000
@@ -60,6 +61,9 @@ type Order struct {
 	// Terminate starts no program, but sends the server's first process SIGTERM.
 	// What outlives that process gets SIGTERM in turn, and the warden waits for it.
 	Terminate bool
+
+	Dir     string  // where the server starts, if not in /app
+	Account Account // the server's, and the owner of what /tmp starts with
 
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
@@ -194,7 +198,7 @@ func prepare() error {
 		// The node passes on whatever descriptors it was itself started with.
 		unix.CloseRange(MemoryFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
 		boundIPC(),
-		unix.Sethostname([]byte("function")),
+		unix.Sethostname([]byte(Hostname)),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	)
 }
@@ -205,20 +209,23 @@ func furnish(order Order) error {
 			return err
 		}
 	}
-	if err := unix.Mount("tmpfs", "/tmp", "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=1777,nr_inodes=64k,size=", order.MemoryLimit)); err != nil || order.Tmp == "" {
+	if err := unix.Mount("tmpfs", "/tmp", "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=1777,nr_inodes=64k,size=", order.MemoryLimit)); err != nil {
 		return err
+	}
+	if hasImage() {
+		if err := mountImage(order); err != nil {
+			return err
+		}
+	}
+	if order.Tmp == "" {
+		return nil
 	}
 	packed, err := os.Open(order.Tmp)
 	if err != nil {
 		return err
 	}
 	defer packed.Close()
-	tmp, err := os.OpenRoot("/tmp")
-	if err != nil {
-		return err
-	}
-	defer tmp.Close()
-	return archive.Unpack(packed, tmp, User)
+	return unpackInto("/tmp", packed, order.Account)
 }
 
 func start(order Order) (int, error) {
@@ -227,7 +234,7 @@ func start(order Order) (int, error) {
 		return 0, err
 	}
 	defer null.Close()
-	attr := &syscall.ProcAttr{Dir: "/app", Env: order.Env, Files: []uintptr{null.Fd(), OutputFD, OutputFD, AnchorFD}}
+	attr := &syscall.ProcAttr{Env: order.Env, Files: []uintptr{null.Fd(), OutputFD, OutputFD, AnchorFD}}
 	if order.Restores != 0 {
 		attr.Files = append(attr.Files, MemoryFD)
 	}
@@ -240,38 +247,43 @@ func start(order Order) (int, error) {
 	}
 	defer anchor.Close()
 	attr.Files[AnchorFD] = anchor.Fd()
-	program, err := findProgram(order)
-	if err != nil {
-		return 0, err
-	}
 	if err := setLimits(order.MemoryLimit); err != nil {
 		return 0, err
 	}
 	// CRIU wants a session that lies wholly inside what it saves.
-	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: &syscall.Credential{Uid: User, Gid: User}}
+	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: order.Account.credential()}
 	var pid int
-	err = filtered(func() (err error) {
+	err = filtered(func() error {
+		program, err := findProgram(order)
+		if err != nil {
+			return err
+		}
 		if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err == nil {
 			pid, err = syscall.ForkExec(program, order.Argv, attr)
 		}
-		return err
+		if err != nil {
+			return fmt.Errorf("starting %s: %w", program, err)
+		}
+		return nil
 	})
-	if err != nil {
-		return 0, fmt.Errorf("starting %s: %w", program, err)
-	}
-	return pid, nil
+	return pid, err
 }
 
+// findProgram leaves its thread where the server starts.
 func findProgram(order Order) (string, error) {
 	for _, pair := range order.Env {
 		if path, ok := strings.CutPrefix(pair, "PATH="); ok {
 			os.Setenv("PATH", path)
 		}
 	}
-	if err := os.Chdir("/app"); err != nil {
+	inImage := hasImage()
+	if err := enterServersRoot(order); err != nil {
 		return "", err
 	}
 	program, err := exec.LookPath(order.Argv[0])
+	if err != nil && inImage {
+		return "", fmt.Errorf("%w; correct the image's Entrypoint and Cmd, or the manifest's command", err)
+	}
 	if err != nil {
 		return "", fmt.Errorf("%w; a function sees only its own folder and the node's /usr and /opt, so install it there on every node, or correct the manifest's command", err)
 	}

@@ -1,0 +1,219 @@
+package process
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/moby/sys/user"
+
+	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
+)
+
+// standardPath is what container runtimes give an image that sets none.
+const standardPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
+
+// addedPaths are the files of a jail that a server from an image gets in its own root.
+var addedPaths = []string{hostsPath, warmupPath, reseed.Dir, reseed.PreloadList}
+
+// A container is an image while its server is being warmed up.
+type container struct {
+	bundle  oci.Bundle
+	account warden.Account
+	home    string
+
+	// The files as the server sees them now. Their contents are the bundle as it came,
+	// and then whatever has been added.
+	index    rootfs.Index
+	original []byte
+	added    *os.File
+	contents *io.SectionReader
+
+	memory *io.SectionReader // the snapshot's, once it has been saved
+	start  int64             // of the contents in it
+
+	parentRead chunkRecorder // of the contents
+	clonesRead chunkRecorder // of the snapshot's memory, by trial clones
+}
+
+func openContainer(artifact []byte) (c *container, err error) {
+	c = &container{original: artifact, contents: sectionOf(artifact)}
+	if c.bundle, err = oci.Open(artifact); err != nil {
+		return nil, err
+	}
+	c.index = c.bundle.Index
+	if c.added, err = memfile.New("forktree-warmup-files", 0); err != nil {
+		return nil, err
+	}
+	if err := c.edit(c.prepare); err != nil {
+		c.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// close may be called on nil.
+func (c *container) close() {
+	if c != nil {
+		c.parentRead.stop(0)
+		c.clonesRead.stop(0)
+		c.added.Close()
+	}
+}
+
+func (c *container) edit(change func(*rootfs.Tree) error) error {
+	spool, err := memfile.New("forktree-spool", 0)
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	tree := c.index.Tree(c.contents, spool)
+	if err := change(tree); err != nil {
+		return err
+	}
+	if c.index, err = tree.Write(c.added); err != nil {
+		return err
+	}
+	size, err := c.added.Seek(0, io.SeekCurrent)
+	c.contents = join(sectionOf(c.original), int64(len(c.original)), io.NewSectionReader(c.added, 0, size))
+	return err
+}
+
+// prepare settles who the server runs as, and makes its working folder.
+func (c *container) prepare(tree *rootfs.Tree) error {
+	passwd, _ := tree.ReadFile("etc/passwd") // an image need not have these
+	group, _ := tree.ReadFile("etc/group")
+	who, err := user.GetExecUser(c.bundle.Config.User, &user.ExecUser{Home: "/"}, bytes.NewReader(passwd), bytes.NewReader(group))
+	if err != nil {
+		return fmt.Errorf("the image's User is %q: %w", c.bundle.Config.User, err)
+	}
+	for _, folder := range warden.ImageMounts {
+		tree.MountPoint(folder)
+	}
+	if err := tree.MkdirAll(c.dir()); err != nil {
+		return err
+	}
+	c.home, c.account = who.Home, warden.Account{UID: uint32(who.Uid), GID: uint32(who.Gid)}
+	for _, id := range who.Sgids {
+		c.account.Groups = append(c.account.Groups, uint32(id))
+	}
+	if who.Uid != 0 {
+		return nil
+	}
+	// Root would be the machine's own. The function's user takes its place, and owns every file.
+	c.account = warden.Account{UID: warden.User, GID: warden.User}
+	tree.Chown(c.account.UID, c.account.GID)
+	return errors.Join(
+		tree.WriteFile("etc/passwd", fmt.Appendf(ended(passwd), "function:x:%d:%d::%s:/bin/sh\n", c.account.UID, c.account.GID, c.home)),
+		tree.WriteFile("etc/group", fmt.Appendf(ended(group), "function:x:%d:\n", c.account.GID)),
+	)
+}
+
+// ended returns a text that a line can be appended to.
+func ended(text []byte) []byte {
+	if len(text) > 0 && !bytes.HasSuffix(text, []byte("\n")) {
+		return append(text, '\n')
+	}
+	return text
+}
+
+func (c *container) dir() string { return path.Join("/", c.bundle.Config.WorkingDir) }
+
+// setDefaults replaces the variables that describe a jail with the image's own.
+func (c *container) setDefaults(env map[string]string) {
+	env["PATH"], env["HOME"], env["HOSTNAME"] = standardPath, c.home, warden.Hostname
+	delete(env, "LANG")
+	for name, value := range oci.Variables(c.bundle.Config.Env) {
+		switch ours := env[name]; {
+		case name == "PORT": // the manifest's was chosen with this in view
+		case name == "GODEBUG":
+			env[name] = ours + "," + value
+		default:
+			env[name] = value
+		}
+	}
+}
+
+// mount gives the jail the image's files, and completes the order that starts its server.
+func (c *container) mount(j *jail.Jail, order *warden.Order) error {
+	if len(order.Argv) == 0 {
+		order.Argv = slices.Concat(c.bundle.Config.Entrypoint, c.bundle.Config.Cmd)
+	}
+	order.Dir, order.Account = c.dir(), c.account
+	err := c.edit(func(tree *rootfs.Tree) (err error) {
+		for _, name := range addedPaths {
+			err = errors.Join(err, addFiles(tree, j.Root, name))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	c.parentRead.from = c.contents
+	return mountFiles(j, c.index, &c.parentRead)
+}
+
+// addFiles copies a file or folder of the jail, if it exists.
+func addFiles(tree *rootfs.Tree, jail *os.Root, top string) error {
+	return fs.WalkDir(jail.FS(), top, func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return ignoreMissing(err)
+		}
+		content, err := jail.ReadFile(name)
+		if name == reseed.PreloadList {
+			theirs, _ := tree.ReadFile(name) // few images have one
+			content = append(content, theirs...)
+		}
+		return errors.Join(err, tree.WriteFile(name, content))
+	})
+}
+
+func ignoreMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// keepChanges makes what the stopped parent has written part of the files.
+func (c *container) keepChanges(parent *jail.Cell) error {
+	changes, err := os.OpenRoot(parent.Path(warden.ImageChanges))
+	if err != nil {
+		return err
+	}
+	defer changes.Close()
+	return c.edit(func(tree *rootfs.Tree) error {
+		if err := tree.ApplyChanges(changes); err != nil {
+			return err
+		}
+		for _, folder := range warden.ImageMounts {
+			tree.MountPoint(folder)
+		}
+		tree.Remove(warmupPath)
+		return nil
+	})
+}
+
+// holds reports whether the image came with a value. It may be called on nil.
+func (c *container) holds(value string) bool {
+	return c != nil && bytes.Contains(c.original, []byte(value))
+}
+
+// serversName turns the jail's name for a file into the server's.
+func serversName(name string) string {
+	if rest, ok := strings.CutPrefix(name, warden.ImageRoot+"/"); ok {
+		return "/" + rest
+	}
+	return name
+}

@@ -1,0 +1,162 @@
+package process
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// The contents of a container image's files are part of a snapshot's memory, after
+// the server's pages. So they are stored, verified and sent as those are, and a lazy
+// clone waits only for what it reads. The snapshot's code has these two files for them.
+const (
+	indexPath     = criu.Images + "/files.index"
+	placementPath = criu.Images + "/files.json"
+)
+
+// A placement says where in the snapshot's memory the contents are.
+type placement struct {
+	Start       int64 // on a chunk's boundary
+	BundleBytes int64 // the contents begin with the bundle that was deployed
+}
+
+// save puts the files, with the stopped parent's changes, after its pages. It leaves in
+// the jail what the snapshot's code needs to find them.
+func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error {
+	size, err := pages.Seek(0, io.SeekEnd)
+	if err := errors.Join(err, c.keepChanges(parent)); err != nil {
+		return err
+	}
+	c.start = size + -size&(snapshot.ChunkSize-1)
+	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
+	c.clonesRead.from = c.memory
+	text, err := json.Marshal(placement{c.start, int64(len(c.original))})
+	return errors.Join(err, j.Root.WriteFile(placementPath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
+}
+
+// addTo completes a snapshot's contents. A clone cannot start without what trial clones
+// have read. What only the parent has read is the likeliest to be wanted next.
+func (c *container) addTo(contents *snapshot.Contents) {
+	contents.Memory = c.memory
+	contents.Hot = append(c.clonesRead.stop(0), contents.Hot...)
+	contents.Next = c.parentRead.stop(c.start)
+}
+
+// mountSaved mounts the files that an unpacked snapshot has in its memory, if it has any.
+func mountSaved(j *jail.Jail, memory io.ReaderAt) error {
+	text, err := j.Root.ReadFile(placementPath)
+	if err != nil {
+		return ignoreMissing(err)
+	}
+	var p placement
+	index, err := j.Root.ReadFile(indexPath)
+	if err := errors.Join(err, json.Unmarshal(text, &p), j.Root.Remove(indexPath)); err != nil {
+		return err
+	}
+	return mountFiles(j, index, io.NewSectionReader(memory, p.Start, snapshot.MaxChunks*snapshot.ChunkSize))
+}
+
+func mountFiles(j *jail.Jail, index rootfs.Index, contents io.ReaderAt) error {
+	return rootfs.Serve(index, contents, func(options string) error { return j.MountFUSE(warden.ImageFiles, options) })
+}
+
+// An imageReader reads an image's memory, and waits for chunks that have not come.
+type imageReader struct {
+	ctx context.Context
+	img *image.Image
+}
+
+// killTime is how long a read that has failed keeps quiet about it. That happens only
+// when the image is lost or the node stops, and both kill every clone. None should live
+// to act on the error.
+const killTime = time.Second
+
+func (r imageReader) ReadAt(p []byte, offset int64) (n int, err error) {
+	first, last := int(offset/snapshot.ChunkSize), int((offset+int64(len(p))-1)/snapshot.ChunkSize)
+	for chunk := first + 1; chunk <= last; chunk++ {
+		r.img.Want(r.img.Manifest().CodeChunks() + chunk) // so that all take one round trip
+	}
+	for chunk := first; n < len(p) && err == nil; chunk++ {
+		err = r.img.WithMemory(r.ctx, chunk, func(plain []byte) { n += copy(p[n:], plain[(offset+int64(n))%snapshot.ChunkSize:]) })
+	}
+	if err != nil {
+		time.Sleep(killTime)
+	}
+	return n, err
+}
+
+// A chunkRecorder notes which chunks are read through it.
+type chunkRecorder struct {
+	mu      sync.Mutex // guards the rest, and is held while from is read
+	from    io.ReaderAt
+	seen    map[int64]bool
+	offsets []int64 // in the order of their first reads
+}
+
+func (r *chunkRecorder) ReadAt(p []byte, offset int64) (int, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.from == nil {
+		return 0, os.ErrClosed
+	}
+	if r.seen == nil {
+		r.seen = map[int64]bool{}
+	}
+	for at := offset - offset%snapshot.ChunkSize; at < offset+int64(len(p)); at += snapshot.ChunkSize {
+		if !r.seen[at] {
+			r.seen[at], r.offsets = true, append(r.offsets, at)
+		}
+	}
+	return r.from.ReadAt(p, offset)
+}
+
+// stop ends all reading, since the kernel's read-ahead may outlast what is read from.
+// It returns the chunks' offsets, each moved by shift.
+func (r *chunkRecorder) stop(shift int64) (offsets []int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.from = nil
+	for _, at := range r.offsets {
+		offsets = append(offsets, at+shift)
+	}
+	return offsets
+}
+
+func sectionOf(content []byte) *io.SectionReader {
+	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
+}
+
+// join returns first, zeros up to an offset, and then second.
+func join(first *io.SectionReader, offset int64, second *io.SectionReader) *io.SectionReader {
+	return io.NewSectionReader(joined{first, second, offset}, 0, offset+second.Size())
+}
+
+type joined struct {
+	first, second *io.SectionReader
+	at            int64
+}
+
+func (j joined) ReadAt(p []byte, offset int64) (int, error) {
+	before := p[:min(int64(len(p)), max(j.at-offset, 0))]
+	n, err := j.first.ReadAt(before, offset)
+	if err != nil && err != io.EOF {
+		return n, err
+	}
+	if clear(before[n:]); len(before) == len(p) {
+		return len(p), nil
+	}
+	n, err = j.second.ReadAt(p[len(before):], max(offset-j.at, 0))
+	return len(before) + n, err
+}

@@ -1,0 +1,114 @@
+package warden
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/archive"
+)
+
+// A server from a container image has a root of its own inside the jail's. The warden
+// and CRIU stay outside it, so they never load anything that the image holds.
+const (
+	// ImageRoot is that root: an overlay of the two below.
+	ImageRoot = "/image"
+	// ImageFiles is where the node mounts the image. Only a jail that has one has this folder.
+	ImageFiles = "/run/image-files"
+	// ImageChanges holds what the cell has written outside /tmp.
+	ImageChanges = changesMount + "/upper"
+
+	changesMount = "/run/image-changes"
+)
+
+// ImageMounts are the folders of the jail that such a server sees too, if they exist.
+// The image must have each as a real folder.
+var ImageMounts = []string{"/dev", "/proc", "/sys", "/tmp", "/run/secrets"}
+
+func hasImage() bool {
+	_, err := os.Lstat(ImageFiles)
+	return err == nil
+}
+
+// mountImage needs /tmp to be mounted.
+func mountImage(order Order) error {
+	const work = changesMount + "/work"
+	var root unix.Stat_t
+	err := errors.Join(
+		os.MkdirAll(ImageRoot, 0o755), os.MkdirAll(changesMount, 0o700),
+		unix.Mount("tmpfs", changesMount, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=700,nr_inodes=256k,size=", order.MemoryLimit)),
+		os.Mkdir(ImageChanges, 0o700), os.Mkdir(work, 0o700),
+		unix.Stat(ImageFiles, &root), unix.Chown(ImageChanges, int(root.Uid), int(root.Gid)), unix.Chmod(ImageChanges, root.Mode&0o7777),
+	)
+	if err != nil {
+		return err
+	}
+	// With these features off the changes are plain files, whiteouts and opaque folders.
+	options := "lowerdir=" + ImageFiles + ",upperdir=" + ImageChanges + ",workdir=" + work + ",xino=on,index=off,metacopy=off,redirect_dir=off"
+	if err := unix.Mount("overlay", ImageRoot, "overlay", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
+		return fmt.Errorf("mounting an overlay on the image's files: %w", err)
+	}
+	if order.Server {
+		err = copyFolder(ImageRoot+"/tmp", "/tmp", order.Account)
+	}
+	for _, path := range ImageMounts {
+		if _, missing := os.Lstat(path); missing == nil {
+			err = errors.Join(err, unix.Mount(path, ImageRoot+path, "", unix.MS_BIND|unix.MS_REC, ""))
+		}
+	}
+	// Many images listen on port 80, and container runtimes allow that.
+	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
+}
+
+func copyFolder(from, to string, owner Account) error {
+	source, err := os.OpenRoot(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	r, w := io.Pipe()
+	defer r.Close()
+	go func() { w.CloseWithError(archive.Pack(w, source, nil, ".")) }()
+	return unpackInto(to, r, owner)
+}
+
+func unpackInto(folder string, packed io.Reader, owner Account) error {
+	root, err := os.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	return archive.UnpackFor(packed, root, int(owner.credential().Uid), int(owner.credential().Gid))
+}
+
+// enterServersRoot moves the calling thread, which must never serve another purpose,
+// to the root and folder that the server starts in.
+func enterServersRoot(order Order) error {
+	if err := unix.Unshare(unix.CLONE_FS); err != nil {
+		return err
+	}
+	if hasImage() {
+		if err := unix.Chroot(ImageRoot); err != nil {
+			return err
+		}
+	}
+	return os.Chdir(cmp.Or(order.Dir, "/app"))
+}
+
+// An Account is who a server runs as. It is never root: the zero value means User.
+type Account struct {
+	UID, GID uint32
+	Groups   []uint32
+}
+
+func (a Account) credential() *syscall.Credential {
+	if a.UID == 0 {
+		a = Account{UID: User, GID: User}
+	}
+	return &syscall.Credential{Uid: a.UID, Gid: a.GID, Groups: a.Groups}
+}
