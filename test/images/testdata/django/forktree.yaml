@@ -1,0 +1,6 @@
+name: django
+image: $REGISTRY/django:3
+quota: 8
+deadline: 10s
+concurrency: 3
+sample: {path: "/price?show=1"}

@@ -1,0 +1,5 @@
+name: musl
+image: $REGISTRY/musl:1
+quota: 8
+deadline: 10s
+sample: {path: /session}

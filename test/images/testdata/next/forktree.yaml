@@ -1,0 +1,5 @@
+name: next
+image: $REGISTRY/next:16
+quota: 8
+deadline: 10s
+sample: {path: /shows/1}
