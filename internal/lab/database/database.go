@@ -2,6 +2,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,8 @@ import (
 
 // Needs says what must be installed.
 const Needs = "PostgreSQL (Debian's postgresql package)"
+
+const standardPort = 5432
 
 // A Server listens on a Unix socket in a private folder.
 type Server struct {
@@ -47,7 +50,11 @@ func programs() string {
 func Installed() bool { return programs() != "" }
 
 // Start creates a database, and runs the statements of schema in it.
-func Start(ctx context.Context, schema string) (_ *Server, err error) {
+func Start(ctx context.Context, schema string) (*Server, error) { return StartOnPort(ctx, schema, 0) }
+
+// StartOnPort is Start for a server that also listens on a port of 127.0.0.1, unless
+// that is 0. There it asks for passwords, by SCRAM.
+func StartOnPort(ctx context.Context, schema string, port int) (_ *Server, err error) {
 	if !Installed() {
 		return nil, errors.New("this needs " + Needs)
 	}
@@ -60,10 +67,10 @@ func Start(ctx context.Context, schema string) (_ *Server, err error) {
 			s.Stop()
 		}
 	}()
-	if err := s.launch(); err != nil {
+	if err := s.launch(port); err != nil {
 		return nil, err
 	}
-	s.Address = "postgres://lab@/postgres?port=5432&host=" + s.dir
+	s.Address = fmt.Sprintf("postgres://lab@/postgres?port=%d&host=%s", cmp.Or(port, standardPort), s.dir)
 	if s.Pool, err = pgxpool.New(ctx, s.Address); err != nil {
 		return nil, err
 	}
@@ -77,7 +84,7 @@ func Start(ctx context.Context, schema string) (_ *Server, err error) {
 	return s, err
 }
 
-func (s *Server) launch() error {
+func (s *Server) launch(port int) error {
 	owner, err := s.owner()
 	if err != nil {
 		return err
@@ -88,7 +95,7 @@ func (s *Server) launch() error {
 		cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Credential: owner, Pdeathsig: syscall.SIGQUIT}
 		return cmd
 	}
-	if out, err := command("initdb", "-U", "lab", "-A", "trust", "-E", "UTF8", "--locale", "C", "--no-sync").CombinedOutput(); err != nil {
+	if out, err := command("initdb", "-U", "lab", "--auth-local", "trust", "--auth-host", "scram-sha-256", "-E", "UTF8", "--locale", "C", "--no-sync").CombinedOutput(); err != nil {
 		return fmt.Errorf("initdb: %w: %s", err, out)
 	}
 	log, err := os.Create(filepath.Join(s.dir, "log"))
@@ -96,8 +103,12 @@ func (s *Server) launch() error {
 		return err
 	}
 	defer log.Close()
+	host := ""
+	if port != 0 {
+		host = "127.0.0.1"
+	}
 	// Nothing crashes this server, so it has no need to wait for its disk.
-	server := command("postgres", "-k", s.dir, "-p", "5432", "-h", "", "-c", "fsync=off", "-c", "max_connections=500")
+	server := command("postgres", "-k", s.dir, "-p", fmt.Sprint(cmp.Or(port, standardPort)), "-h", host, "-c", "fsync=off", "-c", "max_connections=500")
 	server.Stdout, server.Stderr = log, log
 	started := make(chan error)
 	go func() {
