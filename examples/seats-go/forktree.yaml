@@ -6,7 +6,6 @@ port: 8080
 ready: /healthz
 after_clone: /after-clone
 concurrency: 4
-warmup_requests: 20
 
 env:
   SEATS: 500000

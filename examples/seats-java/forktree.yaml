@@ -9,7 +9,6 @@ command: [java, -XX:+UseSerialGC, -Xmx512m, -cp, ".:lib/*", Seats]
 port: 8080
 ready: /healthz
 concurrency: 4
-warmup_requests: 2000
 
 env:
   SEATS: 500000

@@ -6,7 +6,6 @@ command: [/usr/bin/python3, app.py]
 port: 8080
 ready: /healthz
 concurrency: 4
-warmup_requests: 20
 
 env:
   SEATS: 500000

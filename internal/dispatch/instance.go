@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,11 +46,12 @@ type instance struct {
 	privateBytes int64 // the most memory that it may gather beside the image
 	process      runtime.Instance
 	whole        <-chan struct{}
-	lanes        int    // requests that it can have at once
-	busy         int    // those that it has, and one more if that is lined up
-	slow         bool   // nothing is lined up behind what it is doing now
-	held         bool   // ready, but waiting for the rest of its revision
-	retired      string // why; it takes no further request
+	lanes        int     // requests that it can have at once
+	concurrency  float64 // how many of those it really works on at once
+	busy         int     // those that it has, and one more if that is lined up
+	slow         bool    // nothing is lined up behind what it is doing now
+	held         bool    // ready, but waiting for the rest of its revision
+	retired      string  // why; it takes no further request
 }
 
 // Instances describes everything that counts against the quota.
@@ -69,6 +71,7 @@ func (p *Pool) fork(source Source) {
 		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
+	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = event.ModeLocal, p.node.Name

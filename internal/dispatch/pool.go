@@ -64,9 +64,10 @@ type Source struct {
 	Function manifest.Function
 	Snapshot snapshot.ID
 	Whole    bool
-	// CopyBytes is how much of the image each instance may come to copy.
-	CopyBytes int64
-	Missing   float64 // the share of it that is not in memory
+	// See runtime.Fit.
+	CopyBytes   int64
+	Concurrency float64
+	Missing     float64 // the share of it that is not in memory
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and is called with no lock held.
 	Load func() error
@@ -94,9 +95,9 @@ type Pool struct {
 	instances []*instance // everything that holds a right
 	idle      []*instance // those with a free lane
 	ceiling   *int
-	stopping  bool // the node is about to exit
-	loading   bool // a call of Source.Load is under way
-	lanes     int  // of the instance that answered last
+	stopping  bool    // the node is about to exit
+	loading   bool    // a call of Source.Load is under way
+	overlap   float64 // how many requests shared an instance with the one that was answered last
 	ready     int
 	starting  int
 	lined     int       // requests that wait at a busy instance

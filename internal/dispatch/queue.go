@@ -44,7 +44,7 @@ func (p *Pool) Outlook() (wait, service time.Duration) {
 	if wait = p.sizer.Wait(p.state()); p.canaryAlone() {
 		wait = pool.Never
 	}
-	return wait, p.sizer.Pace() * time.Duration(max(p.lanes, 1))
+	return wait, time.Duration(float64(p.sizer.Pace()) * max(p.overlap, 1))
 }
 
 // Run gives the request to the first instance that is free, if there is one
@@ -72,8 +72,10 @@ func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) 
 	case err != nil:
 		p.retire(in, err.Error())
 	default:
-		p.sizer.Served(took/time.Duration(in.lanes), whole) // planning counts in whole instances
-		p.lanes = in.lanes
+		// Planning counts in whole instances. Requests beyond those that an instance really
+		// works on at once only wait for each other inside it.
+		p.overlap = max(in.concurrency, float64(min(in.busy, in.lanes)))
+		p.sizer.Served(time.Duration(float64(took)/p.overlap), whole)
 	}
 	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err

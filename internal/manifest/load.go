@@ -79,6 +79,9 @@ type size struct {
 	unit  int64
 }
 
+// An opposite is a setting that is true unless the file says otherwise.
+type opposite struct{ isFalse *bool }
+
 func settingsOf(f *Function) settings {
 	return settings{
 		"name":            &f.Name,
@@ -105,15 +108,11 @@ func settingsOf(f *Function) settings {
 		"port":            &f.Port,
 		"ready":           &f.Ready,
 		"after_clone":     &f.AfterClone,
-		"share_memory":    &f.ShareMemory,
+		"share_memory":    opposite{&f.CopyMemory},
 		"concurrency":     &f.Concurrency,
 		"warmup_requests": &f.WarmupRequests,
-		"sample": settings{
-			"method": &f.Sample.Method,
-			"path":   &f.Sample.Path,
-			"header": &f.Sample.Header,
-			"body":   &f.Sample.Body,
-		},
+		"sample":          requestSettings(&f.Sample),
+		"samples":         &f.Samples,
 
 		"background_hosts": &f.BackgroundHosts,
 		"repeating_ids":    &f.RepeatingIDs,
@@ -126,6 +125,10 @@ func settingsOf(f *Function) settings {
 		"databases":            &f.Databases,
 		"database_connections": &f.DatabaseConnections,
 	}
+}
+
+func requestSettings(r *Request) settings {
+	return settings{"method": &r.Method, "path": &r.Path, "header": &r.Header, "body": &r.Body}
 }
 
 // keyLines remembers the line of each key seen, such as "sample.path".
@@ -163,10 +166,24 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 			target.Set(name, value)
 		}
 		return err
+	case *[]Request:
+		err := expect(node.Kind == yaml.SequenceNode, "a list of requests, each written as sample is")
+		for i := 0; i < len(node.Content) && err == nil; i++ {
+			*target = append(*target, defaultSample)
+			item := fmt.Sprint(key, ".", i+1)
+			lines[item] = node.Content[i].Line
+			err = lines.decode(item, node.Content[i], requestSettings(&(*target)[i]))
+		}
+		return err
 	case size:
 		var units int
 		err := lines.decode(key, node, &units)
 		*target.bytes = min(max(int64(units), -1), math.MaxInt32) * target.unit // cannot overflow into range
+		return err
+	case opposite:
+		var value bool
+		err := lines.decode(key, node, &value)
+		*target.isFalse = !value
 		return err
 	case *int:
 		return expect(node.ShortTag() == "!!int" && node.Decode(target) == nil, "a whole number")

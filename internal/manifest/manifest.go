@@ -75,6 +75,8 @@ type Request struct {
 	Body   string      `json:"body,omitempty"`
 }
 
+var defaultSample = Request{Method: http.MethodGet, Path: "/"}
+
 // New returns a function with every setting at its default.
 func New(name string) Function {
 	return Function{
@@ -89,7 +91,7 @@ func New(name string) Function {
 		MaxBodyBytes:     1 << 20,
 		DirtyBudgetBytes: DefaultDirtyBudgetBytes,
 		MemoryLimitBytes: 2 << 30,
-		Sample:           Request{Method: http.MethodGet, Path: "/"},
+		Sample:           defaultSample,
 
 		DatabaseConnections: defaultDatabaseConnections,
 	}
@@ -120,10 +122,12 @@ func (f Function) Alongside(other Function) Function {
 
 // SampleRequest returns the sample in package abi's format, marked with
 // abi.SampleHeader.
-func (f Function) SampleRequest() []byte {
+func (f Function) SampleRequest() []byte { return f.encode(f.Sample) }
+
+func (f Function) encode(sample Request) []byte {
 	header := http.Header{abi.SampleHeader: {"1"}}
-	maps.Copy(header, f.Sample.Header)
-	return abi.AppendRequest(nil, f.Sample.Method, f.Sample.Path, f.ProbeHost(), header, []byte(f.Sample.Body))
+	maps.Copy(header, sample.Header)
+	return abi.AppendRequest(nil, sample.Method, sample.Path, f.ProbeHost(), header, []byte(sample.Body))
 }
 
 // ProbeHost is the Host of a node's own requests. A server may refuse names that it
@@ -191,9 +195,15 @@ func (f Function) Validate() error {
 	}
 	f.validateHosts(require)
 	f.validateSecrets(require)
-	require(methodPattern.MatchString(f.Sample.Method), "sample.method", "%q is not a method such as GET or POST", f.Sample.Method)
-	_, err := url.ParseRequestURI(f.Sample.Path)
-	require(err == nil && strings.HasPrefix(f.Sample.Path, "/"), "sample.path", "%q is not a path that starts with /", f.Sample.Path)
-	require(int64(len(f.Sample.Body)) <= f.MaxBodyBytes, "sample.body", "is longer than max_body_kb allows")
+	validateSample := func(key string, r Request) {
+		require(methodPattern.MatchString(r.Method), key+".method", "%q is not a method such as GET or POST", r.Method)
+		_, err := url.ParseRequestURI(r.Path)
+		require(err == nil && strings.HasPrefix(r.Path, "/"), key+".path", "%q is not a path that starts with /", r.Path)
+		require(int64(len(r.Body)) <= f.MaxBodyBytes, key+".body", "is longer than max_body_kb allows")
+	}
+	validateSample("sample", f.Sample)
+	for i, sample := range f.Samples {
+		validateSample(fmt.Sprint("samples.", i+1), sample)
+	}
 	return first
 }

@@ -91,8 +91,8 @@ func valuesFor(p property, target any) []any {
 	switch target.(type) {
 	case *string: // the parser also takes a number for text, and the schema need not
 		return []any{"wasm", "POST", "/a", "a-b", "a_b", "[a]", "{a: b}"}
-	case *bool:
-		return []any{true, 7, "[a]"}
+	case *bool, opposite:
+		return []any{true, false, 7, "[a]"}
 	}
 	values := []any{7, -1, 1.5, "a", "250ms", "1m30s", "0s", "-1s", "[a]", "[a.example:80]", "['*.example']", "[A]", "['a b']", "[[a]]", "{a: b}", "{a: 1}", "{a: [b]}"}
 	for _, bound := range []*int{p.Minimum, p.Maximum} {

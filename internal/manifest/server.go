@@ -28,11 +28,13 @@ type Server struct {
 	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
 	SecretEnv    map[string]string `json:"secret_env,omitempty"`    // as variables: the secret's name by the variable's
 
-	// ShareMemory has clones map the heap from the node's image, copy-on-write.
-	ShareMemory bool `json:"share_memory,omitempty"`
+	// CopyMemory gives each clone a copy of the heap. Otherwise clones map it from the node's image, copy-on-write.
+	CopyMemory bool `json:"copy_memory,omitempty"`
 
 	Concurrency    int `json:"concurrency,omitempty"`     // requests that an instance takes at once; 0 means 1
-	WarmupRequests int `json:"warmup_requests,omitempty"` // times that the parent answers the sample; 0 means 1
+	WarmupRequests int `json:"warmup_requests,omitempty"` // samples that the parent answers; 0 means until it has compiled its code
+
+	Samples []Request `json:"samples,omitempty"` // for the warm-up, beside Function.Sample
 }
 
 // Lanes is the number of requests that an instance takes at once.
@@ -47,6 +49,15 @@ func (s Server) MeansReady(status int) bool {
 	return status/100 == 2 || s.Ready == "" && status != 0 && status < 500
 }
 
+// WarmupSamples returns all the samples, each as SampleRequest does the first.
+func (f Function) WarmupSamples() [][]byte {
+	all := [][]byte{f.SampleRequest()}
+	for _, sample := range f.Samples {
+		all = append(all, f.encode(sample))
+	}
+	return all
+}
+
 func (f Function) validateServer(require func(ok bool, key, advice string, args ...any)) {
 	if f.Runtime != RuntimeProcess {
 		const advice = "is only for runtime: " + RuntimeProcess
@@ -59,9 +70,10 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)
 		require(len(f.StartSecrets) == 0, "start_secrets", advice)
 		require(len(f.SecretEnv) == 0, "secret_env", advice)
-		require(!f.ShareMemory, "share_memory", advice)
+		require(!f.CopyMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
+		require(len(f.Samples) == 0, "samples", advice)
 		return
 	}
 	isPath := func(path string) bool {

@@ -79,7 +79,7 @@ func (l *loop) syncImages() {
 		if l.syncFit(&f.fit, f.name, f.record.Snapshot, f.snapshot); !f.fit.fits() {
 			from = nil
 		} else if from != nil {
-			from.CopyBytes = f.fit.CopyBytes
+			from.CopyBytes, from.Concurrency = f.fit.CopyBytes, f.fit.Concurrency
 		}
 		l.syncCanary(f, images, stored)
 		l.syncKeep(f)

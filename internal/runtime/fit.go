@@ -4,9 +4,12 @@ package runtime
 type Fit struct {
 	// Err is why it cannot, and the cure.
 	Err error
-	// CopyBytes is how much of the image each clone may come to hold a copy of.
-	// It is 0 if clones share the node's.
+	// CopyBytes is the memory of its own that a new clone needs, beside its function's
+	// dirty budget. It is 0 if that budget covers everything.
 	CopyBytes int64
+	// Concurrency is how many times more a clone gets done with all its lanes busy
+	// than with one. It is 0 if that is not known.
+	Concurrency float64
 }
 
 // Known returns the answer of a Runtime.Fit that has nothing to find out.

@@ -38,6 +38,19 @@ func (list Extents) Within(start, end uint64) (inside Extents) {
 	return inside
 }
 
+// inChunks returns the parts that lie in some of the snapshot's chunks.
+func (list Extents) inChunks(wanted func(chunk int) bool) (inside Extents) {
+	for _, e := range list {
+		for at := e.Start; at < e.End; {
+			run, _ := Extents{e}.around(at, chunkSize)
+			if at = run.End; wanted(int(run.Offset / chunkSize)) {
+				inside = append(inside, run)
+			}
+		}
+	}
+	return inside
+}
+
 // Without returns the parts that do not.
 func (list Extents) Without(start, end uint64) Extents {
 	first := list.after(start)

@@ -100,17 +100,20 @@ func (p *Pager) answer(listener int) error {
 	}
 	var c call
 	err := ioctl(unix.SECCOMP_IOCTL_NOTIF_RECV, unsafe.Pointer(&c))
+	reply := struct {
+		id, value uint64
+		errno     int32
+		flags     uint32
+	}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	if err == nil && p.guarded.Load() {
-		if err = p.prepare(c); err != nil && ioctl(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) == nil {
+		if err = p.prepare(c); err == errNoRoom {
+			reply.errno, reply.flags = -int32(unix.ENOMEM), 0
+		} else if err != nil && ioctl(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) == nil {
 			return err
 		}
 		err = nil
 	}
 	if err == nil {
-		reply := struct {
-			id, value    uint64
-			errno, flags uint32
-		}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 		err = ioctl(unix.SECCOMP_IOCTL_NOTIF_SEND, unsafe.Pointer(&reply))
 	}
 	if errors.Is(err, unix.ENOENT) {

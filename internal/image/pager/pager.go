@@ -1,5 +1,6 @@
 // Package pager fills the memory of an ordinary process tree from an
 // image, page fault by page fault, while the tree frees, moves and forks it.
+// Once the image is whole it fills the rest unasked, and leaves faults to the kernel.
 //
 // What a page holds never depends on the order in which the kernel reports such
 // changes (see ledger). Where the pager cannot be sure, it has the tree killed.
@@ -32,8 +33,6 @@ const (
 	// Copying is dear, so pages are copied one by one until a streak of faults
 	// shows that the process is going through the whole chunk.
 	scanStreak = 3
-	// sharedWindow is how much of a whole image one fault lets in.
-	sharedWindow = 4 << 20
 	// maxSpaces is below the 253 descriptors that one message can carry.
 	maxSpaces = 200
 	// changePause is the wait for a process to finish changing its memory map.
@@ -50,6 +49,13 @@ type Source interface {
 	Whole() <-chan struct{}
 }
 
+// A Layout is a process's memory as it is restored.
+type Layout struct {
+	Extents Extents
+	// Anonymous holds the addresses of its private mappings that have no file. Offsets mean nothing here.
+	Anonymous Extents
+}
+
 // A Pager serves one process tree.
 type Pager struct {
 	source Source
@@ -61,6 +67,10 @@ type Pager struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	guarded atomic.Bool
+
+	everShared  []Extent   // those of all processes, in no order; fixed once guarded is set
+	releasing   sync.Mutex // guards sharedMoved, and is held while mappings are unregistered
+	sharedMoved bool
 
 	mu       sync.Mutex // guards the rest
 	spaces   []*space
@@ -102,12 +112,12 @@ func (p *Pager) Anchor() *os.File { return p.anchor }
 // Serve takes over a process's userfaultfd, which must report forks, remaps,
 // removals and unmaps. Registered pages outside the extents are zeros by right.
 // Even after an error the descriptor stays open until Close.
-func (p *Pager) Serve(fd int, extents Extents) error { return p.serve(fd, extents, true) }
+func (p *Pager) Serve(fd int, layout Layout) error { return p.serve(fd, layout, true) }
 
-func (p *Pager) serve(fd int, extents Extents, pruned bool) error {
+func (p *Pager) serve(fd int, layout Layout, pruned bool) error {
 	unix.CloseOnExec(fd)
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
-	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), ledger: ledger{extents: extents}, pruned: pruned}
+	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, ledger: ledger{extents: layout.Extents}, pruned: pruned}
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -124,7 +134,7 @@ func (p *Pager) serve(fd int, extents Extents, pruned bool) error {
 			return false
 		}
 		defer old.mu.Unlock()
-		return uffd.FD(old.fd).Probe(probePage, pageSize) == unix.ESRCH && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
+		return old.ended(uffd.FD(old.fd)) && old.file.SetReadDeadline(time.Unix(1, 0)) == nil
 	})
 	p.running.Go(func() {
 		if err := s.serve(); errors.Is(err, os.ErrDeadlineExceeded) {

@@ -3,10 +3,7 @@ package pager
 import (
 	"cmp"
 	"errors"
-	"fmt"
-	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,6 +12,9 @@ import (
 
 // maxGrowths bounds the calls of mremap whose new lengths are remembered.
 const maxGrowths = 4096
+
+// errNoRoom fails a call with ENOMEM, on which an allocator copies the block instead.
+var errNoRoom = errors.New("a shared mapping would grow past the end of its file")
 
 // prepare does what must come before an intercepted call: it fills the pages
 // that the call may move or empty, and those that a mapping may grow over if
@@ -33,6 +33,9 @@ func (p *Pager) prepare(c call) error {
 		if moved = min(length, grown); !forced && (grown <= length || flags&unix.MREMAP_MAYMOVE == 0) {
 			moved = 0
 		}
+		if p.noteResize(start, start+length) && grown > length && outgrowsFile(c.thread, start, grown) {
+			return errNoRoom
+		}
 		p.noteGrowth(start, grown)
 		if forced {
 			grown = length
@@ -40,14 +43,16 @@ func (p *Pager) prepare(c call) error {
 	}
 	var shared Extents
 	err := p.eachSpace(func(s *space, fd uffd.FD) error {
-		if err := s.prune(fd); err != nil {
-			return err
-		}
-		if err := s.fillAll(fd, s.ledger.extents.Within(start, start+moved)); err != nil {
-			return err
-		}
-		shared = shared.with(s.ledger.extents.Within(start, start+moved))
-		return s.clearWay(fd, start+length, start+grown)
+		return s.do(fd, func() error {
+			if err := s.prune(fd); err != nil {
+				return err
+			}
+			if err := s.fillAll(fd, s.ledger.extents.Within(start, start+moved)); err != nil {
+				return err
+			}
+			shared = shared.with(s.ledger.extents.Within(start, start+moved))
+			return s.clearWay(fd, start+length, start+grown)
+		})
 	})
 	if err != nil || len(shared) == 0 {
 		return err
@@ -70,7 +75,7 @@ func (p *Pager) eachSpace(step func(*space, uffd.FD) error) (err error) {
 		p.mu.Unlock()
 		visited[s] = true
 		_ = s.raw.Control(func(fd uintptr) { // fails if the process has ended
-			err = s.do(uffd.FD(fd), func() error { return step(s, uffd.FD(fd)) })
+			err = step(s, uffd.FD(fd))
 		})
 	}
 	return err
@@ -116,6 +121,9 @@ func (s *space) fillAll(fd uffd.FD, extents Extents) error {
 		}
 		for at := e.Start; at < e.End; {
 			run, _ := Extents{e}.around(at, chunkSize)
+			if s.isMappable(e) {
+				run = e.clip(at, e.End)
+			}
 			if err := s.withFiller(run, func(fill filler) error { return fillRun(fd, run, fill) }); err != nil {
 				return err
 			}
@@ -129,9 +137,12 @@ func (s *space) fillAll(fd uffd.FD, extents Extents) error {
 
 func fillRun(fd uffd.FD, run Extent, fill filler) error {
 	for at := run.Start; at < run.End; {
-		done, _ := fill(fd, at, run.End-at)
+		done, errno := fill(fd, at, run.End-at)
 		if done == 0 {
-			done = pageSize
+			if done = pageSize; errno == unix.EEXIST {
+				at += done // a thread that waits for it has a fault of its own
+				continue
+			}
 			if err := place(fd, at, run.clip(at, at+pageSize), fill); err != nil {
 				return err
 			}
@@ -152,37 +163,6 @@ func (s *space) clearWay(fd uffd.FD, start, end uint64) error {
 		}
 	}
 	return s.fillAll(fd, copied)
-}
-
-// unshare gives a waiting thread's process its own copy of shared pages, by
-// writing back what they hold. The kernel may unmap a page that is only mapped,
-// and after a move nobody would know what belongs there.
-func unshare(thread uint32, shared Extents) error {
-	maps, mapsErr := os.ReadFile(fmt.Sprintf("/proc/%d/maps", thread))
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", thread), os.O_RDWR, 0)
-	if err := errors.Join(mapsErr, err); err != nil {
-		return err
-	}
-	defer memory.Close()
-	buffer := make([]byte, chunkSize)
-	for line := range strings.Lines(string(maps)) {
-		var start, end uint64
-		var access string
-		if fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); !strings.HasSuffix(access, "p") || !strings.Contains(line, " /memfd:") {
-			continue
-		}
-		for _, e := range shared.Within(start, end) {
-			for at := e.Start; at < e.End; {
-				// Reading stops at a missing page, which is one that this process has removed.
-				n, _ := memory.ReadAt(buffer[:min(chunkSize, e.End-at)], int64(at))
-				if _, err := memory.WriteAt(buffer[:n], int64(at)); err != nil {
-					return fmt.Errorf("copying shared memory that is about to move: %w", err)
-				}
-				at += max(uint64(n), pageSize)
-			}
-		}
-	}
-	return nil
 }
 
 // noteGrowth remembers how long a mapping may be once it has moved, which its event does not say.

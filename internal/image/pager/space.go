@@ -19,10 +19,11 @@ import (
 // event is unread, and events are read and noted under the lock that filling
 // takes. So no page is filled from a ledger that is out of date.
 type space struct {
-	pager *Pager
-	fd    int
-	file  *os.File
-	raw   syscall.RawConn
+	pager  *Pager
+	fd     int
+	file   *os.File
+	raw    syscall.RawConn
+	layout Layout // at its start
 
 	mu       sync.Mutex // guards the rest
 	ledger   ledger
@@ -112,7 +113,7 @@ func (s *space) note(m uffd.Message) error {
 		from, to, length := m.Moved()
 		return s.ledger.remap(from, to, length, s.pager.grownLength(from))
 	case uffd.Fork:
-		return s.pager.serve(m.Child(), s.ledger.fork(), false)
+		return s.pager.serve(m.Child(), Layout{s.ledger.fork(), s.layout.Anonymous}, false)
 	}
 	return nil
 }
@@ -130,14 +131,15 @@ func (s *space) registered(fd uffd.FD, start, length uint64) (bool, error) {
 	}
 }
 
+// ended reports whether the process has exited, or started another program.
+func (s *space) ended(fd uffd.FD) bool { return fd.Probe(probePage, pageSize) == unix.ESRCH }
+
 // resolve fills a page, and those around it that are worth it.
 func (s *space) resolve(fd uffd.FD, page uint64) error {
 	run, gap := s.ledger.extents.around(page, chunkSize)
 	switch chunk := int(run.Offset / chunkSize); {
 	case gap:
 		return place(fd, page, run, withZeros)
-	case run.Shared && poll.Closed(s.pager.source.Whole()):
-		run, _ = s.ledger.extents.around(page, sharedWindow)
 	case chunk != s.lastChunk:
 		s.lastChunk, s.streak = chunk, 1
 	default:
@@ -149,13 +151,15 @@ func (s *space) resolve(fd uffd.FD, page uint64) error {
 	return s.withFiller(run, func(fill filler) error { return place(fd, page, run, fill) })
 }
 
-// withFiller lends the way to fill a run, which lies in one chunk unless it is
-// shared and the image is whole.
+// isMappable reports whether an extent's pages need only be let in, with no wait for any chunk.
+func (s *space) isMappable(e Extent) bool { return e.Shared && poll.Closed(s.pager.source.Whole()) }
+
+// withFiller lends the way to fill a run, which lies in one chunk unless it is mappable.
 func (s *space) withFiller(run Extent, use func(filler) error) (err error) {
 	if run.unsure {
 		return ErrUnsure
 	}
-	if run.Shared && poll.Closed(s.pager.source.Whole()) {
+	if s.isMappable(run) {
 		return use(withMappedPages)
 	}
 	lendErr := s.pager.source.WithMemory(s.pager.ctx, int(run.Offset/chunkSize), func(plain []byte) {

@@ -34,7 +34,7 @@ type Options struct {
 	Policy   policy.Policy
 	Standby  policy.Standby
 	// Runtime picks the example that is deployed. The default is WebAssembly.
-	Runtime string
+	Runtime policy.Runtime
 	// Extras are given to every function. They need WebAssembly.
 	Extras backoffice.Extras
 	// Checkout is the root of forktree's source; see FindCheckout.

@@ -17,14 +17,6 @@ const example = "examples/checkout"
 // longestWarmup bounds the samples that a server answers before its snapshot.
 const longestWarmup = 6 * time.Second
 
-// exampleFor returns the version of it that runs on a runtime.
-func exampleFor(runtime string) string {
-	if runtime == manifest.RuntimeProcess {
-		return example + "-node"
-	}
-	return example
-}
-
 // FindCheckout returns the root of forktree's source: the one that holds the
 // working directory, or else one of the hints, or else the running program.
 func FindCheckout(hints ...string) (string, error) {

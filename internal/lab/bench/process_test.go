@@ -4,14 +4,13 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/lab/policy"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
 func TestEveryEventWithTheProcessRuntime(t *testing.T) {
 	processtest.Need(t, "checkout-node")
 	o := options(t, "every-event", policy.Default)
-	o.Runtime = manifest.RuntimeProcess
+	o.Runtime = policy.RuntimeNode
 	result := mustRun(t, o)
 	requireSound(t, result)
 	if f := result.Functions["checkout"]; f.Good == 0 || f.PeakInstances < 2 || result.Host.CPUSeconds["instances"] <= 0 {

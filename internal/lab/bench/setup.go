@@ -49,7 +49,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	}
 	r.undo = append(r.undo, r.office.Close)
 
-	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), exampleFor(r.Runtime))
+	r.console.step("starting %d nodes in %d sites, and building %s", r.Scenario.Fleet.NodeCount(), len(r.Scenario.Fleet.Sites), r.Runtime.Folder(example))
 	both, bothCtx := errgroup.WithContext(ctx)
 	both.Go(func() error { return r.build(bothCtx) })
 	both.Go(func() error { return r.startCluster(bothCtx) })
@@ -75,7 +75,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 }
 
 func (r *run) build(ctx context.Context) (err error) {
-	dir := filepath.Join(r.Checkout, exampleFor(r.Runtime))
+	dir := filepath.Join(r.Checkout, r.Runtime.Folder(example))
 	if r.example, err = manifest.Load(dir); err != nil {
 		return err
 	}

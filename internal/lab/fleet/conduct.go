@@ -17,7 +17,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
 const (
@@ -92,7 +92,7 @@ func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*a
 	if err != nil {
 		return nil, err
 	}
-	artifact, err := wasm.Build(ctx, m.Example, example)
+	built, err := artifact.Build(ctx, m.Example, example)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +102,7 @@ func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*a
 	m.mu.Unlock()
 
 	began := time.Now()
-	published, err := m.cluster(node).Deploy(ctx, bench.Configure(example, m.Scenario, f, version), artifact, nil)
+	published, err := m.cluster(node).Deploy(ctx, bench.Configure(example, m.Scenario, f, version), built, nil)
 	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package labcli
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -11,12 +10,10 @@ import (
 	"github.com/forktree/forktree/internal/lab/backoffice"
 	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/manifest"
 )
 
 type benchFlags struct {
 	runFlags
-	runtime string
 	extras  []string
 	profile []float64
 }
@@ -40,7 +37,6 @@ Policies:
 		RunE:    func(cmd *cobra.Command, args []string) error { return runBench(cmd, args[0], flags) },
 	}
 	flags.register(cmd, "")
-	cmd.Flags().StringVar(&flags.runtime, "runtime", manifest.RuntimeWasm, "wasm, or process for the checkout in Node.js, which needs root and CRIU")
 	extrasFlag(cmd, &flags.extras)
 	cmd.Flags().Float64SliceVar(&flags.profile, "cpu-profile", nil, "profile every node between these two seconds, as in 5,10")
 	return cmd
@@ -52,10 +48,7 @@ func extrasFlag(cmd *cobra.Command, extras *[]string, defaults ...string) {
 
 func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
 	o := bench.Options{Standby: flags.standby, Runtime: flags.runtime, Extras: flags.extras, Progress: cmd.ErrOrStderr()}
-	if o.Runtime != manifest.RuntimeWasm && o.Runtime != manifest.RuntimeProcess {
-		return fmt.Errorf("--runtime takes %s or %s", manifest.RuntimeWasm, manifest.RuntimeProcess)
-	}
-	if o.Runtime != manifest.RuntimeWasm && len(o.Extras) > 0 {
+	if o.Runtime.IsServer() && len(o.Extras) > 0 {
 		return errors.New("--extras is only for --runtime wasm")
 	}
 	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {

@@ -24,12 +24,14 @@ type runFlags struct {
 type trialFlags struct {
 	policy  string
 	standby policy.Standby
+	runtime policy.Runtime
 	seed    uint64
 }
 
 func (f *trialFlags) register(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.policy, "policy", policy.Default, "how to meet the load")
 	cmd.Flags().Var(&f.standby, "standby", "what idle nodes hold at the start: on (as shipped), evicted (touched memory alone) or off (nothing)")
+	cmd.Flags().Var(&f.runtime, "runtime", "which checkout runs: wasm, or the ordinary server in node or java")
 	cmd.Flags().Uint64Var(&f.seed, "seed", 0, "draw everything from this seed (default: the scenario's)")
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A hook's request has these, the seed only after a clone. A gateway strips them from clients'.
@@ -38,18 +39,24 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, err
 	}
 	in := r.newInstance(spec.ID, spec.Function)
-	if err := in.start(ctx, t, birth{memory: img, files: jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()}}); err != nil {
+	if err := in.start(ctx, t, birth{memory: img, hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()}}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	go in.watch(spec, t.checkpoint.CopyBytes)
+	go in.watch(spec, t.cloneBytes)
 	go in.watchFiles()
 	return in, nil
+}
+
+// hotChunks tells the chunks of memory that the deploy's trial clone touched first.
+func hotChunks(m snapshot.Manifest) func(chunk int) bool {
+	return func(chunk int) bool { return m.Hot.Has(m.CodeChunks() + chunk) }
 }
 
 // A birth says what a clone is restored from. One without a mark is a trial, and
 // only a trial has the rest.
 type birth struct {
 	memory pager.Source
+	hot    func(chunk int) bool
 	files  jail.Files
 
 	tap          egress.Tap
@@ -114,7 +121,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		return err
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
-		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Trial: b.files.Mark == nil, Ahead: b.ahead, WhileStopped: b.whileStopped,
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Trial: b.files.Mark == nil, Ahead: b.ahead, WhileStopped: b.whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
 	})
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
@@ -80,9 +79,9 @@ func (in *instance) end() {
 }
 
 // watch kills a clone whose image is lost, and retires one that outgrows its
-// memory. copied is what the clone may hold without having written to it.
-func (in *instance) watch(spec runtime.CloneSpec, copied int64) {
-	b := newBudget(spec, copied)
+// memory. measured is what the deploy found that a clone needs.
+func (in *instance) watch(spec runtime.CloneSpec, measured int64) {
+	b := newBudget(spec, measured)
 	for ticks := time.Tick(watchPeriod); ; {
 		select {
 		case <-ticks:
@@ -98,34 +97,4 @@ func (in *instance) watch(spec runtime.CloneSpec, copied int64) {
 			return
 		}
 	}
-}
-
-// A budget decides when a clone has too much memory of its own. The default
-// dirty budget is less than an ordinary server's young garbage, so there it is
-// only what the node sets aside at first. A budget that the manifest chose is firm.
-type budget struct {
-	granted int64
-	most    int64 // short of the limit at which the clone would be killed
-	grow    func(bytes int64) bool
-	wasOver bool
-}
-
-func newBudget(spec runtime.CloneSpec, copied int64) *budget {
-	fn := spec.Function
-	b := &budget{granted: copied + fn.DirtyBudgetBytes, most: fn.MemoryLimitBytes / 10 * 9}
-	if fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
-		b.grow = spec.Grow
-	}
-	return b
-}
-
-// outgrown wants two readings in a row, since a child that is about to exec
-// counts as a second copy of its parent.
-func (b *budget) outgrown(used int64) bool {
-	if used > b.granted && used <= b.most && b.grow != nil && b.grow(used-b.granted) {
-		b.granted = used
-	}
-	over, wasOver := used > b.granted, b.wasOver
-	b.wasOver = over
-	return over && wasOver
 }

@@ -38,7 +38,7 @@ func TestClonesAnswerAsTheirParentAndRepeatNoOrder(t *testing.T) {
 
 func compareWithParent(t *testing.T, name string) {
 	fn, artifact := processtest.Example(t, name)
-	fn.ShareMemory, fn.DirtyBudgetBytes = strings.HasSuffix(t.Name(), sharing), 1<<30
+	fn.CopyMemory, fn.DirtyBudgetBytes = !strings.HasSuffix(t.Name(), sharing), 1<<30
 	fn.Env["NODE_OPTIONS"] = "--expose-gc"
 	s := warm(t, fn, artifact)
 	parent, err := process.ColdStart(t.Context(), s.Runtime, fn, artifact)
@@ -76,8 +76,16 @@ func compareWithParent(t *testing.T, name string) {
 	}
 }
 
-func TestNodeCheckoutMeetsTheSpecification(t *testing.T) {
-	fn, artifact := processtest.Example(t, "checkout-node")
+var checkouts = []string{"checkout-node", "checkout-java"}
+
+func TestCheckoutsMeetTheSpecification(t *testing.T) {
+	for _, name := range checkouts {
+		t.Run(name, func(t *testing.T) { judgeCheckout(t, name) })
+	}
+}
+
+func judgeCheckout(t *testing.T, name string) {
+	fn, artifact := processtest.Example(t, name)
 	fn.Env["WORKING_SET"] = "0.3"
 	s := warm(t, fn, artifact)
 	clone := s.clone(s.whole())
@@ -87,45 +95,5 @@ func TestNodeCheckoutMeetsTheSpecification(t *testing.T) {
 		if _, err := judge.Check(asked, []byte(ask(t, clone, request("POST", "/", string(asked.AppendBody(nil, 1024)))))); err != nil {
 			t.Errorf("key %d: %v", key, err)
 		}
-	}
-}
-
-// BenchmarkStart times the way to a first answer, with the examples' own heaps.
-func BenchmarkStart(b *testing.B) {
-	for _, name := range examples {
-		b.Run(name, func(b *testing.B) {
-			fn, artifact := processtest.Example(b, name)
-			fn.Env["HEAP_MB"], fn.Env["SEATS"] = "600", "500000"
-			s := warm(b, fn, artifact)
-			b.Logf("%d MB of memory, %.1f MB of code, %d hot chunks", s.contents.Memory.Size()>>20, float64(s.contents.Code.Size())/(1<<20), len(s.contents.Hot))
-			img := s.whole()
-			measure := func(name string, start func(b *testing.B) runtime.Instance) {
-				b.Run(name, func(b *testing.B) {
-					for b.Loop() {
-						in := start(b)
-						ask(b, in, fn.SampleRequest())
-						b.StopTimer()
-						in.Kill()
-						<-in.Gone()
-						b.StartTimer()
-					}
-				})
-			}
-			measure("cold", func(b *testing.B) runtime.Instance {
-				in, err := process.ColdStart(b.Context(), s.Runtime, fn, artifact)
-				if err != nil {
-					b.Fatal(err)
-				}
-				return in
-			})
-			measure("first", func(b *testing.B) runtime.Instance {
-				b.StopTimer()
-				img.Close()
-				img = s.whole()
-				b.StartTimer()
-				return s.clone(img)
-			})
-			measure("local", func(*testing.B) runtime.Instance { return s.clone(img) })
-		})
 	}
 }

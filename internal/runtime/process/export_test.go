@@ -21,6 +21,9 @@ func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, ar
 		return nil, err
 	}
 	context.AfterFunc(ctx, j.Close)
-	parent, _, err := w.startParent(ctx, j, artifact)
+	parent, pid, err := w.startParent(ctx, j, artifact)
+	if err == nil {
+		parent.pid, err = parent.cell.OuterPID(pid)
+	}
 	return parent, err
 }

@@ -31,7 +31,9 @@ type platform struct {
 
 	Image bool // its files are a container image's
 
-	CopyBytes int64 // see runtime.Fit
+	// See runtime.Fit.
+	CopyBytes   int64
+	Concurrency float64 `json:",omitempty"`
 }
 
 var (
@@ -86,7 +88,7 @@ func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
 	if err := json.Unmarshal(m.State, &want); err != nil {
 		return runtime.Fit{Err: fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)}
 	}
-	return runtime.Fit{Err: r.compare(want), CopyBytes: want.CopyBytes}
+	return runtime.Fit{Err: r.compare(want), CopyBytes: want.CopyBytes, Concurrency: want.Concurrency}
 }
 
 func (r *processRuntime) compare(want platform) error {

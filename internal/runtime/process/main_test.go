@@ -23,6 +23,7 @@ type subject struct {
 	runtime.Runtime
 	fn       manifest.Function
 	contents snapshot.Contents
+	grow     func(int64) bool // nil is a node with no memory to spare
 }
 
 func newRuntime(t testing.TB) runtime.Runtime {
@@ -43,15 +44,15 @@ func warm(t testing.TB, fn manifest.Function, artifact []byte) *subject {
 	return s
 }
 
-// sharing names the subtests in which the unruly server has share_memory.
-const sharing = "shared"
+// These name the subtests in which clones share their memory, and copy it.
+const sharing, copying = "shared", "copied"
 
 // warmUnruly has the unruly server run before as it starts.
 func warmUnruly(t testing.TB, before string, allowHosts ...string) *subject {
 	t.Helper()
 	fn, artifact := processtest.Unruly(t)
 	fn.Env["BEFORE"], fn.AllowHosts = before, allowHosts
-	fn.ShareMemory = strings.HasSuffix(t.Name(), "/"+sharing)
+	fn.CopyMemory = strings.HasSuffix(t.Name(), "/"+copying)
 	return warm(t, fn, artifact)
 }
 
@@ -62,7 +63,7 @@ func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
 	feeder = imagetest.Empty(s.t, s.contents)
 	if strings.Contains(s.t.Name(), "Recycled") {
 		feeder = imagetest.EmptyRecycled(s.t, s.contents)
-	} else if s.fn.ShareMemory { // the harder case: what has not come is there, and wrong
+	} else if !s.fn.CopyMemory { // the harder case: what has not come is there, and wrong
 		feeder = imagetest.EmptyDense(s.t, s.contents, true)
 	}
 	feeder.FeedCode()
@@ -71,7 +72,7 @@ func (s *subject) lazy() (feeder *imagetest.Feeder, stop func()) {
 
 func (s *subject) clone(img *image.Image) runtime.Instance {
 	s.t.Helper()
-	in, err := s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: img})
+	in, err := s.Clone(s.t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: img, Grow: s.grow})
 	if err != nil {
 		s.t.Fatal(err)
 	}

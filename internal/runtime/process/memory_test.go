@@ -49,7 +49,7 @@ func TestCloneOfARecycledImageFindsNothingOfItsPredecessor(t *testing.T) {
 
 // bothWays runs a test with clones that copy their memory, and that share it.
 func bothWays(t *testing.T, test func(*testing.T)) {
-	t.Run("copied", test)
+	t.Run(copying, test)
 	t.Run(sharing, test)
 }
 
@@ -58,8 +58,8 @@ func freeMoveAndFork(t *testing.T) {
 	lazy, _ := s.lazy()
 	in := s.clone(lazy.Image)
 	maps := ask(t, in, python(`answer = open("/proc/self/maps").read()`))
-	if strings.Contains(maps, "memfd:") != s.fn.ShareMemory {
-		t.Errorf("share_memory is %v, and the clone maps:\n%s", s.fn.ShareMemory, maps)
+	if strings.Contains(maps, "memfd:") == s.fn.CopyMemory {
+		t.Errorf("share_memory is %v, and the clone maps:\n%s", !s.fn.CopyMemory, maps)
 	}
 	expect(t, in, `look(20, 2); area[21*PAGE] = 0; area.madvise(mmap.MADV_DONTNEED, 20*PAGE, 2*PAGE)
 answer = look(20, 2)`, "zeros") // the one case of pages that it has

@@ -66,7 +66,7 @@ func TestClonesDrawDifferentNumbersWithNoHook(t *testing.T) {
 			t.Parallel()
 			bothWays(t, func(t *testing.T) {
 				fn, artifact := processtest.Numbers(t, language)
-				fn.ShareMemory, fn.DirtyBudgetBytes = strings.HasSuffix(t.Name(), sharing), 1<<30
+				fn.CopyMemory, fn.DirtyBudgetBytes = !strings.HasSuffix(t.Name(), sharing), 1<<30
 				s, warnings, err := warmWithWarnings(t, fn, artifact)
 				if err != nil {
 					t.Fatal(err)

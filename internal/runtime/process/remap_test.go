@@ -34,7 +34,7 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			fn, artifact := processtest.Remapper(t)
-			fn.ShareMemory = strings.HasSuffix(mode, "shared")
+			fn.CopyMemory = !strings.HasSuffix(mode, "shared")
 			s := warm(t, fn, artifact)
 			s.Runtime = process.New(process.Config{Output: func(_, _, line string) {
 				if strings.Contains(line, "differs: ") { // seen even if the clone is then killed
@@ -101,7 +101,7 @@ def in_child(work):
 	in := s.clone(lazy.Image)
 	expect(t, in, `area.madvise(mmap.MADV_DONTFORK, 100*PAGE, 20*PAGE)
 answer = in_child(lambda: call("mremap", base + 96*PAGE, 4*PAGE, 24*PAGE, 0) and look(100, 20)), look(100, 20)`, "(0, 'intact')")
-	if !s.fn.ShareMemory { // the kernel wipes only anonymous memory
+	if s.fn.CopyMemory { // the kernel wipes only anonymous memory
 		expect(t, in, `area.madvise(18, 200*PAGE, 5*PAGE) # MADV_WIPEONFORK
 answer = in_child(lambda: look(200, 5)), look(200, 5)`, "(0, 'intact')")
 	}

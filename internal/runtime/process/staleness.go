@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -17,10 +18,12 @@ type transcript struct {
 	mu    sync.Mutex
 	calls []preflight.Call
 	bytes int
+	added atomic.Int64 // calls, with those for which there was no room
 }
 
 func (t *transcript) add(call preflight.Call) {
 	const mostCalls, mostBytes = 4096, 4 << 20
+	t.added.Add(1)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.calls) < mostCalls && t.bytes < mostBytes {

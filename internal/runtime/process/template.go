@@ -30,6 +30,7 @@ type template struct {
 	tool       *criu.Tool
 	jail       *jail.Jail
 	checkpoint criu.Checkpoint
+	cloneBytes int64 // see runtime.Fit.CopyBytes
 	secrets    *secretFiles
 }
 
@@ -46,7 +47,8 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 	if get == nil {
 		get = sync.OnceValues(func() (*template, error) {
 			var t *template
-			err := r.fit(img.Manifest()).Err
+			fit := r.fit(img.Manifest())
+			err := fit.Err
 			if err == nil {
 				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes), imageReader{r.ctx, img})
 			}
@@ -54,6 +56,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				forget()
 				return nil, err
 			}
+			t.cloneBytes = fit.CopyBytes
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

@@ -89,8 +89,12 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return fmt.Errorf("trying a clone: %w", err)
 	}
 	defer clone.end()
-	if err = clone.sample(); err == nil {
+	if err = clone.sample(w.fn.SampleRequest()); err == nil {
 		err = clone.Settle(ctx)
+	}
+	if err == nil {
+		close(w.whole) // no further chunk is hot
+		err = w.weigh(clone)
 	}
 	if err != nil {
 		return clone.postMortem("trying a clone", err)

@@ -15,14 +15,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/output"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -60,6 +58,9 @@ type warmup struct {
 
 	container *container // nil unless the function has an image
 
+	answered    int     // samples, by the parent
+	concurrency float64 // see runtime.Fit
+
 	rested      bool             // the parent was at rest at its checkpoint
 	connections []heldConnection // that it held then
 	holds       []egress.Hold    // that hosts kept for it
@@ -67,8 +68,9 @@ type warmup struct {
 	sent        *transcript      // by the parent
 	startUp     []preflight.Call // the part of that from before it was ready
 
-	mu  sync.Mutex // guards hot
-	hot []int64
+	whole chan struct{} // closed once trial clones may have all the memory
+	mu    sync.Mutex    // guards hot
+	hot   []int64
 }
 
 func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
@@ -82,7 +84,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	if err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, fn: fn, memory: memory}
+	w := &warmup{runtime: r, fn: fn, memory: memory, whole: make(chan struct{})}
 	w.progress = func(step string) { progress(w.redactor.Redact(step)) }
 	if err = w.readSecrets(); err == nil {
 		err = w.capture(ctx, artifact)
@@ -151,7 +153,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	w.progress("checkpointing")
 	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
-	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, w.fn.ShareMemory)
+	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, !w.fn.CopyMemory)
 	if err != nil {
 		return err
 	}
@@ -195,9 +197,6 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port), "FORKTREE_WARMUP": "/" + warmupPath,
 		"GODEBUG": "multipathtcp=0", // CRIU cannot save Go's multipath sockets
 	}
-	if w.fn.ShareMemory {
-		env["MALLOC_MMAP_MAX_"] = "0" // or realloc would grow mappings past the end of the snapshot
-	}
 	if w.container != nil {
 		w.container.setDefaults(env)
 	}
@@ -205,8 +204,7 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	for variable, value := range w.given.Env {
 		env[variable] = string(value)
 	}
-	// A JVM sizes its heap by its cgroup, or else by the machine. Later options win.
-	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 %s", w.fn.MemoryLimitBytes, env["JAVA_TOOL_OPTIONS"]))
+	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(jvmOptions(w.fn.MemoryLimitBytes) + " " + env["JAVA_TOOL_OPTIONS"])
 	err = reseed.Install(j.Root, env)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		pairs = append(pairs, name+"="+env[name])
@@ -266,29 +264,15 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 	return func() { stop(); cancel() }
 }
 
-// exercise leaves the server warm.
-func (w *warmup) exercise(ctx context.Context, parent *instance) error {
-	w.progress("warming up")
-	defer w.limit(ctx, parent, "lower warmup_requests")()
-	var lanes errgroup.Group
-	var sent atomic.Int64
-	for range w.fn.Lanes() {
-		lanes.Go(func() (err error) {
-			for err == nil && sent.Add(1) <= int64(max(w.fn.WarmupRequests, 1)) {
-				err = parent.sample()
-			}
-			return err
-		})
-	}
-	return lanes.Wait()
-}
-
 // settle lets the server finish what it is doing, or each clone would do the rest.
 // It also ends the server's connections, which would be dead in a clone: a pool
 // that notices now does not hand one to a clone's first overdue timer.
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
 	if err := parent.callHook("before-checkpoint", w.fn.BeforeCheckpoint, http.Header{}); err != nil {
+		return err
+	}
+	if err := w.dropGarbage(ctx, parent); err != nil {
 		return err
 	}
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
@@ -317,8 +301,8 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	return nil
 }
 
-func (in *instance) sample() error {
-	answer, err := in.ask(in.fn.SampleRequest())
+func (in *instance) sample(request []byte) error {
+	answer, err := in.ask(request)
 	if err == nil && answer.Status >= 500 {
 		err = fmt.Errorf("it was answered with %d: %.200q", answer.Status, in.output.Redact(string(answer.Body)))
 	}
@@ -369,14 +353,14 @@ func (w *warmup) takeHot() (hot []int64) {
 	return hot
 }
 
-// Whole implements pager.Source. It never is, so each chunk is asked for.
-func (w *warmup) Whole() <-chan struct{} { return nil }
+// Whole implements pager.Source. Until it is, each chunk is asked for.
+func (w *warmup) Whole() <-chan struct{} { return w.whole }
 
 // WithMemory implements pager.Source for the trial clone.
 func (w *warmup) WithMemory(_ context.Context, chunk int, use func([]byte)) error {
 	offset, plain := int64(chunk)*snapshot.ChunkSize, make([]byte, snapshot.ChunkSize)
 	w.mu.Lock()
-	if !slices.Contains(w.hot, offset) {
+	if !poll.Closed(w.whole) && !slices.Contains(w.hot, offset) {
 		w.hot = append(w.hot, offset)
 	}
 	w.mu.Unlock()

@@ -30,10 +30,11 @@ const lazyFlag = 2
 
 // A Checkpoint is what a restore needs to know beside the folder Images.
 type Checkpoint struct {
-	PID     int                   // the server's first process
-	Account warden.Account        // that it runs as
-	Output  string                // the pipe that it printed to, as /proc names it
-	Extents map[int]pager.Extents // for each process
+	PID     int            // the server's first process
+	Account warden.Account // that it runs as
+	Output  string         // the pipe that it printed to, as /proc names it
+	// The parts of a pager.Layout, for each process.
+	Extents, Anonymous map[int]pager.Extents
 	// CopyBytes is the memory that each clone may come to hold without writing to it.
 	CopyBytes int64
 	Files     []string       // regular files that are open or mapped
@@ -48,7 +49,7 @@ var ErrNothingLazy = errors.New("CRIU marked none of its pages as lazy; deploy a
 
 // Dump saves the server, and leaves it stopped. It writes the pages that a pager
 // can supply to memory, and all else to the jail's folder Images. With share,
-// clones will map most of the first process's pages and not copy them.
+// clones will map most pages and not copy them.
 func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	c, err := t.dump(ctx, j, cell, pid, memory, share)
 	if err != nil {
@@ -72,7 +73,7 @@ func blame(err error) error {
 
 func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
-	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}}
+	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
 	if err := errors.Join(err, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
@@ -98,11 +99,17 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		process := entry.Message.(*pstree.PstreeEntry)
 		pid := int(process.GetPid())
 		smaps, err := os.ReadFile(cell.Path(fmt.Sprintf("/proc/%d/smaps", pid)))
-		if err == nil && len(smaps) > 0 { // a zombie has no memory
+		if err == nil && len(smaps) == 0 {
+			continue // a zombie has no memory
+		}
+		if err == nil {
 			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)))
 		}
-		if err == nil && share && pid == c.PID {
+		if err == nil && share {
 			c.Extents[pid], err = s.share(pid, process.Threads, c.Extents[pid])
+		}
+		if err == nil {
+			c.Anonymous[pid], err = s.anonymous(pid)
 		}
 		if err != nil {
 			return c, fmt.Errorf("reading the checkpoint of process %d: %w", pid, err)
@@ -212,6 +219,20 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 		s.rewrite(pagesName, func(f *os.File) error { return errors.Join(gather(f, pages, eager), wipe(f, eager, wiped)) }),
 		s.encode(name, index),
 	)
+}
+
+// anonymous returns the addresses of a process's private mappings that have no file.
+func (s *splitter) anonymous(pid int) (areas pager.Extents, err error) {
+	image, err := s.decode(fmt.Sprintf("mm-%d.img", pid), &mm.MmEntry{})
+	if err != nil {
+		return nil, err
+	}
+	for _, area := range image.Entries[0].Message.(*mm.MmEntry).Vmas {
+		if isAnonymous(area) {
+			areas = append(areas, pager.Extent{Start: area.GetStart(), End: area.GetEnd()})
+		}
+	}
+	return areas, nil
 }
 
 func gather(to io.Writer, pages *os.File, extents pager.Extents) error {

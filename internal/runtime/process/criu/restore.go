@@ -25,42 +25,38 @@ const restoreFinished = 0x52535446
 type Restoration struct {
 	Checkpoint
 	Jail  *jail.Jail
-	Cell  *jail.Cell   // new, and opened with the pager's anchor and the snapshot's memory
-	Pager *pager.Pager // it is CRIU's lazy-pages daemon
-	SetUp warden.Order // the settings of the cell's first order
-	Trial bool         // check what needs checking only once for a snapshot
+	Cell  *jail.Cell           // new, and opened with the pager's anchor and the snapshot's memory
+	Pager *pager.Pager         // it is CRIU's lazy-pages daemon
+	SetUp warden.Order         // the settings of the cell's first order
+	Hot   func(chunk int) bool // see Pager.Guard
+	Trial bool                 // check what needs checking only once for a snapshot
 
 	// The clone's monotonic clocks show the checkpoint's age, and Ahead more.
 	Ahead time.Duration
 	// WhileStopped, unless nil, is called just before the clone first runs.
 	WhileStopped func()
-
-	firstUffd int // the first process's; a duplicate, or 0
 }
 
 // Restore brings the checkpoint to life, and returns the machine's number for
 // its first process. After an error the cell must be killed.
 func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) {
-	defer func() {
-		if r.firstUffd != 0 {
-			unix.Close(r.firstUffd)
-		}
-	}()
 	if err := t.restoreStopped(ctx, &r); err != nil {
 		return 0, err
 	}
 	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
 		return 0, err
 	}
-	if err := r.Pager.Guard(r.firstUffd, r.Extents[r.PID]); err != nil {
+	if err := r.Pager.Guard(r.Hot); err != nil {
 		return 0, err
 	}
 	if err := setOptions(r.Cell, r.Options); err != nil {
 		return 0, err
 	}
 	if r.Trial {
-		if err := checkUntouched(fmt.Sprintf("/proc/%d/pagemap", pid), r.Extents[r.PID]); err != nil {
-			return 0, err
+		for inner, extents := range r.Extents {
+			if err := checkUntouched(r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", inner)), extents); err != nil {
+				return 0, err
+			}
 		}
 	}
 	if r.WhileStopped != nil {
@@ -132,15 +128,10 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 		}
 		extents, known := r.Extents[int(pid)]
 		if !known {
-			err = fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
-		} else if int(pid) == r.PID {
-			r.firstUffd, err = unix.FcntlInt(uintptr(uffd), unix.F_DUPFD_CLOEXEC, 1)
-		}
-		if err != nil {
 			unix.Close(uffd) // the process is killed without ever having run
-			return err
+			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
 		}
-		if err := r.Pager.Serve(uffd, extents); err != nil {
+		if err := r.Pager.Serve(uffd, pager.Layout{Extents: extents, Anonymous: r.Anonymous[int(pid)]}); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,7 @@ const (
 	// The status of an area, in CRIU's terms.
 	plainAnonymous = 0x201
 	privateFile    = 0x41
+	heapArea       = 0x20 // added for the area that brk grows
 )
 
 // share rewrites a process's checkpoint, so that its long runs of pages are
@@ -39,6 +40,7 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 	if err != nil {
 		return nil, err
 	}
+	// With one entry for all, CRIU would hand a child its parent's mapping, whatever their offsets.
 	fileID, err := s.addMemoryFile()
 	if err != nil {
 		return nil, err
@@ -52,7 +54,7 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 	var areas []*vma.VmaEntry
 	var marked pager.Extents
 	for _, area := range space.Vmas {
-		plain := area.GetStatus() == plainAnonymous && area.GetProt() == unix.PROT_READ|unix.PROT_WRITE && area.GetFlags()&unix.MAP_GROWSDOWN == 0
+		plain := isAnonymous(area) && area.GetProt() == unix.PROT_READ|unix.PROT_WRITE && area.GetFlags()&unix.MAP_GROWSDOWN == 0
 		done := area.GetStart()
 		cut := func(end uint64) *vma.VmaEntry {
 			part := proto.CloneOf(area)
@@ -76,6 +78,8 @@ func (s *splitter) share(pid int, threads []uint32, extents pager.Extents) (page
 	space.Vmas = areas
 	return marked, s.encode(name, image)
 }
+
+func isAnonymous(area *vma.VmaEntry) bool { return area.GetStatus()&^heapArea == plainAnonymous }
 
 // joined merges the extents that follow each other in both address and offset.
 func joined(extents pager.Extents) (runs pager.Extents) {
@@ -129,9 +133,11 @@ func (s *splitter) encode(name string, image *crit.CriuImage) error {
 
 // sharedBytes is the memory that clones map, and copy only where they write.
 func (c Checkpoint) sharedBytes() (total int64) {
-	for _, e := range c.Extents[c.PID] {
-		if e.Shared {
-			total += int64(e.End - e.Start)
+	for _, extents := range c.Extents {
+		for _, e := range extents {
+			if e.Shared {
+				total += int64(e.End - e.Start)
+			}
 		}
 	}
 	return total
@@ -158,7 +164,7 @@ func checkUntouched(pagemapPath string, extents pager.Extents) error {
 		}
 		for entry := range slices.Chunk(entries, entryBytes) {
 			if entry[entryBytes-1]&present != 0 {
-				return errors.New("CRIU touches memory that would be shared; turn share_memory off in the manifest")
+				return errors.New("CRIU touches memory that would be shared; set share_memory: false in the manifest")
 			}
 		}
 	}

@@ -50,6 +50,24 @@ func (c *Cell) PrivateBytes() (total int64) {
 	return total
 }
 
+// CompiledBytes is the resident memory of the cell's processes that can be run and is
+// no file's, which is where a just-in-time compiler puts its code.
+func (c *Cell) CompiledBytes() (total int64) {
+	for _, process := range c.processes() {
+		compiled := false
+		for line := range strings.Lines(read(process, "smaps")) {
+			const access, inode, name = 1, 4, 5 // the fields of a mapping's first line
+			if fields := strings.Fields(line); len(fields) > inode && !strings.HasSuffix(fields[0], ":") {
+				compiled = strings.Contains(fields[access], "x") && fields[inode] == "0" && (len(fields) == name || strings.HasPrefix(fields[name], "[anon:"))
+			} else if compiled && fields[0] == "Rss:" {
+				kb, _ := strconv.ParseInt(fields[1], 10, 64)
+				total += kb << 10
+			}
+		}
+	}
+	return total
+}
+
 // Activity reports whether a thread in the cell is running, or waits for a core, a
 // disk or a page. If none is, it also counts their page faults so far: a thread that
 // takes one after another is often caught between running and waiting.

@@ -18,6 +18,7 @@ import (
 // needs holds what each folder needs on the machine, beside CRIU and gcc.
 var needs = map[string][]string{
 	"checkout-node":  {"/usr/bin/node"},
+	"checkout-java":  {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar", "/usr/share/java/gson.jar"},
 	"seats-python":   {"/usr/lib/python3/dist-packages/flask", "/usr/lib/python3/dist-packages/waitress"},
 	"seats-java":     {"/usr/bin/javac", "/usr/share/java/jetty9-server.jar"},
 	"numbers-node":   {"/usr/bin/node", "/usr/bin/npm"},
@@ -46,10 +47,16 @@ func Need(t testing.TB, name string) {
 // Example returns one of the examples, with a small heap and patient limits.
 func Example(t testing.TB, name string) (manifest.Function, []byte) {
 	t.Helper()
-	fn, artifact := load(t, filepath.Join("../../../../examples", name))
+	fn, artifact := AsShipped(t, name)
 	fn.Env["HEAP_MB"], fn.Env["SERVICE_MS"], fn.Env["SEATS"] = fmt.Sprint(HeapMB), "0", "100000"
 	fn.WarmupRequests = 20
 	return fn, artifact
+}
+
+// AsShipped returns one of the examples, with patient limits and no other change.
+func AsShipped(t testing.TB, name string) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, filepath.Join("../../../../examples", name))
 }
 
 // HeapMB is the heap of Example's checkout.

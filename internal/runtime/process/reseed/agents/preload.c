@@ -119,6 +119,27 @@ void *Java_forktree_Generators_wipedPage(void ***env, void *class)
 
 void Java_forktree_Agent_showActive(void *env, void *class) { show_active(); }
 
+// Node.js, whose memory is laid out so that clones of it are cheap.
+
+WEAK void v8_set_flags(const char *) __asm__("_ZN2v82V818SetFlagsFromStringEPKc");
+
+// V8 asks for a random address for every 256 KiB of its heap, which would leave each
+// clone thousands of mappings to restore, and a page table to fill for each. Without
+// the hints the heap lies in one piece, at an address that the kernel has drawn.
+void *mmap64(void *hint, size_t size, int protection, int flags, int fd, off_t offset)
+{
+	int any_place = v8_set_flags && size < (1 << 20) && !(flags & (MAP_FIXED | MAP_FIXED_NOREPLACE));
+	return (void *)syscall(SYS_mmap, any_place ? NULL : hint, size, protection, flags, fd, offset);
+}
+
+// V8 collects its whole heap when it finds that it has been idle, as every new clone
+// has. The flag against that cannot be given in NODE_OPTIONS.
+__attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
+{
+	if (v8_set_flags)
+		v8_set_flags("--no-memory-reducer");
+}
+
 // The environment. It is set here, in the interpreter's own process, because
 // the scripts that start servers often overwrite these variables.
 

@@ -1,0 +1,118 @@
+package pager
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/forktree/forktree/internal/image/uffd"
+	"github.com/forktree/forktree/internal/poll"
+)
+
+// finishStep is how much is filled between two looks for faults. Mapping it takes about 35 µs.
+const finishStep = 512 << 10
+
+// Guard has every first touch of a shared extent reported. It must come once the
+// whole tree has been restored, and before it runs. Intercepted calls are the
+// restorer's until then, and are simply let through.
+//
+// If the source is whole, the chunks that are hot are filled at once, which costs far
+// less than a fault for each. hot may be nil. The rest follows in the background.
+func (p *Pager) Guard(hot func(chunk int) bool) error {
+	err := p.eachSpace(func(s *space, fd uffd.FD) error {
+		for _, e := range s.layout.Extents {
+			if !e.Shared {
+				continue
+			}
+			p.everShared = append(p.everShared, e)
+			if err := fd.Register(e.Start, e.End-e.Start, uffd.Missing|uffd.Minor); err != nil {
+				return fmt.Errorf("guarding shared memory, which needs Linux 5.14 or later: %w", err)
+			}
+		}
+		if hot == nil || !poll.Closed(p.source.Whole()) {
+			return nil
+		}
+		return s.do(fd, func() error { return s.fillAll(fd, s.ledger.extents.inChunks(hot)) })
+	})
+	p.mu.Lock() // orders the addition to running before Close's wait
+	defer p.mu.Unlock()
+	if err = cmp.Or(err, p.ctx.Err()); err != nil {
+		return err
+	}
+	p.guarded.Store(true)
+	p.running.Go(func() {
+		select {
+		case <-p.source.Whole():
+			if err := p.finish(); err != nil {
+				p.stopped(err)
+			}
+		case <-p.ctx.Done():
+		}
+	})
+	return nil
+}
+
+// finish gives the tree every page that it has yet to ask for, and hands its
+// anonymous mappings back to the kernel. After that a fault comes here only
+// where a shared page has been freed, since the kernel would bring its old bytes back.
+func (p *Pager) finish() error {
+	for _, shared := range []bool{false, true} {
+		err := p.eachSpace(func(s *space, fd uffd.FD) error {
+			if err := s.fillRest(fd, shared); err != nil || shared {
+				return err
+			}
+			return s.do(fd, func() error { s.release(fd); return nil })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fillRest fills the shared extents or the others, a step at a time. The ledger is
+// asked anew for each, since the process is running.
+func (s *space) fillRest(fd uffd.FD, shared bool) (err error) {
+	for at, more := uint64(0), true; more && err == nil; {
+		err = s.do(fd, func() error {
+			rest := s.ledger.extents[s.ledger.extents.after(at):]
+			i := slices.IndexFunc(rest, func(e Extent) bool { return e.Shared == shared && !e.unsure })
+			if more = i >= 0 && !s.ended(fd); !more {
+				return nil
+			}
+			start := max(at, rest[i].Start)
+			step := rest[i].clip(start, start+finishStep)
+			if err := s.fillAll(fd, Extents{step}); err != nil {
+				return err
+			}
+			at = step.End
+			return nil
+		})
+	}
+	return err
+}
+
+// release unregisters the anonymous mappings, in which every missing page is now
+// zeros by right. A failure, as where the process has since mapped a file, only
+// leaves their faults with the pager.
+func (s *space) release(fd uffd.FD) {
+	s.pager.releasing.Lock()
+	defer s.pager.releasing.Unlock()
+	if s.pager.sharedMoved {
+		return // a shared mapping may now lie in any of them
+	}
+	for _, area := range s.layout.Anonymous {
+		if len(s.ledger.extents.Within(area.Start, area.End)) == 0 {
+			_ = fd.Unregister(area.Start, area.End-area.Start)
+		}
+	}
+}
+
+// noteResize is told of each mremap before it happens. It reports whether that, or an
+// earlier one, may move or grow a shared mapping.
+func (p *Pager) noteResize(start, end uint64) (sharedMoved bool) {
+	p.releasing.Lock()
+	defer p.releasing.Unlock()
+	p.sharedMoved = p.sharedMoved || slices.ContainsFunc(p.everShared, func(e Extent) bool { return e.Start < end && start < e.End })
+	return p.sharedMoved
+}

@@ -1,0 +1,120 @@
+package process_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+)
+
+// describeMapping defines a Python function that returns a line of a mapping's entry in smaps.
+const describeMapping = `
+def mapping(address, name):
+    for line in open("/proc/self/smaps"):
+        first, *rest = line.split()
+        if not first.endswith(":"):
+            start, end = (int(word, 16) for word in first.split("-"))
+        elif first == name + ":" and start <= address < end:
+            return rest
+`
+
+func TestWholeImageLeavesFaultsToTheKernel(t *testing.T) {
+	bothWays(t, func(t *testing.T) {
+		s := warmUnruly(t, describeMapping+`untouched = call("mmap", 0, 64*PAGE, 3, 0x22, -1, 0)`)
+		lazy, _ := s.lazy()
+		in := s.clone(lazy.Image)
+		// "um" is the flag of a mapping whose missing pages are reported.
+		const state = `answer = "um" in mapping(untouched, "VmFlags"), int(mapping(base + 500*PAGE, "Rss")[0]) * 1024 >= PAGES * PAGE`
+		expect(t, in, `area.madvise(mmap.MADV_DONTNEED, 1023*PAGE, PAGE); area[1023*PAGE] = 0`, "")
+		expect(t, in, state, "(True, False)")
+		for i := range lazy.Image.Manifest().Chunks() {
+			lazy.Feed(i)
+		}
+		for began := time.Now(); ask(t, in, python(state)) != "(False, True)"; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatal("the clone still depends on the pager: ", ask(t, in, python(state)))
+			}
+		}
+		expect(t, in, `area.madvise(mmap.MADV_DONTNEED, 7*PAGE, PAGE)
+answer = look(0, 7), look(7, 1), look(8, 1015), look(1023, 1), look(0, 64, untouched)`, "('intact', 'zeros', 'intact', 'zeros', 'zeros')")
+	})
+}
+
+func TestSharedMappingNeverGrowsPastItsFile(t *testing.T) {
+	s := warmUnruly(t, "")
+	// In place of SIGBUS the call fails, and realloc then copies.
+	expect(t, s.clone(s.whole()), `call("mremap", base + 100*PAGE, 100*PAGE, 512 << 20, 1)`, "OSError 12")
+}
+
+func TestWorkersShareTheirOwnMemoryAndNotTheirParents(t *testing.T) {
+	s := warmUnruly(t, describeMapping+`near, far = socket.socketpair()
+if os.fork() == 0:
+    area[:] = bytes(PAGES * PAGE)
+    while far.recv(1):
+        far.send(f"{look(0, PAGES)} {mapping(base + 500*PAGE, 'Anonymous')[0]}".encode())
+near.send(b"?"); near.recv(99)`)
+	got := ask(t, s.clone(s.whole()), python(`near.send(b"?"); answer = near.recv(99).decode() + " " + look(0, PAGES)`))
+	var worker, first string
+	var ownKB int
+	if fmt.Sscan(got, &worker, &ownKB, &first); worker != "zeros" || first != "intact" || ownKB > 2048 {
+		t.Errorf("the worker's pages, its own kilobytes of them, and the first process's pages are %s", got)
+	}
+}
+
+func (s *subject) fit() runtime.Fit { return <-s.Fit(s.whole().Manifest()) }
+
+func warmWithSamples(t *testing.T, before string, change func(*manifest.Function), samples ...string) *subject {
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"], fn.Sample.Body = before, samples[0]
+	for _, code := range samples[1:] {
+		fn.Samples = append(fn.Samples, manifest.Request{Method: "POST", Path: "/", Body: code})
+	}
+	change(&fn)
+	return warm(t, fn, artifact)
+}
+
+func oneLane(fn *manifest.Function) { fn.Concurrency = 1 }
+
+func TestServerWithNoCompilerAnswersEachSampleOnce(t *testing.T) {
+	s := warmWithSamples(t, "seen = []", oneLane, "seen.append(1)", "seen.append(2)", "seen.append(3)")
+	expect(t, s.clone(s.whole()), "answer = seen", "[1, 2, 3]")
+}
+
+func TestWarmupLastsUntilCompiledCodeSettles(t *testing.T) {
+	// Like a compiler, it writes a page of code for every 30 of its first 3,000 requests.
+	s := warmWithSamples(t, "seen = [0]; code = mmap.mmap(-1, 200*PAGE, flags=mmap.MAP_PRIVATE, prot=7)", oneLane,
+		"code[min(seen[0], 3000) // 30 * PAGE] = 1; seen[0] += 1")
+	expect(t, s.clone(s.whole()), "answer = seen[0]", "8004") // rounds of 1, 2,000, 2,001 and a quiet one of 4,002
+}
+
+func TestDeployMeasuresAClonesMemory(t *testing.T) {
+	const dirtied = 64 << 20
+	s := warmWithSamples(t, fmt.Sprintf("heap = bytearray(b'x') * %d", 2*dirtied), func(fn *manifest.Function) { fn.MemoryLimitBytes = 1 << 30 },
+		fmt.Sprintf("heap[:%d:PAGE] = bytes(%[1]d // PAGE)", dirtied))
+	if got := s.fit().CopyBytes; got < dirtied || got > dirtied*3/2 {
+		t.Errorf("a clone that writes to %d MB of %d is said to need %d", dirtied>>20, 2*dirtied>>20, got>>20)
+	}
+}
+
+func TestDeployMeasuresConcurrency(t *testing.T) {
+	for sample, overlaps := range map[string]bool{"time.sleep(0.05)": true, "with lock: time.sleep(0.05)": false} {
+		s := warmWithSamples(t, "import threading; lock = threading.Lock()", func(*manifest.Function) {}, sample)
+		if got := s.fit().Concurrency; got < 1 || got > 4 || got > 2 != overlaps {
+			t.Errorf("with four lanes, %q has a concurrency of %.1f", sample, got)
+		}
+	}
+}
+
+func TestJVMsGarbageStaysOutOfItsSnapshot(t *testing.T) {
+	fn, artifact := processtest.Example(t, "checkout-java")
+	fn.Env["JAVA_TOOL_OPTIONS"] = "-XX:+UseG1GC -XX:InitialHeapSize=1g -XX:MinHeapSize=8m"
+	fn.Sample.Body = strings.Replace(fn.Sample.Body, "{", `{"padding": "`+strings.Repeat("x", 500_000)+`", `, 1)
+	fn.WarmupRequests = 200
+	if got := warm(t, fn, artifact).contents.Memory.Size() >> 20; got > 300 {
+		t.Errorf("a heap of %d MB has a snapshot of %d", processtest.HeapMB, got)
+	}
+}
