@@ -99,7 +99,7 @@ func TestUnfitNodeIsNeverChosen(t *testing.T) {
 
 func TestClonesOwnMemoryLimitsANode(t *testing.T) {
 	fn, artifact := processtest.Unruly(t)
-	fn.Env["BEFORE"], fn.DirtyBudgetBytes = `ballast = b"x" * (80 << 20)`, 1<<20
+	fn.Env["BEFORE"], fn.DirtyBudgetBytes, fn.CopyMemory = `ballast = b"x" * (80 << 20)`, 1<<20, true
 	// The image and each clone take between 90 and 110 MB.
 	cluster := clustertest.Start(t, local.Config{Sites: []int{2}, Args: []string{"--room=8", "--memory-limit-mb=340"}})
 	clustertest.Deploy(t, cluster, fn, artifact)
