@@ -121,11 +121,11 @@ func Open(config Config) (*Depot, error) {
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
 	}
-	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
-		LazyLatency: config.LazyLatency, Patient: d.server.Hold != nil,
+		LazyLatency: config.LazyLatency, Patient: config.Hooks.HoldStream != nil,
 	}
+	d.server = &link.Server{Slots: d.slots, Find: d.find, Hold: config.Hooks.HoldStream, Client: d.client}
 	d.ctx, d.cancel = context.WithCancelCause(context.Background())
 	d.reserve = reserve.New(d.ctx, config.Log)
 	if err := d.openStore(); err != nil {
@@ -153,6 +153,10 @@ func (d *Depot) ServeConn(conn net.Conn, peer string) { d.server.Serve(conn, pee
 func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 	d.mu.Lock()
 	e, c := d.images[id], d.copies[id]
+	var img *image.Image
+	if e != nil {
+		img = e.image
+	}
 	// An image that is coming from other nodes may stall; a stored copy cannot.
 	if e != nil && e.image.Err() == nil && (c == nil || e.fetch == nil) {
 		e.feeding++
@@ -172,7 +176,7 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 	if err != nil {
 		return nil, nil
 	}
-	return link.FromFile(file), func(err error) {
+	return link.FromFile(file, img), func(err error) {
 		file.Close()
 		d.condemn(c, err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
@@ -154,8 +155,8 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}
 	if stored != nil {
 		started.Reason = "from the stored copy"
-	} else if len(feed.Stripes) > 0 && len(feed.Stripes[0]) > 0 {
-		started.Parent = feed.Stripes[0][0]
+	} else if parents := feed.Parents(); len(parents) > 0 {
+		started.Parent = parents[0]
 	}
 	if o.standby {
 		started.Reason = strings.TrimSpace("slowly, for standby " + started.Reason)
@@ -190,7 +191,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	}
 
 	done := event.Event{Kind: event.FetchDone, Snapshot: started.Snapshot, Took: time.Since(began)}
-	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()])
+	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()], feed.Peers)
 	d.mu.Lock()
 	done.Mode = mode(e.lazy)
 	if e.lazy && e.fetch != nil {
@@ -278,6 +279,10 @@ func (d *Depot) noteNews(e *entry, a source.Action) {
 	}
 	d.mu.Lock()
 	switch a.Kind {
+	case link.Connected:
+		ev.Kind, ev.Mode = event.Connected, ""
+	case link.FirstChunk:
+		ev.Kind, ev.Mode = event.FirstByte, ""
 	case source.Orphaned:
 		ev.Kind = event.Orphaned
 		if e.orphans++; e.orphans == 1 {
@@ -319,12 +324,17 @@ func mode(lazy bool) string {
 	return event.ModeFull
 }
 
-// topSender returns the peer whose count has grown the most, if any has.
-func topSender(before, after map[string]int64) (top string) {
+// topSender returns the node whose count has grown the most, if any has. Peers feed each
+// other, so one is named only if no source sent anything.
+func topSender(before, after map[string]int64, peers []string) (top string) {
 	var most int64
-	for peer, total := range after {
-		if sent := total - before[peer]; sent > most || sent == most && peer < top {
-			top, most = peer, sent
+	for node, total := range after {
+		sent := total - before[node]
+		if slices.Contains(peers, node) {
+			sent = min(sent, 1)
+		}
+		if sent > most || sent == most && node < top {
+			top, most = node, sent
 		}
 	}
 	return top

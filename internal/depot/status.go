@@ -33,7 +33,7 @@ type ImageStatus struct {
 
 	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
 
-	Parents    []string // by stripe: the present one, "" while looking for one, and the last one once whole
+	Parents    []string // see source.Machine.Parents
 	LazyParent string   // the latest to grant a link
 }
 
@@ -65,7 +65,7 @@ func (d *Depot) Images() []ImageStatus {
 }
 
 // Orphans counts the times that an image lost a parent, and how each ended.
-// Stripes that are without a parent at the same time count once.
+// Parents that are lost at the same time count once.
 type Orphans struct{ Seen, Rescued, Killed int }
 
 // Stats describes the depot as a whole. Counts run from the node's start.

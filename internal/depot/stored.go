@@ -89,7 +89,6 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 		if w.Bitmap().Count() == m.Chunks() {
 			return nil
 		}
-		// One stripe keeps the chunks in the order for sending.
 		if err := d.client.NewFetch(m, source.Feed{Stripes: [][]string{from}}, w).Run(ctx); err != nil {
 			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
 		}
@@ -99,7 +98,7 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 
 // copyImage writes the chunks that an image has, verifying each once more.
 func copyImage(ctx context.Context, w *snapshot.Writer, img *image.Image) error {
-	chunks := img.Arrivals(0, 1)
+	chunks := img.Arrivals()
 	defer chunks.Close()
 	var sealed []byte
 	for i, ok := chunks.Next(); ok && ctx.Err() == nil; i, ok = chunks.Next() {

@@ -68,7 +68,7 @@ type Why struct {
 	Planner    string   `json:"planner"`
 	Need       string   `json:"need"`       // why the site wanted one more holder
 	Candidates []Rating `json:"candidates"` // the chosen node first
-	Parents    []string `json:"parents"`    // one for each stripe
+	Parents    []string `json:"parents"`    // the sources that it asks first
 	LazyParent string   `json:"lazy_parent,omitempty"`
 	Mode       string   `json:"mode"` // why this mode
 }

@@ -16,7 +16,7 @@ type chunkLog struct {
 func (l *chunkLog) append(i int) {
 	l.chunks = append(l.chunks, i)
 	for _, c := range l.cursors {
-		if i%c.stripes == c.stripe {
+		if c.only < 0 || c.only == i {
 			poll.Nudge(c.more)
 		}
 	}
@@ -25,28 +25,19 @@ func (l *chunkLog) append(i int) {
 // A Cursor follows a growing list of chunks from its start. Call Next until it
 // has nothing, wait on More, and repeat. Close it when done.
 type Cursor struct {
-	img             *Image
-	log             *chunkLog
-	stripe, stripes int
-	next            int
-	more            chan struct{}
+	img  *Image
+	log  *chunkLog
+	only int // the one chunk that More is for, or -1
+	next int
+	more chan struct{}
 }
 
-// Arrivals follows the chunks of one stripe in the order in which they came.
-func (img *Image) Arrivals(stripe, stripes int) *Cursor {
-	return img.follow(&img.arrivals, stripe, stripes)
-}
-
-// relays reports whether somebody follows the arrivals of chunk i's stripe.
-func (img *Image) relays(i int) bool {
-	img.mu.Lock()
-	defer img.mu.Unlock()
-	return slices.ContainsFunc(img.arrivals.cursors, func(c *Cursor) bool { return i%c.stripes == c.stripe })
-}
+// Arrivals follows the chunks in the order in which they came.
+func (img *Image) Arrivals() *Cursor { return img.follow(&img.arrivals, -1) }
 
 // Wants follows the chunks that somebody had to wait for, oldest first. Some
 // will have arrived since.
-func (img *Image) Wants() *Cursor { return img.follow(&img.wants, 0, 1) }
+func (img *Image) Wants() *Cursor { return img.follow(&img.wants, -1) }
 
 // Want says that somebody is waiting for chunk i, unless it is here already.
 // It reports whether it is.
@@ -74,8 +65,8 @@ func (img *Image) Faults() int {
 	return len(img.wants.chunks)
 }
 
-func (img *Image) follow(log *chunkLog, stripe, stripes int) *Cursor {
-	c := &Cursor{img: img, log: log, stripe: stripe, stripes: stripes, more: make(chan struct{}, 1)}
+func (img *Image) follow(log *chunkLog, only int) *Cursor {
+	c := &Cursor{img: img, log: log, only: only, more: make(chan struct{}, 1)}
 	img.mu.Lock()
 	defer img.mu.Unlock()
 	log.cursors = append(log.cursors, c)
@@ -86,14 +77,11 @@ func (img *Image) follow(log *chunkLog, stripe, stripes int) *Cursor {
 func (c *Cursor) Next() (i int, ok bool) {
 	c.img.mu.Lock()
 	defer c.img.mu.Unlock()
-	for c.next < len(c.log.chunks) {
-		i := c.log.chunks[c.next]
-		c.next++
-		if i%c.stripes == c.stripe {
-			return i, true
-		}
+	if c.next == len(c.log.chunks) {
+		return 0, false
 	}
-	return 0, false
+	c.next++
+	return c.log.chunks[c.next-1], true
 }
 
 // More receives a value when Next may have something new.

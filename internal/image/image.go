@@ -210,7 +210,12 @@ func (img *Image) Put(sealed []byte) error {
 
 // Add is Put for a chunk that this image's manifest has already opened. It
 // wakes whoever waits for the chunk, and ignores one that it has.
-func (img *Image) Add(c snapshot.Chunk) error {
+func (img *Image) Add(c snapshot.Chunk) error { return img.add(c, img.payloads.relays.Load() > 0) }
+
+// AddRelayed is Add for a chunk that other nodes will ask for.
+func (img *Image) AddRelayed(c snapshot.Chunk) error { return img.add(c, true) }
+
+func (img *Image) add(c snapshot.Chunk, relayed bool) error {
 	defer img.throttle.enter()() // before the hold, or Recycle would wait for its rests
 	if err := img.hold(); err != nil {
 		return err
@@ -221,7 +226,7 @@ func (img *Image) Add(c snapshot.Chunk) error {
 		return nil
 	}
 	copy(img.seal(c.Index), c.Seal)
-	if !c.Raw() && (!img.payloads.frugal || img.relays(c.Index)) {
+	if !c.Raw() && (!img.payloads.frugal || relayed) {
 		img.payloads.keep(c.Index, c.Payload)
 	}
 	region, offset, size := img.locate(c.Index)

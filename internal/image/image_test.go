@@ -41,7 +41,7 @@ func TestImagePassesOnWhatItWasGiven(t *testing.T) { eachKind(t, passOn) }
 
 func passOn(t *testing.T, f *imagetest.Feeder, memory []byte) {
 	if strings.HasSuffix(t.Name(), "/recycled") { // reused memory keeps payloads only for a child
-		defer f.Image.Arrivals(0, 1).Close()
+		defer f.Image.Relay()()
 	}
 	var feeders sync.WaitGroup
 	for range 4 { // every chunk comes four times, at about the same moment

@@ -28,7 +28,7 @@ func (img *Image) await(ctx context.Context, i int) error {
 	if img.Want(i) {
 		return nil
 	}
-	arrivals := img.Arrivals(i, img.manifest.Chunks()) // a stripe of one chunk
+	arrivals := img.follow(&img.arrivals, i)
 	defer arrivals.Close()
 	for !img.Has(i) {
 		select {

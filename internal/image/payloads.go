@@ -21,6 +21,13 @@ type payloads struct {
 	// frugal keeps only the chunks that a child is waiting for. It is for an image in
 	// touched memory whose arena is not, where that would be most of the cost.
 	frugal bool
+	relays atomic.Int32 // children that may ask for any chunk
+}
+
+// Relay says that a child may ask for any chunk that arrives until done is called.
+func (img *Image) Relay() (done func()) {
+	img.payloads.relays.Add(1)
+	return func() { img.payloads.relays.Add(-1) }
 }
 
 type span struct{ offset, size int64 }

@@ -89,11 +89,17 @@ func TestMemoryThatAProcessMapsIsNotRecycled(t *testing.T) {
 	c.expect(memory[4096])
 }
 
-func TestSuccessorKeepsPayloadsOnlyForTheStripesThatItRelays(t *testing.T) {
+func TestSuccessorKeepsPayloadsOnlyForTheChunksThatItRelays(t *testing.T) {
 	c, _ := imagetest.Synthetic(2, 1<<20, 0)
 	f := imagetest.EmptyRecycled(t, c)
-	defer f.Image.Arrivals(1, 2).Close()
-	f.FeedAll()
+	for i := range f.Image.Manifest().Chunks() {
+		done := func() {}
+		if i%2 == 1 {
+			done = f.Image.Relay()
+		}
+		f.Feed(i)
+		done()
+	}
 	for i := f.Image.Manifest().CodeChunks(); i < f.Image.Manifest().Chunks(); i++ {
 		check(t, f.Image.WithChunk(i, func(_, payload []byte) error {
 			if packed := len(payload) < snapshot.ChunkSize; packed != (i%2 == 1) {

@@ -6,13 +6,16 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
+
+// runChunks is how many neighbouring chunks are asked for, and written, together.
+const runChunks = 4
 
 // ErrNoHolder ends a fetch that cannot be finished.
 var ErrNoHolder = errors.New("no reachable node has the missing chunks")
@@ -31,6 +34,21 @@ type Client struct {
 	Patient     bool          // see source.Config
 
 	Received Meter
+
+	withPeers sync.Map // the running fetches that have peers, by snapshot.ID
+}
+
+// newClaims returns the chunks of a snapshot that sources have been asked for, beyond
+// those in told, and adds them to it.
+func (c *Client) newClaims(id snapshot.ID, told source.Set) []source.Word {
+	running, ok := c.withPeers.Load(id)
+	if !ok {
+		return nil
+	}
+	f := running.(*Fetch)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return told.CatchUp(f.machine.Claims())
 }
 
 // A Sink takes verified chunks, from several goroutines at once. Only an
@@ -42,55 +60,64 @@ type Sink interface {
 
 // A Status is where a fetch gets its chunks at present.
 type Status struct {
-	Parents     []string // by stripe; see source.Machine.Parents
+	Parents     []string // see source.Machine.Parents
 	LazyParent  string
 	LazyPending bool // a first lazy link is still being asked for
 }
 
+// These kinds of news come once each, beside the machine's own.
+const (
+	Connected  source.Kind = "connected"   // Node is the first to accept
+	FirstChunk source.Kind = "first chunk" // and Node the first to deliver
+)
+
 // A Fetch fills one sink. It only carries out what a source.Machine decides.
 type Fetch struct {
-	client   *Client
-	manifest snapshot.Manifest
-	id       snapshot.ID
-	feed     source.Feed
-	sink     Sink
+	client    *Client
+	manifest  snapshot.Manifest
+	id        snapshot.ID
+	feed      source.Feed
+	sink      Sink
+	image     *image.Image // the sink, if it is one
+	parents   int          // that the feed has it connect to
+	hasSource bool
 
-	// OnNews gets the machine's Orphaned, Rescued and Refused actions, and
+	// OnNews gets the Orphaned, Rescued, Refused, Connected and FirstChunk actions, and
 	// OnStatus each change of status. Set them before Run, which calls them.
 	OnNews   func(source.Action)
 	OnStatus func(Status)
 
-	reports chan report
 	addLazy chan []string
-	bulk    [source.MaxStripes]atomic.Pointer[stream] // the accepted streams
+	wake    chan struct{} // receives a value when there is news
 	running sync.WaitGroup
 	faults  faultTimer
-
-	// Only Run's goroutine changes these.
-	machine *source.Machine
-	stripes int
+	ctx     context.Context
+	abort   context.CancelCauseFunc
 	began   time.Time
-	streams map[source.ConnID]*stream
-	spares  [source.MaxStripes]*spare
-	status  Status
-}
+	status  Status // only Run's goroutine uses it
 
-// A report is something that a connection's goroutines tell the fetch at once.
-type report struct {
-	stream *stream
-	offers []source.Offer // a probe's answer
-	cause  source.Cause   // it failed
-	fatal  error          // the sink failed
+	mu      sync.Mutex // guards the fields below
+	machine *source.Machine
+	streams map[source.ConnID]*stream // nil once Run is returning
+	news    []source.Action
+	reached []source.Kind
 }
 
 // NewFetch prepares to fill a sink with a snapshot's chunks.
 func (c *Client) NewFetch(m snapshot.Manifest, feed source.Feed, sink Sink) *Fetch {
-	return &Fetch{
+	f := &Fetch{
 		client: c, manifest: m, id: m.ID(), feed: feed, sink: sink,
 		OnNews: func(source.Action) {}, OnStatus: func(Status) {},
-		reports: make(chan report), addLazy: make(chan []string, 1),
-		streams: map[source.ConnID]*stream{},
+		addLazy: make(chan []string, 1), wake: make(chan struct{}, 1), streams: map[source.ConnID]*stream{},
 	}
+	if f.image, _ = sink.(*image.Image); f.image == nil {
+		f.feed.Lazy = nil
+	}
+	for _, sources := range feed.Stripes {
+		f.parents += min(len(sources), 1)
+	}
+	f.hasSource, f.parents = f.parents > 0, max(f.parents+len(feed.Peers), 1)
+	return f
 }
 
 // AddLazy asks for a lazy link, if the fetch has none. It never blocks.
@@ -108,143 +135,155 @@ func (f *Fetch) FaultTime() time.Duration { return f.faults.recent() }
 // Run returns when the sink is whole, or cannot become so. By then every
 // connection is closed and the slot is free.
 func (f *Fetch) Run(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		cancel()
-		for _, s := range f.streams {
-			s.close()
-		}
-		f.running.Wait()
-	}()
-	var whole <-chan struct{} // without it, the next tick notices
-	if img, ok := f.sink.(*image.Image); ok {
-		whole = img.Whole()
-	} else {
-		f.feed.Lazy = nil
+	f.ctx, f.abort = context.WithCancelCause(ctx)
+	defer f.stop()
+	config := source.Config{
+		Self: f.client.Self, Feed: f.feed, Patient: f.client.Patient,
+		Chunks: f.manifest.Chunks(), ChunkBytes: snapshot.ChunkSize, Run: runChunks, First: f.manifest.CodeChunks(),
 	}
-	config := source.Config{Self: f.client.Self, Feed: f.feed, Chunks: f.manifest.Chunks(), Patient: f.client.Patient}
 	if f.client.Holders != nil {
 		config.Holders = func() []string { return f.client.Holders(f.id) }
 	}
-	f.began = time.Now()
-	f.machine = source.New(config, 0)
-	f.stripes = f.machine.Stripes()
+	f.began, f.machine = time.Now(), source.New(config, 0)
+	var faults *image.Cursor
+	if f.image != nil {
+		faults = f.image.Wants()
+		defer faults.Close()
+		bitmap, _ := f.image.WorkingSet()
+		workingSet := source.NewSet(config.Chunks)
+		workingSet.AddBitmap(bitmap)
+		f.machine.Prefer(source.NewSet(config.Chunks).CatchUp(workingSet))
+	}
+	if len(f.feed.Peers) > 0 {
+		f.client.withPeers.Store(f.id, f)
+		defer f.client.withPeers.CompareAndDelete(f.id, f)
+	}
+	f.tick(faults)
 	ticker := time.NewTicker(source.TickEvery)
 	defer ticker.Stop()
 	for {
-		if ended, err := f.act(ctx); ended {
+		if ended, err := f.report(); ended {
 			return err
 		}
 		select {
 		case <-ticker.C:
-			f.tick()
-		case r := <-f.reports:
-			if r.fatal != nil {
-				return r.fatal
-			}
-			f.tell(ctx, r)
+			f.tick(faults)
+		case <-f.wake:
 		case parents := <-f.addLazy:
-			if whole != nil {
-				f.machine.AddLazy(f.now(), parents)
+			if f.image != nil {
+				f.tell(func(m *source.Machine, now time.Duration) { m.AddLazy(now, parents) })
 			}
-		case <-whole:
-			return nil
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		case <-f.ctx.Done():
+			return context.Cause(f.ctx)
 		}
 	}
 }
 
-func (f *Fetch) now() time.Duration { return time.Since(f.began) }
+func (f *Fetch) stop() {
+	f.abort(nil)
+	f.mu.Lock()
+	for id := range f.streams {
+		f.hangUp(id)
+	}
+	f.streams = nil
+	f.mu.Unlock()
+	f.running.Wait()
+}
 
-// tick samples the connections' counters, which keeps the machine and its
-// channel off the path of every chunk.
-func (f *Fetch) tick() {
-	now := f.now()
-	for id, s := range f.streams {
-		if news, alive := s.sample(); alive {
-			f.machine.Heard(now, id, news)
+// tick takes the image's faults, which may be nil.
+func (f *Fetch) tick(faults *image.Cursor) {
+	have := f.sink.Bitmap()
+	var faulted []int
+	if faults != nil {
+		for i, ok := faults.Next(); ok; i, ok = faults.Next() {
+			faulted = append(faulted, i)
 		}
 	}
-	have, chunks := f.sink.Bitmap(), f.manifest.Chunks()
-	for stripe := range f.stripes {
-		missing := 0
-		for i := stripe; i < chunks; i += f.stripes {
-			if !have.Has(i) {
-				missing++
+	f.tell(func(m *source.Machine, now time.Duration) {
+		for id, s := range f.streams {
+			if s.heard.Swap(false) {
+				m.Heard(now, id)
 			}
 		}
-		f.machine.Missing(now, stripe, missing)
-	}
-	f.machine.Tick(now)
+		for _, i := range faulted {
+			m.Faulted(i)
+		}
+		m.Have(now, have)
+		m.Tick(now)
+	})
 }
 
-func (f *Fetch) tell(ctx context.Context, r report) {
-	s, now := r.stream, f.now()
-	if f.streams[s.id] == nil {
-		return // the machine closed it first
+// tell passes something on to the machine, and carries out what follows. None of that blocks.
+func (f *Fetch) tell(what func(m *source.Machine, now time.Duration)) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.streams == nil {
+		return
 	}
-	switch {
-	case r.cause != "":
-		if news, alive := s.sample(); alive {
-			f.machine.Heard(now, s.id, news)
-		}
-		f.hangUp(s.id)
-		f.machine.Failed(now, s.id, r.cause)
-	case r.offers != nil:
-		f.hangUp(s.id)
-		f.machine.Offered(now, s.id, r.offers)
-	default:
-		if s.role == source.Bulk {
-			f.bulk[s.stripe].Store(s)
-			f.dialSpare(ctx, s.stripe, s.node)
-		}
-		f.machine.Accepted(now, s.id)
-	}
-}
-
-// act carries out the machine's actions, and reports whether the fetch is over.
-func (f *Fetch) act(ctx context.Context) (ended bool, err error) {
+	what(f.machine, time.Since(f.began))
 	for actions := f.machine.Actions(); len(actions) > 0; actions = f.machine.Actions() {
 		for _, a := range actions {
 			switch a.Kind {
+			case source.Ask:
+				if s := f.streams[a.Conn]; s != nil {
+					s.ask(a.Chunk, a.Count)
+				}
 			case source.Open:
-				f.open(ctx, a)
+				f.open(a)
 			case source.Close:
 				f.hangUp(a.Conn)
-			case source.Done:
-				return true, nil
-			case source.Lost:
-				return true, ErrNoHolder
 			default:
-				f.OnNews(a)
+				f.news = append(f.news, a)
+				poll.Nudge(f.wake)
 			}
 		}
 	}
-	now, was := Status{f.machine.Parents(), f.machine.LazyParent(), f.machine.LazyPending()}, f.status
-	if !slices.Equal(now.Parents, was.Parents) || now.LazyParent != was.LazyParent || now.LazyPending != was.LazyPending {
+}
+
+// reach makes news of a milestone, the first time. The lock is held.
+func (f *Fetch) reach(milestone source.Kind, node string) {
+	if !slices.Contains(f.reached, milestone) {
+		f.reached, f.news = append(f.reached, milestone), append(f.news, source.Action{Kind: milestone, Node: node})
+		poll.Nudge(f.wake)
+	}
+}
+
+// report passes on the news and the status, and says whether the fetch is over.
+func (f *Fetch) report() (ended bool, err error) {
+	f.mu.Lock()
+	news, now := f.news, Status{f.machine.Parents(), f.machine.LazyParent(), f.machine.LazyPending()}
+	f.news = nil
+	f.mu.Unlock()
+	for _, a := range news {
+		switch a.Kind {
+		case source.Done:
+			return true, nil
+		case source.Lost:
+			return true, ErrNoHolder
+		}
+		f.OnNews(a)
+	}
+	if was := f.status; !slices.Equal(now.Parents, was.Parents) || now.LazyParent != was.LazyParent || now.LazyPending != was.LazyPending {
 		f.status = now
 		f.OnStatus(now)
 	}
 	return false, nil
 }
 
-func (f *Fetch) open(ctx context.Context, a source.Action) {
-	s := &stream{fetch: f, id: a.Conn, role: a.Role, node: a.Node, stripe: a.Stripe, giveBack: func() {}}
+// open and hangUp need the lock.
+func (f *Fetch) open(a source.Action) {
+	s := &stream{
+		fetch: f, id: a.Conn, node: a.Node, hello: hello{role: a.Role, id: f.id, peer: a.Peer, planned: a.Planned},
+		giveBack: func() {}, more: make(chan struct{}, 1),
+	}
 	if a.Role == source.Lazy {
 		var ok bool
 		if s.giveBack, ok = f.client.Slots.take(); !ok {
-			f.machine.Failed(f.now(), a.Conn, source.NoOwnSlot)
+			f.machine.Failed(time.Since(f.began), a.Conn, source.NoOwnSlot)
 			return
 		}
 	}
-	if a.Role == source.Bulk {
-		s.have = make(chan int, maxQueuedRequests)
-		if ahead := f.spares[a.Stripe]; ahead != nil && ahead.node == a.Node {
-			s.spare = ahead
-		}
-	}
-	s.ctx, s.cancel = context.WithCancel(ctx)
+	s.ctx, s.cancel = context.WithCancel(f.ctx)
 	f.streams[a.Conn] = s
 	f.running.Go(s.run)
 }

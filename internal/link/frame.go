@@ -1,11 +1,11 @@
 // Package link moves chunks between nodes: the framed protocol, the page
 // server, the fetcher, and the slots that bound lazy links.
 //
-// A child opens each connection with a hello that gives its role. On a bulk
-// stream the parent pushes one stripe, as its chunks arrive. On a lazy link it
-// sends only what is asked for, so a fault never queues in a socket behind bulk
-// data. A probe gets one answer. Both ends of a stream or link send beats, as a
-// frozen process and a cut cable look like silence and not like an error.
+// A child opens each connection with a hello that gives its role. A parent sends only
+// the chunks that are asked for. On a bulk stream it also says which chunks it has,
+// and which its instances read. A lazy link carries nothing but page faults, so that
+// one never queues in a socket behind bulk data. Both ends send beats, as a frozen
+// process and a cut cable look like silence and not like an error.
 package link
 
 import (
@@ -15,6 +15,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -25,25 +26,37 @@ type frameType byte
 const frameHeadSize = 5
 
 const (
-	frameHello  frameType = 1 + iota // child: see hello
-	frameAccept                      // parent
-	frameRefuse                      // parent: an index into refusals; it may also end an accepted stream
-	frameBeat                        // either; from a parent it also means "that is all I have for now"
-	frameChunk                       // parent: a sealed chunk
-	frameWant                        // child, on a lazy link: send this chunk (4 bytes)
-	frameHave                        // child, on a bulk stream: skip this chunk (4 bytes)
-	frameOffers                      // parent, to a probe: one source.Offer for each stripe
+	frameHello      frameType = 1 + iota // child: see hello
+	frameAccept                          // parent, after its first news
+	frameRefuse                          // parent: an index into refusals; it may also end an accepted stream
+	frameBeat                            // either
+	frameChunk                           // parent: a sealed chunk
+	frameWant                            // child: send these chunks; the first (4 bytes) and how many (1)
+	frameHas                             // parent: words of the set of chunks that it has
+	frameClaimed                         // parent, to a peer: the same for those that it has asked a source for
+	frameWorkingSet                      // parent: the same for those that instances read
+	frameReads                           // parent: an image.Reads, as two float32s
 )
 
 const (
-	version      = 1
-	helloFixed   = 4 + len(snapshot.ID{})
-	maxHelloSize = helloFixed + snapshot.MaxChunks/8
+	version   = 2
+	helloSize = 3 + len(snapshot.ID{})
+	wantSize  = 5
+
+	// A word is its index (4 bytes) and its bits (8).
+	wordSize      = 12
+	wordsPerFrame = snapshot.ChunkSize / wordSize
+)
+
+// Flags of a hello.
+const (
+	flagPeer = 1 << iota
+	flagPlanned
 )
 
 // The positions in these lists go on the wire, so add only at the end.
 var (
-	roles    = []source.Role{source.Bulk, source.Lazy, source.Probe}
+	roles    = []source.Role{source.Bulk, source.Lazy}
 	refusals = []source.Cause{source.NoSnapshot, source.NoSlot, source.Busy}
 )
 
@@ -51,35 +64,31 @@ var errProtocol = errors.New("the peer broke the pages protocol")
 
 // A hello says what a child wants.
 type hello struct {
-	role            source.Role
-	id              snapshot.ID
-	stripe, stripes int
-	have            snapshot.Bitmap // may be cut short: what is left out is lacking
+	role          source.Role
+	id            snapshot.ID
+	peer, planned bool // as in source.Action
 }
 
 func (h hello) marshal() []byte {
-	fixed := []byte{version, byte(slices.Index(roles, h.role)), byte(h.stripe), byte(h.stripes)}
-	return appendFrame(nil, frameHello, fixed, h.id[:], h.have)
+	fixed := []byte{version, byte(slices.Index(roles, h.role)), 0}
+	if h.peer {
+		fixed[2] |= flagPeer
+	}
+	if h.planned {
+		fixed[2] |= flagPlanned
+	}
+	return appendFrame(nil, frameHello, fixed, h.id[:])
 }
 
 func readHello(r io.Reader) (hello, error) {
-	t, size, err := readFrameHead(r, maxHelloSize)
+	t, b, err := readFrame(r, make([]byte, helloSize))
 	if err != nil {
 		return hello{}, err
 	}
-	if t != frameHello || size < helloFixed {
-		return hello{}, fmt.Errorf("%w: no hello", errProtocol)
+	if t != frameHello || len(b) != helloSize || b[0] != version || int(b[1]) >= len(roles) {
+		return hello{}, fmt.Errorf("%w: no hello that this version can read", errProtocol)
 	}
-	b := make([]byte, size)
-	if _, err := io.ReadFull(r, b); err != nil {
-		return hello{}, err
-	}
-	h := hello{stripe: int(b[2]), stripes: int(b[3]), id: snapshot.ID(b[4:helloFixed]), have: b[helloFixed:]}
-	if b[0] != version || int(b[1]) >= len(roles) || h.stripe >= h.stripes || h.stripes > source.MaxStripes {
-		return hello{}, fmt.Errorf("%w: a hello that this version cannot read", errProtocol)
-	}
-	h.role = roles[b[1]]
-	return h, nil
+	return hello{role: roles[b[1]], id: snapshot.ID(b[3:]), peer: b[2]&flagPeer != 0, planned: b[2]&flagPlanned != 0}, nil
 }
 
 func appendFrame(dst []byte, t frameType, body ...[]byte) []byte {
@@ -94,33 +103,59 @@ func appendFrame(dst []byte, t frameType, body ...[]byte) []byte {
 	return dst
 }
 
-func appendIndexFrame(dst []byte, t frameType, chunk int) []byte {
-	var index [4]byte
-	binary.BigEndian.PutUint32(index[:], uint32(chunk))
-	return appendFrame(dst, t, index[:])
+func appendWant(dst []byte, chunk, count int) []byte {
+	var body [wantSize]byte
+	binary.BigEndian.PutUint32(body[:], uint32(chunk))
+	body[4] = byte(count)
+	return appendFrame(dst, frameWant, body[:])
+}
+
+// appendWords appends no frame for no words.
+func appendWords(dst []byte, t frameType, words []source.Word) []byte {
+	for part := range slices.Chunk(words, wordsPerFrame) {
+		dst = binary.BigEndian.AppendUint32(append(dst, byte(t)), uint32(len(part)*wordSize))
+		for _, w := range part {
+			dst = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(dst, uint32(w.Index)), w.Bits)
+		}
+	}
+	return dst
+}
+
+func parseWords(body []byte) (words []source.Word) {
+	for ; len(body) >= wordSize; body = body[wordSize:] {
+		words = append(words, source.Word{Index: int(binary.BigEndian.Uint32(body)), Bits: binary.BigEndian.Uint64(body[4:])})
+	}
+	return words
+}
+
+// bitmapOf leaves out the words that lie past so many chunks.
+func bitmapOf(words []source.Word, chunks int) snapshot.Bitmap {
+	bitmap := make(snapshot.Bitmap, 8*len(source.NewSet(chunks)))
+	for _, w := range words {
+		if 8*w.Index < len(bitmap) {
+			binary.LittleEndian.PutUint64(bitmap[8*w.Index:], w.Bits)
+		}
+	}
+	return bitmap
+}
+
+func appendReads(dst []byte, r image.Reads) []byte {
+	body, _ := binary.Append(nil, binary.BigEndian, r) // fails only for a type of no fixed size
+	return appendFrame(dst, frameReads, body)
 }
 
 func refusalFrame(cause source.Cause) []byte {
 	return appendFrame(nil, frameRefuse, []byte{byte(slices.Index(refusals, cause))})
 }
 
-func readFrameHead(r io.Reader, maxBody int) (t frameType, size int, err error) {
-	var head [frameHeadSize]byte
-	if _, err := io.ReadFull(r, head[:]); err != nil {
-		return 0, 0, err
-	}
-	n := binary.BigEndian.Uint32(head[1:])
-	if n > uint32(maxBody) {
-		return 0, 0, fmt.Errorf("%w: a frame of %d bytes", errProtocol, n)
-	}
-	return frameType(head[0]), int(n), nil
-}
-
-// readFrame reads a frame whose body fits in buf.
+// readFrame reads a frame whose body fits in buf, which has room for a frame's head at least.
 func readFrame(r io.Reader, buf []byte) (t frameType, body []byte, err error) {
-	t, size, err := readFrameHead(r, len(buf))
-	if err != nil {
+	if _, err := io.ReadFull(r, buf[:frameHeadSize]); err != nil {
 		return 0, nil, err
+	}
+	t, size := frameType(buf[0]), binary.BigEndian.Uint32(buf[1:])
+	if size > uint32(len(buf)) {
+		return 0, nil, fmt.Errorf("%w: a frame of %d bytes", errProtocol, size)
 	}
 	_, err = io.ReadFull(r, buf[:size])
 	return t, buf[:size], err

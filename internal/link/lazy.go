@@ -1,7 +1,6 @@
 package link
 
 import (
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +16,7 @@ const (
 )
 
 // runLazy turns the image's faults into requests, and takes in the answers.
-func (s *stream) runLazy(received *atomic.Int64) {
+func (s *stream) runLazy() {
 	f := s.fetch
 	img := f.sink.(*image.Image)
 
@@ -33,15 +32,9 @@ func (s *stream) runLazy(received *atomic.Int64) {
 	}
 
 	f.running.Go(func() { s.request(img) })
-	s.receive(received, func(i int) {
+	s.receive(func(i int) {
 		f.faults.answered(i)
 		wantCode()
-		if bulk := f.bulk[i%f.stripes].Load(); bulk != nil {
-			select {
-			case bulk.have <- i:
-			default: // at worst the chunk comes twice
-			}
-		}
 	})
 }
 
@@ -58,7 +51,7 @@ func (s *stream) request(img *image.Image) {
 		for i, ok := wants.Next(); ok; i, ok = wants.Next() {
 			if !img.Has(i) {
 				s.fetch.faults.asked(i)
-				out = appendIndexFrame(out, frameWant, i)
+				out = appendWant(out, i, 1)
 			}
 		}
 		if len(out) > 0 {

@@ -103,44 +103,53 @@ func TestLyingParentIsLeft(t *testing.T) {
 	}
 }
 
-func TestParentSkipsWhatTheChildHas(t *testing.T) {
+func TestParentOffersWhatItGainsAndSendsEachAskOnce(t *testing.T) {
 	contents, _ := imagetest.Synthetic(1, 1<<20, 0.5)
 	parent := imagetest.Empty(t, contents)
-	server := serverOf(t, parent.Image)
-	conn, err := net.Dial("tcp", listen(t, server.Serve))
+	parent.Feed(9)
+	conn, err := net.Dial("tcp", listen(t, serverOf(t, parent.Image).Serve))
 	check(t, err)
 	defer conn.Close()
-	have := snapshot.NewBitmap(parent.Image.Manifest().Chunks())
-	have.Set(3)
-	_, err = conn.Write(hello{role: source.Bulk, stripe: 1, stripes: 2, have: have}.marshal())
+	_, err = conn.Write(hello{role: source.Bulk}.marshal())
 	check(t, err)
-	_, err = conn.Write(appendIndexFrame(nil, frameHave, 5))
-	check(t, err)
-	for heard := false; !heard; time.Sleep(time.Millisecond) {
-		server.mu.Lock()
-		for c := range server.sessions {
-			c.mu.Lock()
-			heard = c.skip.Has(5)
-			c.mu.Unlock()
-		}
-		server.mu.Unlock()
-	}
 
-	for _, i := range []int{9, 3, 4, 5, 1, 7} {
+	var offered, got []int
+	readUntil := func(enough func() bool) error {
+		for buf := make([]byte, snapshot.MaxSealedSize); !enough(); {
+			kind, body, err := readFrame(conn, buf)
+			if err != nil {
+				return err
+			}
+			if kind == frameChunk {
+				c, err := parent.Image.Manifest().Open(body)
+				check(t, err)
+				got = append(got, c.Index)
+			} else if kind == frameHas {
+				for _, w := range parseWords(body) {
+					offered = slices.AppendSeq(offered, w.Chunks())
+				}
+			} else {
+				conn.Write(appendFrame(nil, frameBeat))
+			}
+		}
+		return nil
+	}
+	check(t, readUntil(func() bool { return len(offered) == 1 }))
+	for _, i := range []int{3, 4, 5, 7} {
 		parent.Feed(i)
 	}
-	var got []int
-	for buf := make([]byte, snapshot.MaxSealedSize); len(got) < 3; {
-		kind, body, err := readFrame(conn, buf)
-		check(t, err)
-		if kind == frameChunk {
-			c, err := parent.Image.Manifest().Open(body)
-			check(t, err)
-			got = append(got, c.Index)
-		}
+	check(t, readUntil(func() bool { return len(offered) == 5 }))
+	_, err = conn.Write(slices.Concat(appendWant(nil, 9, 1), appendWant(nil, 4, 2), appendWant(nil, 9, 1), appendWant(nil, 7, 1)))
+	check(t, err)
+	check(t, readUntil(func() bool { return len(got) == 4 }))
+	if !slices.Equal(offered, []int{9, 3, 4, 5, 7}) || !slices.Equal(got, []int{9, 4, 5, 7}) {
+		t.Errorf("chunks %v were offered, and %v sent", offered, got)
 	}
-	if want := []int{9, 1, 7}; !slices.Equal(got, want) {
-		t.Errorf("got chunks %v; want the rest of the stripe as it arrived, %v", got, want)
+
+	_, err = conn.Write(appendWant(nil, 6, 1))
+	check(t, err)
+	if readUntil(func() bool { return len(got) > 4 }) == nil {
+		t.Error("a chunk that the parent lacks was sent")
 	}
 }
 
@@ -197,8 +206,7 @@ func FuzzServer(f *testing.F) {
 	parent.Feed(1)
 	server := serverOf(f, parent.Image)
 	for _, role := range roles {
-		h := hello{role: role, stripes: 2, have: []byte{1}}.marshal()
-		f.Add(appendIndexFrame(appendIndexFrame(h, frameWant, 1), frameHave, 2))
+		f.Add(appendWant(appendWant(hello{role: role, peer: true}.marshal(), 1, 1), 1, 2))
 	}
 	f.Fuzz(func(t *testing.T, fromChild []byte) {
 		server.Serve(scripted{Reader: bytes.NewReader(fromChild)}, "child")
@@ -215,7 +223,10 @@ func FuzzFetch(f *testing.F) {
 	good := sealed(f, truth, small)
 	f.Add(appendFrame(appendFrame(appendFrame(nil, frameBeat), frameAccept), frameChunk, good))
 	f.Add(refusalFrame(source.NoSlot))
-	f.Add(appendFrame(nil, frameOffers, []byte{2, 7}))
+	for _, kind := range []frameType{frameHas, frameClaimed, frameWorkingSet, frameReads} {
+		news := appendWords(nil, kind, []source.Word{{Index: 0, Bits: 1<<63 | 7}, {Index: 9, Bits: 1}})
+		f.Add(slices.Concat(news, appendFrame(nil, frameAccept), news))
+	}
 	f.Fuzz(func(t *testing.T, fromParent []byte) {
 		img, err := image.New(truth.Image.Manifest())
 		check(t, err)
@@ -225,7 +236,7 @@ func FuzzFetch(f *testing.F) {
 		}}
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Millisecond)
 		defer cancel()
-		feed := source.Feed{Stripes: [][]string{{"parent"}, {}}, Lazy: []string{"parent"}}
+		feed := source.Feed{Stripes: [][]string{{"parent"}, {}}, Peers: []string{"peer"}, Lazy: []string{"parent"}}
 		if err := client.NewFetch(img.Manifest(), feed, img).Run(ctx); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("Run: %v", err)
 		}

@@ -38,7 +38,10 @@ type Server struct {
 	// usable until done is called, with the error that ended its use.
 	Find func(snapshot.ID) (stock Stock, done func(error))
 
-	// Hold, if set, may delay the first chunk of each bulk stream by blocking.
+	// Client is the node's own, whose fetches' claims are told to their peers. It may be nil.
+	Client *Client
+
+	// Hold, if set, may delay the first offer on each bulk stream by blocking.
 	// The child gets beats meanwhile. release is called when the stream ends.
 	Hold func(ctx context.Context, child string, whole <-chan struct{}) (release func())
 
@@ -70,10 +73,6 @@ func (s *Server) Serve(conn net.Conn, peer string) {
 	conn.SetDeadline(time.Now().Add(helloTimeout))
 	var err error
 	if c.hello, err = readHello(conn); err != nil {
-		return
-	}
-	if c.hello.role == source.Probe {
-		conn.Write(appendFrame(nil, frameOffers, s.offers(c.hello)))
 		return
 	}
 	giveBack, refusal := s.admit(c.hello.role)
@@ -139,7 +138,7 @@ func (s *Server) admit(role source.Role) (giveBack func(), refusal source.Cause)
 func (s *Server) awaitStock(c *session) (Stock, func(error)) {
 	var lastBeat time.Time
 	for began := time.Now(); ; time.Sleep(orderPoll) {
-		if stock, done := s.Find(c.hello.id); stock != nil || time.Since(began) > orderGrace {
+		if stock, done := s.Find(c.hello.id); stock != nil || !c.hello.planned || time.Since(began) > orderGrace {
 			return stock, done
 		}
 		if time.Since(lastBeat) >= source.BeatEvery {
@@ -149,31 +148,6 @@ func (s *Server) awaitStock(c *session) (Stock, func(error)) {
 			}
 		}
 	}
-}
-
-// offers compares the node's stock with what a child has, stripe by stripe.
-func (s *Server) offers(h hello) []byte {
-	offers := make([]byte, h.stripes)
-	stock, done := s.Find(h.id)
-	if stock == nil {
-		return offers
-	}
-	defer done(nil)
-	here, chunks := stock.Bitmap(), stock.Manifest().Chunks()
-	for stripe := range offers {
-		some, all := false, true
-		for i := stripe; i < chunks; i += h.stripes {
-			if !h.have.Has(i) {
-				some, all = some || here.Has(i), all && here.Has(i)
-			}
-		}
-		if some && all {
-			offers[stripe] = byte(source.All)
-		} else if some {
-			offers[stripe] = byte(source.Some)
-		}
-	}
-	return offers
 }
 
 // Children lists the streams and links being served, sorted by node.

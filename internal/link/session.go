@@ -3,6 +3,7 @@ package link
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -16,18 +17,16 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// batchChunks is how many full chunks go in one write when that many are ready.
-// None is ever held back to fill a batch.
-const batchChunks = 3
-
-const batchSize = batchChunks*(frameHeadSize+snapshot.MaxSealedSize) + 2*frameHeadSize
+// batchBytes is how much goes in one write when that much is ready. Nothing is ever
+// held back to fill a batch.
+const batchBytes = runChunks * snapshot.ChunkSize
 
 // faultPatience is how long a parent may itself wait for a chunk that a lazy child
 // has asked for. It then hangs up, and the child asks its first choices again.
 // Orphans that have turned to each other would otherwise pass their faults round for good.
 const faultPatience = time.Second
 
-var batches = sync.Pool{New: func() any { return new([batchSize]byte) }}
+var batches = sync.Pool{New: func() any { return new([batchBytes + 2*snapshot.MaxSealedSize]byte) }}
 
 // A session is the parent's end of one connection.
 type session struct {
@@ -38,136 +37,155 @@ type session struct {
 	accepted bool          // guarded by the server's mutex
 	gone     chan struct{} // closed when the child stops talking
 
-	stock Stock
-	sent  *atomic.Int64
-	out   []byte // frames not yet written
-	beat  *time.Timer
-	asked chan struct{} // receives a value when wanted grows
-	// overdue fires when the oldest fault has used up faultPatience; nil if there is none.
-	overdue <-chan time.Time
+	stock     Stock
+	sent      *atomic.Int64
+	out       []byte // frames not yet written
+	lastWrite time.Time
+	timer     *time.Timer
+	asked     chan struct{} // receives a value when wanted grows
 
 	mu     sync.Mutex      // guards the fields below
-	skip   snapshot.Bitmap // the child has these, or has already asked for them
-	wanted []int           // asked for and not yet sent; skip keeps out repeats
+	seen   snapshot.Bitmap // the child has asked for these
+	wanted []int           // asked for and not yet taken; seen keeps out repeats, which bounds it
 }
 
 // run feeds the child until either end stops.
 func (c *session) run(stock Stock) error {
 	c.stock, c.sent = stock, c.server.Sent.counter(c.hello.id, c.peer)
-	c.mu.Lock()
-	c.skip = snapshot.NewBitmap(stock.Manifest().Chunks())
-	copy(c.skip, c.hello.have)
-	c.mu.Unlock()
-	c.asked, c.beat = make(chan struct{}, 1), time.NewTimer(source.BeatEvery)
-	defer c.beat.Stop()
-	batch := batches.Get().(*[batchSize]byte)
+	c.seen = snapshot.NewBitmap(stock.Manifest().Chunks())
+	c.asked, c.timer = make(chan struct{}, 1), time.NewTimer(source.BeatEvery)
+	defer c.timer.Stop()
+	batch := batches.Get().(*[batchBytes + 2*snapshot.MaxSealedSize]byte)
 	defer batches.Put(batch)
+	c.out = batch[:0]
 
 	c.conn.SetWriteDeadline(time.Time{}) // listen closes the connection under a write that hangs
 	go c.listen()
 	defer func() { c.conn.Close(); <-c.gone }()
 
-	c.out = appendFrame(batch[:0], frameAccept)
-	if err := c.flush(); err != nil {
-		return err
+	switch {
+	case c.hello.role == source.Lazy:
+		c.out = appendFrame(c.out, frameAccept)
+		return c.answerFaults()
+	case c.server.Hold != nil:
+		c.out = appendFrame(c.out, frameAccept)
+		release, err := c.awaitTurn()
+		defer release()
+		if err != nil {
+			return err
+		}
+		return c.stream(c.newReporter())
 	}
-	if c.hello.role == source.Lazy {
-		return c.answer()
-	}
-	if c.server.Hold != nil {
-		return c.pushWhenAllowed()
-	}
-	return c.push()
+	news := c.newReporter()
+	c.out = appendFrame(news.appendNews(c.out), frameAccept)
+	return c.stream(news)
 }
 
 // listen reads what the child says.
 func (c *session) listen() {
 	defer close(c.gone)
 	defer c.conn.Close()
-	expected := frameHave
-	if c.hello.role == source.Lazy {
-		expected = frameWant
-	}
-	var buf [4]byte
+	var buf [wantSize]byte
 	for {
 		c.conn.SetReadDeadline(time.Now().Add(childTimeout))
 		t, body, err := readFrame(c.conn, buf[:])
 		if err == nil && t == frameBeat {
 			continue
 		}
-		i := int(binary.BigEndian.Uint32(buf[:]))
-		if err != nil || t != expected || len(body) != len(buf) || i >= c.stock.Manifest().Chunks() {
+		first, count := int(binary.BigEndian.Uint32(buf[:])), int(buf[4])
+		if err != nil || t != frameWant || len(body) != wantSize || first+count > c.stock.Manifest().Chunks() {
 			return
 		}
-		if t == frameWant {
+		for i := first; i < first+count && c.hello.role == source.Lazy; i++ {
 			c.stock.Want(i) // an incomplete parent passes the fault up
 		}
 		c.mu.Lock()
-		if t == frameWant && !c.skip.Has(i) {
-			c.wanted = append(c.wanted, i)
-			poll.Nudge(c.asked)
+		for i := first; i < first+count; i++ {
+			if !c.seen.Has(i) {
+				c.seen.Set(i)
+				c.wanted = append(c.wanted, i)
+			}
 		}
-		c.skip.Set(i)
 		c.mu.Unlock()
+		poll.Nudge(c.asked)
 	}
 }
 
-// push sends one stripe, each chunk as soon as the stock has it.
-func (c *session) push() error {
-	chunks := c.stock.follow(c.hello.stripe, c.hello.stripes)
-	defer chunks.Close()
+// take appends the chunks that have been asked for since it was last called.
+func (c *session) take(dst []int) []int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	dst, c.wanted = append(dst, c.wanted...), c.wanted[:0]
+	return dst
+}
+
+// stream sends a bulk stream's child what it asks for, and news of what it could.
+func (c *session) stream(news *reporter) error {
+	if img := c.stock.image(); img != nil && !c.hello.peer {
+		defer img.Relay()()
+	}
 	runner := startBulkRunner()
 	defer runner.stop()
+	var wanted []int
 	for {
-		for i, ok := chunks.Next(); ok; i, ok = chunks.Next() {
-			c.mu.Lock()
-			skip := c.skip.Has(i)
-			c.mu.Unlock()
-			if skip {
-				continue
+		wanted = c.take(wanted[:0])
+		for _, i := range wanted {
+			if !c.stock.Has(i) {
+				return fmt.Errorf("%w: it asked for a chunk that was not offered", errProtocol)
 			}
 			if err := c.send(i); err != nil {
 				return err
 			}
+			if len(c.out) >= batchBytes {
+				c.out = news.appendNews(c.out)
+				if err := c.flush(); err != nil {
+					return err
+				}
+			}
 			runner.giveWay()
 		}
-		if err := c.rest(chunks.More()); err != nil {
+		c.out = news.appendNews(c.out)
+		if err := c.rest(nil, source.OfferEvery); err != nil {
 			return err
 		}
 	}
 }
 
-// answer sends each chunk that is asked for, as soon as the stock has it.
-func (c *session) answer() error {
-	arrivals := c.stock.follow(0, 1)
-	defer arrivals.Close()
+// answerFaults sends each chunk that is asked for, as soon as the stock has it.
+func (c *session) answerFaults() error {
+	var arrivals <-chan struct{}
+	if img := c.stock.image(); img != nil {
+		cursor := img.Arrivals()
+		defer cursor.Close()
+		arrivals = cursor.More()
+	}
 	type fault struct {
 		chunk int
 		since time.Time
 	}
 	var pending []fault // oldest first
 	for {
-		c.mu.Lock()
-		for _, i := range c.wanted {
+		for _, i := range c.take(nil) {
 			pending = append(pending, fault{i, time.Now()})
 		}
-		c.wanted = c.wanted[:0]
-		c.mu.Unlock()
-
 		var err error
 		pending = slices.DeleteFunc(pending, func(f fault) bool {
 			if err != nil || !c.stock.Has(f.chunk) {
 				return false
 			}
-			err = c.send(f.chunk)
+			if err = c.send(f.chunk); err == nil && len(c.out) >= batchBytes {
+				err = c.flush()
+			}
 			return true
 		})
-		var arrived <-chan struct{}
-		if c.overdue = nil; len(pending) > 0 {
-			arrived, c.overdue = arrivals.More(), time.After(faultPatience-time.Since(pending[0].since))
-		}
-		if err == nil {
-			err = c.rest(arrived)
+		switch {
+		case err != nil:
+		case len(pending) == 0:
+			err = c.rest(nil, source.BeatEvery)
+		case time.Since(pending[0].since) > faultPatience:
+			err = c.refuse(os.ErrDeadlineExceeded)
+		default:
+			err = c.rest(arrivals, source.BeatEvery)
 		}
 		if err != nil {
 			return err
@@ -175,32 +193,27 @@ func (c *session) answer() error {
 	}
 }
 
-func (c *session) pushWhenAllowed() error {
+// awaitTurn waits for the server's Hold. Call release even after an error.
+func (c *session) awaitTurn() (release func(), err error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	allowed := make(chan struct{})
-	var release func()
+	var done func()
 	go func() {
 		defer close(allowed)
-		release = c.server.Hold(ctx, c.peer, c.stock.Whole())
+		done = c.server.Hold(ctx, c.peer, c.stock.Whole())
 	}()
-	defer func() {
-		cancel()
-		if <-allowed; release != nil {
-			release()
-		}
-	}()
-	if err := c.rest(allowed); err != nil {
-		return err
+	for err == nil && !poll.Closed(allowed) {
+		err = c.rest(allowed, source.BeatEvery)
 	}
-	return c.push()
+	return func() {
+		cancel()
+		if <-allowed; done != nil {
+			done()
+		}
+	}, err
 }
 
 func (c *session) send(i int) error {
-	if len(c.out)+2*frameHeadSize+snapshot.MaxSealedSize > batchSize {
-		if err := c.flush(); err != nil {
-			return err
-		}
-	}
 	return c.stock.WithChunk(i, func(seal, payload []byte) error {
 		c.out = appendFrame(c.out, frameChunk, seal, payload)
 		c.sent.Add(int64(len(seal) + len(payload)))
@@ -208,37 +221,39 @@ func (c *session) send(i int) error {
 	})
 }
 
-// rest tells the child that it has all there is, and goes on saying so until
-// there may be more to do.
-func (c *session) rest(more <-chan struct{}) error {
-	for due := len(c.out) > 0; ; due = true {
-		if due {
-			c.out = appendFrame(c.out, frameBeat)
-			if err := c.flush(); err != nil {
-				return err
-			}
-			c.beat.Reset(source.BeatEvery)
-		}
-		select {
-		case <-c.beat.C:
-		case <-more:
-			return nil
-		case <-c.asked:
-			return nil
-		case <-c.gone:
-			return net.ErrClosed
-		case <-c.overdue:
-			c.conn.Write(refusalFrame(source.NoSnapshot))
-			return os.ErrDeadlineExceeded
-		case <-c.stock.Lost():
-			c.conn.Write(refusalFrame(source.NoSnapshot))
-			return image.ErrClosed
-		}
+// rest writes what is ready, or a beat if one is due. It then waits until there may be
+// more to do, for at most so long.
+func (c *session) rest(more <-chan struct{}, longest time.Duration) error {
+	if len(c.out) == 0 && time.Since(c.lastWrite) >= source.BeatEvery {
+		c.out = appendFrame(c.out, frameBeat)
 	}
+	if err := c.flush(); err != nil {
+		return err
+	}
+	c.timer.Reset(min(longest, source.BeatEvery-time.Since(c.lastWrite)))
+	select {
+	case <-c.timer.C:
+	case <-more:
+	case <-c.asked:
+	case <-c.gone:
+		return net.ErrClosed
+	case <-c.stock.Lost():
+		return c.refuse(image.ErrClosed)
+	}
+	return nil
+}
+
+// refuse tells the child to look elsewhere, and returns the reason.
+func (c *session) refuse(reason error) error {
+	c.conn.Write(refusalFrame(source.NoSnapshot))
+	return reason
 }
 
 func (c *session) flush() error {
+	if len(c.out) == 0 {
+		return nil
+	}
 	_, err := c.conn.Write(c.out)
-	c.out = c.out[:0]
+	c.out, c.lastWrite = c.out[:0], time.Now()
 	return err
 }

@@ -21,34 +21,31 @@ type Stock interface {
 	Whole() <-chan struct{}
 	Lost() <-chan struct{}
 
-	// follow lists a stripe's chunks in the order for sending.
-	follow(stripe, stripes int) cursor
+	// image returns the node's image of the snapshot, if it has one in memory.
+	image() *image.Image
 }
 
-// A cursor is used as an image.Cursor is.
-type cursor interface {
-	Next() (i int, ok bool)
-	More() <-chan struct{}
-	Close()
-}
-
-// FromImage serves an image, whole or not. Chunks go out in the order in which
-// they came, which carries the publisher's hottest-first order down the tree.
+// FromImage serves an image, whole or not.
 func FromImage(img *image.Image) Stock { return imageStock{img} }
 
 type imageStock struct{ *image.Image }
 
-func (s imageStock) follow(stripe, stripes int) cursor { return s.Arrivals(stripe, stripes) }
+func (s imageStock) image() *image.Image { return s.Image }
 
-// FromFile serves a stored copy, verifying each chunk as it is read.
-func FromFile(f *snapshot.File) Stock { return fileStock{f} }
+// FromFile serves a stored copy, verifying each chunk as it is read. The image, which
+// may be nil, only says what the working set is.
+func FromFile(f *snapshot.File, img *image.Image) Stock { return fileStock{f, img} }
 
-type fileStock struct{ file *snapshot.File }
+type fileStock struct {
+	file *snapshot.File
+	img  *image.Image
+}
 
 func (s fileStock) Manifest() snapshot.Manifest { return s.file.Manifest() }
 func (s fileStock) Has(int) bool                { return true }
 func (s fileStock) Want(int) bool               { return true }
 func (s fileStock) Lost() <-chan struct{}       { return nil }
+func (s fileStock) image() *image.Image         { return s.img }
 
 func (s fileStock) Whole() <-chan struct{} {
 	already := make(chan struct{})
@@ -66,27 +63,4 @@ func (s fileStock) Bitmap() snapshot.Bitmap {
 
 func (s fileStock) WithChunk(i int, use func(seal, payload []byte) error) error {
 	return s.file.WithChunk(i, func(c snapshot.Chunk) error { return use(c.Seal, c.Payload) })
-}
-
-func (s fileStock) follow(stripe, stripes int) cursor {
-	return &listCursor{rest: s.file.Order(), stripe: stripe, stripes: stripes}
-}
-
-type listCursor struct {
-	rest            []int
-	stripe, stripes int
-}
-
-func (c *listCursor) More() <-chan struct{} { return nil }
-func (c *listCursor) Close()                {}
-
-func (c *listCursor) Next() (int, bool) {
-	for len(c.rest) > 0 {
-		i := c.rest[0]
-		c.rest = c.rest[1:]
-		if i%c.stripes == c.stripe {
-			return i, true
-		}
-	}
-	return 0, false
 }

@@ -2,6 +2,7 @@ package link
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"net"
 	"runtime"
@@ -9,40 +10,38 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // receiversPerFetch is how many goroutines take in a fetch's bulk chunks, unless
-// it has more stripes. One core manages about 7 Gbit/s, and each further
+// it has more parents. One core manages about 7 Gbit/s, and each further
 // goroutine is one more for a request to queue behind.
 const receiversPerFetch = 4
 
 var frameBuffers = sync.Pool{New: func() any { return new([snapshot.MaxSealedSize]byte) }}
 
-// A stream is the child's end of one connection, in any role.
+// A stream is the child's end of one connection, in either role.
 type stream struct {
 	fetch    *Fetch
 	id       source.ConnID
-	role     source.Role
 	node     string
-	stripe   int
+	hello    hello
 	ctx      context.Context
 	cancel   func()
-	giveBack func()   // the slot
-	spare    *spare   // dialled ahead for this node; may be nil
-	have     chan int // chunks that came by the lazy link, to tell a bulk parent of
+	giveBack func() // the slot
+	received *atomic.Int64
 
-	// What the next sample will report.
-	heard, caughtUp atomic.Bool
-	chunks          atomic.Int64
-	accepted        atomic.Bool
-	reading         atomic.Bool
+	heard atomic.Bool // since the last tick
 
 	readMu sync.Mutex // held to read one frame
 
-	mu   sync.Mutex // guards conn until it is set
+	more chan struct{} // receives a value when asks grows
+	mu   sync.Mutex    // guards asks, and conn until it is set
 	conn net.Conn
+	asks []byte // frames to write; the machine's window bounds them
 }
 
 // close hangs up at once. A dial that completes afterwards says nothing.
@@ -56,15 +55,6 @@ func (s *stream) close() {
 	s.giveBack()
 }
 
-func (s *stream) sample() (news source.News, alive bool) {
-	news = source.News{
-		Chunks:   int(s.chunks.Swap(0)),
-		CaughtUp: s.caughtUp.Swap(false),
-		Behind:   s.accepted.Load() && !s.reading.Load(),
-	}
-	return news, s.heard.Swap(false) || news != source.News{}
-}
-
 // Read notes every sign of life, as one frame takes long on a slow path.
 func (s *stream) Read(p []byte) (int, error) {
 	n, err := s.conn.Read(p)
@@ -74,15 +64,12 @@ func (s *stream) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (s *stream) report(r report) {
-	r.stream = s
-	select {
-	case s.fetch.reports <- r:
-	case <-s.ctx.Done():
-	}
+func (s *stream) fail(cause source.Cause) {
+	s.fetch.tell(func(m *source.Machine, now time.Duration) {
+		s.fetch.hangUp(s.id)
+		m.Failed(now, s.id, cause)
+	})
 }
-
-func (s *stream) fail(cause source.Cause) { s.report(report{cause: cause}) }
 
 func (s *stream) run() {
 	if err := s.connect(); err != nil {
@@ -93,23 +80,22 @@ func (s *stream) run() {
 		return
 	}
 	f := s.fetch
-	received := f.client.Received.counter(f.id, s.node)
-	if s.role == source.Lazy {
-		s.runLazy(received)
+	s.received = f.client.Received.counter(f.id, s.node)
+	if s.hello.role == source.Lazy {
+		s.runLazy()
 		return
 	}
-	f.running.Go(s.tellHaves)
+	f.running.Go(s.writeAsks)
 	// The receivers take turns to read a frame, and each verifies and fills its
 	// own while the next one reads. So a chunk stays in one core's cache.
-	for range min(receiversPerFetch/f.stripes, runtime.GOMAXPROCS(0)) - 1 {
-		f.running.Go(func() { s.receive(received, nil) })
+	for range min(receiversPerFetch/f.parents, runtime.GOMAXPROCS(0)) - 1 {
+		f.running.Go(func() { s.receive(nil) })
 	}
-	s.receive(received, nil)
+	s.receive(nil)
 }
 
 func (s *stream) connect() error {
-	f := s.fetch
-	conn, err := s.dial(s.role == source.Lazy)
+	conn, err := s.fetch.client.Dial(s.ctx, s.node, s.hello.role == source.Lazy)
 	if err != nil {
 		return err
 	}
@@ -120,70 +106,100 @@ func (s *stream) connect() error {
 		conn.Close()
 		return err
 	}
-	h := hello{role: s.role, id: f.id, stripe: s.stripe, stripes: f.stripes}
-	if s.role != source.Lazy {
-		h.have = f.sink.Bitmap()
-	}
-	_, err = conn.Write(h.marshal())
+	_, err = conn.Write(s.hello.marshal())
 	return err
 }
 
 // awaitAnswer reports the answer to the hello, and whether chunks will follow.
 func (s *stream) awaitAnswer() bool {
-	var buf [source.MaxStripes]byte
-	for {
+	buf := frameBuffers.Get().(*[snapshot.MaxSealedSize]byte)
+	defer frameBuffers.Put(buf)
+	// A first offer names each word at most once.
+	var first source.Offer
+	for most := len(source.NewSet(s.fetch.manifest.Chunks())); len(first.Has) <= most && len(first.Claimed) <= most; {
 		t, body, err := readFrame(s, buf[:])
-		switch {
-		case err == nil && t == frameBeat && s.role != source.Probe:
-		case err == nil && t == frameAccept && s.role != source.Probe:
-			s.accepted.Store(true)
-			s.report(report{})
+		if err == nil && t == frameAccept {
+			s.fetch.tell(func(m *source.Machine, now time.Duration) {
+				s.fetch.reach(Connected, s.node)
+				m.Accepted(now, s.id, first)
+			})
 			return true
-		case err == nil && t == frameOffers && s.role == source.Probe:
-			offers := make([]source.Offer, len(body))
-			for i, b := range body {
-				offers[i] = min(source.Offer(b), source.All)
-			}
-			s.report(report{offers: offers})
-			return false
-		default:
+		}
+		if err != nil || !s.takeNews(t, body, &first) {
 			s.fail(causeOf(t, body, err))
 			return false
 		}
 	}
+	s.fail(source.BadChunk)
+	return false
+}
+
+// takeNews takes in a beat or a parent's news, and reports false for any other frame.
+func (s *stream) takeNews(t frameType, body []byte, offer *source.Offer) bool {
+	f := s.fetch
+	switch t {
+	case frameBeat:
+	case frameHas:
+		offer.Has = append(offer.Has, parseWords(body)...)
+	case frameClaimed:
+		offer.Claimed = append(offer.Claimed, parseWords(body)...)
+	case frameWorkingSet:
+		if f.image != nil {
+			chunks := parseWords(body)
+			f.image.AddToWorkingSet(bitmapOf(chunks, f.manifest.Chunks()))
+			f.tell(func(m *source.Machine, _ time.Duration) { m.Prefer(chunks) })
+		}
+	case frameReads:
+		// Peers only repeat what a source has said, and would keep an old figure going round.
+		var reads image.Reads
+		if _, err := binary.Decode(body, binary.BigEndian, &reads); err == nil && f.image != nil && (!s.hello.peer || !f.hasSource) {
+			f.image.SetReads(reads)
+		}
+	default:
+		return false
+	}
+	return true
 }
 
 // receive takes in chunks until the connection ends. added may be nil.
-func (s *stream) receive(received *atomic.Int64, added func(i int)) {
+func (s *stream) receive(added func(i int)) {
+	f := s.fetch
 	buf := frameBuffers.Get().(*[snapshot.MaxSealedSize]byte)
 	defer frameBuffers.Put(buf)
 	var runner bulkRunner
-	if s.role == source.Bulk {
+	add := f.sink.Add
+	if s.hello.role == source.Bulk {
 		runner = startBulkRunner()
 		defer runner.stop()
+		if f.image != nil && !s.hello.peer && len(f.feed.Peers) > 0 {
+			add = f.image.AddRelayed
+		}
 	}
 	for {
 		sealed, ok := s.nextChunk(buf[:])
 		if !ok {
 			return
 		}
-		received.Add(int64(len(sealed)))
-		c, err := s.fetch.manifest.Open(sealed)
+		s.received.Add(int64(len(sealed)))
+		c, err := f.manifest.Open(sealed)
 		if err == nil {
-			err = s.fetch.sink.Add(c)
+			err = add(c)
 		}
 		if errors.Is(err, snapshot.ErrBadChunk) {
 			s.fail(source.BadChunk)
 			return
 		} else if err != nil {
-			s.report(report{fatal: err})
+			f.abort(err)
 			return
 		}
-		s.chunks.Add(1)
+		f.tell(func(m *source.Machine, now time.Duration) {
+			f.reach(FirstChunk, s.node)
+			m.Received(now, s.id, c.Index)
+		})
 		if added != nil {
 			added(c.Index)
 		}
-		if s.role == source.Bulk {
+		if s.hello.role == source.Bulk {
 			runner.giveWay()
 		}
 	}
@@ -192,18 +208,18 @@ func (s *stream) receive(received *atomic.Int64, added func(i int)) {
 func (s *stream) nextChunk(buf []byte) (sealed []byte, ok bool) {
 	s.readMu.Lock()
 	defer s.readMu.Unlock()
-	s.reading.Store(true)
-	defer s.reading.Store(false)
 	for {
 		t, body, err := readFrame(s, buf)
-		switch {
-		case err == nil && t == frameChunk:
+		if err == nil && t == frameChunk {
 			return body, true
-		case err == nil && t == frameBeat:
-			s.caughtUp.Store(true)
-		default:
+		}
+		var offer source.Offer
+		if err != nil || !s.takeNews(t, body, &offer) {
 			s.fail(causeOf(t, body, err))
 			return nil, false
+		}
+		if len(offer.Has)+len(offer.Claimed) > 0 {
+			s.fetch.tell(func(m *source.Machine, now time.Duration) { m.Offered(now, s.id, offer) })
 		}
 	}
 }
@@ -219,16 +235,24 @@ func causeOf(t frameType, body []byte, err error) source.Cause {
 	return source.BadChunk
 }
 
-// tellHaves spares a bulk parent the chunks that the lazy link has brought.
-// It never names one that is only asked for, since the link might die first.
-func (s *stream) tellHaves() {
+// ask never blocks, as the fetch's lock is held.
+func (s *stream) ask(chunk, count int) {
+	s.mu.Lock()
+	s.asks = appendWant(s.asks, chunk, count)
+	s.mu.Unlock()
+	poll.Nudge(s.more)
+}
+
+func (s *stream) writeAsks() {
 	beat := time.NewTicker(childBeatEvery)
 	defer beat.Stop()
 	var out []byte
 	for {
 		select {
-		case i := <-s.have:
-			out = appendIndexFrame(out[:0], frameHave, i)
+		case <-s.more:
+			s.mu.Lock()
+			out, s.asks = s.asks, out[:0]
+			s.mu.Unlock()
 		case <-beat.C:
 			out = appendFrame(out[:0], frameBeat)
 		case <-s.ctx.Done():

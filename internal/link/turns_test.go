@@ -102,7 +102,11 @@ func TestBulkStreamsGiveWayBetweenChunks(t *testing.T) {
 		server := &Server{Find: func(snapshot.ID) (Stock, func(error)) {
 			return watchedStock{FromImage(parent.Image), sink}, func(error) {}
 		}}
-		server.Serve(neverBlocking(ctx, hello{role: source.Bulk, stripes: 1}.marshal()), "child")
+		script := hello{role: source.Bulk}.marshal()
+		for i := range manifest.Chunks() {
+			script = appendWant(script, i, 1)
+		}
+		server.Serve(neverBlocking(ctx, script), "child")
 		sink.mustHaveHadTurns(t)
 	})
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -107,8 +106,7 @@ func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.So
 	case status.Lazy:
 		from.Mode, from.Parent = event.ModeLazy, status.LazyParent
 	case len(status.Parents) > 0:
-		// Each stripe has a tree of its own; the first stands for them all.
-		from.Mode, from.Parent = event.ModeFull, cmp.Or(status.Parents...)
+		from.Mode, from.Parent = event.ModeFull, status.Parents[0] // it stands for them all
 	}
 	return from
 }

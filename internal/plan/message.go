@@ -74,7 +74,7 @@ type Local struct {
 	Snapshot string // the newest that the node knows of
 	Copy     Copy
 	Standby  standby.Holding `cbor:",omitempty"` // a copy that is Filling does not show in Copy
-	Parents  []string        // for each stripe, while Arriving or Filling
+	Parents  []string        // see source.Machine.Parents; while Arriving or Filling
 	Serving  bool            // it can fork now, perhaps from an older snapshot
 	Slow     bool            // but its clones would wait for pages
 	Speed    float64         // of its clones then, from 0 to 1

@@ -31,8 +31,10 @@ type Policy struct {
 
 	Destination, Parent heat.Rater
 
-	Stripes      int
-	Sites, Nodes tree.Grower
+	// Stripes is how many shares an image has on its way between sites, and Peers the
+	// most nodes that one pulls from within its site.
+	Stripes, Peers int
+	Sites, Nodes   tree.Grower
 
 	// Mode chooses between a lazy and a full fork, and says why.
 	Mode func(ModeFacts) (lazy bool, why string)
@@ -67,6 +69,7 @@ func DefaultPolicy() Policy {
 		Destination: heat.Destination,
 		Parent:      heat.Parent,
 		Stripes:     8,
+		Peers:       11,
 		Sites:       tree.Striped,
 		Nodes:       tree.Striped,
 		Mode:        chooseMode,

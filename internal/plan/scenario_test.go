@@ -262,9 +262,7 @@ func (w *toyFleet) obey(n *toyNode, order Order, elapsed time.Duration) {
 		n.Refuse(w.now, "f", "no room")
 	default:
 		l.Copy, n.wholeAt = Arriving, w.now+n.transfer
-		for _, lineage := range order.Fetch.Feed.Stripes {
-			l.Parents = append(l.Parents, lineage[0])
-		}
+		l.Parents = order.Fetch.Feed.Parents()
 	}
 	if n.giving == nil && len(order.Give) > 0 {
 		order.Give = quota.RetainingGift(order.Give, l.Rights, order.Retain)

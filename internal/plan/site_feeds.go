@@ -13,14 +13,19 @@ import (
 // nodeRoundTrip is the round trip inside a site, with a relay's own delay.
 const nodeRoundTrip = time.Millisecond
 
-// attach gives each joiner its parents and its mode.
+// attach gives each joiner its parents and its mode. The joiners form groups of peers.
+// In the trees a group stands as one member, named after its first node: it takes in one
+// image, and its nodes have one image's worth of uplink left over between them.
 func (s *survey) attach(joiners []joiner, sources []*surveyed) {
+	groups := formGroups(joiners, s.policy.Peers)
 	request := tree.Request{
 		Stripes: s.policy.Stripes, Transfer: s.fn.transfer(), Machines: true,
 		RoundTrip: func(string, string) time.Duration { return nodeRoundTrip },
 	}
-	if len(sources) == 0 {
+	if size := len(joiners); len(sources) == 0 {
 		request.Stripes = len(s.plan.Import)
+	} else if len(groups) == 1 && size > 1 {
+		request.Stripes = size * max(1, request.Stripes/size) // the same share for each
 	}
 	streams := s.streams()
 	for _, n := range sources {
@@ -28,43 +33,79 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 			Name: n.name, Streams: streams[n.name], Busy: n.fast() && n.Ready > 0, Cores: n.heat.Cores, Whole: n.complete(),
 		})
 	}
-	for _, j := range joiners {
-		request.Joiners = append(request.Joiners, tree.Member{Name: j.name, Cores: j.heat.Cores})
+	named := map[string]group{}
+	for _, g := range groups {
+		named[g[0].name] = g
+		request.Joiners = append(request.Joiners, tree.Member{Name: g[0].name, Cores: g[0].heat.Cores})
 	}
 	// A tree leaves one image's worth of uplink over. Keep it on the first
 	// joiners, since the lead sends other sites to them.
 	for i := range request.Stripes {
-		request.Joiners[i%min(few, len(joiners))].Streams++
+		request.Joiners[i%min(max(1, few/len(groups[0])), len(groups))].Streams++
 	}
 	grown := s.policy.Nodes(request)
 
 	holders := s.where((*surveyed).complete)
 	lastResort := slices.Concat(s.best(2, (*surveyed).complete, func(n *surveyed) int { return streams[n.name] }), s.fn.Publishers)
 	links := map[string]int{}
-	for _, j := range joiners {
-		var feed source.Feed
-		why := &event.Why{Planner: s.self, Need: j.need, Candidates: j.ratings}
+	for _, g := range groups {
+		lineages := make([][]string, len(grown))
 		for stripe := range grown {
-			lineage := grown.Lineage(stripe, j.name)
-			if at := slices.Index(lineage, tree.Outside); at >= 0 {
-				lineage = slices.Replace(lineage, at, at+1, s.importSources(stripe)...)
+			for _, name := range grown.Lineage(stripe, g[0].name) {
+				if name == tree.Outside {
+					lineages[stripe] = append(lineages[stripe], s.importSources(stripe)...)
+				} else if above, isGroup := named[name]; isGroup {
+					lineages[stripe] = append(lineages[stripe], above.exporter(stripe))
+				} else {
+					lineages[stripe] = append(lineages[stripe], name)
+				}
 			}
-			feed.Stripes = append(feed.Stripes, distinct(append(lineage, lastResort...), j.name))
+			lineages[stripe] = append(lineages[stripe], lastResort...)
 		}
-		for _, name := range slices.Concat(feed.Stripes...) {
-			if s.fleet.siteOf[name] != s.fleet.siteOf[j.name] && !slices.Contains(feed.Far, name) {
-				feed.Far = append(feed.Far, name)
+		for _, j := range g {
+			feed := g.feed(j.name, lineages)
+			why := &event.Why{Planner: s.self, Need: j.need, Candidates: j.ratings}
+			feed.Lazy, why.Mode = s.lazyParents(j.surveyed, holders, feed, links)
+			feed.Eager = s.hold.Mode == event.ModeLazy || s.policy.EagerLazy
+			if s.policy.Amend != nil {
+				feed = s.policy.Amend(j.name, feed, s.fn.Publishers)
 			}
+			j.pending = &Fetch{s.fn.Snapshot, feed}
+			s.ordered[j.name] = &ordered{j.pending, s.now}
+			s.logPlacement(j.name, event.ModeFull, feed, why)
 		}
-		feed.Lazy, why.Mode = s.lazyParents(j.surveyed, holders, feed.Stripes[0], links)
-		feed.Eager = s.hold.Mode == event.ModeLazy || s.policy.EagerLazy
-		if s.policy.Amend != nil {
-			feed = s.policy.Amend(j.name, feed, s.fn.Publishers)
-		}
-		j.pending = &Fetch{s.fn.Snapshot, feed}
-		s.ordered[j.name] = &ordered{j.pending, s.now}
-		s.logPlacement(j.name, event.ModeFull, feed, why)
 	}
+}
+
+// A group is joiners that pull from each other.
+type group []joiner
+
+// formGroups makes as few groups as the limit on a node's peers allows, of about one size.
+func formGroups(joiners []joiner, peers int) (groups []group) {
+	for left := (len(joiners) + peers) / (peers + 1); left > 0; left-- {
+		size := (len(joiners) + left - 1) / left
+		groups, joiners = append(groups, joiners[:size]), joiners[size:]
+	}
+	return groups
+}
+
+// Stripes come in at the last nodes and leave from the first, which the lead counts on too.
+func (g group) importer(stripe int) string { return g[len(g)-1-stripe%len(g)].name }
+func (g group) exporter(stripe int) string { return g[stripe%len(g)].name }
+
+func (g group) feed(node string, lineages [][]string) source.Feed {
+	feed := source.Feed{Stripes: make([][]string, len(lineages))}
+	for stripe, lineage := range lineages {
+		if g.importer(stripe) == node {
+			feed.Stripes[stripe] = distinct(lineage, node)
+		}
+	}
+	for _, peer := range g {
+		if peer.name != node {
+			feed.Peers = append(feed.Peers, peer.name)
+		}
+	}
+	return feed
 }
 
 // streams counts what each node is sending, or has been told to.
@@ -72,8 +113,8 @@ func (s *survey) streams() map[string]int {
 	streams := map[string]int{}
 	for _, n := range s.members {
 		if n.pending != nil {
-			for _, lineage := range n.pending.Feed.Stripes {
-				streams[lineage[0]]++
+			for _, parent := range slices.Concat(n.pending.Feed.Parents(), n.pending.Feed.Peers) {
+				streams[parent]++
 			}
 		} else if n.Copy == Arriving {
 			for _, parent := range n.Parents {
@@ -98,7 +139,7 @@ func (s *survey) importSources(stripe int) []string {
 }
 
 // lazyParents returns whom the node should ask for a lazy link, if anyone.
-func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string, links map[string]int) ([]string, string) {
+func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed, links map[string]int) ([]string, string) {
 	var near []string
 	for _, r := range heat.Rank(s.candidates(holders, links), s.policy.Parent, s.random) {
 		if s.nodes[r.Node].heat.FreeSlots > links[r.Node] && len(near) < few {
@@ -112,7 +153,8 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 	if !lazy {
 		return nil, why
 	}
-	parents := distinct(append(near, lineage...), n.name)
+	parents := distinct(slices.Concat(near, feed.Parents(), slices.Concat(feed.Stripes...), feed.Peers), n.name)
+	parents = parents[:min(len(parents), 2*few)]
 	if len(near) > 0 && s.hold.Mode == "" {
 		parents = near
 	}
@@ -125,9 +167,7 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, lineage []string,
 // logPlacement takes the mode of a feed that has no lazy parent.
 func (s *survey) logPlacement(node, mode string, feed source.Feed, why *event.Why) {
 	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: mode, Why: why}
-	for _, lineage := range feed.Stripes {
-		why.Parents = append(why.Parents, lineage[0])
-	}
+	why.Parents = feed.Parents()
 	if len(feed.Lazy) > 0 {
 		e.Mode, e.Parent, why.LazyParent = event.ModeLazy, feed.Lazy[0], feed.Lazy[0]
 	} else if len(why.Parents) > 0 {

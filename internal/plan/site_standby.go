@@ -118,7 +118,6 @@ func (s *survey) orderStandby(node string) bool {
 	}
 	lineage := distinct(slices.Concat(parents, s.fn.Publishers), node)
 	feed := source.Feed{Stripes: slices.Repeat([][]string{lineage}, standbyStripes)}
-	feed.Far = slices.DeleteFunc(slices.Clone(lineage), func(name string) bool { return s.fleet.siteOf[name] == s.site })
 	if s.standby.ordered == nil {
 		s.standby.ordered = map[string]*ordered{}
 	}

@@ -15,7 +15,7 @@ import (
 // uplinks full to the end. It gets as many connections as the product uses.
 func star(p *plan.Policy) {
 	streams := p.Stripes
-	p.Mode = always(false)
+	p.Mode, p.Peers = always(false), 0
 	p.Amend = func(_ string, feed source.Feed, publishers []string) source.Feed {
 		if len(publishers) == 0 {
 			return feed
@@ -34,7 +34,7 @@ func star(p *plan.Policy) {
 // one connection's ramp holds it back.
 func doubling(p *plan.Policy) {
 	streams := p.Stripes
-	p.Stripes, p.Sites, p.Nodes, p.Mode = 1, binomial, binomial, always(false)
+	p.Stripes, p.Peers, p.Sites, p.Nodes, p.Mode = 1, 0, binomial, binomial, always(false)
 	// The product exports through nodes that are still receiving. Here that would
 	// cost a round, so a site exports through whoever is whole first.
 	p.Outlets = func(holders, arriving, next []string) []string {

@@ -21,13 +21,15 @@ var (
 // unlimited is the memory of a node that has no limit.
 const unlimited = 1 << 46
 
-// An image is a node's copy of a snapshot in memory. Every holder sends chunks
-// in the same order, so what it has of each stripe is a share from the start.
+// An image is a node's copy of a snapshot in memory.
 type image struct {
-	node     *node
-	snapshot *snapshot
-	have     []float64 // by stripe, from 0 to 1
-	began    time.Duration
+	node             *node
+	snapshot         *snapshot
+	have             source.Set // runs of chunks
+	count, codeCount int        // of those
+	workingSet       source.Set
+	version          int // changes with have and workingSet
+	began            time.Duration
 
 	whole, lost, dropped bool
 	pins, feeding        int
@@ -45,7 +47,6 @@ type image struct {
 	steering         *source.Machine // while it fills from other nodes
 	feed             source.Feed
 	streams          []*stream
-	spares           map[int]*node        // connections dialled ahead, by stripe
 	received         map[*machine]float64 // bytes
 }
 
@@ -60,31 +61,30 @@ func (n *node) image(s *snapshot) *image {
 	return nil
 }
 
-// has is how much of one stripe of so many the image can send. Nil stands for
-// a stored copy.
-func (img *image) has(stripe, stripes int) float64 {
-	switch {
-	case img == nil:
-		return 1
-	case stripes == len(img.have):
-		return img.have[stripe]
+// has reports whether a run of chunks is here. Nil stands for a stored copy.
+func (img *image) has(run int) bool { return img == nil || img.whole || img.have.Has(run) }
+
+func (img *image) add(run int) {
+	if !img.have.Has(run) {
+		img.have.Add(run)
+		img.count, img.version = img.count+1, img.version+1
+		if run < img.snapshot.codeRuns {
+			img.codeCount++
+		}
 	}
-	return slices.Min(img.have)
 }
 
+func (img *image) hasCode() bool { return img.whole || img.codeCount == img.snapshot.codeRuns }
+
 func (img *image) missing() float64 {
-	missing := 0.0
-	for _, have := range img.have {
-		missing += (1 - have) / float64(len(img.have))
-	}
 	if img.whole {
 		return 0
 	}
-	return missing
+	return 1 - float64(img.count)/float64(img.snapshot.runs)
 }
 
 func (img *image) startable() bool {
-	if img.lazy && slices.Min(img.have) >= img.snapshot.codeShare {
+	if img.lazy && img.hasCode() {
 		img.worthStarting = img.feed.WorthStarting(img.faultTime, img.missing(), img.worthStarting)
 	}
 	return img.whole || img.worthStarting
@@ -133,6 +133,10 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 	}
 	n.evict(s.memoryBytes)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
+	img.have, img.workingSet = source.NewSet(s.runs), source.NewSet(s.runs)
+	for hot := range n.Costs.HotChunks {
+		img.workingSet.Add(s.hotRun(hot))
+	}
 	img.standby, img.pace.perSecond = standby, standbyPace*s.wireBytes/s.memoryBytes
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
@@ -140,8 +144,8 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 		img.lazy, started.Reason = len(feed.Lazy) > 0, "from the stored copy"
 		img.load()
 	} else {
-		if len(feed.Stripes) > 0 && len(feed.Stripes[0]) > 0 {
-			started.Parent = feed.Stripes[0][0]
+		if parents := feed.Parents(); len(parents) > 0 {
+			started.Parent = parents[0]
 		}
 		img.download(feed)
 	}
@@ -153,7 +157,7 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 // stage puts a whole image on the node, free of charge.
 func (n *node) stage(s *snapshot) {
 	if n.image(s) == nil {
-		n.images = append(n.images, &image{node: n, snapshot: s, have: []float64{1}, whole: true, staged: true})
+		n.images = append(n.images, &image{node: n, snapshot: s, whole: true, staged: true})
 		n.wake()
 	}
 }
@@ -165,7 +169,7 @@ func (img *image) progressed() {
 		img.announced = true
 		n.wake()
 	}
-	if img.whole || slices.Min(img.have) < 1 {
+	if img.whole || img.count < img.snapshot.runs {
 		return
 	}
 	img.whole, img.lastUse = true, n.now
@@ -173,6 +177,9 @@ func (img *image) progressed() {
 	done := event.Event{Kind: event.FetchDone, Mode: img.mode(), Took: n.now - img.began}
 	most := 0.0
 	for from, bytes := range img.received {
+		if slices.Contains(img.feed.Peers, from.name) {
+			bytes = min(bytes, 1)
+		}
 		if bytes > most || bytes == most && from.name < done.Parent {
 			done.Parent, most = from.name, bytes
 		}
@@ -237,22 +244,23 @@ func (n *node) evict(need float64) {
 	}
 }
 
-// A spot is a chunk's place in the sending order.
+// A spot is a chunk that an instance touches.
 type spot struct {
-	stripe, stripes int
-	share           float64
-	hot             int // its rank among the hot chunks, from 1; 0 for any other
+	run int
+	hot int // its rank among the hot chunks, from 1; 0 for any other
 }
+
+// hotRun places the chunks that every request touches, which lie after the code.
+func (s imageSize) hotRun(rank int) int { return min(s.codeRuns+rank/runChunks, s.runs-1) }
 
 // drawSpot picks the chunk that a run touches next. Lookups are scattered.
 func (img *image) drawSpot(hotLeft int) *spot {
 	n, s := img.node, img.snapshot
-	at := &spot{stripe: n.random.IntN(len(img.have)), stripes: len(img.have), share: n.random.Float64()}
 	if hotLeft > 0 {
-		at.hot = n.Costs.HotChunks - hotLeft + 1
-		at.share = min(1, s.codeShare+float64(at.hot)/float64(s.chunks))
+		rank := n.Costs.HotChunks - hotLeft
+		return &spot{run: s.hotRun(rank), hot: rank + 1}
 	}
-	return at
+	return &spot{run: n.random.IntN(s.runs)}
 }
 
 // maxFaultHops bounds a fault's way up a chain of lazy links, which may be a ring.
@@ -266,7 +274,10 @@ func (img *image) fault(at spot) (wait time.Duration, resolved bool) {
 		return 0, true
 	}
 	costs := &img.node.Costs
-	for holder, hops := img, 0; holder.has(at.stripe, at.stripes) < at.share; hops++ {
+	for holder, hops := img, 0; !holder.has(at.run); hops++ {
+		if holder.steering != nil {
+			holder.steering.Faulted(at.run)
+		}
 		if wait += costs.Fault; holder.fromDisk {
 			break
 		}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -18,16 +17,14 @@ const (
 
 // A stream is one connection of a fetch, in any role, or a load from disk.
 type stream struct {
-	image  *image // the child's
-	id     source.ConnID
-	role   source.Role
-	stripe int
-	from   *machine // nil for the disk
+	image         *image // the child's
+	id            source.ConnID
+	role          source.Role
+	peer, planned bool
+	from          *machine // nil for the disk
 
 	// The child's end.
 	accepted, closed bool
-	chunks           float64 // since the last tick
-	caughtUp         bool
 
 	// The parent's end. parent is set from the hello until the session ends.
 	parent     *node
@@ -38,19 +35,22 @@ type stream struct {
 
 	claim
 	window   window
-	sent     float64 // the share of the stripe
+	asks     []ask   // on their way to the parent, or waiting there
+	begun    float64 // bytes of the first of them that have been sent
+	told     told
 	inFlight []landing
 }
 
 // download has a source.Machine steer the image's fetch.
 func (img *image) download(feed source.Feed) {
 	n := img.node
-	img.feed, img.spares, img.received = feed, map[int]*node{}, map[*machine]float64{}
+	img.feed, img.received = feed, map[*machine]float64{}
+	s := img.snapshot
 	img.steering = source.New(source.Config{
-		Self: n.name, Feed: feed, Chunks: img.snapshot.chunks, Patient: n.Policy.Doubling,
-		Holders: func() []string { return n.possibleHolders(img.snapshot) },
+		Self: n.name, Feed: feed, Chunks: s.runs, ChunkBytes: int(s.memoryBytes) / s.runs, Run: 1, First: s.codeRuns,
+		Patient: n.Policy.Doubling, Holders: func() []string { return n.possibleHolders(s) },
 	}, n.now)
-	img.have = make([]float64, img.steering.Stripes())
+	img.steering.Prefer(source.NewSet(s.runs).CatchUp(img.workingSet))
 	img.act()
 	n.every(source.TickEvery, n, func() bool {
 		if img.steering != nil {
@@ -79,16 +79,11 @@ func (n *node) possibleHolders(s *snapshot) []string {
 func (img *image) tick() {
 	now := img.node.now
 	for _, s := range img.streams {
-		if news := (source.News{Chunks: int(s.chunks), CaughtUp: s.caughtUp}); s.flowing() || news.Chunks > 0 {
-			img.steering.Heard(now, s.id, news)
-			s.chunks, s.caughtUp = s.chunks-float64(news.Chunks), false
+		if s.flowing() {
+			img.steering.Heard(now, s.id)
 		}
 	}
-	for stripe, have := range img.have {
-		chunks := (img.snapshot.chunks + len(img.have) - 1 - stripe) / len(img.have)
-		img.steering.Missing(now, stripe, int(math.Ceil((1-have)*float64(chunks))))
-	}
-	if slices.Min(img.have) < img.snapshot.codeShare {
+	if !img.hasCode() {
 		img.timeCode()
 	}
 	img.steering.Tick(now)
@@ -110,8 +105,12 @@ func (img *image) act() {
 			case a.Kind == source.Open:
 				img.open(a)
 			case a.Kind == source.Close:
-				if at := slices.IndexFunc(img.streams, func(s *stream) bool { return s.id == a.Conn }); at >= 0 {
-					img.streams[at].hangUp()
+				if s := img.stream(a.Conn); s != nil {
+					s.hangUp()
+				}
+			case a.Kind == source.Ask:
+				if s := img.stream(a.Conn); s != nil {
+					s.asks = append(s.asks, ask{a.Chunk, n.now + n.roundTrip(s.from)/2})
 				}
 			case a.Kind == source.Lost:
 				img.discard()
@@ -122,6 +121,13 @@ func (img *image) act() {
 			}
 		}
 	}
+}
+
+func (img *image) stream(id source.ConnID) *stream {
+	if at := slices.IndexFunc(img.streams, func(s *stream) bool { return s.id == id }); at >= 0 {
+		return img.streams[at]
+	}
+	return nil
 }
 
 func (img *image) stopFetching() {
@@ -136,14 +142,13 @@ func (img *image) open(a source.Action) {
 		img.steering.Failed(n.now, a.Conn, source.NoOwnSlot)
 		return
 	}
-	s := &stream{image: img, id: a.Conn, role: a.Role, stripe: a.Stripe, from: n.named[a.Node]}
+	s := &stream{image: img, id: a.Conn, role: a.Role, peer: a.Peer, planned: a.Planned, from: n.named[a.Node]}
 	img.streams = append(img.streams, s)
 	hello := func(parent *node) {
 		if parent == nil {
 			s.failed(source.Crashed)
 			return
 		}
-		s.sent = img.have[s.stripe]
 		n.world.after(n.carry(n.machine, s.from, n.Costs.NoteBytes), func() {
 			if parent.dead {
 				s.tellChild(func() { s.failed(source.Crashed) })
@@ -152,24 +157,7 @@ func (img *image) open(a source.Action) {
 			}
 		})
 	}
-	if spare := img.spares[a.Stripe]; a.Role == source.Bulk && spare != nil && spare.machine == s.from && n.passes(n.machine, s.from) {
-		delete(img.spares, a.Stripe)
-		hello(spare)
-		return
-	}
 	n.dial(s.from, func() bool { return !s.closed }, hello)
-}
-
-// dialSpare connects ahead to the source that follows a stripe's new parent.
-func (img *image) dialSpare(s *stream) {
-	if s.role != source.Bulk || s.stripe >= len(img.feed.Stripes) {
-		return
-	}
-	delete(img.spares, s.stripe)
-	sources := img.feed.Stripes[s.stripe]
-	if next := slices.Index(sources, s.from.name) + 1; next > 0 && next < len(sources) {
-		img.node.dial(img.node.named[sources[next]], func() bool { return img.steering != nil }, func(spare *node) { img.spares[s.stripe] = spare })
-	}
 }
 
 // tellChild runs f on the child once word from the parent can have reached it.
@@ -212,13 +200,6 @@ func (s *stream) flowing() bool {
 func (n *node) greet(s *stream) {
 	switch {
 	case s.closed:
-	case s.role == source.Probe:
-		offers := n.offers(s.image)
-		s.tellChild(func() {
-			s.hangUp()
-			s.image.steering.Offered(n.now, s.id, offers)
-			s.image.act()
-		})
 	case s.role == source.Lazy && !n.takeSlot():
 		s.tellChild(func() { s.failed(source.NoSlot) })
 	case s.role == source.Bulk && n.bulkStreams() >= maxStreams:
@@ -241,16 +222,20 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 			stock.feeding++
 		}
 		n.beginFlow(s)
+		var first landing
+		if s.role == source.Bulk && !n.Policy.Doubling {
+			first = s.news()
+		}
 		s.tellChild(func() {
 			img := s.image
 			s.accepted, img.lazy = true, img.lazy || s.role == source.Lazy
 			img.timeCode()
-			img.dialSpare(s)
-			img.steering.Accepted(n.now, s.id)
+			img.prefer(first.workingSet)
+			img.steering.Accepted(n.now, s.id, first.Offer)
 			img.act()
 			img.node.wake()
 		})
-	case n.now > until:
+	case n.now > until || !s.planned:
 		s.end(source.NoSnapshot)
 	default:
 		n.after(flowStep, func() { n.awaitStock(s, until) })
@@ -263,19 +248,6 @@ func (n *node) stock(s *snapshot) (img *image, found bool) {
 		return img, true
 	}
 	return nil, n.stores(s)
-}
-
-func (n *node) offers(child *image) []source.Offer {
-	offers := make([]source.Offer, len(child.have))
-	stock, found := n.stock(child.snapshot)
-	for stripe, have := range child.have {
-		if here := stock.has(stripe, len(offers)); found && here > have {
-			if offers[stripe] = source.Some; here == 1 {
-				offers[stripe] = source.All
-			}
-		}
-	}
-	return offers
 }
 
 // end closes the parent's end.

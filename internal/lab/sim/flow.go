@@ -9,20 +9,39 @@ import (
 	"github.com/forktree/forktree/internal/transport"
 )
 
-// flowStep is the resolution of bulk transfers. A relay forwards in one step
-// what it got in the step before, so this is also the delay of a hop.
+// flowStep is the resolution of bulk transfers.
 const flowStep = 2 * time.Millisecond
 
-// A landing says when a share of a stripe will have arrived.
+// maxStepBytes is more than any stream can send in a step.
+const maxStepBytes = 16 << 20
+
+// An ask is for one run of chunks, and reaches the parent at some time.
+type ask struct {
+	run int
+	at  time.Duration
+}
+
+// A landing is a run of chunks or a parent's news, and when it will have arrived.
 type landing struct {
-	at    time.Duration
-	share float64
+	at  time.Duration
+	run int // -1 for news
+	source.Offer
+	workingSet []source.Word
+}
+
+// told is what a parent has told a child.
+type told struct {
+	has, claimed, workingSet source.Set
+	version                  int // of the parent's image then
+	at                       time.Duration
 }
 
 // load fills the image from the node's own stored copy.
 func (img *image) load() {
-	img.have = []float64{0}
-	s := &stream{image: img, role: source.Bulk, sending: true}
+	s := &stream{image: img, role: source.Bulk, sending: true, accepted: true}
+	for run := range img.snapshot.runs {
+		s.asks = append(s.asks, ask{run: run})
+	}
 	img.streams = append(img.streams, s)
 	img.node.beginFlow(s)
 }
@@ -72,6 +91,7 @@ func (w *world) stepFlows() bool {
 		if s.granted > 0 {
 			s.send()
 		}
+		s.report()
 		s.land()
 	}
 	w.flowing = len(w.flows) > 0
@@ -91,25 +111,23 @@ func (s *stream) watchChild() {
 	}
 }
 
-func (s *stream) stripeBytes() float64 {
-	return s.image.snapshot.wireBytes / float64(len(s.image.have))
-}
-
 // demand is the bytes that the stream would send in this step on empty links.
 func (s *stream) demand() float64 {
 	n := s.image.node
 	if s.role != source.Bulk || !s.sending || s.closed || n.paused {
 		return 0
 	}
-	ready := (s.stock.has(s.stripe, len(s.image.have)) - s.sent) * s.stripeBytes()
+	ready := -s.begun
+	for _, a := range s.asks {
+		if a.at > n.now || ready > maxStepBytes {
+			break
+		}
+		ready += s.image.snapshot.runBytes()
+	}
 	if s.from == nil {
 		return ready
 	}
-	if !s.flowing() {
-		return 0
-	}
-	if ready <= 0 || n.Policy.Doubling && !s.takeTurn() {
-		s.caughtUp = true
+	if ready <= 0 || !s.flowing() || !n.passes(n.machine, s.from) {
 		return 0
 	}
 	roundTrip := n.roundTrip(s.from)
@@ -145,31 +163,88 @@ func (s *stream) takeTurn() bool {
 	return s.hasTurn
 }
 
-func (s *stream) send() {
+// arrival is when what is sent in this step reaches the child.
+func (s *stream) arrival() time.Duration {
 	n := s.image.node
-	// The last byte makes up for rounding, so that a stripe ends at exactly 1.
-	available := s.stock.has(s.stripe, len(s.image.have))
-	if s.sent += s.granted / s.stripeBytes(); (available-s.sent)*s.stripeBytes() < 1 {
-		s.sent, s.caughtUp = available, true
+	if s.from == nil {
+		return n.now
 	}
-	at := n.now
+	return n.now + n.roundTrip(s.from)/2 - flowStep/2
+}
+
+func (s *stream) send() {
+	n, size := s.image.node, s.image.snapshot.runBytes()
+	// The last byte makes up for rounding.
+	for s.begun += s.granted; len(s.asks) > 0 && s.begun > size-1; s.asks = s.asks[1:] {
+		s.begun = max(0, s.begun-size)
+		s.inFlight = append(s.inFlight, landing{at: s.arrival(), run: s.asks[0].run})
+	}
 	if s.from != nil {
 		s.window.spend(n.now, s.granted)
-		at += n.roundTrip(s.from)/2 - flowStep/2
 		n.countTransfer(s.from, n.machine, s.image.snapshot, s.granted)
 		s.image.received[s.from] += s.granted
 	}
-	s.inFlight = append(s.inFlight, landing{at, s.sent})
+}
+
+// report sends the parent's news, with a run if one is going out, and otherwise as often as it may.
+func (s *stream) report() {
+	n := s.image.node
+	if s.role != source.Bulk || s.from == nil || !s.sending || s.closed || s.granted == 0 && n.now < s.told.at+source.OfferEvery {
+		return
+	}
+	if s.told.at = n.now; !s.flowing() || n.Policy.Doubling && !s.takeTurn() {
+		return
+	}
+	if news := s.news(); len(news.Has)+len(news.Claimed)+len(news.workingSet) > 0 {
+		s.inFlight = append(s.inFlight, news)
+	}
+}
+
+func (s *stream) news() landing {
+	t, stock, runs := &s.told, s.stock, s.image.snapshot.runs
+	news := landing{at: s.arrival(), run: -1}
+	if t.has == nil {
+		t.has, t.claimed, t.workingSet, t.version = source.NewSet(runs), source.NewSet(runs), source.NewSet(runs), -1
+		if stock == nil || stock.whole {
+			news.Has = t.has.CatchUp(source.FullSet(runs))
+		}
+	}
+	if stock == nil {
+		return news
+	}
+	if t.version != stock.version {
+		news.Has, news.workingSet = append(news.Has, t.has.CatchUp(stock.have)...), t.workingSet.CatchUp(stock.workingSet)
+		t.version = stock.version
+	}
+	if s.peer && stock.steering != nil {
+		news.Claimed = t.claimed.CatchUp(stock.steering.Claims())
+	}
+	return news
+}
+
+// prefer adds to the image's working set.
+func (img *image) prefer(words []source.Word) {
+	for _, w := range words {
+		img.workingSet[w.Index] |= w.Bits
+		img.version++
+	}
+	if img.steering != nil {
+		img.steering.Prefer(words)
+	}
 }
 
 func (s *stream) land() {
 	img, n := s.image, s.image.node
-	for len(s.inFlight) > 0 && s.inFlight[0].at <= n.now && !s.closed && !n.paused {
-		if gain := s.inFlight[0].share - img.have[s.stripe]; gain > 0 {
-			s.chunks += gain * float64(img.snapshot.chunks) / float64(len(img.have))
-			img.have[s.stripe] = s.inFlight[0].share
+	for len(s.inFlight) > 0 && s.inFlight[0].at <= n.now && s.accepted && !s.closed && !n.paused {
+		l := s.inFlight[0]
+		s.inFlight = s.inFlight[1:]
+		if l.run < 0 {
+			img.prefer(l.workingSet)
+			img.steering.Offered(n.now, s.id, l.Offer)
+		} else if img.add(l.run); img.steering != nil {
+			img.steering.Received(n.now, s.id, l.run)
 		}
-		s.inFlight = slices.Delete(s.inFlight, 0, 1)
+		img.act()
 		img.progressed()
 	}
 }

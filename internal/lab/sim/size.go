@@ -7,12 +7,15 @@ import (
 	chunked "github.com/forktree/forktree/internal/snapshot"
 )
 
+// runChunks is how many chunks the simulator moves as one, as package link asks for them.
+const runChunks = 4
+
 // An imageSize measures a function's image, in bytes.
 type imageSize struct {
 	memoryBytes, wireBytes float64
 	packedBytes            float64 // of memoryBytes, those that travel compressed
 	chunks                 int
-	codeShare              float64 // of wireBytes; code is sent first
+	runs, codeRuns         int // of chunks; the code comes first
 }
 
 func (c *Costs) sizeOf(f scenario.Function) imageSize {
@@ -24,9 +27,13 @@ func (c *Costs) sizeOf(f scenario.Function) imageSize {
 		s.wireBytes -= heap * (1 - ratio)
 	}
 	s.chunks = int(math.Ceil(s.memoryBytes / chunked.ChunkSize))
-	s.codeShare = c.CodeMB * 1e6 * c.RestPacked / s.wireBytes
+	s.runs = (s.chunks + runChunks - 1) / runChunks
+	s.codeRuns = min(s.runs, int(math.Ceil(c.CodeMB*1e6*c.RestPacked/s.runBytes())))
 	return s
 }
+
+// runBytes is the mean size of a run on the wire.
+func (s imageSize) runBytes() float64 { return s.wireBytes / float64(s.runs) }
 
 // payloadBytes is the size of the compressed chunks, which a node keeps beside the image.
 func (s imageSize) payloadBytes() float64 { return s.packedBytes - (s.memoryBytes - s.wireBytes) }

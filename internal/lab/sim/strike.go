@@ -191,7 +191,7 @@ func (n *node) describeProcess(seen *fault.Node) {
 		if !img.whole {
 			held.Chunks = chunked.NewBitmap(held.Total)
 			for i := range held.Total {
-				if float64(i+1) <= img.have[i%len(img.have)]*float64(held.Total) {
+				if img.has(i / runChunks) {
 					held.Chunks.Set(i)
 				}
 			}

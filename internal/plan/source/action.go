@@ -9,17 +9,17 @@ type ConnID int
 type Role string
 
 const (
-	Bulk  Role = "bulk"  // the parent pushes one stripe
-	Lazy  Role = "lazy"  // the child asks for single chunks; it takes a slot at both ends
-	Probe Role = "probe" // asks what a node has to offer
+	Bulk Role = "bulk" // the parent says what it has, and sends what is asked for
+	Lazy Role = "lazy" // the child asks for single chunks; it takes a slot at both ends
 )
 
 // A Kind says what an action is.
 type Kind string
 
 const (
-	Open  Kind = "open"  // dial Node as Conn, in a Role; a bulk stream is for Stripe
+	Open  Kind = "open"  // dial Node as Conn, in a Role
 	Close Kind = "close" // hang up Conn, or stop dialling it
+	Ask   Kind = "ask"   // ask Conn for Count chunks, from Chunk on
 
 	// These three are only news.
 	Orphaned Kind = "orphaned" // Node stopped serving, for Cause
@@ -28,18 +28,22 @@ const (
 
 	// One of these comes last, after every connection is closed.
 	Done Kind = "done"
-	Lost Kind = "lost" // no reachable node has what Stripe lacks
+	Lost Kind = "lost" // no reachable node has the missing chunks
 )
 
 // An Action is something for the caller to do or to know.
 type Action struct {
-	Kind   Kind
-	Conn   ConnID
-	Role   Role
-	Node   string
-	Stripe int
-	Cause  Cause
-	Took   time.Duration
+	Kind Kind
+	Conn ConnID
+	Role Role
+	Node string
+	Peer bool // Node is one of the feed's peers
+	// Planned says that Node is named by the feed, and so is worth waiting for if its
+	// own order has not reached it yet.
+	Planned      bool
+	Chunk, Count int
+	Cause        Cause
+	Took         time.Duration
 }
 
 // A Cause says why a connection was given up.
@@ -59,18 +63,8 @@ const (
 	Starved  Cause = "starved" // alive, but it has had nothing to send for too long
 )
 
-// News is what a connection has brought since it was last reported on.
-type News struct {
-	Chunks   int
-	CaughtUp bool // the parent said that it has sent all it has, so any delay is further up
-	Behind   bool // the child is too busy to read, so any delay is its own
+// An Offer is what a parent has to tell since its last one. Its sets only grow.
+type Offer struct {
+	Has     []Word
+	Claimed []Word // it has asked a source for these; only peers are told
 }
-
-// An Offer says how much a node has of what one stripe lacks.
-type Offer uint8
-
-const (
-	None Offer = iota
-	Some
-	All
-)

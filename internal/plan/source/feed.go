@@ -1,27 +1,46 @@
-// Package source decides where a node gets a snapshot's chunks from, and when
-// it gives up on a parent for another. It is a pure state machine: what the
-// connections saw and the time go in, actions come out, so the node and the
-// simulator run the same code.
+// Package source decides which chunks of a snapshot a node asks for, and from
+// whom. It is a pure state machine: what the connections saw and the time go in,
+// actions come out, so the node and the simulator run the same code.
+//
+// A node pulls from several parents at once, and keeps each as busy as it proves
+// able to be, so a slow, frozen or dead parent only delivers less. Parents are of
+// two kinds. Peers are nodes of the same site that fetch the image at the same time,
+// and are asked for anything. Sources are holders and other sites' nodes, whose
+// links are scarce. A source is asked only for chunks that no peer has or has asked
+// for, so each chunk reaches a group of peers once.
 package source
 
 import "time"
 
-// MaxStripes is the most stripes that a feed may have.
-const MaxStripes = 64
+// MaxStripes and MaxPeers bound a feed.
+const MaxStripes, MaxPeers = 64, 16
 
 // A Feed is a planner's advice on whom to fetch a snapshot from. Any of it may
 // be out of date, and an empty feed means "search for a holder".
 type Feed struct {
-	// Stripes lists, for each stripe, the parent and then its fallbacks in
-	// order. Chunk i belongs to stripe i % len(Stripes).
+	// Stripes lists, for each stripe, its source and then the fallbacks in order.
+	// The list is empty if a peer brings that stripe in. Runs of chunks are dealt to
+	// the stripes in turn. A stripe only says who asks first: whatever its node is
+	// slow to ask for is taken by another, from another source.
 	Stripes [][]string
-	// Far names those of them that are in other sites.
-	Far []string `cbor:",omitempty"`
+	// Peers have the same number of stripes in their feeds.
+	Peers []string `cbor:",omitempty"`
 
 	// Lazy lists the parents to try for the lazy link. Empty means a full fork.
 	Lazy []string
 	// Eager starts lazy clones however slow the link turns out to be.
 	Eager bool `cbor:",omitempty"`
+}
+
+// Parents returns the first source of each of the node's stripes, or failing that one of its peers.
+func (f Feed) Parents() (parents []string) {
+	for _, sources := range f.Stripes {
+		parents = append(parents, sources[:min(len(sources), 1)]...)
+	}
+	if len(parents) == 0 {
+		return f.Peers[:min(len(f.Peers), 1)]
+	}
+	return parents
 }
 
 // maxFaultCost is the most that a touch of memory may be expected to wait. A

@@ -62,7 +62,7 @@ func (m *Machine) advanceLazy() {
 	}
 	if len(l.queue) > 0 {
 		next := max(slices.IndexFunc(l.queue, func(node string) bool { return !m.suspect(node) }), 0)
-		l.conn = m.open(Lazy, l.queue[next], nil)
+		l.conn = m.open(&conn{role: Lazy, node: l.queue[next], planned: true})
 		l.queue = slices.Delete(l.queue, next, next+1)
 	}
 }
@@ -90,4 +90,14 @@ func (m *Machine) failLazy(c *conn, cause Cause) {
 	l.retry = min(l.retry, c.opened+BeatEvery) // at once, but a flapping link must not spin
 	l.queue = nil
 	m.orphaned(&l.orphan, c, cause)
+}
+
+// lazyPatience returns how long the link may stay silent. It doubles with each
+// freeze after the second, so a path that merely stutters is put up with in the end.
+func (m *Machine) lazyPatience(c *conn) time.Duration {
+	if c.firstAnswer == 0 {
+		return lazyDialTimeout
+	}
+	backoff := min(max(m.lazy.freezes-1, 0), 4)
+	return min(max(stallAfter<<backoff, c.firstAnswer), giveUpAfter)
 }

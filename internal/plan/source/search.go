@@ -6,194 +6,179 @@ import (
 )
 
 const (
-	// starveAfter is how long a live parent may send nothing before the child
-	// looks elsewhere. It is long enough for an ancestor to find a new parent,
-	// so that one death does not scatter a whole subtree.
-	starveAfter = time.Second
-	// A near parent gets longer. If the site's door is starved, so is everyone
-	// behind it, and each that moved would bring the stripe in again.
-	starveNearAfter = 2500 * time.Millisecond
+	// A fetch that takes in less than slowRate for a period looks for one more source.
+	// If its parents had nothing to send it waits for starveAfter, so that a node
+	// further up mends the supply once, and not every node below it for itself.
+	slowRate    = 32e6 // bytes a second
+	period      = 500 * time.Millisecond
+	crawlAfter  = 2 * period
+	starveAfter = 5 * period
+	maxBackoff  = 3 // doublings of those waits, while further sources do not help
+	maxFound    = 4 // sources from the search that are kept at once
 
-	// A stripe is lost when it has been neither fed nor offered for lostAfter, and
-	// a whole round has found nothing. Descendants stall at the same moment, so they
-	// reach the same verdict without waiting to be told. hopelessAfter ends
-	// even a fetch whose holders answer probes but never deliver.
+	// A round asks one node at a time, and twice as many for each widenEvery without a find.
+	widenEvery        = 100 * time.Millisecond
+	maxWidenings      = 8
+	searchDialTimeout = time.Second
+	roundPause        = 200 * time.Millisecond
+
+	// A fetch is lost when nothing has come or been on offer for lostAfter, and a whole
+	// round has found nothing. Descendants stall at the same moment, so they reach the
+	// same verdict without waiting to be told. hopelessAfter ends even a fetch whose
+	// holders make offers but never deliver.
 	lostAfter     = 3 * time.Second
 	hopelessAfter = 25 * time.Second
-
-	// A round begins with the few best names, and doubles its width for as long
-	// as they disappoint.
-	narrowProbes = 4
-	widenEvery   = 80 * time.Millisecond
-	maxWidenings = 6 // to 256 at once
-	probeTimeout = time.Second
-
-	// A node that has only part of a stripe may be stuck in the same way, so it
-	// is taken only when none with all of it has answered by settleAfter.
-	settleAfter = 300 * time.Millisecond
-	roundPause  = 200 * time.Millisecond
 )
 
-// A search asks the holders what they have, in rounds. A stripe attaches only
-// to a node that has a chunk which it lacks, so it cannot wait for good on its
-// own descendant.
+// A search looks for a source beyond those that the feed names first. It keeps only
+// a node that has a missing chunk, so a fetch cannot wait for good on its own descendant.
 type search struct {
 	active       bool
+	stripe       *stripe       // that a find is asked for first
 	began, pause time.Duration // pause is when the next round may begin
-	queue        []string      // not yet probed in this round
-	best         []find        // by stripe
-	offered      []bool        // by stripe: somebody has something, in this round
-	hopeful      []*stripe     // have a slow parent, and want one round for a better
+	queue        []string      // not yet dialled in this round
+
+	periodAt   time.Duration
+	received   int           // chunks in this period
+	busy       time.Duration // for which some parent had been asked for something, in this period
+	slowFor    time.Duration
+	backoff    int
+	slow       Cause         // why one more source is wanted, if it is
+	progressed time.Duration // when a missing chunk last came
+	offered    time.Duration // when one was last on offer
 }
 
-type find struct {
-	node string
-	rank int // 0 for none
-}
-
-const (
-	rankSuspect = 1 + iota // it offers something, but has just failed
-	rankSome
-	rankAll
-)
-
-// Offered gives a probe's answer, one offer for each stripe. The probe needs
-// no Close.
-func (m *Machine) Offered(now time.Duration, id ConnID, offers []Offer) {
-	c := m.hear(now, id)
-	if c == nil || c.role != Probe {
+// judgeRate runs once a tick, which lasted so long.
+func (m *Machine) judgeRate(tick time.Duration) {
+	r := &m.search
+	if slices.ContainsFunc(m.conns, func(c *conn) bool { return c.serving() && len(c.asks) > 0 }) {
+		r.busy, r.offered = r.busy+tick, m.awake
+	}
+	elapsed := m.awake - r.periodAt
+	if elapsed < period {
 		return
 	}
-	m.forget(c)
-	for i, offer := range offers[:min(len(offers), len(m.stripes))] {
-		if s := m.stripes[i]; s.parent == c.node {
-			s.emptyHanded = offer == None
-		}
-		if offer == None {
-			continue
-		}
-		m.search.offered[i], m.stripes[i].offered = true, m.awake
-		rank := rankSome
-		if s := m.stripes[i]; s.stream != nil && s.parent == c.node {
-			continue
-		} else if m.starvedBy(s, c.node) {
-			s.fed = m.awake
-			continue
-		} else if m.suspect(c.node) {
-			rank = rankSuspect
-		} else if offer == All {
-			rank = rankAll
-		}
-		if rank > m.search.best[i].rank {
-			m.search.best[i] = find{c.node, rank}
+	if r.slowFor += elapsed; float64(r.received*m.config.ChunkBytes) >= slowRate*elapsed.Seconds() {
+		r.slowFor, r.slow = 0, ""
+	}
+	switch stuck := m.awake - r.progressed; {
+	case m.config.Patient && stuck < hopelessAfter-lostAfter:
+	case r.busy > elapsed/2 && r.slowFor >= crawlAfter<<r.backoff:
+		r.slow = Crawling
+	case r.slowFor >= starveAfter<<r.backoff || stuck >= starveAfter:
+		r.slow = Starved
+	}
+
+	// A find has had a whole period to do better than the planned sources.
+	best := 0
+	for _, c := range m.conns {
+		if c.planned && !c.peer {
+			best = max(best, c.delivered)
 		}
 	}
-	m.advance()
-}
-
-// starvedBy reports whether a stripe's live parent has brought nothing since
-// before one of its fallbacks fell silent. That node probably fed the parent.
-// When it is back, the parent gets time to return to it: otherwise the whole
-// subtree would find it first, and each member take a copy of its own.
-func (m *Machine) starvedBy(s *stripe, node string) bool {
-	rank := slices.Index(s.sources, s.parent)
-	return s.stream != nil && m.needy(s) && m.fellSilent[node] > s.fed && rank >= 0 && slices.Contains(s.sources[rank:], node)
-}
-
-// needy reports whether a stripe has nowhere to turn but the search.
-func (m *Machine) needy(s *stripe) bool {
-	switch {
-	case s.missing == 0 || !m.mayDial(s):
-		return false
-	case s.stream == nil:
-		return s.tried == len(s.sources)
-	case m.config.Patient:
-		return m.awake-s.fed > hopelessAfter-lostAfter
-	case m.near(s, s.parent):
-		return m.awake-s.fed > max(starveNearAfter, starveAfter+m.ownLeeway(s.stream))
+	for _, c := range slices.Clone(m.conns) {
+		if c.found() && c.opened+c.firstAnswer <= r.periodAt && c.delivered <= best && (best > 0 || !m.offers(c)) {
+			m.close(c)
+		}
+		c.delivered = 0
 	}
-	return m.awake-s.fed > starveAfter
+	r.periodAt, r.received, r.busy = m.awake, 0, 0
 }
 
-func (m *Machine) searching(s *stripe) bool {
-	return m.needy(s) || s.missing > 0 && slices.Contains(m.search.hopeful, s)
+func (c *conn) found() bool   { return !c.planned && c.accepted }
+func (c *conn) probing() bool { return !c.planned && !c.accepted }
+
+func (m *Machine) count(match func(*conn) bool) (n int) {
+	for _, c := range m.conns {
+		if match(c) {
+			n++
+		}
+	}
+	return n
 }
 
-func (m *Machine) advanceSearch() {
+// advanceSearch takes a stripe whose planned sources have all failed, if there is one.
+func (m *Machine) advanceSearch(unfed *stripe) {
 	r := &m.search
-	for _, s := range m.stripes {
-		if s.missing > 0 && m.awake-s.progressed > hopelessAfter {
-			m.end(Action{Kind: Lost, Stripe: s.index})
-			return
-		}
+	if m.awake-r.progressed > hopelessAfter {
+		m.end(Action{Kind: Lost})
+		return
+	}
+	found := m.count(func(c *conn) bool { return c.found() && !c.stalled })
+	alone := m.count(func(c *conn) bool { return c.role == Bulk && c.planned && !c.stalled }) == 0
+	if needy := found == 0 && (unfed != nil || alone) || found < maxFound && r.slow != ""; !needy {
+		m.endRound()
+		return
 	}
 	if !r.active {
-		if m.awake < r.pause || !slices.ContainsFunc(m.stripes, m.searching) {
+		if m.awake < r.pause {
 			return
+		}
+		if r.stripe = unfed; unfed == nil {
+			r.stripe = m.anyStripe()
 		}
 		r.active, r.began = true, m.awake
-		r.best, r.offered = make([]find, len(m.stripes)), make([]bool, len(m.stripes))
-		r.queue = m.candidates(m.holders(), slices.Concat(m.config.Feed.Stripes...), m.lazy.parents)
+		r.queue = m.candidates(r.stripe.sources, slices.Concat(m.config.Feed.Stripes...), m.holders(), m.lazy.parents)
 	}
-
-	probes := m.probes()
-	exhausted := len(r.queue) == 0 && len(probes) == 0
-	m.takeFinds(exhausted || m.awake-r.began >= settleAfter)
-	if exhausted || !slices.ContainsFunc(m.stripes, m.searching) {
-		m.endRound(exhausted)
-		return
-	}
-	limit := narrowProbes << min((m.awake-r.began)/widenEvery, maxWidenings)
-	for n := len(probes); n < limit && len(r.queue) > 0; n++ {
-		m.open(Probe, r.queue[0], nil)
-		r.queue = r.queue[1:]
-	}
-}
-
-func (m *Machine) probes() []*conn {
-	return slices.DeleteFunc(slices.Clone(m.conns), func(c *conn) bool { return c.role != Probe })
-}
-
-func (m *Machine) takeFinds(settle bool) {
-	r := &m.search
-	for i, s := range m.stripes {
-		found := r.best[i]
-		switch {
-		case found.rank == 0 || found.rank < rankAll && !settle:
-		case slices.ContainsFunc(s.dials, func(c *conn) bool { return c.node == found.node }):
-		case m.needy(s):
-			m.leave(s, found.node, Starved)
-			r.best[i] = find{}
-		case found.rank == rankAll && m.searching(s) && len(s.dials) == 0:
-			m.leave(s, found.node, Crawling)
-			s.pace.trial = trial{from: s.parent, rate: s.pace.lastRate}
-			r.hopeful = slices.DeleteFunc(r.hopeful, func(other *stripe) bool { return other == s })
-			r.best[i] = find{}
+	limit := 1 << min((m.awake-r.began)/widenEvery, maxWidenings)
+	for probes := m.count((*conn).probing); probes < limit && len(r.queue) > 0; r.queue = r.queue[1:] {
+		node := r.queue[0]
+		if !slices.ContainsFunc(m.conns, func(c *conn) bool { return c.role == Bulk && c.node == node }) {
+			m.open(&conn{role: Bulk, node: node, stripe: r.stripe})
+			probes++
 		}
 	}
-}
-
-func (m *Machine) endRound(exhausted bool) {
-	r := &m.search
-	for _, c := range m.probes() {
-		m.close(c)
-	}
-	for _, s := range r.hopeful { // there is no better parent to be had
-		s.pace.backoff = min(s.pace.backoff+1, maxBackoff)
-	}
-	r.active, r.hopeful, r.pause = false, nil, m.awake+roundPause
-	if !exhausted {
-		r.pause = r.began + roundPause/4
+	if len(r.queue) > 0 || m.count((*conn).probing) > 0 {
 		return
 	}
-	for i, s := range m.stripes {
-		// An early round does not count: a holder may have come back since.
-		// Nor does the time spent waiting on a slow holder that was still there.
-		since := max(s.progressed, s.offered)
-		stalled := m.awake-since >= lostAfter && r.began-since >= lostAfter/2
-		if m.needy(s) && stalled && !r.offered[i] {
-			m.end(Action{Kind: Lost, Stripe: i})
-			return
+	// An early round does not count: a holder may have come back since.
+	since := max(r.progressed, r.offered)
+	if m.awake-since >= lostAfter && r.began-since >= lostAfter/2 && !slices.ContainsFunc(m.conns, m.offers) {
+		m.end(Action{Kind: Lost})
+		return
+	}
+	r.active, r.pause = false, m.awake+roundPause
+	if m.awake-r.progressed < period {
+		m.settleForSlow()
+	}
+}
+
+// anyStripe returns one of the node's stripes, or makes one up for a node that has none.
+func (m *Machine) anyStripe() *stripe {
+	if len(m.stripes) > 0 {
+		return m.stripes[0]
+	}
+	return m.newStripe(int(spread(m.config.Self)%uint32(m.stripeCount)), nil)
+}
+
+// judgeFind takes the first offer of a node that the search has dialled.
+func (m *Machine) judgeFind(c *conn) {
+	r := &m.search
+	if !m.offers(c) {
+		m.close(c)
+		return
+	}
+	if at := slices.IndexFunc(m.conns, func(c *conn) bool { return c.planned && c.serving() && !c.peer }); at >= 0 && r.slow != "" {
+		m.orphaned(&m.orphan, m.conns[at], r.slow)
+	}
+	r.offered = m.awake
+	m.settleForSlow()
+	m.endRound()
+}
+
+func (m *Machine) settleForSlow() {
+	if r := &m.search; r.slow != "" {
+		r.slow, r.slowFor, r.backoff = "", 0, min(r.backoff+1, maxBackoff)
+	}
+}
+
+func (m *Machine) endRound() {
+	if r := &m.search; r.active {
+		r.active, r.pause = false, r.began+roundPause/4
+		for _, c := range slices.Clone(m.conns) {
+			if c.probing() {
+				m.close(c)
+			}
 		}
 	}
 }

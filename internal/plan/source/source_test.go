@@ -2,6 +2,8 @@ package source
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -11,46 +13,65 @@ import (
 )
 
 // TestScenarios runs the scripts in testdata. Pass -rewrite to accept new output.
+// An image is 10,000 chunks, and a node sends 5,000 a second unless it is told otherwise.
 //
-//	fetch [chunks=N] [holders=(a,b)] [strangers=N] [lazy=(a,b)] [far=(a,b)] [patient]
-//	        starts a fetch; each line below lists one stripe's sources.
-//	        Strangers are frozen holders, named after the others.
-//	peer name=(a,b) [state=S] [rate=N] [rtt=MS] [offer=none|some|all] [slots=BOOL] [waits=BOOL] [ramp=BOOL]
-//	        changes how peers behave; see type peer.
-//	lazy parents=(a,b)   adds a lazy link.
-//	run ms=N [behind]    lets time pass, with the child too busy to read if behind.
-//	pause ms=N           lets time pass with the child stopped.
-//	parents              prints each stripe's parent.
-//	probes               prints how many probes were made.
+//	new      starts afresh.
+//	node name=(a,b) [state=S] [rate=N] [rtt=MS] [slots=BOOL] [to=CHILD]
+//	         makes holders, or changes nodes. With to, the rate is for that pair alone.
+//	fetch name=(a,b) [holders=(a,b)] [strangers=N] [lazy=(a,b)] [patient]
+//	         starts fetches that are each other's peers. Each line below lists one stripe's
+//	         sources, and the stripes are dealt to the nodes in turn. Strangers are frozen holders.
+//	lazy name=a parents=(a,b)   adds a lazy link.
+//	prefer name=(a,b) from=N to=N   adds chunks to the working set.
+//	fault name=a chunk=N
+//	run ms=N                    lets time pass.
+//	traffic                     prints the images that each parent has sent.
+//	has name=a from=N to=N      prints how much it has of those chunks, and of all.
+//	probes name=a               prints how many nodes the search dialled.
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		w := &world{peers: map[string]*peer{}}
+		w := newWorld(10_000)
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			w.log.Reset()
-			var ms int
-			d.MaybeScanArgs(t, "ms", &ms)
+			var names, parents []string
+			var ms, from, to int
+			d.MaybeScanArgs(t, "name", &names)
 			switch d.Cmd {
+			case "new":
+				w = newWorld(w.chunks)
+			case "node":
+				scanNodes(t, d, w, names)
 			case "fetch":
-				w = &world{peers: w.peers}
-				w.start(scanFetch(t, d, w))
-			case "peer":
-				scanPeer(t, d, w)
+				scanFetches(t, d, w, names)
 			case "lazy":
-				var parents []string
 				d.ScanArgs(t, "parents", &parents)
-				w.machine.AddLazy(w.now, parents)
-				w.act()
+				w.node(names[0]).machine.AddLazy(w.now, parents)
+				w.act(w.node(names[0]))
+			case "prefer", "has":
+				d.ScanArgs(t, "from", &from)
+				d.ScanArgs(t, "to", &to)
+				span := FullSet(w.chunks)
+				for i := range span {
+					span[i] = Word{i, span[i]}.within(to).Bits &^ Word{i, span[i]}.within(from).Bits
+				}
+				if have := w.node(names[0]).have; d.Cmd == "has" {
+					lacking := slices.Clone(have)
+					lacking.CatchUp(span)
+					return fmt.Sprintf("%d of %d, and %d in all", to-from-lacking.Count()+have.Count(), to-from, have.Count())
+				}
+				for _, name := range names {
+					w.node(name).machine.Prefer(NewSet(w.chunks).CatchUp(span))
+				}
+			case "fault":
+				d.ScanArgs(t, "chunk", &from)
+				w.node(names[0]).machine.Faulted(from)
 			case "run":
-				w.behind = d.HasArg("behind")
+				d.ScanArgs(t, "ms", &ms)
 				w.run(time.Duration(ms) * time.Millisecond)
-			case "pause":
-				w.now += time.Duration(ms) * time.Millisecond
-				w.machine.Tick(w.now) // the timer may well fire before the sockets are read
-				w.act()
-			case "parents":
-				return strings.Join(w.machine.Parents(), " ")
+			case "traffic":
+				return w.traffic()
 			case "probes":
-				return fmt.Sprintf("%d, at most %d at once", w.probes, w.mostOpen)
+				return fmt.Sprintf("%d, at most %d at once", w.node(names[0]).probes, w.node(names[0]).mostProbes)
 			default:
 				d.Fatalf(t, "unknown command %q", d.Cmd)
 			}
@@ -59,46 +80,62 @@ func TestScenarios(t *testing.T) {
 	})
 }
 
-func scanFetch(t *testing.T, d *datadriven.TestData, w *world) Config {
-	config := Config{Self: "self", Chunks: 10_000, Patient: d.HasArg("patient")}
-	var holders []string
-	var strangers int
-	d.MaybeScanArgs(t, "chunks", &config.Chunks)
-	d.MaybeScanArgs(t, "holders", &holders)
-	d.MaybeScanArgs(t, "strangers", &strangers)
-	d.MaybeScanArgs(t, "lazy", &config.Feed.Lazy)
-	d.MaybeScanArgs(t, "far", &config.Feed.Far)
-	for i := range strangers {
-		holders = append(holders, fmt.Sprint("stranger", i))
-		w.peers[holders[len(holders)-1]] = &peer{state: "frozen"}
+func (w *world) traffic() string {
+	sent := map[string]int{}
+	for _, n := range w.nodes {
+		for parent, chunks := range n.from {
+			sent[parent] += chunks
+		}
 	}
-	config.Holders = func() []string { return holders }
-	for line := range strings.Lines(d.Input) {
-		config.Feed.Stripes = append(config.Feed.Stripes, strings.Fields(line))
+	var parts []string
+	for _, parent := range slices.Sorted(maps.Keys(sent)) {
+		parts = append(parts, fmt.Sprintf("%s %.2f", parent, float64(sent[parent])/float64(w.chunks)))
 	}
-	return config
+	return strings.Join(parts, ", ")
 }
 
-func scanPeer(t *testing.T, d *datadriven.TestData, w *world) {
-	var names []string
-	d.ScanArgs(t, "name", &names)
+func scanFetches(t *testing.T, d *datadriven.TestData, w *world, names []string) {
+	var holders, lazy []string
+	var strangers int
+	d.MaybeScanArgs(t, "holders", &holders)
+	d.MaybeScanArgs(t, "strangers", &strangers)
+	d.MaybeScanArgs(t, "lazy", &lazy)
+	for i := range strangers {
+		holders = append(holders, fmt.Sprint("stranger", i))
+		w.node(holders[len(holders)-1]).state = "frozen"
+	}
+	var stripes [][]string
+	for line := range strings.Lines(d.Input) {
+		stripes = append(stripes, strings.Fields(line))
+	}
+	w.startGroup(names, stripes, Config{Feed: Feed{Lazy: lazy}, Holders: func() []string { return holders }, Patient: d.HasArg("patient")})
+}
+
+func (w *world) startGroup(names []string, stripes [][]string, config Config) {
+	for i, name := range names {
+		config.Self, config.Feed.Peers, config.Feed.Stripes = name, names, make([][]string, len(stripes))
+		for stripe := i; stripe < len(stripes); stripe += len(names) {
+			config.Feed.Stripes[stripe] = stripes[stripe]
+		}
+		w.start(config)
+	}
+	if len(names) > 1 {
+		w.log.Reset()
+	}
+}
+
+func scanNodes(t *testing.T, d *datadriven.TestData, w *world, names []string) {
 	for _, name := range names {
-		if w.peers[name] == nil {
-			w.peers[name] = &peer{state: "up", rate: 5000, offer: All, slots: true}
-		}
-		p := w.peers[name]
-		d.MaybeScanArgs(t, "state", &p.state)
-		d.MaybeScanArgs(t, "rate", &p.rate)
-		d.MaybeScanArgs(t, "slots", &p.slots)
-		d.MaybeScanArgs(t, "waits", &p.waits)
-		d.MaybeScanArgs(t, "ramp", &p.ramp)
-		var rtt int
+		n, rtt, child := w.node(name), 0, ""
+		d.MaybeScanArgs(t, "state", &n.state)
+		d.MaybeScanArgs(t, "slots", &n.slots)
 		if d.MaybeScanArgs(t, "rtt", &rtt) {
-			p.rtt = time.Duration(rtt) * time.Millisecond
+			n.rtt = time.Duration(rtt) * time.Millisecond
 		}
-		var offer string
-		if d.MaybeScanArgs(t, "offer", &offer) {
-			p.offer = map[string]Offer{"none": None, "some": Some, "all": All}[offer]
+		if rate := 0.0; d.MaybeScanArgs(t, "rate", &rate) && d.MaybeScanArgs(t, "to", &child) {
+			n.pairs[child] = rate
+		} else if d.HasArg("rate") {
+			n.rate = rate
 		}
 	}
 }
@@ -106,42 +143,42 @@ func scanPeer(t *testing.T, d *datadriven.TestData, w *world) {
 // Whatever the other nodes do, a fetch ends with every connection closed, and
 // it is lost only if no holder stays healthy.
 func TestEveryFetchEnds(t *testing.T) {
+	const chunks = 600 // which three nodes can take from the slowest holder in a minute
 	names := []string{"a", "b", "c", "d", "e"}
-	some := rapid.SliceOfN(rapid.SampledFrom(append(names, "self")), 0, 3)
-	anyPeer := rapid.Custom(func(t *rapid.T) *peer {
-		p := &peer{
-			state: rapid.SampledFrom([]string{"up", "up", "dead", "frozen", "empty", "corrupt"}).Draw(t, "state"),
-			rate:  rapid.SampledFrom([]float64{0, 30, 5000}).Draw(t, "rate"),
-			rtt:   time.Duration(rapid.IntRange(0, 60).Draw(t, "rtt")) * time.Millisecond,
-			waits: rapid.Bool().Draw(t, "waits"), slots: rapid.Bool().Draw(t, "slots"),
-		}
-		if p.rate > 0 && p.state != "empty" {
-			p.offer = Offer(rapid.IntRange(int(Some), int(All)).Draw(t, "offer"))
-		}
-		return p
-	})
+	some := rapid.SliceOfN(rapid.SampledFrom(append(names, "self", "peer1")), 0, 3)
+	change := func(t *rapid.T, n *node) {
+		n.state = rapid.SampledFrom([]string{"up", "up", "dead", "frozen", "empty", "corrupt"}).Draw(t, "state")
+		n.rate = rapid.SampledFrom([]float64{0, 30, 1500}).Draw(t, "rate")
+		n.rtt = time.Duration(rapid.IntRange(0, 60).Draw(t, "rtt")) * time.Millisecond
+		n.slots = rapid.Bool().Draw(t, "slots")
+	}
 	rapid.Check(t, func(t *rapid.T) {
-		w := &world{peers: map[string]*peer{}}
+		w := newWorld(chunks)
 		healthy := rapid.Bool().Draw(t, "a healthy holder")
 		if healthy {
-			w.peers["healthy"] = &peer{state: "up", rate: 5000, rtt: 60 * time.Millisecond, offer: All}
+			w.node("healthy").rtt, w.node("healthy").rate = 60*time.Millisecond, 1500
 		}
 		for _, name := range names {
-			w.peers[name] = anyPeer.Draw(t, name)
+			change(t, w.node(name))
+			w.node(name).have = append(FullSet(rapid.SampledFrom([]int{0, 200, chunks}).Draw(t, "has")), NewSet(chunks)...)[:len(NewSet(chunks))]
 		}
-		feed := Feed{Stripes: rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Lazy: some.Draw(t, "lazy")}
-		feed.Far = some.Draw(t, "far")
-		w.start(Config{Self: "self", Feed: feed, Chunks: 2000, Holders: func() []string { return append(names, "healthy") }})
+		group := []string{"self", "peer1", "peer2"}[:rapid.IntRange(1, 3).Draw(t, "group")]
+		w.startGroup(group, rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Config{
+			Feed: Feed{Lazy: some.Draw(t, "lazy")}, Holders: func() []string { return append(names, "healthy") },
+		})
+		self := w.node("self")
 		for range rapid.IntRange(0, 10).Draw(t, "changes") {
 			w.run(time.Duration(rapid.IntRange(1, 600).Draw(t, "ms")) * time.Millisecond)
-			w.peers[rapid.SampledFrom(names).Draw(t, "who")] = anyPeer.Draw(t, "becomes")
-			if w.count(Lazy) > 1 {
+			change(t, w.node(rapid.SampledFrom(slices.Concat(names, group[1:])).Draw(t, "who")))
+			if self.count(func(c *wire) bool { return c.Role == Lazy }) > 1 {
 				t.Fatalf("two lazy links:\n%s", &w.log)
 			}
 		}
-		w.run(100 * time.Second)
-		if w.verdict == "" || len(w.wires) > 0 || healthy && w.verdict != Done {
-			t.Fatalf("verdict %q with %d connections open:\n%s", w.verdict, len(w.wires), &w.log)
+		for end := w.now + 100*time.Second; w.now < end && self.verdict == ""; {
+			w.run(100 * time.Millisecond)
+		}
+		if self.verdict == "" || len(self.wires) > 0 || healthy && self.verdict != Done {
+			t.Fatalf("verdict %q with %d chunks and %d connections open:\n%s", self.verdict, self.have.Count(), len(self.wires), &w.log)
 		}
 	})
 }

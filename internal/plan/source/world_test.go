@@ -8,155 +8,225 @@ import (
 	"time"
 )
 
-// A peer is how another node behaves toward the one under test.
-type peer struct {
-	state string  // "up", "dead", "frozen", "empty", "corrupt" or "" (unknown, so dead)
-	rate  float64 // chunks a second on each stream; 0 means it is waiting
+const testChunkBytes = 64 << 10
+
+// A node is a holder, or runs a machine of its own.
+type node struct {
+	name  string
+	state string  // "up", "dead", "frozen", "empty" or "corrupt"
+	rate  float64 // chunks a second that it sends, to all its children together
 	rtt   time.Duration
-	offer Offer
-	waits bool // whatever holds it back is further up
 	slots bool
-	ramp  bool // a stream's rate doubles with each round trip until it is reached
+	pairs map[string]float64 // chunks a second to one child, where that is less
+
+	have     Set
+	machine  *Machine
+	wires    map[ConnID]*wire // to its parents
+	owed     float64
+	verdict  Kind
+	from     map[string]int // chunks received, by parent
+	arrivals []int
+
+	probes, mostProbes int // dials by the search, and the most at once
 }
 
+// A wire is a connection, as the child opened it.
 type wire struct {
 	Action
-	opened, lastBeat time.Duration
-	accepted         bool
-	owed             float64
+	child        *node
+	opened, beat time.Duration
+	accepted     bool
+	has, claimed Set // told so far
+	asked        Set
+	asks         []letter // on their way up, or waiting at the parent
+	down         []letter
+	owed         float64
 }
 
-// A world runs a machine against scripted peers, a millisecond at a time.
-type world struct {
-	machine *Machine
-	now     time.Duration
-	peers   map[string]*peer
-	wires   map[ConnID]*wire
-	missing []int
-	behind  bool
+type letter struct {
+	at    time.Duration
+	chunk int // -1 for an offer
+	offer Offer
+}
 
-	log              strings.Builder
-	verdict          Kind
-	probes, mostOpen int // probes made, and the most at once
+// A world runs machines against each other and against holders, a millisecond at a time.
+type world struct {
+	now    time.Duration
+	chunks int
+	nodes  map[string]*node
+	log    strings.Builder
+}
+
+func newWorld(chunks int) *world { return &world{chunks: chunks, nodes: map[string]*node{}} }
+
+// node makes a healthy holder of a name that is new.
+func (w *world) node(name string) *node {
+	if w.nodes[name] == nil {
+		w.nodes[name] = &node{name: name, state: "up", rate: 5000, slots: true, have: FullSet(w.chunks), pairs: map[string]float64{}}
+	}
+	return w.nodes[name]
 }
 
 func (w *world) start(config Config) {
-	w.machine, w.wires = New(config, w.now), map[ConnID]*wire{}
-	for i := range w.machine.Stripes() {
-		w.missing = append(w.missing, w.machine.stripes[i].missing)
+	n := w.node(config.Self)
+	config.Chunks, config.ChunkBytes, config.Run = w.chunks, testChunkBytes, 4
+	n.have, n.wires, n.from, n.verdict, n.arrivals = NewSet(w.chunks), map[ConnID]*wire{}, map[string]int{}, "", nil
+	n.machine = New(config, w.now)
+	w.act(n)
+}
+
+func (w *world) running() (nodes []*node) {
+	for _, name := range slices.Sorted(maps.Keys(w.nodes)) {
+		if n := w.nodes[name]; n.machine != nil && n.verdict == "" && n.state != "dead" {
+			nodes = append(nodes, n)
+		}
 	}
-	w.act()
+	return nodes
 }
 
 func (w *world) run(d time.Duration) {
-	for end := w.now + d; w.now < end && w.verdict == ""; {
+	for end := w.now + d; w.now < end && len(w.running()) > 0; {
 		w.now += time.Millisecond
-		for _, id := range slices.Sorted(maps.Keys(w.wires)) {
-			if c := w.wires[id]; c != nil {
-				w.carry(c)
-				w.act()
+		children := map[string][]*wire{}
+		for _, n := range w.running() {
+			// A node that wakes may well see its timer before its sockets.
+			if w.now%TickEvery == 0 && n.state != "frozen" {
+				n.machine.Tick(w.now)
+				w.act(n)
+			}
+			for _, id := range slices.Sorted(maps.Keys(n.wires)) {
+				if c := n.wires[id]; c != nil && n.state != "frozen" {
+					children[c.Node] = append(children[c.Node], c)
+					w.carry(c)
+					w.act(n)
+				}
 			}
 		}
-		if w.now%TickEvery == 0 {
-			for i, n := range w.missing {
-				w.machine.Missing(w.now, i, n)
+		for name, wires := range children {
+			if p := w.nodes[name]; p != nil && p.state == "up" {
+				w.send(p, wires)
 			}
-			w.machine.Tick(w.now)
-			w.act()
 		}
 	}
 }
 
+func (w *world) roundTrip(c *wire) time.Duration { return max(c.child.rtt, w.nodes[c.Node].rtt) }
+
 func (w *world) carry(c *wire) {
-	p := w.peers[c.Node]
-	if p == nil {
-		p = &peer{state: "dead"}
-	}
+	n, p := c.child, w.nodes[c.Node]
 	fail := func(cause Cause) {
-		delete(w.wires, c.Conn)
-		w.machine.Failed(w.now, c.Conn, cause)
+		delete(n.wires, c.Conn)
+		n.machine.Failed(w.now, c.Conn, cause)
 	}
-	switch age := w.now - c.opened; {
-	case p.state == "frozen":
-	case p.state == "dead":
+	switch {
+	case p == nil || p.state == "dead":
 		fail(Crashed)
-	case age < 3*p.rtt:
-	case c.Role == Probe:
-		delete(w.wires, c.Conn)
-		w.machine.Offered(w.now, c.Conn, slices.Repeat([]Offer{p.offer}, len(w.missing)))
-	case p.state == "empty":
+	case p.state == "frozen" || w.now-c.opened < 3*w.roundTrip(c):
+	case p.state == "empty" || p.verdict == Lost:
 		fail(NoSnapshot)
 	case !c.accepted && c.Role == Lazy && !p.slots:
 		fail(NoSlot)
 	case !c.accepted:
-		c.accepted, c.lastBeat = true, w.now
-		w.machine.Accepted(w.now, c.Conn)
-	case p.state == "corrupt":
+		c.accepted, c.beat = true, w.now
+		n.machine.Accepted(w.now, c.Conn, c.news(p))
+	case p.state == "corrupt" && len(c.asks) > 0:
 		fail(BadChunk)
 	default:
-		w.deliver(c, p, age)
-	}
-}
-
-func (w *world) deliver(c *wire, p *peer, age time.Duration) {
-	news := News{CaughtUp: p.waits || p.rate == 0, Behind: w.behind}
-	if c.Role == Bulk {
-		rate := p.rate
-		if p.ramp {
-			rate = min(rate, float64(int(4)<<min(age/p.rtt-3, 30)))
+		if w.now%OfferEvery == 0 && c.Role == Bulk {
+			if offer := c.news(p); len(offer.Has)+len(offer.Claimed) > 0 {
+				c.down = append(c.down, letter{w.now + w.roundTrip(c)/2, -1, offer})
+			}
 		}
-		c.owed += rate / 1000
-	}
-	// Like the real fetcher, it reports once a tick.
-	if w.now%TickEvery == 0 && (c.owed >= 1 || w.now-c.lastBeat >= BeatEvery) {
-		news.Chunks = min(int(c.owed), w.missing[c.Stripe])
-		c.owed -= float64(int(c.owed))
-		w.missing[c.Stripe] -= news.Chunks
-		c.lastBeat = w.now
-		w.machine.Heard(w.now, c.Conn, news)
+		if w.now-c.beat >= BeatEvery {
+			c.beat = w.now
+			n.machine.Heard(w.now, c.Conn)
+		}
+		for ; len(c.down) > 0 && c.down[0].at <= w.now; c.down = c.down[1:] {
+			if l := c.down[0]; l.chunk < 0 {
+				n.machine.Offered(w.now, c.Conn, l.offer)
+			} else {
+				n.have.Add(l.chunk)
+				n.from[c.Node]++
+				n.arrivals = append(n.arrivals, l.chunk)
+				n.machine.Received(w.now, c.Conn, l.chunk)
+			}
+		}
 	}
 }
 
-func (w *world) act() {
-	for _, a := range w.machine.Actions() {
-		if w.verdict != "" {
-			panic(fmt.Sprintf("%+v after the verdict", a))
+func (c *wire) news(p *node) Offer {
+	offer := Offer{Has: c.has.CatchUp(p.have)}
+	if c.Peer && p.machine != nil {
+		offer.Claimed = c.claimed.CatchUp(p.machine.Claims())
+	}
+	return offer
+}
+
+// send shares a millisecond of a parent's rate among its children, in turn.
+func (w *world) send(p *node, wires []*wire) {
+	p.owed = min(p.owed, 1) + p.rate/1000
+	for _, c := range wires {
+		if c.owed = min(c.owed, 1) + p.rate/1000; p.pairs[c.child.name] > 0 {
+			c.owed += (p.pairs[c.child.name] - p.rate) / 1000
+		}
+	}
+	for turn, idle := len(p.arrivals)+int(w.now/time.Millisecond)*7919%1009, 0; p.owed >= 1 && idle < len(wires); turn++ {
+		c := wires[turn%len(wires)]
+		if idle++; len(c.asks) > 0 && c.asks[0].at <= w.now && c.owed >= 1 {
+			c.down = append(c.down, letter{at: w.now + w.roundTrip(c)/2, chunk: c.asks[0].chunk})
+			c.asks, c.owed, p.owed, idle = c.asks[1:], c.owed-1, p.owed-1, 0
+		}
+	}
+}
+
+// act carries out a machine's actions, and panics at any that breaks the protocol.
+func (w *world) act(n *node) {
+	for _, a := range n.machine.Actions() {
+		c := n.wires[a.Conn]
+		if n.verdict != "" || c == nil && (a.Kind == Close || a.Kind == Ask) {
+			panic(fmt.Sprintf("%+v, after the verdict or on no connection", a))
 		}
 		switch a.Kind {
 		case Open:
-			w.wires[a.Conn] = &wire{Action: a, opened: w.now}
-		case Close:
-			if w.wires[a.Conn] == nil {
-				panic(fmt.Sprintf("%+v, which is not open", a))
+			n.wires[a.Conn] = &wire{Action: a, child: n, opened: w.now, has: NewSet(w.chunks), claimed: NewSet(w.chunks), asked: NewSet(w.chunks)}
+			if !a.Planned {
+				n.probes++
+				n.mostProbes = max(n.mostProbes, n.count(func(c *wire) bool { return !c.Planned }))
 			}
-			delete(w.wires, a.Conn)
+		case Close:
+			delete(n.wires, a.Conn)
+		case Ask:
+			for i := a.Chunk; i < a.Chunk+a.Count; i++ {
+				if !c.has.Has(i) || c.asked.Has(i) || n.have.Has(i) && !slices.Contains(n.arrivals[max(0, len(n.arrivals)-64):], i) {
+					panic(fmt.Sprintf("%s asked %s for chunk %d, which it was not offered, has asked for or has", n.name, a.Node, i))
+				}
+				c.asked.Add(i)
+				c.asks = append(c.asks, letter{at: w.now + w.roundTrip(c)/2, chunk: i})
+			}
 		case Done, Lost:
-			w.verdict = a.Kind
+			if n.verdict = a.Kind; (a.Kind == Done) != (n.have.Count() == w.chunks) {
+				panic(fmt.Sprintf("%s with %d chunks", a.Kind, n.have.Count()))
+			}
 		}
-		if a.Role == Probe && a.Kind == Open {
-			w.probes++
-			w.mostOpen = max(w.mostOpen, w.count(Probe))
-		} else if a.Kind != Close {
-			fmt.Fprintf(&w.log, "%5dms %s\n", w.now.Milliseconds(), describe(a))
+		if a.Kind != Close && a.Kind != Ask && (a.Kind != Open || a.Planned && !a.Peer && len(w.running()) == 1) {
+			fmt.Fprintf(&w.log, "%5dms %s: %s\n", w.now.Milliseconds(), n.name, describe(a))
 		}
 	}
 }
 
-func (w *world) count(role Role) (n int) {
-	for _, c := range w.wires {
-		if c.Role == role {
-			n++
+func (n *node) count(match func(*wire) bool) (count int) {
+	for _, c := range n.wires {
+		if match(c) {
+			count++
 		}
 	}
-	return n
+	return count
 }
 
 func describe(a Action) string {
-	s := string(a.Kind)
-	if a.Role == Bulk {
-		s = fmt.Sprintf("stripe %d: %s %s", a.Stripe, s, a.Node)
-	} else if a.Role == Lazy {
-		s = fmt.Sprintf("lazy: %s %s", s, a.Node)
+	s := strings.TrimSpace(string(a.Kind) + " " + a.Node)
+	if a.Role == Lazy {
+		s = "lazy link " + s
 	}
 	if a.Cause != "" {
 		s += fmt.Sprintf(" (%s)", a.Cause)

@@ -1,0 +1,199 @@
+package source
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// A parent that is silent for stallAfter, or for as long as it took to answer at
+	// first, is stalled: its work goes to others, but it gets more if it speaks again.
+	stallAfter = 200 * time.Millisecond
+	// A first answer takes three round trips, 180 ms on a long path.
+	dialStallsAfter = 250 * time.Millisecond
+	giveUpAfter     = 2 * time.Second
+
+	suspectFor = time.Second // a node that failed is passed over for this long
+	maxStrikes = 3           // bad chunks, after which a node is never asked again
+)
+
+// A conn is a connection to a parent.
+type conn struct {
+	id       ConnID
+	role     Role
+	node     string
+	planned  bool    // the feed names it; the search found the others
+	peer     bool    // otherwise a bulk stream is from a source
+	stripe   *stripe // the one that a source is asked for first
+	accepted bool
+	closed   bool
+
+	opened, heard time.Duration // awake time
+	heardAt       time.Duration // the caller's time
+	firstAnswer   time.Duration // how long it took; 0 until then
+
+	// The rest is for bulk streams.
+	window
+	has, claimed     Set
+	start            int // the word at which picking from a peer begins
+	stalled, lagging bool
+	proved           bool // it has delivered since it last stalled
+	delivered        int  // chunks in the present period of the search
+}
+
+// serving reports whether a bulk stream can be asked for chunks.
+func (c *conn) serving() bool { return c.role == Bulk && c.accepted && !c.stalled && !c.closed }
+
+func (c *conn) action(kind Kind) Action {
+	return Action{Kind: kind, Conn: c.id, Role: c.role, Node: c.node, Peer: c.peer, Planned: c.planned}
+}
+
+// A stripe is a share of the chunks that this node brings in for its peers.
+type stripe struct {
+	index   int
+	sources []string
+	chunks  Set
+}
+
+func (m *Machine) newStripe(index int, sources []string) *stripe {
+	s := &stripe{index: index, sources: m.candidates(sources), chunks: NewSet(m.config.Chunks)}
+	for run := index; run < len(m.offeredAt); run += m.stripeCount {
+		for i := run * m.config.Run; i < min((run+1)*m.config.Run, m.config.Chunks); i++ {
+			s.chunks.Add(i)
+		}
+	}
+	return s
+}
+
+// Parents returns the sources that the node is drawing on or dialling, once for each
+// connection, or failing that one of its peers. They stay as they are once the fetch has ended.
+func (m *Machine) Parents() []string {
+	if m.ended {
+		return m.lastParents
+	}
+	var sources, peers []string
+	for _, c := range m.conns {
+		switch {
+		case c.role != Bulk || c.stalled || !c.planned && !c.accepted:
+		case c.peer:
+			peers = append(peers, c.node)
+		default:
+			sources = append(sources, c.node)
+		}
+	}
+	if len(sources) > 0 {
+		return sources
+	}
+	return peers[:min(len(peers), 1)]
+}
+
+// checkSilence stalls, or gives up, a connection that has been quiet for too long.
+func (m *Machine) checkSilence(c *conn) {
+	silence, limit := m.awake-c.heard, giveUpAfter
+	if c.role == Lazy {
+		limit = m.lazyPatience(c)
+	} else if !c.planned && !c.accepted {
+		limit = searchDialTimeout
+	}
+	switch {
+	case silence > limit:
+		m.close(c)
+		m.fail(c, Frozen)
+	case c.role == Lazy || c.stalled:
+	case c.firstAnswer == 0 && silence > dialStallsAfter, c.firstAnswer > 0 && silence > max(stallAfter, c.firstAnswer):
+		c.stalled, c.proved = true, false
+		if c.accepted {
+			m.orphaned(&m.orphan, c, Frozen)
+		}
+	}
+}
+
+// connect keeps a connection to every peer, and for each stripe to the first of its
+// sources that works. It reports whether some stripe has none left.
+func (m *Machine) connect() (unfed *stripe) {
+	for _, node := range m.peers {
+		if m.usable(node) && !slices.ContainsFunc(m.conns, func(c *conn) bool { return c.peer && c.node == node }) {
+			m.open(&conn{role: Bulk, node: node, planned: true, peer: true})
+		}
+	}
+	for _, s := range m.stripes {
+		if !m.connectStripe(s) {
+			unfed = s
+		}
+	}
+	return unfed
+}
+
+// connectStripe goes back to an earlier source as soon as that delivers again, since
+// the later ones are further away or have other work.
+func (m *Machine) connectStripe(s *stripe) (fed bool) {
+	proved := false
+	for _, node := range s.sources {
+		at := slices.IndexFunc(m.conns, func(c *conn) bool { return c.planned && c.stripe == s && c.node == node })
+		switch {
+		case at >= 0 && proved:
+			m.close(m.conns[at])
+		case at >= 0:
+			fed, proved = fed || !m.conns[at].stalled, m.conns[at].proved
+		case !fed && m.usable(node):
+			m.open(&conn{role: Bulk, node: node, planned: true, stripe: s})
+			fed = true
+		}
+	}
+	return fed
+}
+
+// An orphan remembers the loss of a parent until another delivers.
+type orphan struct {
+	is    bool
+	of    *conn
+	cause Cause
+	since time.Duration // the caller's time of the old parent's last sign of life
+}
+
+func (m *Machine) orphaned(o *orphan, c *conn, cause Cause) {
+	if !o.is {
+		*o = orphan{is: true, of: c, cause: cause, since: c.heardAt}
+		a := c.action(Orphaned)
+		a.Cause = cause
+		m.emit(a)
+	}
+}
+
+func (m *Machine) rescued(o *orphan, c *conn) {
+	if o.is {
+		o.is = false
+		a := c.action(Rescued)
+		a.Took = m.now - o.since
+		m.emit(a)
+	}
+}
+
+func (m *Machine) suspect(node string) bool { return m.awake < m.suspectUntil[node] }
+
+// askable reports whether a node may be asked at all.
+func (m *Machine) askable(node string) bool {
+	return node != "" && node != m.config.Self && m.strikes[node] < maxStrikes
+}
+
+func (m *Machine) usable(node string) bool { return m.askable(node) && !m.suspect(node) }
+
+// candidates joins lists of names, in order, without repeats.
+func (m *Machine) candidates(lists ...[]string) []string {
+	var names []string
+	seen := map[string]bool{}
+	for _, node := range slices.Concat(lists...) {
+		if !seen[node] && m.askable(node) {
+			seen[node] = true
+			names = append(names, node)
+		}
+	}
+	return names
+}
+
+func (m *Machine) holders() []string {
+	if m.config.Holders == nil {
+		return nil
+	}
+	return m.config.Holders()
+}

@@ -1,0 +1,289 @@
+package source
+
+import (
+	"math/bits"
+	"time"
+)
+
+var (
+	// stealAfter is how long a chunk must have been on offer, with no peer asking for
+	// it, before the next stripe in line does. It allows for the peers' sources getting
+	// the chunk at different times, and for their claims to be heard.
+	stealAfter = 80 * time.Millisecond
+
+	// claimLasts is how long a peer's claim is believed, beyond this node's own wait for chunks.
+	claimLasts = 300 * time.Millisecond
+)
+
+const (
+	// A peer's chunks are taken from the sources again if all the peers, at its speed,
+	// would be lagFactor times slower than one source.
+	lagFactor = 4
+
+	// A fault promotes so many runs on either side of its own.
+	neighbourRuns = 1
+)
+
+// A priority is an index into chunks.byPriority.
+const (
+	urgent     = iota // the code, and what lies around a fault
+	workingSet        // what instances are reading now
+	ordinary          // everything
+	priorities
+)
+
+// chunks is what a fetch knows of each chunk.
+type chunks struct {
+	have       Set
+	missing    int
+	asked      Set // of a parent that is not stalled
+	claims     Set // asked of a source, at any time
+	byPriority [priorities]Set
+
+	// The peers that are neither stalled nor lagging have these, once or more and twice or more.
+	nearby, common Set
+	claimed        Set     // by a peer, lately
+	claimLog       []claim // oldest first
+
+	offeredAt []time.Duration // by run: when a source first had some of it; 0 if none has
+	scratch   Set
+}
+
+type claim struct {
+	Word
+	by *conn
+	at time.Duration
+}
+
+func newChunks(config Config) chunks {
+	n := config.Chunks
+	c := chunks{
+		missing: n, have: NewSet(n), asked: NewSet(n), claims: NewSet(n), nearby: NewSet(n), common: NewSet(n), claimed: NewSet(n),
+		byPriority: [priorities]Set{NewSet(n), NewSet(n), FullSet(n)}, scratch: NewSet(n),
+		offeredAt: make([]time.Duration, (n+config.Run-1)/config.Run),
+	}
+	for i := range min(config.First, n) {
+		c.byPriority[urgent].Add(i)
+	}
+	return c
+}
+
+// Claims returns the chunks that sources have been asked for, for the peers to be told.
+// The set goes on growing, and is not to be changed.
+func (m *Machine) Claims() Set { return m.claims }
+
+// Prefer has chunks fetched before the ordinary ones.
+func (m *Machine) Prefer(chunks []Word) {
+	for _, w := range chunks {
+		if w = w.within(m.config.Chunks); w.Bits != 0 {
+			m.byPriority[workingSet][w.Index] |= w.Bits
+		}
+	}
+}
+
+// Faulted has a chunk that somebody waits for, and its neighbours, fetched before all others.
+func (m *Machine) Faulted(chunk int) {
+	run := m.config.Run
+	first := (chunk/run - neighbourRuns) * run
+	for i := max(first, 0); i < min(first+(2*neighbourRuns+1)*run, m.config.Chunks); i++ {
+		m.byPriority[urgent].Add(i)
+	}
+}
+
+func (m *Machine) takeOffer(c *conn, offer Offer) {
+	for _, w := range offer.Has {
+		if w = w.within(m.config.Chunks); w.Bits == 0 {
+			continue
+		}
+		w.Bits &^= c.has[w.Index]
+		c.has[w.Index] |= w.Bits
+		if !c.peer {
+			for i := range w.Chunks() {
+				if run := i / m.config.Run; m.offeredAt[run] == 0 {
+					m.offeredAt[run] = max(m.awake, 1)
+				}
+			}
+		} else if !c.lagging {
+			m.common[w.Index] |= m.nearby[w.Index] & w.Bits
+			m.nearby[w.Index] |= w.Bits
+		}
+	}
+	for _, w := range offer.Claimed {
+		if w = w.within(m.config.Chunks); c.peer && w.Bits != 0 {
+			w.Bits &^= c.claimed[w.Index] // which bounds the log
+			c.claimed[w.Index] |= w.Bits
+			if w.Bits != 0 {
+				m.claimed[w.Index] |= w.Bits
+				m.claimLog = append(m.claimLog, claim{w, c, m.awake})
+			}
+		}
+	}
+}
+
+// recount works out afresh what can be expected of the parents.
+func (m *Machine) recount() {
+	var peers, sourceRate float64
+	var wait time.Duration
+	for _, c := range m.conns {
+		switch {
+		case !c.serving():
+		case c.peer:
+			peers++
+		default:
+			sourceRate, wait = max(sourceRate, c.rate), max(wait, c.patience())
+		}
+	}
+	if sourceRate == 0 { // a source that is yet to be tried, or found, is taken to be just passable
+		sourceRate = slowRate / float64(m.config.ChunkBytes)
+	}
+	clear(m.asked)
+	clear(m.nearby)
+	clear(m.common)
+	for _, c := range m.conns {
+		if !c.serving() {
+			continue
+		}
+		for _, a := range c.asks {
+			m.asked.Add(a.chunk)
+		}
+		if c.lagging = c.peer && c.limit(m.awake)*peers*lagFactor < sourceRate; c.peer && !c.lagging {
+			for i, w := range c.has {
+				m.common[i] |= m.nearby[i] & w
+				m.nearby[i] |= w
+			}
+		}
+	}
+	for len(m.claimLog) > 0 && m.awake-m.claimLog[0].at > claimLasts+wait {
+		m.claimLog = m.claimLog[1:]
+	}
+	clear(m.claimed)
+	for _, c := range m.claimLog {
+		if c.by.serving() {
+			m.claimed[c.Index] |= c.Bits
+		}
+	}
+}
+
+// refill asks a parent for as much as its window allows. It waits until a whole run
+// fits, since every ask costs a packet.
+func (m *Machine) refill(c *conn) {
+	worthAsking := func() bool { return c.spare() >= max(1, min(m.config.Run, int(c.size)/2)) }
+	if !c.serving() || !worthAsking() {
+		return
+	}
+	open := m.scratch
+	for i := range open {
+		if open[i] = c.has[i] &^ m.have[i] &^ m.asked[i]; !c.peer {
+			open[i] &^= m.nearby[i] | m.claimed[i]
+		}
+	}
+	for _, wanted := range m.byPriority {
+		for worthAsking() {
+			chunk, count := m.pick(c, open, wanted), 0
+			if chunk < 0 {
+				break
+			}
+			for end := min((chunk/m.config.Run+1)*m.config.Run, m.config.Chunks, chunk+c.spare()); chunk+count < end && open.Has(chunk+count); count++ {
+				open[(chunk+count)/64] &^= 1 << ((chunk + count) % 64)
+			}
+			m.ask(c, chunk, count)
+		}
+		m.hedge(c, wanted)
+	}
+}
+
+// pick returns the best of the open chunks of one priority to ask for, or -1.
+func (m *Machine) pick(c *conn, open, wanted Set) int {
+	if c.peer {
+		// Rarest first. The children of one peer begin at different places, so that
+		// they can pass on to each other what a busy peer has sent only once.
+		if chunk := first(c.start, open, func(i int) uint64 { return wanted[i] &^ m.common[i] }); chunk >= 0 {
+			return chunk
+		}
+		return first(c.start, open, func(i int) uint64 { return wanted[i] })
+	}
+	if chunk := first(0, open, func(i int) uint64 { return wanted[i] & c.stripe.chunks[i] }); chunk >= 0 {
+		return chunk
+	}
+	return m.steal(c, open, wanted)
+}
+
+// first returns the first chunk of a set that passes a mask, from one word on and round again.
+func first(start int, s Set, mask func(word int) uint64) int {
+	for _, span := range [2][2]int{{start, len(s)}, {0, start}} {
+		for i := span[0]; i < span[1]; i++ {
+			if s[i] != 0 && s[i]&mask(i) != 0 {
+				return 64*i + bits.TrailingZeros64(s[i]&mask(i))
+			}
+		}
+	}
+	return -1
+}
+
+// steal picks a chunk of another stripe. For each run the other stripes stand in a
+// different order, and each waits its turn, so no two ask for the same chunk at once.
+// They work from the end, as the stripe's own node works from the start.
+func (m *Machine) steal(c *conn, open, wanted Set) int {
+	n, best, bestTurn := m.stripeCount, -1, m.stripeCount
+	for i := len(open) - 1; i >= 0 && bestTurn > 1; i-- {
+		for chunk := range (Word{i, open[i] & wanted[i]}).Chunks() {
+			run := chunk / m.config.Run
+			turn := 1
+			if len(m.peers) > 0 {
+				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
+			}
+			if turn < bestTurn && m.awake-m.offeredAt[run] >= time.Duration(turn)*stealAfter {
+				best, bestTurn = chunk, turn
+			}
+		}
+	}
+	return best
+}
+
+// hedge asks a parent for what is overdue from the others.
+func (m *Machine) hedge(c *conn, wanted Set) {
+	for _, other := range m.conns {
+		for _, a := range other.asks {
+			if other == c || c.spare() <= 0 || m.awake-a.at < c.patience() {
+				break
+			}
+			i := a.chunk
+			if wanted.Has(i) && c.has.Has(i) && !m.have.Has(i) && (c.peer || !m.nearby.Has(i)) && !m.askedSince(i, m.awake-c.patience()) && !c.holds(i) {
+				m.ask(c, i, 1)
+			}
+		}
+	}
+}
+
+func (m *Machine) askedSince(chunk int, since time.Duration) bool {
+	for _, c := range m.conns {
+		for i := len(c.asks) - 1; i >= 0 && c.asks[i].at > since; i-- {
+			if c.asks[i].chunk == chunk {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (m *Machine) ask(c *conn, chunk, count int) {
+	for i := chunk; i < chunk+count; i++ {
+		c.add(m.awake, i)
+		if m.asked.Add(i); !c.peer {
+			m.claims.Add(i)
+		}
+	}
+	a := c.action(Ask)
+	a.Chunk, a.Count = chunk, count
+	m.emit(a)
+}
+
+// offers reports whether a parent has a chunk that is missing here and at the peers.
+func (m *Machine) offers(c *conn) bool {
+	return c.serving() && first(0, c.has, func(i int) uint64 {
+		if c.peer {
+			return ^m.have[i]
+		}
+		return ^m.have[i] &^ m.nearby[i]
+	}) >= 0
+}

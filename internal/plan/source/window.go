@@ -1,0 +1,97 @@
+package source
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+var (
+	// queueTime is how much work a parent is given beyond what its path holds. It
+	// covers a parent or child that is briefly kept from its cores, and is also the
+	// longest that a chunk which has become urgent waits behind others.
+	queueTime = 25 * time.Millisecond
+
+	// A window starts at firstWindowBytes, or at what firstRate needs on a long path.
+	firstWindowBytes = 512 << 10
+	firstRate        = 50e6 // bytes a second
+)
+
+const maxWindowBytes = 32 << 20
+
+// A window is the chunks that one parent has been asked for, and how many it should be.
+// It doubles in each round trip in which chunks come promptly, and shrinks while they
+// queue, so it settles at what the parent delivers in one and a half round trips and queueTime.
+type window struct {
+	asks              []ask // oldest first
+	size, least, most float64
+
+	roundTrip time.Duration // the shortest seen
+	latency   time.Duration // from asking to receiving, smoothed
+	rate      float64       // chunks a second while it has work, smoothed; 0 until one has come
+}
+
+type ask struct {
+	chunk int
+	at    time.Duration
+	depth int // the asks that were outstanding then, with this one
+}
+
+func newWindow(roundTrip time.Duration, chunkBytes int) window {
+	w := window{least: 2, most: max(2, float64(maxWindowBytes/chunkBytes)), roundTrip: roundTrip, latency: roundTrip}
+	w.size = min(max(w.least, max(float64(firstWindowBytes), firstRate*roundTrip.Seconds())/float64(chunkBytes)), w.most)
+	return w
+}
+
+func (w *window) spare() int { return int(w.size) - len(w.asks) }
+
+func (w *window) add(now time.Duration, chunk int) {
+	w.asks = append(w.asks, ask{chunk, now, len(w.asks) + 1})
+}
+
+func (w *window) holds(chunk int) bool {
+	return slices.ContainsFunc(w.asks, func(a ask) bool { return a.chunk == chunk })
+}
+
+func (w *window) deliver(now time.Duration, chunk int) {
+	at := slices.IndexFunc(w.asks, func(a ask) bool { return a.chunk == chunk })
+	if at < 0 {
+		return
+	}
+	a := w.asks[at]
+	copy(w.asks[1:], w.asks[:at])
+	w.asks = w.asks[1:]
+
+	took := max(now-a.at, time.Microsecond)
+	w.roundTrip = min(w.roundTrip, took)
+	if rate := float64(a.depth) / took.Seconds(); w.rate == 0 {
+		w.rate, w.latency = rate, took
+	} else {
+		w.rate += (rate - w.rate) / 8
+		w.latency += (took - w.latency) / 8
+	}
+	switch {
+	case took > w.prompt():
+		w.size = max(w.size-0.5, w.least)
+	case float64(2*a.depth) >= w.size: // a window that is not used says nothing of a larger one
+		w.size = min(w.size+1, w.most)
+	}
+}
+
+// prompt is the longest that a chunk takes from a parent that is not overloaded.
+func (w *window) prompt() time.Duration { return w.roundTrip*3/2 + queueTime }
+
+// limit is the most chunks a second that the parent seems able to send. Only a parent
+// that has fallen behind shows one.
+func (w *window) limit(now time.Duration) float64 {
+	switch {
+	case len(w.asks) > 0 && now-w.asks[0].at > max(stallAfter, w.patience()):
+		return float64(w.asks[0].depth) / (now - w.asks[0].at).Seconds()
+	case w.rate > 0 && w.latency > w.prompt():
+		return w.rate
+	}
+	return math.Inf(1)
+}
+
+// patience is how long another parent may have had an ask before this one gets it too.
+func (w *window) patience() time.Duration { return 2 * (w.latency + queueTime) }
