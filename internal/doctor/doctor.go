@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/sandbox"
 	"github.com/forktree/forktree/internal/transport"
@@ -45,7 +46,7 @@ func Examine(ctx context.Context, data string) []Finding {
 	return []Finding{
 		processor(), instances(ctx), lazyForks(), landlock(), memory(), hugePages(),
 		disk(data), openFiles(), socketBuffers(), siteWindow(setting("/proc/sys/net/core/rmem_max")),
-		toolchain(ctx), processRuntime(ctx),
+		toolchain(ctx), processRuntime(ctx), controlGroups(),
 	}
 }
 
@@ -191,6 +192,13 @@ func processRuntime(ctx context.Context) Finding {
 		return Finding{"CRIU", Warning, "only WebAssembly functions can run here", err.Error()}
 	}
 	return Finding{"CRIU", OK, "a threaded server was checkpointed and restored, and answered", ""}
+}
+
+func controlGroups() Finding {
+	if err := cgroup.Check(); err != nil {
+		return Finding{"cgroups", Warning, "a cloned server's limits would be checked only five times a second", err.Error()}
+	}
+	return Finding{"cgroups", OK, "each cloned server gets one", ""}
 }
 
 // setting returns nothing for a file that this kernel lacks.

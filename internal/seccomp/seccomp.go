@@ -34,9 +34,10 @@ type Test struct {
 	value uint32
 }
 
-func (w Word) Is(value uint32) Test    { return Test{w, bpf.JumpEqual, value} }
-func (w Word) Below(value uint32) Test { return Test{w, bpf.JumpLessThan, value} }
-func (w Word) HasAny(bits uint32) Test { return Test{w, bpf.JumpBitsSet, bits} }
+func (w Word) Is(value uint32) Test     { return Test{w, bpf.JumpEqual, value} }
+func (w Word) Below(value uint32) Test  { return Test{w, bpf.JumpLessThan, value} }
+func (w Word) HasNone(bits uint32) Test { return Test{w, bpf.JumpBitsNotSet, bits} }
+func (w Word) HasAny(bits uint32) Test  { return Test{w, bpf.JumpBitsSet, bits} }
 
 // An Action is what becomes of a call.
 type Action uint32
@@ -55,6 +56,22 @@ type Rule []bpf.Instruction
 // On returns the rule for a call that passes all the tests.
 func On(call uint32, action Action, tests ...Test) Rule {
 	return when(action, append([]Test{number.Is(call)}, tests...)...)
+}
+
+// Always returns the rule for every call that is left.
+func Always(action Action) Rule { return when(action) }
+
+// Table returns the rule that looks a call up by its number. It does not match those
+// beyond the table. Neighbours that fare alike share their instructions, because the
+// kernel compiles a filter for each clone.
+func Table(actions []Action) Rule {
+	rule := Rule{bpf.LoadAbsolute{Off: uint32(number), Size: 4}}
+	for call, action := range actions {
+		if next := call + 1; next == len(actions) || actions[next] != action {
+			rule = append(rule, bpf.JumpIf{Cond: bpf.JumpLessThan, Val: uint32(next), SkipFalse: 1}, bpf.RetConstant{Val: uint32(action)})
+		}
+	}
+	return rule
 }
 
 func when(action Action, tests ...Test) (rule Rule) {

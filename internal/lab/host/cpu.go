@@ -105,7 +105,7 @@ func CPUSeconds(pid int) float64 {
 func GroupOf(pid int) int {
 	group, _ := unix.Getpgid(pid)
 	var owner unix.Stat_t
-	if group == pid && unix.Stat(fmt.Sprint("/proc/", pid), &owner) == nil && owner.Uid == warden.User {
+	if group == pid && unix.Stat(fmt.Sprint("/proc/", pid), &owner) == nil && warden.IsFunctionUser(owner.Uid) {
 		if stat, ok := readProcess(pid); ok {
 			group, _ = unix.Getpgid(stat.parent)
 		}

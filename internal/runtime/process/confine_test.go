@@ -29,7 +29,7 @@ func TestCloneIsConfined(t *testing.T) {
 	in, sibling := s.clone(img), s.clone(img)
 
 	status := string(must(os.ReadFile(fmt.Sprintf("/proc/%d/status", in.PID()))))
-	for _, line := range []string{fmt.Sprintf("Uid:\t%d\t%[1]d\t%[1]d\t%[1]d", warden.User), "CapPrm:\t0000000000000000", "NoNewPrivs:\t1"} {
+	for _, line := range []string{fmt.Sprintf("Uid:\t%d\t%[1]d\t%[1]d\t%[1]d", warden.AccountOf(s.fn.Name).UID), "CapPrm:\t0000000000000000", "NoNewPrivs:\t1"} {
 		if !strings.Contains(status, line) {
 			t.Errorf("the clone's status lacks %q", line)
 		}

@@ -47,7 +47,7 @@ type container struct {
 	clonesRead chunkRecorder // of the snapshot's memory, by trial clones
 }
 
-func openContainer(artifact []byte) (c *container, err error) {
+func openContainer(artifact []byte, own warden.Account) (c *container, err error) {
 	c = &container{original: artifact, contents: sectionOf(artifact)}
 	if c.bundle, err = oci.Open(artifact); err != nil {
 		return nil, err
@@ -56,7 +56,7 @@ func openContainer(artifact []byte) (c *container, err error) {
 	if c.added, err = memfile.New("forktree-warmup-files", 0); err != nil {
 		return nil, err
 	}
-	if err := c.edit(c.prepare); err != nil {
+	if err := c.edit(func(tree *rootfs.Tree) error { return c.prepare(tree, own) }); err != nil {
 		c.close()
 		return nil, err
 	}
@@ -91,7 +91,7 @@ func (c *container) edit(change func(*rootfs.Tree) error) error {
 }
 
 // prepare settles who the server runs as, and makes its working folder.
-func (c *container) prepare(tree *rootfs.Tree) error {
+func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	passwd, _ := tree.ReadFile("etc/passwd") // an image need not have these
 	group, _ := tree.ReadFile("etc/group")
 	who, err := user.GetExecUser(c.bundle.Config.User, &user.ExecUser{Home: "/"}, bytes.NewReader(passwd), bytes.NewReader(group))
@@ -112,7 +112,7 @@ func (c *container) prepare(tree *rootfs.Tree) error {
 		return nil
 	}
 	// Root would be the machine's own. The function's user takes its place, and owns every file.
-	c.account = warden.Account{UID: warden.User, GID: warden.User}
+	c.account = own
 	tree.Chown(c.account.UID, c.account.GID)
 	return errors.Join(
 		tree.WriteFile("etc/passwd", fmt.Appendf(ended(passwd), "function:x:%d:%d::%s:/bin/sh\n", c.account.UID, c.account.GID, c.home)),
@@ -150,7 +150,7 @@ func (c *container) mount(j *jail.Jail, order *warden.Order) error {
 	if len(order.Argv) == 0 {
 		order.Argv = slices.Concat(c.bundle.Config.Entrypoint, c.bundle.Config.Cmd)
 	}
-	order.Dir, order.Account = c.dir(), c.account
+	order.Dir = c.dir()
 	err := c.edit(func(tree *rootfs.Tree) (err error) {
 		for _, name := range addedPaths {
 			err = errors.Join(err, addFiles(tree, j.Root, name))

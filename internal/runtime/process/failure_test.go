@@ -52,7 +52,7 @@ func TestWarmWithoutRootSaysSo(t *testing.T) {
 	fn := manifest.New("server")
 	fn.Runtime, fn.Server = manifest.RuntimeProcess, manifest.Server{Command: []string{"true"}, Port: 8080, Ready: "/"}
 	if os.Geteuid() == 0 { // no other test runs meanwhile
-		if err := syscall.Seteuid(warden.User); err != nil {
+		if err := syscall.Seteuid(int(warden.AccountOf(fn.Name).UID)); err != nil {
 			t.Fatal(err)
 		}
 		defer syscall.Seteuid(0)

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -108,7 +109,7 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 	defer in.finish()
 	response, err := in.exchange(ctx, dst, request)
 	if err != nil && !errors.Is(err, runtime.ErrBadResponse) {
-		if cause := in.cell.Err(); cause != nil {
+		if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {
 			err = fmt.Errorf("%w; %v", err, cause)
 		}
 		in.Stop()

@@ -16,6 +16,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 )
@@ -83,6 +84,9 @@ func (r *processRuntime) criu() (_ *criu.Tool, err error) {
 	if r.tool == nil {
 		if r.tool, err = criu.Find(r.ctx); err == nil && r.tool.Shimmed() {
 			r.log.Info("CRIU fails its trial on this machine unaided, so it runs with forktree's compatibility shim")
+		}
+		if err == nil && cgroup.Check() != nil {
+			r.log.Warn("servers get no cgroups on this node, so their limits are checked only five times a second", "why", cgroup.Check())
 		}
 	}
 	return r.tool, err

@@ -131,7 +131,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	defer j.Close()
 	if w.container.close(); w.fn.Image != "" { // there is one from an earlier try, or none
-		if w.container, err = openContainer(artifact); err != nil {
+		if w.container, err = openContainer(artifact, warden.AccountOf(w.fn.Name)); err != nil {
 			return err
 		}
 	}
@@ -157,8 +157,8 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
+	checkpoint.Account = w.account()
 	if w.container != nil {
-		checkpoint.Account = w.container.account
 		if err := w.container.save(j, parent.cell, w.memory); err != nil {
 			return fmt.Errorf("keeping the files that the server has written: %w", err)
 		}
@@ -173,8 +173,16 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	return w.packCode(j, parent.cell, checkpoint)
 }
 
+// account is the function's own, unless its image names a user other than root.
+func (w *warmup) account() warden.Account {
+	if w.container != nil {
+		return w.container.account
+	}
+	return warden.AccountOf(w.fn.Name)
+}
+
 func (w *warmup) install(j *jail.Jail, artifact []byte) error {
-	err := errors.Join(j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
+	err := errors.Join(j.NameUser(w.account()), j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
 		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644),
 		j.Root.WriteFile(warmupPath, nil, 0o644))
 	if err != nil || w.container != nil {
@@ -225,7 +233,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if _, err := newSecretFiles(j.Root, w.given); err != nil {
 		return nil, 0, err
 	}
-	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, MemoryLimit: w.fn.MemoryLimitBytes}
+	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, Account: w.account(), MemoryLimit: w.fn.MemoryLimitBytes}
 	if w.container != nil {
 		if err := w.container.mount(j, &order); err != nil {
 			return nil, 0, err

@@ -76,7 +76,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
-	if err := errors.Join(err, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
+	if err := errors.Join(err, cell.LiftMemoryLimit(), j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
 		return c, err
 	}
 	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")

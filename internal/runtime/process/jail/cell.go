@@ -15,13 +15,21 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
+
+// A cell's cgroup also holds its warden and CRIU, and so allows this much more than
+// the server may have. The warden enforces the exact limits, but only now and then.
+const spareTasks, spareBytes = 32, 64 << 20
+
+var errOutOfMemory = errors.New("the kernel killed a process of the server's for want of memory; raise memory_limit_mb in the manifest")
 
 // A Cell is a warden and the processes under it. It stays in the node's process
 // group, and dies with the node.
 type Cell struct {
 	cmd     *exec.Cmd
+	group   *cgroup.Group
 	network *os.File
 	sockets sockets
 	orders  *json.Encoder
@@ -48,6 +56,10 @@ func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
 			Pdeathsig:  unix.SIGKILL,
 		},
 	}
+	group, err := cgroup.New(warden.MaxTasks + spareTasks)
+	if err != nil {
+		return nil, err
+	}
 	var orders io.Writer
 	var replies io.Reader
 	err = j.inside(func() (err error) {
@@ -57,12 +69,13 @@ func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
 		if replies, err = cmd.StdoutPipe(); err != nil {
 			return err
 		}
-		return cmd.Start()
+		return group.Start(cmd)
 	})
 	if err != nil {
+		group.Remove()
 		return nil, fmt.Errorf("starting a process in new namespaces: %w", err)
 	}
-	c := &Cell{cmd: cmd, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), gone: make(chan struct{})}
+	c := &Cell{cmd: cmd, group: group, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), gone: make(chan struct{})}
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
@@ -82,13 +95,15 @@ func (c *Cell) follow(replies io.Reader) {
 			break
 		}
 		if reply.Last {
-			c.Kill(errors.New(reply.Error))
+			c.Kill(cmp.Or(c.OutOfMemory(), errors.New(reply.Error)))
 		} else {
 			c.replies <- reply // there is one for each order, and one order at a time
 		}
 	}
 	// The kernel lets the warden be reaped only once its namespace is empty.
-	c.Kill(fmt.Errorf("its warden ended: %w", c.cmd.Wait()))
+	ended := fmt.Errorf("its warden ended: %w", c.cmd.Wait())
+	c.Kill(cmp.Or(c.OutOfMemory(), ended))
+	c.group.Remove()
 	c.network.Close()
 	c.sockets.close()
 	close(c.gone)
@@ -98,6 +113,11 @@ func (c *Cell) follow(replies io.Reader) {
 // if it starts one. The cell is killed if ctx ends first.
 func (c *Cell) Run(ctx context.Context, order warden.Order) (int, error) {
 	defer context.AfterFunc(ctx, func() { c.Kill(context.Cause(ctx)) })()
+	if order.MemoryLimit > 0 {
+		if err := c.group.LimitMemory(order.MemoryLimit + spareBytes); err != nil {
+			return 0, cmp.Or(c.Err(), err)
+		}
+	}
 	_ = c.orders.Encode(order) // fails only if the warden is gone, which says more
 	var reply warden.Reply
 	select {
@@ -112,6 +132,17 @@ func (c *Cell) Run(ctx context.Context, order warden.Order) (int, error) {
 		return 0, fmt.Errorf("%s %s", filepath.Base(order.Argv[0]), reply.Error)
 	}
 	return reply.PID, nil
+}
+
+// LiftMemoryLimit lets a checkpoint, which counts as the cell's, hold its memory a second time.
+func (c *Cell) LiftMemoryLimit() error { return c.group.LimitMemory(cgroup.Unlimited) }
+
+// OutOfMemory returns an error if the kernel has killed one of the cell's processes for that.
+func (c *Cell) OutOfMemory() error {
+	if c.group.RanOutOfMemory() {
+		return errOutOfMemory
+	}
+	return nil
 }
 
 // Kill ends every process without waiting. The first cause is kept.

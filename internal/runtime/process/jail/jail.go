@@ -95,6 +95,15 @@ func (j *Jail) Close() {
 	})
 }
 
+// NameUser makes the function's user known to programs that look it up.
+func (j *Jail) NameUser(account warden.Account) error {
+	user := account.Credential()
+	return errors.Join(
+		j.Root.WriteFile("etc/passwd", fmt.Appendf(nil, "function:x:%d:%d::/tmp:/bin/false\n", user.Uid, user.Gid), 0o644),
+		j.Root.WriteFile("etc/group", fmt.Appendf(nil, "function:x:%d:\n", user.Gid), 0o644),
+	)
+}
+
 // inside runs f in the jail's root folder.
 func (j *Jail) inside(f func() error) error {
 	done := make(chan error, 1)
@@ -149,8 +158,7 @@ func populate() error {
 	err := errors.Join(
 		os.Mkdir("run", 0o711), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755),
 		unix.Mount("proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""), // each warden covers it with its own
-		os.WriteFile("etc/passwd", fmt.Appendf(nil, "function:x:%d:%[1]d::/tmp:/bin/false\n", warden.User), 0o644),
-		os.WriteFile("etc/group", fmt.Appendf(nil, "function:x:%d:\n", warden.User), 0o644),
+		os.WriteFile("etc/passwd", nil, 0o644), os.WriteFile("etc/group", nil, 0o644),
 		os.WriteFile("etc/nsswitch.conf", []byte("passwd: files\ngroup: files\nhosts: files\n"), 0o644),
 	)
 	for _, pattern := range shown {

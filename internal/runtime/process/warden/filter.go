@@ -4,25 +4,22 @@ import (
 	"fmt"
 	"runtime"
 
+	"github.com/elastic/go-seccomp-bpf/arch"
+	docker "github.com/moby/profiles/seccomp"
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/seccomp"
 )
 
-// refusals are the calls that would reach other functions, hold memory where the
-// warden cannot count it, or set up what a clone would lose. Most are refused as by
-// a kernel that lacks them, which programs are ready for.
-func refusals() []seccomp.Rule {
-	absent, forbidden := seccomp.Fail(unix.ENOSYS), seccomp.Fail(unix.EPERM)
-	newUsers := seccomp.Argument(0).HasAny(unix.CLONE_NEWUSER)
-	rules := []seccomp.Rule{
-		// Keyrings belong to a user, and all functions are one.
-		seccomp.On(unix.SYS_KEYCTL, absent), seccomp.On(unix.SYS_ADD_KEY, absent), seccomp.On(unix.SYS_REQUEST_KEY, absent),
-		// In a user namespace a function could mount a tmpfs of any size. A filter
-		// cannot see clone3's flags, and libc uses clone without it.
-		seccomp.On(unix.SYS_UNSHARE, forbidden, newUsers), seccomp.On(unix.SYS_CLONE, forbidden, newUsers), seccomp.On(unix.SYS_CLONE3, absent),
-		// CRIU cannot save a ring, and one can hold files open unseen.
-		seccomp.On(unix.SYS_IO_URING_SETUP, absent),
+var absent, forbidden = seccomp.Fail(unix.ENOSYS), seccomp.Fail(unix.EPERM)
+
+// refusals come before the container profile. They are for calls that it allows, but
+// that set up what a clone would lose, and for those that programs do without more
+// readily if the kernel seems to lack them.
+func refusals() (rules []seccomp.Rule) {
+	for _, call := range []uint32{unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_IO_URING_SETUP} {
+		rules = append(rules, seccomp.On(call, absent))
 	}
 	if runtime.GOARCH == "amd64" {
 		// CRIU saves neither AMX's tiles nor the permission to use them, so a clone
@@ -33,17 +30,87 @@ func refusals() []seccomp.Rule {
 	return rules
 }
 
-// filtered runs start on a thread of its own, under the refusals. CRIU could not
-// save a server if it were under a filter itself. It gives each clone the server's.
-func filtered(start func() error) error {
+// containerRules are Docker's default profile, for a process with no capabilities.
+// As under runc, a call that is newer than the profile seems not to exist.
+func containerRules() ([]seccomp.Rule, error) {
+	profile, err := docker.GetDefaultProfile(&specs.Spec{Process: &specs.Process{Capabilities: &specs.LinuxCapabilities{}}})
+	if err != nil {
+		return nil, err
+	}
+	native, err := arch.GetInfo("")
+	if err != nil {
+		return nil, err
+	}
+	var rules []seccomp.Rule
+	var table []seccomp.Action
+	for _, entry := range profile.Syscalls {
+		action, tests, err := translate(entry)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range entry.Names {
+			call, exists := native.SyscallNames[name]
+			for exists && len(table) <= call {
+				table = append(table, forbidden)
+			}
+			if exists && len(tests) > 0 {
+				rules = append(rules, seccomp.On(uint32(call), action, tests...))
+			} else if exists {
+				table[call] = action
+			}
+		}
+	}
+	return append(rules, seccomp.Table(table), seccomp.Always(absent)), nil
+}
+
+// translate looks at the low half of an argument, which is all that the kernel reads
+// of those that the profile names. It fails for whatever the profile has not needed so far.
+func translate(entry specs.LinuxSyscall) (action seccomp.Action, tests []seccomp.Test, err error) {
+	switch {
+	case entry.Action == specs.ActAllow:
+		action = seccomp.Allow
+	case entry.Action == specs.ActErrno && entry.ErrnoRet != nil:
+		action = seccomp.Fail(unix.Errno(*entry.ErrnoRet))
+	default:
+		return 0, nil, fmt.Errorf("the profile's action for %v is unknown", entry.Names)
+	}
+	for _, arg := range entry.Args {
+		word, value := seccomp.Argument(int(arg.Index)), uint32(arg.Value)
+		switch {
+		case uint64(value) != arg.Value:
+			return 0, nil, fmt.Errorf("the profile compares 64 bits of an argument of %v", entry.Names)
+		case arg.Op == specs.OpEqualTo:
+			tests = append(tests, word.Is(value))
+		case arg.Op == specs.OpLessThan:
+			tests = append(tests, word.Below(value))
+		case arg.Op == specs.OpMaskedEqual && arg.ValueTwo == 0:
+			tests = append(tests, word.HasNone(value))
+		default:
+			return 0, nil, fmt.Errorf("the profile's comparison for %v is unknown", entry.Names)
+		}
+	}
+	return action, tests, nil
+}
+
+// installFilter is for the thread that starts the server. CRIU could not save a server
+// if it were under a filter itself. It gives each clone the server's.
+func installFilter() error {
+	rules, err := containerRules()
+	if err == nil {
+		_, err = seccomp.Install(0, append(refusals(), rules...)...)
+	}
+	if err != nil {
+		return fmt.Errorf("installing a seccomp filter: %w", err)
+	}
+	return nil
+}
+
+// onOwnThread runs f on a thread that ends with it.
+func onOwnThread(f func() error) error {
 	done := make(chan error)
 	go func() {
-		runtime.LockOSThread() // for good: the thread ends with the goroutine
-		if _, err := seccomp.Install(0, refusals()...); err != nil {
-			done <- fmt.Errorf("installing a seccomp filter: %w", err)
-			return
-		}
-		done <- start()
+		runtime.LockOSThread()
+		done <- f()
 	}()
 	return <-done
 }

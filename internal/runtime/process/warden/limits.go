@@ -17,8 +17,9 @@ const (
 	// untouched is what a process may map beyond its limit: thread stacks and a
 	// compiler's code space are mostly never used.
 	untouched = 1 << 30
-	maxTasks  = 1024 // processes and threads
 	maxFiles  = 4096
+	// MaxTasks bounds a server's processes and threads together.
+	MaxTasks = 1024
 )
 
 // setLimits sets those that the kernel enforces on each process. The server
@@ -32,10 +33,10 @@ func setLimits(memory int64) error {
 	}
 	// A clone could not get limits above its own node's, so those that vary with
 	// the machine are given values that every machine allows.
-	const tasksOfAllFunctions, pendingSignals, lockedBytes = 15000, 4096, 64 << 10
+	const tasksOfAllClones, pendingSignals, lockedBytes = 15000, 4096, 64 << 10
 	return errors.Join(
 		lower(unix.RLIMIT_DATA, uint64(memory+untouched)), lower(unix.RLIMIT_NOFILE, maxFiles), lower(unix.RLIMIT_CORE, 0),
-		lower(unix.RLIMIT_NPROC, tasksOfAllFunctions), lower(unix.RLIMIT_SIGPENDING, pendingSignals), lower(unix.RLIMIT_MEMLOCK, lockedBytes),
+		lower(unix.RLIMIT_NPROC, tasksOfAllClones), lower(unix.RLIMIT_SIGPENDING, pendingSignals), lower(unix.RLIMIT_MEMLOCK, lockedBytes),
 	)
 }
 
@@ -66,8 +67,8 @@ func checkLimits(memory int64, shmem *shmemMeter) error {
 	switch {
 	case used > memory:
 		return fmt.Errorf("the server used %d MB of memory, and its limit is %d; raise memory_limit_mb in the manifest", used>>20, memory>>20)
-	case tasks > maxTasks:
-		return fmt.Errorf("the server ran %d processes and threads, and the limit is %d", tasks, maxTasks)
+	case tasks > MaxTasks:
+		return fmt.Errorf("the server ran %d processes and threads, and the limit is %d", tasks, MaxTasks)
 	}
 	return nil
 }

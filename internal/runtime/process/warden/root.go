@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -83,7 +82,7 @@ func unpackInto(folder string, packed io.Reader, owner Account) error {
 		return err
 	}
 	defer root.Close()
-	return archive.UnpackFor(packed, root, int(owner.credential().Uid), int(owner.credential().Gid))
+	return archive.UnpackFor(packed, root, int(owner.Credential().Uid), int(owner.Credential().Gid))
 }
 
 // enterServersRoot moves the calling thread, which must never serve another purpose,
@@ -98,17 +97,4 @@ func enterServersRoot(order Order) error {
 		}
 	}
 	return os.Chdir(cmp.Or(order.Dir, "/app"))
-}
-
-// An Account is who a server runs as. It is never root: the zero value means User.
-type Account struct {
-	UID, GID uint32
-	Groups   []uint32
-}
-
-func (a Account) credential() *syscall.Credential {
-	if a.UID == 0 {
-		a = Account{UID: User, GID: User}
-	}
-	return &syscall.Credential{Uid: a.UID, Gid: a.GID, Groups: a.Groups}
 }

@@ -24,9 +24,6 @@ import (
 const (
 	// Name is the argv[0] that makes the binary a warden.
 	Name = "forktree-warden"
-	// User is the user and group of every function. Debian and systemd assign
-	// it to nobody.
-	User = 60999
 	// Hostname is every server's.
 	Hostname = "function"
 	// The numbers below firstServerPID stay free for the warden and CRIU, since
@@ -251,10 +248,13 @@ func start(order Order) (int, error) {
 		return 0, err
 	}
 	// CRIU wants a session that lies wholly inside what it saves.
-	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: order.Account.credential()}
+	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: order.Account.Credential()}
 	var pid int
-	err = filtered(func() error {
+	err = onOwnThread(func() error {
 		program, err := findProgram(order)
+		if err == nil {
+			err = installFilter()
+		}
 		if err != nil {
 			return err
 		}
