@@ -76,6 +76,7 @@ type nodeOptions struct {
 	config               node.Config
 	limits               nodeLimits
 	tokenFile, linkModel string
+	formerTokenFile      string
 	logFormat            string
 }
 
@@ -126,6 +127,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Site, "site", "default", "the site that it stands in")
 	flags.StringVar(&c.Dir, "data", "", "its private folder (default: "+homeEnv+"/nodes/NAME)")
 	flags.StringVar(&o.tokenFile, "token-file", "", "file that holds the join token")
+	flags.StringVar(&o.formerTokenFile, "former-token-file", "", "file that holds the join token before this one, for the snapshots that were stored under it")
 
 	flags.StringVar(&c.GatewayListen, "gateway-listen", ":7700", "address for functions' requests")
 	flags.StringVar(&c.ControlListen, "control-listen", ":7701", "address for the control API and the dashboard: HTTPS, and on loopback HTTP too")
@@ -173,6 +175,11 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 	if config.Token, err = joinToken(o.tokenFile); err != nil {
 		return config, err
 	}
+	if o.formerTokenFile != "" {
+		if config.FormerToken, err = joinToken(o.formerTokenFile); err != nil {
+			return config, err
+		}
+	}
 	if config.Dir == "" {
 		dir, err := home()
 		if err != nil {
@@ -189,5 +196,15 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 	}
 	config.Log = config.Log.With("node", config.Name)
 	slog.SetDefault(config.Log)
+	if o.tokenFile != "" && isInside(o.tokenFile, config.Dir) {
+		config.Log.Warn("the join token is in the data folder, so whoever has a copy of that can read snapshots and secrets; keep it elsewhere")
+	}
 	return config, nil
+}
+
+func isInside(file, folder string) bool {
+	file, _ = filepath.Abs(file) // without a working directory, neither has been found
+	folder, _ = filepath.Abs(folder)
+	way, err := filepath.Rel(folder, file)
+	return err == nil && filepath.IsLocal(way)
 }

@@ -82,7 +82,7 @@ func CopyPath(node *local.Node, snapshotID string) string {
 // SoundCopies names the nodes, running or not, whose disks hold all of a snapshot.
 func SoundCopies(cluster *local.Cluster, snapshotID string) (nodes []string) {
 	for _, node := range cluster.Nodes {
-		if m, err := snapshot.VerifyFile(CopyPath(node, snapshotID)); err == nil && m.ID().String() == snapshotID {
+		if m, err := snapshot.VerifyFile(CopyPath(node, snapshotID), cluster.StorageKey()); err == nil && m.ID().String() == snapshotID {
 			nodes = append(nodes, node.Name)
 		}
 	}

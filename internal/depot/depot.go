@@ -47,6 +47,9 @@ type Config struct {
 	StandbyLimit int64         // bytes of images that are not in use, their payloads and the blank
 	LazyLatency  time.Duration // modelled extra latency of each fetch on a lazy link
 
+	// Keys open stored copies, and the first encrypts them. None may be kept in Dir.
+	Keys []snapshot.Key
+
 	// Dial connects to a node's ServeConn, and gives up when ctx is cancelled.
 	Dial func(ctx context.Context, node string) (net.Conn, error)
 

@@ -24,7 +24,7 @@ const patchPatience = 5 * time.Second
 // A node that stores the patch will Replicate that snapshot with it, if it can.
 func (d *Depot) SavePatch(ctx context.Context, base *image.Image, next snapshot.ID) (snapshot.Manifest, error) {
 	defer cores.Hold()()
-	file, err := snapshot.OpenFile(d.store.Path(next))
+	file, err := d.store.Open(next)
 	if err != nil {
 		return snapshot.Manifest{}, err
 	}
@@ -48,7 +48,7 @@ func (d *Depot) baseLocked(o order) *entry {
 // patchCopy fills what it can of a stored copy with a patch that is stored here.
 func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.Writer) {
 	for _, id := range d.Stored() {
-		file, err := snapshot.OpenFile(d.store.Path(id))
+		file, err := d.store.Open(id)
 		if err != nil {
 			continue
 		}
@@ -77,7 +77,7 @@ func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders
 
 func (d *Depot) readPatch(ctx context.Context, m snapshot.Manifest, holders []string) ([]byte, error) {
 	buffer := &patchBuffer{manifest: m, content: make([]byte, m.MemoryBytes), have: snapshot.NewBitmap(m.Chunks())}
-	if file, err := snapshot.OpenFile(d.store.Path(m.ID())); err == nil {
+	if file, err := d.store.Open(m.ID()); err == nil {
 		defer file.Close()
 		for _, i := range file.Order() {
 			err = errors.Join(err, file.WithChunk(i, buffer.Add))

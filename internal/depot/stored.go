@@ -25,7 +25,7 @@ type storedCopy struct {
 }
 
 func (d *Depot) openStore() (err error) {
-	if d.store, err = snapshot.OpenStore(filepath.Join(d.config.Dir, "snapshots"), d.config.Hooks.AtStep); err != nil {
+	if d.store, err = snapshot.OpenStore(filepath.Join(d.config.Dir, "snapshots"), d.config.Hooks.AtStep, d.config.Keys...); err != nil {
 		return err
 	}
 	ids, err := d.store.List()
@@ -39,8 +39,31 @@ func (d *Depot) openStore() (err error) {
 		for _, id := range ids {
 			_ = d.Verify(id) // it logs what is bad
 		}
+		for _, id := range d.Stored() {
+			if err := d.rekey(id); err != nil && d.ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
+				d.config.Log.Warn("a stored copy stays in the clear, or under a former key, until the next start", "snapshot", id.Short(), "err", err)
+			}
+		}
 	})
 	return nil
+}
+
+func (d *Depot) rekey(id snapshot.ID) error {
+	unlock, err := d.lockCopy(d.ctx, id)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	return d.store.Rekey(d.ctx, id)
+}
+
+// lacksKey reports whether a snapshot has a file that another key may open.
+func (d *Depot) lacksKey(id snapshot.ID) bool {
+	file, err := d.store.Open(id)
+	if err == nil {
+		file.Close()
+	}
+	return errors.Is(err, snapshot.ErrUnknownKey)
 }
 
 // Save seals a warm function into a snapshot, and returns once its stored copy
@@ -132,7 +155,7 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, fill func(contex
 		return context.Cause(ctx)
 	}
 	w, err := d.store.Create(m)
-	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && d.store.Remove(id) == nil {
+	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.lacksKey(id) && d.store.Remove(id) == nil {
 		w, err = d.store.Create(m) // a corrupt copy may have been in the way
 	}
 	if err != nil {
@@ -259,7 +282,7 @@ func (d *Depot) Remove(id snapshot.ID) error {
 }
 
 func (d *Depot) openCopy(c *storedCopy) (*snapshot.File, error) {
-	file, err := snapshot.OpenFile(d.store.Path(c.id))
+	file, err := d.store.Open(c.id)
 	d.condemn(c, err)
 	return file, err
 }

@@ -37,3 +37,8 @@ func (s Sealer) Open(name string, sealed []byte) ([]byte, error) {
 	}
 	return value, nil
 }
+
+// StorageKey returns the key that wraps those of a cluster's stored snapshots.
+func StorageKey(joinToken string) [32]byte {
+	return [32]byte(derive(joinToken, "stored snapshots", 32))
+}

@@ -41,6 +41,9 @@ func (c *Cluster) Node(name string) *Node {
 // JoinToken is the secret that lets a node join.
 func (c *Cluster) JoinToken() string { return c.joinToken }
 
+// StorageKey opens the nodes' stored copies.
+func (c *Cluster) StorageKey() [32]byte { return identity.StorageKey(c.joinToken) }
+
 // APIToken opens the control API.
 func (c *Cluster) APIToken() string { return identity.APIToken(c.joinToken) }
 
@@ -120,4 +123,10 @@ func (c *Cluster) each(do func(*Node) error) error {
 	}
 	all.Wait()
 	return errors.Join(errs...)
+}
+
+// SetJoinToken changes the token that nodes are started with. All must be down.
+func (c *Cluster) SetJoinToken(token string) error {
+	c.joinToken = token
+	return os.WriteFile(c.path(tokenFile), []byte(token), 0o600)
 }

@@ -34,6 +34,9 @@ const exitPatience = 30 * time.Second
 // Dir is the node's data folder. It may be emptied or swapped while the node is down.
 func (n *Node) Dir() string { return n.path("data") }
 
+// StorageKey opens the copies in Dir.
+func (n *Node) StorageKey() [32]byte { return n.cluster.StorageKey() }
+
 // LogPath is the file to which every run of the node appends.
 func (n *Node) LogPath() string { return n.path("log") }
 

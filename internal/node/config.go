@@ -18,6 +18,8 @@ type Config struct {
 	Name, Site string
 	Dir        string // private to the node
 	Token      string // the cluster's join token
+	// FormerToken, if set, opens stored copies from before the join token was changed.
+	FormerToken string
 
 	// Addresses to listen on, as host:port.
 	GatewayListen, PeerListen, ControlListen string

@@ -165,7 +165,12 @@ func (n *node) openDepot() (*depot.Depot, error) {
 	if hooks.AtStep == nil {
 		hooks.AtStep = n.Hooks.PublishStep
 	}
+	keys := []snapshot.Key{identity.StorageKey(n.Token)}
+	if n.FormerToken != "" {
+		keys = append(keys, identity.StorageKey(n.FormerToken))
+	}
 	d, err := depot.Open(depot.Config{
+		Keys: keys,
 		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.StandbyLimit, LazyLatency: n.LazyLatency,
 		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,

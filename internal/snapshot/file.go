@@ -2,6 +2,7 @@ package snapshot
 
 import (
 	"context"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,13 +15,16 @@ import (
 
 // A stored copy is one file:
 //
-//	magic (8 bytes) | manifest's length (4) | manifest |
-//	for each chunk, in sending order: index (4), sealed length (4) |
-//	the sealed chunks, in the same order
+//	magic (8 bytes) | manifest's length (4) | manifest | the copy's key, wrapped |
+//	for each chunk, in sending order: index (4), stored length (4) |
+//	the sealed chunks, each encrypted, in the same order
 //
-// The table is only a guide to the chunks, which verify by themselves.
+// The table is only a guide to the chunks, which verify by themselves. A file that
+// begins with clearMagic, as those of 0.1 do, has no key and no encryption.
 const (
-	fileMagic      = "FTSNAP1\n"
+	fileMagic      = "FTSNAP2\n"
+	clearMagic     = "FTSNAP1\n"
+	maxStoredSize  = MaxSealedSize + cipherOverhead
 	fileSuffix     = ".snap"
 	fileHeadSize   = len(fileMagic) + 4
 	tableEntrySize = 8
@@ -35,7 +39,9 @@ type File struct {
 	closer   io.Closer
 	manifest Manifest
 	order    []int
-	spans    []span // by chunk index
+	spans    []span      // by chunk index
+	cipher   cipher.AEAD // nil if it is in the clear
+	outdated bool        // it is not under the first of the keys that it was opened with
 }
 
 type span struct {
@@ -43,11 +49,11 @@ type span struct {
 	size   int
 }
 
-var readBuffers = sync.Pool{New: func() any { return new([MaxSealedSize]byte) }}
+var chunkBuffers = sync.Pool{New: func() any { return new([maxStoredSize]byte) }}
 
 // OpenFile opens a stored copy and checks its manifest and table, but not yet
 // its chunks. A file that is named for a snapshot must hold that snapshot.
-func OpenFile(path string) (*File, error) {
+func OpenFile(path string, keys ...Key) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -57,13 +63,13 @@ func OpenFile(path string) (*File, error) {
 		file.Close()
 		return nil, err
 	}
-	f, err := parseFile(file, info.Size())
+	f, err := parseFile(file, info.Size(), keys)
 	if id, named := idOfFile(path); err == nil && named && id != f.manifest.ID() {
 		err = errors.New("its manifest does not match its name")
 	}
 	if err != nil {
 		file.Close()
-		return nil, fmt.Errorf("%w %s: %v", ErrBadFile, path, err)
+		return nil, fmt.Errorf("%w %s: %w", ErrBadFile, path, err)
 	}
 	f.closer = file
 	return f, nil
@@ -75,7 +81,7 @@ func idOfFile(path string) (ID, bool) {
 	return id, ok && err == nil
 }
 
-func parseFile(r io.ReaderAt, size int64) (*File, error) {
+func parseFile(r io.ReaderAt, size int64, keys []Key) (*File, error) {
 	var offset int64
 	next := func(n int) ([]byte, error) {
 		if int64(n) > size-offset {
@@ -91,7 +97,8 @@ func parseFile(r io.ReaderAt, size int64) (*File, error) {
 		return nil, err
 	}
 	manifestSize := binary.BigEndian.Uint32(head[len(fileMagic):])
-	if string(head[:len(fileMagic)]) != fileMagic || manifestSize > maxManifestSize {
+	magic := string(head[:len(fileMagic)])
+	if magic != fileMagic && magic != clearMagic || manifestSize > maxManifestSize {
 		return nil, errors.New("it is not a snapshot file")
 	}
 	marshalled, err := next(int(manifestSize))
@@ -101,6 +108,18 @@ func parseFile(r io.ReaderAt, size int64) (*File, error) {
 	f := &File{r: r}
 	if f.manifest, err = ParseManifest(marshalled); err != nil {
 		return nil, err
+	}
+	f.outdated = len(keys) > 0
+	if magic == fileMagic {
+		wrapped, err := next(wrappedKeySize)
+		if err != nil {
+			return nil, err
+		}
+		var index int
+		if f.cipher, index, err = unwrap(keys, f.manifest.ID(), wrapped); err != nil {
+			return nil, err
+		}
+		f.outdated = index > 0
 	}
 	table, err := next(f.manifest.Chunks() * tableEntrySize)
 	if err != nil {
@@ -113,7 +132,7 @@ func (f *File) parseTable(table []byte, offset, fileSize int64) error {
 	f.spans = make([]span, f.manifest.Chunks())
 	for ; len(table) > 0; table = table[tableEntrySize:] {
 		i, size := binary.BigEndian.Uint32(table), binary.BigEndian.Uint32(table[4:])
-		if i >= uint32(len(f.spans)) || f.spans[i].size != 0 || size == 0 || size > MaxSealedSize {
+		if i >= uint32(len(f.spans)) || f.spans[i].size != 0 || size == 0 || size > maxStoredSize {
 			return errors.New("its table of chunks is corrupt")
 		}
 		f.order = append(f.order, int(i))
@@ -134,11 +153,17 @@ func (f *File) Order() []int { return f.order }
 
 // WithChunk reads and verifies chunk i, and lends it to use.
 func (f *File) WithChunk(i int, use func(Chunk) error) error {
-	buf := readBuffers.Get().(*[MaxSealedSize]byte)
-	defer readBuffers.Put(buf)
+	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
+	defer chunkBuffers.Put(buf)
 	sealed := buf[:f.spans[i].size]
 	if n, err := f.r.ReadAt(sealed, f.spans[i].offset); n < len(sealed) {
 		return fmt.Errorf("%w: reading chunk %d: %v", ErrBadFile, i, err)
+	}
+	if f.cipher != nil {
+		var err error
+		if sealed, err = f.cipher.Open(sealed[:0], nil, sealed, nil); err != nil {
+			return fmt.Errorf("%w: %w: number %d cannot be decrypted", ErrBadFile, ErrBadChunk, i)
+		}
 	}
 	c, err := f.manifest.Open(sealed)
 	if err != nil {
@@ -161,8 +186,8 @@ func (f *File) Verify(ctx context.Context) error {
 func (f *File) Close() error { return f.closer.Close() }
 
 // VerifyFile checks that path holds every chunk of one snapshot, intact.
-func VerifyFile(path string) (Manifest, error) {
-	f, err := OpenFile(path)
+func VerifyFile(path string, keys ...Key) (Manifest, error) {
+	f, err := OpenFile(path, keys...)
 	if err != nil {
 		return Manifest{}, err
 	}

@@ -177,8 +177,8 @@ func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add 
 		return err
 	}
 	return inParallel(ctx, len(entries), func(k int) error {
-		buf := readBuffers.Get().(*[MaxSealedSize]byte)
-		defer readBuffers.Put(buf)
+		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
+		defer chunkBuffers.Put(buf)
 		e := entries[k]
 		c, err := e.make(tree.appendProof(append(buf[:0], e.head...), e.index), base, m)
 		if err != nil {

@@ -37,8 +37,10 @@ func chunk(t testing.TB, s *Sealed, i int) []byte {
 	return b
 }
 
+var testKey = Key{1}
+
 func stored(t testing.TB, s *Sealed) (path string) {
-	store, err := OpenStore(t.TempDir(), nil)
+	store, err := OpenStore(t.TempDir(), nil, testKey)
 	check(t, err)
 	w, err := store.Create(s.Manifest())
 	check(t, err)
@@ -61,7 +63,7 @@ func check(t testing.TB, err error) {
 func TestRoundTripThroughAFile(t *testing.T) {
 	for _, size := range [][2]int{{0, 0}, {1, 0}, {0, ChunkSize}, {ChunkSize + 1, 6 * ChunkSize}, {100, 2*ChunkSize + 500}} {
 		s, want := sample(t, 1, size[0], size[1])
-		f, err := OpenFile(stored(t, s))
+		f, err := OpenFile(stored(t, s), testKey)
 		check(t, err)
 		defer f.Close()
 		if !bytes.Equal(f.Manifest().Marshal(), s.Manifest().Marshal()) || !slices.Equal(f.Order(), s.Order()) {
@@ -131,7 +133,7 @@ func TestDamagedFilesAreRejected(t *testing.T) {
 	reject := func(what string, b []byte) {
 		t.Helper()
 		check(t, os.WriteFile(path, b, 0o600))
-		if _, err := VerifyFile(path); !errors.Is(err, ErrBadFile) {
+		if _, err := VerifyFile(path, testKey); !errors.Is(err, ErrBadFile) {
 			t.Fatalf("%s: %v", what, err)
 		}
 	}
@@ -174,7 +176,7 @@ func FuzzParseFile(f *testing.F) {
 	check(f, err)
 	f.Add(good)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		file, err := parseFile(bytes.NewReader(b), int64(len(b)))
+		file, err := parseFile(bytes.NewReader(b), int64(len(b)), []Key{testKey})
 		if err != nil || file.Verify(t.Context()) != nil {
 			return
 		}

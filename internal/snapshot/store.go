@@ -1,12 +1,16 @@
 package snapshot
 
 import (
+	"cmp"
+	"context"
+	"crypto/cipher"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -32,12 +36,14 @@ var ErrDiskFull = errors.New("the disk is full")
 // gets its name only once all of it is on the disk.
 type Store struct {
 	dir    string
+	keys   []Key
 	atStep func(label string)
 }
 
 // OpenStore creates the folder if need be, and clears away what a crash left
-// half written. atStep may be nil.
-func OpenStore(dir string, atStep func(label string)) (*Store, error) {
+// half written. atStep may be nil. New copies go under the first key, and any key
+// opens an old one. With none, copies are stored in the clear.
+func OpenStore(dir string, atStep func(label string), keys ...Key) (*Store, error) {
 	if atStep == nil {
 		atStep = func(string) {}
 	}
@@ -60,11 +66,38 @@ func OpenStore(dir string, atStep func(label string)) (*Store, error) {
 		return nil, err
 	}
 	_ = syncDir(filepath.Dir(parent)) // if the node may not read it, the node did not make it
-	return &Store{dir: dir, atStep: atStep}, nil
+	return &Store{dir: dir, keys: keys, atStep: atStep}, nil
 }
 
 // Path returns the name of a snapshot's stored copy.
 func (s *Store) Path(id ID) string { return filepath.Join(s.dir, id.String()+fileSuffix) }
+
+// Open opens a snapshot's stored copy.
+func (s *Store) Open(id ID) (*File, error) { return OpenFile(s.Path(id), s.keys...) }
+
+// Rekey writes a copy again if it is in the clear, or under a former key. The old
+// file stays until the new one is whole and on the disk.
+func (s *Store) Rekey(ctx context.Context, id ID) error {
+	old, err := s.Open(id)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	if !old.outdated {
+		return nil
+	}
+	w, err := s.Create(old.manifest)
+	if err != nil {
+		return err
+	}
+	defer w.Close()
+	for _, i := range old.order {
+		if err := cmp.Or(context.Cause(ctx), old.WithChunk(i, w.Add)); err != nil {
+			return err
+		}
+	}
+	return w.Commit()
+}
 
 // List returns the snapshots that have a file, without verifying them.
 func (s *Store) List() ([]ID, error) {
@@ -92,6 +125,7 @@ type Writer struct {
 	store    *Store
 	manifest Manifest
 	file     *os.File
+	cipher   cipher.AEAD // nil for a copy in the clear
 
 	mu    sync.Mutex // guards the fields below
 	head  []byte     // up to the end of the table, which grows with each chunk
@@ -108,14 +142,19 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 	}
 	marshalled := m.Marshal()
 	w := &Writer{store: s, manifest: m, have: NewBitmap(m.Chunks())}
-	w.head = append(binary.BigEndian.AppendUint32([]byte(fileMagic), uint32(len(marshalled))), marshalled...)
+	magic, wrapped := clearMagic, []byte(nil)
+	if len(s.keys) > 0 {
+		magic = fileMagic
+		w.cipher, wrapped = s.keys[0].newCopyKey(m.ID())
+	}
+	w.head = slices.Concat(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(marshalled))), marshalled, wrapped)
 	w.end = int64(len(w.head) + m.Chunks()*tableEntrySize)
 
 	var err error
 	if w.file, err = os.CreateTemp(s.dir, m.ID().Short()+"-*"+partialSuffix); err != nil {
 		return nil, w.explain(err)
 	}
-	err = unix.Fallocate(int(w.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, w.end+m.WireBytes)
+	err = unix.Fallocate(int(w.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, w.end+m.WireBytes+int64(m.Chunks()*cipherOverhead))
 	if isDiskFull(err) { // otherwise the file system just cannot claim space ahead
 		w.Close()
 		return nil, w.explain(err)
@@ -126,18 +165,21 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 
 // Add appends a verified chunk of this snapshot, unless the copy has it.
 func (w *Writer) Add(c Chunk) error {
+	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
+	defer chunkBuffers.Put(buf)
+	stored := append(append(buf[:0], c.Seal...), c.Payload...)
+	if w.cipher != nil {
+		stored = w.cipher.Seal(stored[:0], nil, stored, nil)
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.have.Has(c.Index) {
 		return nil
 	}
-	if _, err := w.file.WriteAt(c.Seal, w.end); err != nil {
+	size, err := w.file.WriteAt(stored, w.end)
+	if err != nil {
 		return w.explain(err)
 	}
-	if _, err := w.file.WriteAt(c.Payload, w.end+int64(len(c.Seal))); err != nil {
-		return w.explain(err)
-	}
-	size := len(c.Seal) + len(c.Payload)
 	w.head = binary.BigEndian.AppendUint32(w.head, uint32(c.Index))
 	w.head = binary.BigEndian.AppendUint32(w.head, uint32(size))
 	w.end += int64(size)

@@ -120,7 +120,7 @@ func copiesOfAll(t *testing.T, cluster *local.Cluster) map[string][]string {
 	for _, node := range cluster.Nodes {
 		paths, _ := filepath.Glob(clustertest.CopyPath(node, "*"))
 		for _, path := range paths {
-			m, err := snapshot.VerifyFile(path)
+			m, err := snapshot.VerifyFile(path, cluster.StorageKey())
 			if err != nil {
 				t.Fatal(err)
 			}

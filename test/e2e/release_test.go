@@ -141,7 +141,7 @@ func changedShare(t *testing.T, cluster *local.Cluster, from, to string) float64
 	var files [2]*snapshot.File
 	for i, id := range []string{from, to} {
 		var err error
-		if files[i], err = snapshot.OpenFile(clustertest.CopyPath(cluster.Node(clustertest.SoundCopies(cluster, id)[0]), id)); err != nil {
+		if files[i], err = snapshot.OpenFile(clustertest.CopyPath(cluster.Node(clustertest.SoundCopies(cluster, id)[0]), id), cluster.StorageKey()); err != nil {
 			t.Fatal(err)
 		}
 		defer files[i].Close()
@@ -240,7 +240,7 @@ func TestRefreshMovesOnlyWhatChanged(t *testing.T) {
 	}
 	removed := 0
 	for _, path := range files {
-		m, _ := snapshot.VerifyFile(path)
+		m, _ := snapshot.VerifyFile(path, cluster.StorageKey())
 		if _, _, isPatch := m.PatchEnds(); isPatch && os.Remove(path) == nil {
 			removed++
 		}

@@ -32,7 +32,7 @@ func filesWith(t *testing.T, cluster *local.Cluster, text string) (paths string)
 			return nil
 		}
 		contents, _ := os.ReadFile(path) // it may have gone meanwhile
-		if file, err := snapshot.OpenFile(path); err == nil {
+		if file, err := snapshot.OpenFile(path, cluster.StorageKey()); err == nil {
 			defer file.Close()
 			for i := range file.Manifest().Chunks() {
 				must(t, file.WithChunk(i, func(chunk snapshot.Chunk) error {

@@ -24,7 +24,7 @@ type judge struct {
 func startJudge(s *scenario.Scenario, nodes []*local.Node) *judge {
 	config := check.Config{LinkSlots: s.Fleet.LinkSlots}
 	for _, n := range nodes {
-		config.Nodes = append(config.Nodes, check.Node{Name: n.Name, Site: n.Site, Dir: n.Dir(), PID: n.PID})
+		config.Nodes = append(config.Nodes, check.Node{Name: n.Name, Site: n.Site, Dir: n.Dir(), Key: n.StorageKey(), PID: n.PID})
 	}
 	for _, f := range s.Functions {
 		config.Functions = append(config.Functions, check.Function{Name: f.Name, Quota: f.Quota})

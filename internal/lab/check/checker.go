@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // Config is what the harness set up.
@@ -26,7 +27,8 @@ type Config struct {
 // another machine.
 type Node struct {
 	Name, Site string
-	Dir        string // its data folder
+	Dir        string       // its data folder
+	Key        snapshot.Key `json:"-"` // opens the copies there
 	// PID returns the id of the node's latest process, which leads the process
 	// group of its instances. It is called about 70 times a second.
 	PID func() int `json:"-"`

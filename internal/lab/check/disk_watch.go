@@ -32,6 +32,7 @@ type diskWatch struct {
 
 type storedFile struct {
 	Copy
+	key  snapshot.Key
 	file *os.File // nil once verified
 	info fs.FileInfo
 }
@@ -61,7 +62,7 @@ func (w *diskWatch) scan() {
 		for _, entry := range entries {
 			path := filepath.Join(dir, entry.Name())
 			if id, ok := strings.CutSuffix(entry.Name(), ".snap"); ok && w.present[path] == nil {
-				w.blind(w.hold(n.Name, id, path))
+				w.blind(w.hold(n, id, path))
 			}
 		}
 	}
@@ -75,7 +76,7 @@ func (w *diskWatch) scan() {
 	}
 }
 
-func (w *diskWatch) hold(node, id, path string) error {
+func (w *diskWatch) hold(node Node, id, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -88,7 +89,7 @@ func (w *diskWatch) hold(node, id, path string) error {
 	// The change time is that of the rename or the last write, whichever came
 	// later. It dates the copy far better than this scan does.
 	from := dateBetween(time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()), w.lastScan, thisMoment())
-	f := &storedFile{Copy: Copy{Node: node, Snapshot: id, From: from}, file: file, info: info}
+	f := &storedFile{Copy: Copy{Node: node.Name, Snapshot: id, From: from}, key: node.Key, file: file, info: info}
 	w.all, w.present[path] = append(w.all, f), f
 	return nil
 }
@@ -110,7 +111,7 @@ func (f *storedFile) verify() {
 		return
 	}
 	path := fmt.Sprintf("/proc/self/fd/%d", f.file.Fd())
-	manifest, err := snapshot.VerifyFile(path)
+	manifest, err := snapshot.VerifyFile(path, f.key)
 	switch info, statErr := f.file.Stat(); {
 	case statErr != nil || !unchanged(f.info, info):
 		f.Defect = "it was written to afterwards"

@@ -163,7 +163,7 @@ func (m *machine) setUp() error {
 		self := m.Layout.Nodes[m.Node]
 		m.near, m.summary.Node = m.nodeClient(m.Node), self.Name
 		m.process = &nodeProcess{binary: m.Binary, args: m.nodeArgs(), logPath: filepath.Join(m.Data, "node.log")}
-		watched.Nodes = []check.Node{{Name: self.Name, Site: self.Site, Dir: m.nodeDir(), PID: m.process.pid}}
+		watched.Nodes = []check.Node{{Name: self.Name, Site: self.Site, Dir: m.nodeDir(), Key: identity.StorageKey(string(token)), PID: m.process.pid}}
 	}
 	m.checker = check.Start(watched)
 	return nil

@@ -96,7 +96,7 @@ func Start(t *testing.T, config Config) *Trial {
 
 	watched := check.Config{LinkSlots: depot.DefaultSlots}
 	for _, n := range tr.Nodes {
-		watched.Nodes = append(watched.Nodes, check.Node{Name: n.Name, Site: n.Site, Dir: n.Dir(), PID: n.PID})
+		watched.Nodes = append(watched.Nodes, check.Node{Name: n.Name, Site: n.Site, Dir: n.Dir(), Key: n.StorageKey(), PID: n.PID})
 	}
 	for i := range config.Functions {
 		f := &config.Functions[i]
