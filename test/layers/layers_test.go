@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"node"},
 	{"api", "publish", "web", "metrics"},
 	{"gateway", "dispatch", "mesh"},
-	{"runtime", "sandbox", "outbound", "pgpool", "output"},
+	{"runtime", "sandbox", "outbound", "connlimit", "pgpool", "output"},
 	{"catalog"},
 	{"depot", "link", "reserve", "image", "snapshot"},
 	{"transport", "identity", "linkmodel"},
