@@ -13,7 +13,7 @@ build:
 	go build -o bin/forktree ./cmd/forktree
 
 # The packages that run many clusters or servers, which take most of the time.
-LONG := /test/(conformance|e2e|faults|images|netns|ops|process|servers)$$|/lab/(bench|fleet)$$|/runtime/process$$
+LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers)$$|/lab/(bench|fleet)$$|/runtime/process$$
 # The timeout is a whole package's, and only there to end a hang.
 GO_TEST = go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 80m $(TEST_FLAGS)
 

@@ -28,6 +28,7 @@ Read these first, in this order.
 - [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen
 - [mixed-versions](mixed-versions.md): what a node of 0.1 can and cannot do beside a newer one
+- [fair-admission](fair-admission.md): sharing instances between clients, so that bots cannot take the sale
 - [large-bodies](large-bodies.md): a full connection must not fail every call on it
 - [draining](draining.md): others start before a node stops
 - [deleting](deleting.md): removing a function without breaking its quota

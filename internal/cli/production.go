@@ -28,6 +28,7 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 		return err
 	})
 	flags.StringVar(&c.TrustedProxies.Header, "proxy-header", gateway.XForwardedFor, "where they name the client: x-forwarded-for, forwarded or proxy-protocol")
+	flags.StringVar(&c.ClientHeader, "client-header", "", "tell clients apart by this `header` and not by their addresses; the proxy in front must vouch for it")
 	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")

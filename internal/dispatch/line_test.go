@@ -64,7 +64,7 @@ func TestCountsComeOutEvenAfterRequestsWereLinedUp(t *testing.T) {
 				if rand.N(300) == 0 {
 					uri, want = "/garbage?kb=40000", ""
 				}
-				answer, err := p.Run(t.Context(), nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), time.Now().Add(time.Second))
+				answer, err := p.Run(t.Context(), 0, nil, abi.AppendRequest(nil, "GET", uri, "test", nil, nil), time.Now().Add(time.Second))
 				if errors.Is(err, ErrBusy) || errors.Is(err, ErrRecheck) || errors.Is(err, runtime.ErrNotStarted) {
 					continue
 				}

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
@@ -87,6 +88,7 @@ type Pool struct {
 
 	mu        sync.Mutex
 	sizer     pool.Sizer
+	shares    fair.Shares
 	purse     quota.Purse
 	source    *Source
 	canary    *Source     // the second revision of a split, if it has a share and is whole here
@@ -115,6 +117,7 @@ type Pool struct {
 // New returns a pool with no image and no rights.
 func New(node *Node, function string) *Pool {
 	p := &Pool{node: node, function: function, born: time.Now(), sizer: pool.Sizer{Automatic: node.Automatic}}
+	p.shares.Deadline = manifest.New(function).Deadline
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -180,7 +183,7 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
-		p.sizer.Missing = p.source.Missing
+		p.sizer.Missing, p.shares.Deadline = p.source.Missing, p.source.Function.Deadline
 	}
 	p.reconcile()
 }
@@ -245,6 +248,7 @@ func (p *Pool) allowed() int {
 
 func (p *Pool) state() pool.State {
 	s := pool.State{Ready: p.ready, Idle: len(p.idle), Starting: p.starting, Queued: p.queue.Len() + p.lined, Allowed: p.allowed()}
+	s.Long = p.shares.Long() / p.lanes()
 	s.Mixed = p.sizer.Keep > 0 && p.mixed()
 	if p.source != nil {
 		s.Limit = s.Allowed

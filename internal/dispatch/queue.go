@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
@@ -41,6 +42,10 @@ type Answer struct {
 func (p *Pool) Outlook() (wait, service time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.outlook()
+}
+
+func (p *Pool) outlook() (wait, service time.Duration) {
 	if wait = p.sizer.Wait(p.state()); p.canaryAlone() {
 		wait = pool.Never
 	}
@@ -50,8 +55,8 @@ func (p *Pool) Outlook() (wait, service time.Duration) {
 // Run gives the request to the first instance that is free, if there is one
 // before startBy, and appends the response to dst. ctx ends when the client
 // hangs up.
-func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) (Answer, error) {
-	in, err := p.acquire(ctx, startBy)
+func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
+	in, joined, err := p.acquireFor(ctx, client, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
@@ -64,6 +69,7 @@ func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) 
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.shares.Leave(time.Since(p.born), joined, took)
 	switch in.slow = occupied; {
 	case occupied:
 		p.release(in)
@@ -75,7 +81,11 @@ func (p *Pool) Run(ctx context.Context, dst, request []byte, startBy time.Time) 
 		// Planning counts in whole instances. Requests beyond those that an instance really
 		// works on at once only wait for each other inside it.
 		p.overlap = max(in.concurrency, float64(min(in.busy, in.lanes)))
-		p.sizer.Served(time.Duration(float64(took)/p.overlap), whole)
+		if took = time.Duration(float64(took) / p.overlap); joined.Long {
+			p.sizer.ServedLong(took)
+		} else {
+			p.sizer.Served(took, whole)
+		}
 	}
 	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err

@@ -38,6 +38,7 @@ type sender struct {
 	address
 	https   bool
 	asked   []byte // the host that it asked for
+	key     []byte // what it is known by, if not its address
 	proxied bool   // a trusted proxy wrote the request's header
 }
 
@@ -61,6 +62,9 @@ func (s sender) addTo(request *abi.Builder) {
 	request.AddField([]byte(forwardedFor), s.host)
 	request.AddField([]byte(forwardedProto), scheme)
 	request.AddField([]byte(abi.ClientAddrHeader), s.socket)
+	if len(s.key) > 0 {
+		request.AddField([]byte(clientKeyHeader), s.key)
+	}
 }
 
 // addressSuffixes end the names of the fields in which proxies and CDNs give a

@@ -138,7 +138,7 @@ func TestRequestsMayArriveAByteAtATime(t *testing.T) {
 func TestAChoiceToForwardCountsBeforeTheNextIsMade(t *testing.T) {
 	f, due := newShop(t, true, Options{}).front, time.Now().Add(time.Second)
 	for range 100_000 {
-		if f.choose(route.Client, due).Verdict != route.Forward {
+		if choice, _ := f.choose(0, route.Client, due); choice.Verdict != route.Forward {
 			return
 		}
 	}

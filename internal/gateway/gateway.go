@@ -14,6 +14,7 @@ import (
 
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/tracing"
 )
@@ -29,8 +30,10 @@ type Peers interface {
 type Options struct {
 	Hosts   Hosts
 	Proxies Proxies
-	Memory  int64           // the size of the Budget; 0 is DefaultMemory
-	Tracer  *tracing.Tracer // nil is off
+	// ClientHeader, where a request has it, tells clients apart in place of their addresses.
+	ClientHeader string
+	Memory       int64           // the size of the Budget; 0 is DefaultMemory
+	Tracer       *tracing.Tracer // nil is off
 }
 
 // A Gateway is one node's front door.
@@ -78,12 +81,14 @@ type Function struct {
 
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64
+	overShare, rateLimited    atomic.Uint64
 	spilled                   atomic.Uint64
 	requestTime               atomic.Int64
 	latencies                 latencies
 
-	mu     sync.Mutex
-	router *route.Router
+	mu              sync.Mutex
+	router          *route.Router
+	rates, refusals fair.Limiter
 }
 
 // Add starts serving a function. rank is the node's place in its site. Only one
@@ -129,6 +134,8 @@ func (f *Function) SetRoutes(table *route.Table) {
 type Counters struct {
 	Entered                   uint64 // from clients
 	Answered, Refused, Failed uint64 // how those ended
+	OverShare                 uint64 // of Refused, those whose client had had its share
+	RateLimited               uint64 // no part of Entered, since they are no demand
 	FromOtherSites            uint64
 	Spilled                   uint64
 	RequestTime               time.Duration // the sum of those that have ended
@@ -138,6 +145,7 @@ type Counters struct {
 func (f *Function) Counters() Counters {
 	return Counters{
 		Entered: f.entered.Load(), Answered: f.answered.Load(), Refused: f.refused.Load(), Failed: f.failed.Load(),
+		OverShare: f.overShare.Load(), RateLimited: f.rateLimited.Load(),
 		FromOtherSites: f.fromOtherSites.Load(), Spilled: f.spilled.Load(), RequestTime: time.Duration(f.requestTime.Load()),
 	}
 }

@@ -30,7 +30,7 @@ type handBack struct {
 }
 
 // peerProblems numbers the outcomes on the wire. Add only at the end.
-var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp}
+var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare}
 
 func (h handOver) appendHeader(dst []byte) []byte {
 	return appendHeader(dst, byte(h.origin), h.budget, h.function)

@@ -64,9 +64,15 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 			return
 		}
 	}
-	if trouble == overloaded || trouble == hungUp {
+	switch trouble {
+	case rateLimited:
+		f.rateLimited.Add(1)
+	case overShare:
+		f.overShare.Add(1)
+		fallthrough
+	case overloaded, hungUp:
 		f.refused.Add(1)
-	} else {
+	default:
 		f.failed.Add(1)
 	}
 	if trouble == overloaded && f.noSnapshot.Load() {
@@ -94,7 +100,15 @@ func splitURI(uri string) (name, rest string, ok bool) {
 // body, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
-	trouble := x.encode(uri, host, g.options.Proxies.senderOf(x, host), id, int(spec.MaxBodyBytes))
+	from := g.options.Proxies.senderOf(x, host)
+	if name := g.options.ClientHeader; name != "" {
+		from.key = x.request.Header.Peek(name)
+	}
+	trouble := x.encode(uri, host, from, id, int(spec.MaxBodyBytes))
+	if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
+		f.pause(x.hangUp.ctx, clientOf(x.encoded))
+		return dispatch.Answer{}, rateLimited
+	}
 	if trouble == nil && !x.hold(0) {
 		trouble = x.refusal()
 	}

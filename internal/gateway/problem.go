@@ -29,6 +29,8 @@ var (
 	streamAsked     = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "WebSocket and event streams are not supported: an answer is passed on only once it is whole."}
 	streamAnswered  = &problem{"streaming_unsupported", http.StatusNotImplemented, true, "The function began an event stream, but an answer is passed on only once it is whole."}
 	overloaded      = &problem{"overloaded", http.StatusTooManyRequests, false, "No instance can take the request within its deadline. It is safe to send it again."}
+	overShare       = &problem{"overloaded", http.StatusTooManyRequests, false, "The function is overloaded, and this client has had its share. It is safe to send the request again."}
+	rateLimited     = &problem{"rate_limited", http.StatusTooManyRequests, false, "This client has sent more than the function's rate limit allows. It is safe to send the request again."}
 	hungUp          = &problem{"client_closed_request", statusClientClosed, false, "The client closed its side of the connection while the request waited for an instance."}
 	noSnapshot      = &problem{"snapshot_unreachable", http.StatusServiceUnavailable, false, "The function has no instance, and no copy of its snapshot can be reached to start one."}
 	draining        = &problem{"draining", http.StatusServiceUnavailable, false, "The node is out of service. Send requests to another."}
@@ -41,7 +43,7 @@ var (
 
 func (p *problem) write(x *Exchange, requestID abi.Field) {
 	header := []abi.Field{{Name: "Content-Type", Value: "application/problem+json"}}
-	if p == overloaded {
+	if p.status == http.StatusTooManyRequests {
 		header = append(header, abi.Field{Name: "Retry-After", Value: "1"})
 	}
 	body, _ := json.Marshal(struct { // strings, a number and a truth value cannot fail

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/mesh"
+	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/runtime"
@@ -21,23 +22,25 @@ const tableAge = 100 * time.Millisecond
 // that the function has not seen the request, or the function allows it, and
 // never once ctx has ended, which says that the client has hung up.
 func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
-	worst := overloaded
+	worst, client := overloaded, clientOf(request)
 	for tries := 0; tries < route.MaxForwards; tries++ {
 		var answer dispatch.Answer
 		var trouble *problem
-		switch choice := f.choose(origin, due); choice.Verdict {
-		case route.Refuse:
-			return answer, worst
-		case route.Forward:
+		switch choice, admitted := f.choose(client, origin, due); {
+		case choice.Verdict == route.Forward:
 			reply := f.forward(ctx, choice, request, due)
 			if reply.problem == overloaded && route.Misrouted(origin, reply.wait) {
 				tries--
 			}
 			answer, trouble = reply.answer, reply.problem
+		case !admitted:
+			trouble = overShare
+		case choice.Verdict == route.Refuse:
+			return answer, worst
 		default:
 			_, service := f.pool.Outlook()
 			var err error
-			answer, err = f.pool.Run(ctx, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			answer, err = f.pool.Run(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}
@@ -52,6 +55,15 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 		if trouble.mayHaveRun {
 			worst = trouble
 			if !f.spec.Load().Idempotent || origin != route.Client {
+				break
+			}
+		}
+		if trouble == overShare {
+			if !worst.mayHaveRun {
+				worst = overShare
+			}
+			// A client that is seldom refused may well have room on another node.
+			if origin != route.Client || f.pause(ctx, client) > time.Until(due)/4 {
 				break
 			}
 		}
@@ -71,6 +83,8 @@ func problemOf(err error) *problem {
 		return nil
 	case errors.Is(err, dispatch.ErrRecheck), errors.Is(err, runtime.ErrNotStarted):
 		return overloaded
+	case errors.Is(err, dispatch.ErrOverShare):
+		return overShare
 	case errors.Is(err, dispatch.ErrHungUp):
 		return hungUp
 	case errors.Is(err, runtime.ErrTimeout):
@@ -82,10 +96,13 @@ func problemOf(err error) *problem {
 }
 
 // choose routes a request. After a verdict of Forward the caller must call forward.
-func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
-	wait, service := f.pool.Outlook()
-	if wait == 0 {
-		return route.Choice{Verdict: route.Queue}
+// Any other verdict holds only if the client is admitted here.
+func (f *Function) choose(client fair.Client, origin route.Origin, due time.Time) (_ route.Choice, admitted bool) {
+	wait, service, admitted := f.pool.OutlookFor(client)
+	if !admitted {
+		wait = pool.Never
+	} else if wait == 0 {
+		return route.Choice{Verdict: route.Queue}, true
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -93,7 +110,7 @@ func (f *Function) choose(origin route.Origin, due time.Time) route.Choice {
 	if choice.Verdict == route.Forward {
 		f.router.Sent(choice.Node) // before another request's Choose replaces the estimate that it records
 	}
-	return choice
+	return choice, admitted
 }
 
 // wouldForward reports whether a new request would go to another node.

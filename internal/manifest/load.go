@@ -89,6 +89,7 @@ func settingsOf(f *Function) settings {
 		"module":          &f.Module,
 		"env":             &f.Env,
 		"hosts":           &f.Hosts,
+		"rate_limit":      &f.RateLimit,
 		"quota":           &f.Quota,
 		"min":             &f.Min,
 		"every_site":      &f.EverySite,

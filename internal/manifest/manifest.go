@@ -36,6 +36,8 @@ type Function struct {
 
 	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
 
+	RateLimit int `json:"rate_limit,omitempty"` // requests a second from one client at one node; 0 is no limit
+
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
 
@@ -108,7 +110,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 // to one of its revisions.
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
-	f.Hosts = from.Hosts
+	f.Hosts, f.RateLimit = from.Hosts, from.RateLimit
 }
 
 // Alongside returns f with limits that also suit a request that the other
@@ -172,6 +174,7 @@ func (f Function) Validate() error {
 	f.validateServer(require)
 	require(f.Quota >= 1 && f.Quota <= 1_000_000, "quota", "must be from 1 to 1000000")
 	require(f.Min >= 0 && f.Min <= f.Quota, "min", "must be from 0 to the quota, %d", f.Quota)
+	require(f.RateLimit >= 0 && f.RateLimit <= 1_000_000, "rate_limit", "must be from 0, for no limit, to 1000000")
 	require(f.Deadline >= time.Millisecond, "deadline", "must be at least 1ms")
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)
 	require(f.Idle > 0, "idle", "must be more than 0s")

@@ -31,6 +31,7 @@ type Config struct {
 	GatewayCerts, GatewayKeys []string // files, in pairs; with none the gateway speaks plain HTTP
 	Hosts                     gateway.Hosts
 	TrustedProxies            gateway.Proxies
+	ClientHeader              string // see gateway.Options
 	ClientMemoryMB            int64  // 0 is the default
 	MetricsListen             string // optional; the control port has the metrics too, behind its token
 	Tracing                   tracing.Config

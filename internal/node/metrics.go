@@ -71,6 +71,8 @@ func (n *node) gatherRequests(sink metrics.Sink, f *function) {
 	sink.With("outcome", "answered").Counter("requests_total", ended, counters.Answered)
 	sink.With("outcome", "refused").Counter("requests_total", ended, counters.Refused)
 	sink.With("outcome", "failed").Counter("requests_total", ended, counters.Failed)
+	sink.Counter("requests_over_share_total", "Refused requests whose client had had its share under overload.", counters.OverShare)
+	sink.Counter("requests_rate_limited_total", "Requests beyond a client's rate limit. They are not in requests_total.", counters.RateLimited)
 	sink.Counter("requests_late_total", "Requests that were answered after their deadline.", latencies.Late)
 	sink.Counter("spills_total", "Times that a request was handed to another node.", counters.Spilled)
 	sink.Counter("executions_total", "Requests run here, wherever they entered.", status.Executed)

@@ -115,7 +115,9 @@ func Run(ctx context.Context, config Config) error {
 		},
 	})
 	defer n.mesh.Close()
-	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{Hosts: n.Hosts, Proxies: n.TrustedProxies, Memory: n.ClientMemoryMB << 20, Tracer: tracer})
+	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{
+		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
+	})
 	n.peers = api.NewPeers(n.dialer(api.Protocol))
 	n.drainer = &drainer{
 		name: n.Name, site: n.Site, delay: n.DrainDelay, log: n.Log,

@@ -42,6 +42,7 @@ func (m *machine) nodeArgs() []string {
 		"--data=" + m.nodeDir(), "--token-file=" + m.TokenFile, "--advertise=" + l.Hosts[self],
 		"--gateway-listen=" + l.listen(self, gatewayPort), "--control-listen=" + l.listen(self, controlPort),
 		"--peer-listen=" + l.listen(self, peerPort),
+		"--client-header=Content-Type", // a machine's generator stands for many buyers, so none may be told from another
 	}
 	args = append(args, m.Policy.NodeFlags(fleet, m.Standby)...)
 	voters := l.voters()

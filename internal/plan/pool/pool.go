@@ -30,6 +30,8 @@ const Never = time.Hour
 type State struct {
 	Ready, Idle, Starting int
 	Queued                int
+	// Long is the instances that long requests hold or wait for. The queue moves without them.
+	Long int
 	// Oldest is how long the first in the queue has waited. It starts again when a
 	// first instance is forked, and when that is ready: the time that requests were
 	// parked before says nothing of how fast they will now be served.
@@ -94,6 +96,13 @@ func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 		}
 		s.pace += (min(took, 4*s.pace) - s.pace) / 16
 	}
+	s.average(took)
+}
+
+// ServedLong is Served for a request that was counted in State.Long, and so leaves the pace alone.
+func (s *Sizer) ServedLong(took time.Duration) { s.average(took) }
+
+func (s *Sizer) average(took time.Duration) {
 	s.served = min(s.served+1, 256)
 	if s.served > 1 {
 		took = min(took, 8*s.service)
@@ -179,7 +188,10 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
 		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))
-		want = max(want, min(drain, state.Ready+state.Queued))
+		want = max(want, min(state.Long+drain, state.Ready+state.Queued))
+	}
+	if s.Automatic && state.Long > 0 {
+		want = max(want, state.Long+1)
 	}
 	if want = min(want, state.Limit); want >= s.lingering || now >= s.lingerUntil {
 		s.lingering, s.lingerUntil = want, now+linger
@@ -211,16 +223,16 @@ func (s *Sizer) Wait(state State) time.Duration {
 	}
 	work := time.Duration(state.Queued+1) * (s.Pace() + s.faults())
 	wait := Never
-	if state.Ready > 0 {
-		wait = work / time.Duration(state.Ready)
+	if state.Ready > state.Long {
+		wait = work / time.Duration(state.Ready-state.Long)
 	}
 	// However slow forks are, those that have begun will share the queue.
 	capacity := s.Capacity(state)
 	if s.Missing == 0 {
 		capacity = max(capacity, min(state.Ready+state.Starting, state.Limit))
 	}
-	if capacity > state.Ready {
-		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity)-s.Pace()))
+	if capacity > max(state.Ready, state.Long) {
+		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity-state.Long)-s.Pace()))
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
 	return max(wait, state.Oldest) + s.faults()

@@ -5,7 +5,7 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
-// /crumbs, /collect, /cancelled, /sleep?ms=N, /bytes?n=N, /fetch?url=U, /head?url=U,
+// /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
@@ -135,6 +135,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 	case "sleep":
 		time.Sleep(time.Duration(number("ms")) * time.Millisecond)
+		fmt.Fprint(w, r.FormValue("say"))
 	case "cancelled":
 		time.Sleep(time.Millisecond)
 		fmt.Fprint(w, r.Context().Err())

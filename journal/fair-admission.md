@@ -1,0 +1,1 @@
+# Sharing instances between clients
