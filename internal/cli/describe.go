@@ -179,6 +179,9 @@ func (s summary) print(w io.Writer) error {
 	row("Sample", "%s %s", fn.Sample.Method, fn.Sample.Path)
 	row("Environment", "%s", strings.Join(slices.Sorted(maps.Keys(fn.Env)), ", "))
 	row("Hosts", "%s", strings.Join(fn.AllowHosts, ", "))
+	for _, host := range slices.Sorted(maps.Keys(fn.ConnectionLimits)) {
+		row("Connections", "at most %d to %s from the whole fleet", fn.ConnectionLimits[host], host)
+	}
 	row("Secrets", "%s", strings.Join(fn.Secrets, ", "))
 	row("Secrets in the snapshot", "%s", strings.Join(fn.SecretsInSnapshot(), ", "))
 	if len(fn.Databases) > 0 {

@@ -119,6 +119,7 @@ func settingsOf(f *Function) settings {
 		"repeating_ids":    &f.RepeatingIDs,
 
 		"before_checkpoint": &f.BeforeCheckpoint,
+		"connection_limits": &f.ConnectionLimits,
 
 		"start_secrets":        &f.StartSecrets,
 		"secret_env":           &f.SecretEnv,
@@ -152,13 +153,9 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 			return lines.decode(key, value, target[name])
 		})
 	case *map[string]string:
-		*target = map[string]string{}
-		return lines.eachPair(key, node, func(name, key string, value *yaml.Node) error {
-			var text string
-			err := lines.decode(key, value, &text)
-			(*target)[name] = text
-			return err
-		})
+		return decodeMap(lines, key, node, target)
+	case *map[string]int:
+		return decodeMap(lines, key, node, target)
 	case *http.Header:
 		var fields map[string]string
 		err := lines.decode(key, node, &fields)
@@ -197,6 +194,16 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 	default:
 		return expect(node.Decode(target) == nil, "text; put it in quotes")
 	}
+}
+
+func decodeMap[V any](lines keyLines, key string, node *yaml.Node, target *map[string]V) error {
+	*target = map[string]V{}
+	return lines.eachPair(key, node, func(name, key string, node *yaml.Node) error {
+		var value V
+		err := lines.decode(key, node, &value)
+		(*target)[name] = value
+		return err
+	})
 }
 
 func (lines keyLines) eachPair(parent string, node *yaml.Node, visit func(name, key string, value *yaml.Node) error) error {

@@ -82,8 +82,8 @@ func TestSchemaHasTheParsersKeysAndDefaults(t *testing.T) {
 // Each base leaves room for any one setting, since the schema compares none with another.
 var bases = []map[string]string{
 	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "databases": "[d]"},
-	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "runtime": "process", "command": "[server]", "port": "8080", "ready": "/"},
-	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "image": "shop:1"},
+	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "runtime": "process", "command": "[server]", "port": "8080", "ready": "/", "allow_hosts": "[a]"},
+	{"name": "f", "deadline": "1ms", "timeout": "1000h", "quota": "1000000", "image": "shop:1", "allow_hosts": "[a]"},
 }
 
 // valuesFor returns right and wrong values for a setting.

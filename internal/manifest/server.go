@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"cmp"
+	"maps"
 	"net/url"
 	"slices"
 	"strings"
@@ -9,6 +10,9 @@ import (
 
 // RuntimeProcess names the runtime that clones ordinary HTTP servers.
 const RuntimeProcess = "process"
+
+// maxConnectionLimit bounds what etcd holds for one host.
+const maxConnectionLimit = 10000
 
 // A Server holds the settings that only RuntimeProcess has.
 type Server struct {
@@ -27,6 +31,10 @@ type Server struct {
 	// These secrets are given to the parent, so they are in the snapshot.
 	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
 	SecretEnv    map[string]string `json:"secret_env,omitempty"`    // as variables: the secret's name by the variable's
+
+	// ConnectionLimits bounds the connections that the whole fleet has open to each
+	// host. Its keys are spelt as in allow_hosts.
+	ConnectionLimits map[string]int `json:"connection_limits,omitempty"`
 
 	// CopyMemory gives each clone a copy of the heap. Otherwise clones map it from the node's image, copy-on-write.
 	CopyMemory bool `json:"copy_memory,omitempty"`
@@ -70,6 +78,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(f.BeforeCheckpoint == "", "before_checkpoint", advice)
 		require(len(f.StartSecrets) == 0, "start_secrets", advice)
 		require(len(f.SecretEnv) == 0, "secret_env", advice)
+		require(len(f.ConnectionLimits) == 0, "connection_limits", advice+"; see database_connections")
 		require(!f.CopyMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
@@ -92,6 +101,11 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
 	for _, host := range f.AllowHosts {
-		require(!strings.ContainsAny(host, "*["), "allow_hosts", "runtime: process cannot allow %q; name each host, or its IPv4 address", host)
+		require(!strings.Contains(host, "["), "allow_hosts", "runtime: process cannot allow %q; give the host's name, or its IPv4 address", host)
+	}
+	for _, host := range slices.Sorted(maps.Keys(f.ConnectionLimits)) {
+		key, limit := "connection_limits."+host, f.ConnectionLimits[host]
+		require(slices.Contains(f.AllowHosts, host), key, "must be spelt as one of allow_hosts")
+		require(limit >= 1 && limit <= maxConnectionLimit, key, "must be from 1 to %d", maxConnectionLimit)
 	}
 }

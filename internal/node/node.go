@@ -19,6 +19,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/connlimit"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/event"
@@ -102,7 +103,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets})
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: connlimit.New(ctx, n.catalog)})
 	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {

@@ -117,7 +117,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		return err
 	}
 	b.files.Anchor = pages.Anchor()
-	if err := in.open(t.jail, b.files, b.tap, func() { pages.Close(); leave() }); err != nil {
+	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{

@@ -1,6 +1,9 @@
 package process
 
 import (
+	"fmt"
+	"maps"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -58,6 +61,25 @@ func disconnect(fd int) bool {
 	none := unix.RawSockaddr{Family: unix.AF_UNSPEC}
 	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&none)), unsafe.Sizeof(none))
 	return errno == 0
+}
+
+// warnOfFloods looks at the connections that the parent had open after its warm-up,
+// since each clone will want about as many.
+func (w *warmup) warnOfFloods(open map[string]int) {
+	// PostgreSQL's default max_connections, and the usual ports of it, PgBouncer, MySQL, MongoDB and Redis.
+	const few = 100
+	databasePorts := []string{"5432", "6432", "3306", "27017", "6379"}
+	for _, target := range slices.Sorted(maps.Keys(open)) {
+		_, port, _ := net.SplitHostPort(target)
+		each, limit := open[target], egress.LimitOf(w.fn.ConnectionLimits, target)
+		switch all := each * w.fn.Quota; {
+		case limit == 0 && all > few && slices.Contains(databasePorts, port):
+			w.warn(fmt.Sprintf("the server keeps %d open to %s, so its quota of %d would open %d connections there. Bound them with `connection_limits: {%[2]s: N}`", each, target, w.fn.Quota, all))
+		case limit > 0 && all > limit:
+			w.warn(fmt.Sprintf("the server keeps %d open to %s, so the limit of %d connections suits %d instances, and its quota is %d. Further connections will be refused. "+
+				"Have its pool close idle connections soon, or put a pooler such as PgBouncer before the database", each, target, limit, limit/each, w.fn.Quota))
+		}
+	}
 }
 
 func addressOf(address unix.Sockaddr) netip.AddrPort {

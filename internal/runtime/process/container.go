@@ -25,7 +25,7 @@ import (
 const standardPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // addedPaths are the files of a jail that a server from an image gets in its own root.
-var addedPaths = []string{hostsPath, warmupPath, reseed.Dir, reseed.PreloadList}
+var addedPaths = []string{hostsPath, jail.ResolvConf, warmupPath, reseed.Dir, reseed.PreloadList}
 
 // A container is an image while its server is being warmed up.
 type container struct {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +58,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 
 // open makes the instance's cell and its ways out. afterwards is called once no
 // process is left, or if there never is one.
-func (in *instance) open(j *jail.Jail, files jail.Files, tap egress.Tap, afterwards func()) (err error) {
+func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, afterwards func()) (err error) {
 	if in.cell, err = j.Open(in.output, files); err != nil {
 		afterwards()
 		return err
@@ -76,30 +75,11 @@ func (in *instance) open(j *jail.Jail, files jail.Files, tap egress.Tap, afterwa
 		afterwards()
 		close(in.gone)
 	})
-	in.calls = in.runtime.relay.NewSession(ctx, tap)
-	if err := in.openRoutes(); err != nil {
+	calls.Network, calls.Allowed, calls.Limits, calls.Output = in.cell, in.fn.AllowHosts, in.fn.ConnectionLimits, in.output
+	if in.calls, err = in.runtime.relay.NewSession(ctx, calls); err != nil {
 		in.end()
-		return err
 	}
-	return nil
-}
-
-func (in *instance) openRoutes() error {
-	added := map[netip.Addr]bool{}
-	for _, route := range egress.Routes(in.fn.AllowHosts) {
-		var err error
-		if addr := route.Inside.Addr(); !addr.IsLoopback() && !added[addr] {
-			added[addr] = true
-			err = in.cell.AddAddress(len(added), addr)
-		}
-		if err == nil {
-			err = in.cell.InNetwork(func() error { return in.calls.Listen(route) })
-		}
-		if err != nil {
-			return fmt.Errorf("opening the way to %s: %w", route.Host, err)
-		}
-	}
-	return nil
+	return err
 }
 
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {

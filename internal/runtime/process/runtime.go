@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"sync"
 
 	"github.com/forktree/forktree/internal/image"
@@ -28,6 +29,9 @@ type Config struct {
 	Output func(function, instance, line string)
 	// Secrets may be nil, and then no function that names one can be deployed.
 	Secrets Secrets
+	// These are as in egress.Relay.
+	Resolver *net.Resolver
+	Permits  egress.Permits
 }
 
 var errClosed = errors.New("the runtime is closed")
@@ -54,6 +58,7 @@ type processRuntime struct {
 func New(config Config) runtime.Runtime {
 	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, templates: map[*image.Image]func() (*template, error){}}
 	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
+	r.relay.Resolver, r.relay.Permits = config.Resolver, config.Permits
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 
 	"github.com/forktree/forktree/internal/image"
@@ -20,6 +21,7 @@ const (
 	appPath        = "app"
 	hostsPath      = "etc/hosts"
 	checkpointPath = criu.Images + "/forktree.json"
+	namesPath      = criu.Images + "/names"   // the hosts that wildcards allowed the parent, one to a line
 	tmpPath        = criu.Images + "/tmp.tar" // each clone gets a /tmp of its own from it
 )
 
@@ -32,6 +34,7 @@ type template struct {
 	checkpoint criu.Checkpoint
 	cloneBytes int64 // see runtime.Fit.CopyBytes
 	secrets    *secretFiles
+	names      []string
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -85,6 +88,8 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account))
 	}
 	if err == nil {
+		names, _ := t.jail.Root.ReadFile(namesPath) // an older snapshot has none
+		t.names = strings.Fields(string(names))
 		t.secrets, err = restoreSecretFiles(t.jail.Root)
 	}
 	if err != nil {

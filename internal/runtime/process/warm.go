@@ -170,6 +170,9 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if w.schedulers, err = skippingSchedulers(w.memory); err != nil {
 		return err
 	}
+	if err := j.Root.WriteFile(namesPath, []byte(strings.Join(parent.calls.Names(), "\n")), 0o600); err != nil {
+		return err
+	}
 	return w.packCode(j, parent.cell, checkpoint)
 }
 
@@ -246,7 +249,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	sent := &transcript{}
 	w.sent = sent
 	tap := egress.Tap{Copy: func(target string, data []byte) { sent.add(preflight.Call{To: target, Bytes: data}) }}
-	if err := parent.open(j, jail.Files{}, tap, func() {}); err != nil {
+	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
@@ -287,6 +290,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if err := w.noteHolds(parent); err != nil {
 		return err
 	}
+	w.warnOfFloods(parent.calls.Open())
 	parent.calls.Sever()
 	time.Sleep(settleTime)
 	w.rested = parent.awaitRest(ctx, parentRestLimit)
@@ -297,7 +301,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
 			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
 	}
-	w.connections = heldConnections(parent.cell, egress.Routes(w.fn.AllowHosts))
+	w.connections = heldConnections(parent.cell, parent.calls.Routes())
 	hosts := map[string]bool{}
 	for _, c := range w.connections {
 		hosts[c.route.Target()] = true

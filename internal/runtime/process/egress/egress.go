@@ -1,6 +1,6 @@
 // Package egress lets a function with no network reach the hosts that its
 // manifest allows. Each host gets an address inside the function's own network,
-// where the node listens and relays TCP. The function needs no proxy settings,
+// where the node listens and relays TCP, and answers lookups. The function needs no proxy settings,
 // and TLS goes through untouched.
 package egress
 
@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // A Route leads from an address in the function's network to a real host.
@@ -22,29 +23,44 @@ type Route struct {
 // Target is the real host and its port.
 func (r Route) Target() string { return net.JoinHostPort(r.Host, fmt.Sprint(r.Inside.Port())) }
 
-// Routes returns those for a manifest's allow_hosts. They depend on nothing
-// else, so an address that the parent has looked up is right in every clone.
+// Routes returns those for the hosts that a manifest's allow_hosts names in full. They
+// depend on nothing else, so an address that the parent has looked up is right in every clone.
 func Routes(allowed []string) (routes []Route) {
 	addresses := map[string]netip.Addr{"localhost": netip.MustParseAddr("127.0.0.1")}
 	next := netip.MustParseAddr("127.70.0.1")
 	for _, pattern := range allowed {
-		target := url.URL{Host: pattern}
-		host, ports := target.Hostname(), []uint16{80, 443}
-		if port, err := strconv.ParseUint(target.Port(), 10, 16); err == nil {
-			ports = []uint16{uint16(port)}
+		host := (&url.URL{Host: pattern}).Hostname()
+		if strings.HasPrefix(host, "*") {
+			continue
 		}
 		if literal, err := netip.ParseAddr(host); err == nil {
 			addresses[host] = literal
 		} else if !addresses[host].IsValid() {
 			addresses[host], next = next, next.Next()
 		}
-		for _, port := range ports {
+		for _, port := range portsOf(allowed, host) {
 			if route := (Route{netip.AddrPortFrom(addresses[host], port), host}); !slices.Contains(routes, route) {
 				routes = append(routes, route)
 			}
 		}
 	}
 	return routes
+}
+
+// portsOf returns the ports of a host that allow_hosts opens, by name or by a wildcard.
+func portsOf(allowed []string, host string) (ports []uint16) {
+	for _, pattern := range allowed {
+		target := url.URL{Host: pattern}
+		if suffix, wild := strings.CutPrefix(target.Hostname(), "*"); host != suffix && !(wild && strings.HasSuffix(host, suffix)) {
+			continue
+		}
+		if port, err := strconv.ParseUint(target.Port(), 10, 16); err == nil {
+			ports = append(ports, uint16(port))
+		} else {
+			ports = append(ports, 80, 443)
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ports)))
 }
 
 // HostsFile returns the function's /etc/hosts.

@@ -3,6 +3,8 @@ package egress
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/netip"
@@ -11,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/forktree/forktree/internal/outbound"
 )
 
 const (
@@ -23,12 +27,24 @@ const (
 
 	maxConnections = 256 // from one instance to one host
 	dialTimeout    = 10 * time.Second
+	// permitWait outlasts the return of another node's idle permit, and not a clone's wait for rest.
+	permitWait = 2 * time.Second
 	// drainTime is for what an instance wrote just before it ended to reach its host.
 	drainTime = 2 * time.Second
 )
 
+// Permits is a connlimit.Limiter.
+type Permits interface {
+	Acquire(ctx context.Context, host string, limit int) (release func(), err error)
+}
+
 // A Relay carries the connections of all of a node's instances. The zero value works.
 type Relay struct {
+	// Resolver finds the real hosts. If it is nil, the machine's does.
+	Resolver *net.Resolver
+	// Permits holds connections to their fleet-wide limits. If it is nil, there are none.
+	Permits Permits
+
 	mu    sync.Mutex
 	paces map[string]*rate.Limiter // by host and port
 }
@@ -59,28 +75,44 @@ type Tap struct {
 	StandIn func(target string, conn net.Conn)
 }
 
+// A Config describes one instance's way out.
+type Config struct {
+	Network Network
+	Allowed []string       // as in allow_hosts
+	Limits  map[string]int // as in connection_limits
+	Names   []string       // what Session.Names gave for the instance's parent
+	Tap     Tap
+	Output  io.Writer // the instance's own
+}
+
 // A Session is one instance's connections.
 type Session struct {
-	relay *Relay
-	tap   Tap
-	ctx   context.Context // ends with the instance
+	relay  *Relay
+	config Config
+	ctx    context.Context // ends with the instance
 
-	gates    []*gate
 	outcomes outcomes
+	lookups  chan struct{} // holds one for each that is under way
+
+	naming sync.Mutex // guards names, and is taken before mu
+	names  []string
 
 	mu      sync.Mutex // guards the rest
+	routes  []Route
+	gates   []*gate
 	conns   map[ends]*connection
 	ignored time.Time // when a SYN last was
+	said    []string
 }
 
 type ends struct{ from, to netip.AddrPort }
 
-// NewSession returns one that lasts until ctx ends.
-func (r *Relay) NewSession(ctx context.Context, tap Tap) *Session {
-	s := &Session{relay: r, tap: tap, ctx: ctx, conns: map[ends]*connection{}}
+// NewSession returns one that lasts until ctx ends. So does what it has opened before an error.
+func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
+	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
 	s.outcomes.failed = map[call]string{}
 	s.afterDrain(func() { s.each((*connection).close) })
-	return s
+	return s, s.open()
 }
 
 func (s *Session) afterDrain(f func()) {
@@ -95,18 +127,18 @@ func (s *Session) each(f func(*connection)) {
 	}
 }
 
-// Listen opens a route. It must run in the function's network, before any call of Busy.
-func (s *Session) Listen(route Route) error {
-	g, err := openGate(route.Inside)
-	if err != nil {
-		return err
+// sayOnce tells the function's author of something that the server may not report well.
+func (s *Session) sayOnce(text string) {
+	const most = 16
+	s.mu.Lock()
+	isNew := len(s.said) < most && !slices.Contains(s.said, text)
+	if isNew {
+		s.said = append(s.said, text)
 	}
-	s.gates = append(s.gates, g)
-	context.AfterFunc(s.ctx, func() { g.raw.Close() })
-	s.afterDrain(func() { g.listener.Close() })
-	go s.dialAll(g, route)
-	go s.acceptAll(g, route)
-	return nil
+	s.mu.Unlock()
+	if isNew {
+		fmt.Fprintln(s.config.Output, "forktree:", text)
+	}
 }
 
 func (s *Session) dialAll(g *gate, route Route) {
@@ -120,7 +152,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 			return
 		}
 		wait, ok := time.Duration(0), len(places) < cap(places)
-		if ok && dials < pacedDials && s.tap.StandIn == nil {
+		if ok && dials < pacedDials && s.config.Tap.StandIn == nil {
 			wait, ok = s.relay.turn(route.Target())
 		}
 		if !ok {
@@ -166,9 +198,17 @@ func (s *Session) acceptAll(g *gate, route Route) {
 }
 
 func (s *Session) serve(c *connection, g *gate, first syn, target string) {
-	if s.tap.StandIn == nil {
-		outside, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(s.ctx, "tcp", target)
+	if s.config.Tap.StandIn == nil {
 		opening := call{target, "a connection"}
+		release, err := s.awaitPermit(target)
+		if err != nil {
+			s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
+			s.outcomes.note(opening, "was refused: "+err.Error())
+			g.refuse(first)
+			return
+		}
+		defer func() { c.close(); release() }()
+		outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
 		if err != nil {
 			s.outcomes.note(opening, "could not connect")
 			g.refuse(first)
@@ -180,15 +220,35 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	g.admit(first)
 	switch inside := c.awaitInside(); {
 	case inside == nil: // the server has given up
-	case s.tap.StandIn != nil:
-		s.tap.StandIn(target, inside)
+	case s.config.Tap.StandIn != nil:
+		s.config.Tap.StandIn(target, inside)
 	default:
 		c.carry(func(sent []byte) {
-			if s.tap.Copy != nil {
-				s.tap.Copy(target, sent)
+			if s.config.Tap.Copy != nil {
+				s.config.Tap.Copy(target, sent)
 			}
 		})
 	}
+}
+
+// LimitOf returns the lowest of a manifest's connection_limits that covers a host, or 0.
+func LimitOf(limits map[string]int, target string) (limit int) {
+	for pattern, n := range limits {
+		if (limit == 0 || n < limit) && outbound.Lists([]string{pattern}, target) {
+			limit = n
+		}
+	}
+	return limit
+}
+
+func (s *Session) awaitPermit(target string) (release func(), err error) {
+	limit := LimitOf(s.config.Limits, target)
+	if limit == 0 || s.relay.Permits == nil {
+		return func() {}, nil
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, permitWait)
+	defer cancel()
+	return s.relay.Permits.Acquire(ctx, target, limit)
 }
 
 // awaitInside returns the server's side of an admitted connection, or nil if none
@@ -208,12 +268,22 @@ func (c *connection) awaitInside() *net.TCPConn {
 
 // Busy reports whether the instance seems to be waiting for a host.
 func (s *Session) Busy() bool {
-	if slices.ContainsFunc(s.gates, (*gate).waiting) {
+	s.mu.Lock()
+	gates := s.gates
+	s.mu.Unlock() // a gate hands its SYN over under the lock
+	if len(s.lookups) > 0 || slices.ContainsFunc(gates, (*gate).waiting) {
 		return true
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.ignored) < 2*synRetry || slices.ContainsFunc(slices.Collect(maps.Values(s.conns)), (*connection).busy)
+}
+
+// Open counts the connections to each host.
+func (s *Session) Open() map[string]int {
+	open := map[string]int{}
+	s.each(func(c *connection) { open[c.target]++ })
+	return open
 }
 
 // Sever ends every connection, as a host does that restarts.

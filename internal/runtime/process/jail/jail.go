@@ -49,6 +49,9 @@ func Has(path string) bool {
 	return false
 }
 
+// ResolvConf is the path of the resolver's settings, from a jail's root.
+const ResolvConf = "etc/resolv.conf"
+
 // ErrClosed is returned by a jail that has been closed.
 var ErrClosed = errors.New("the instance's files have been dropped")
 
@@ -159,7 +162,8 @@ func populate() error {
 		os.Mkdir("run", 0o711), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755),
 		unix.Mount("proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""), // each warden covers it with its own
 		os.WriteFile("etc/passwd", nil, 0o644), os.WriteFile("etc/group", nil, 0o644),
-		os.WriteFile("etc/nsswitch.conf", []byte("passwd: files\ngroup: files\nhosts: files\n"), 0o644),
+		os.WriteFile("etc/nsswitch.conf", []byte("passwd: files\ngroup: files\nhosts: files dns\n"), 0o644),
+		os.WriteFile(ResolvConf, []byte("nameserver 127.0.0.1\n"), 0o644), // package egress answers there
 	)
 	for _, pattern := range shown {
 		paths, _ := filepath.Glob(pattern) // the patterns are well formed

@@ -1,0 +1,114 @@
+package egress
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// maxNames bounds the hosts that one instance may reach by way of wildcards. Each costs
+// its node descriptors, and an address cannot be used again while a cache may hold it.
+const maxNames = 256
+
+// A Network is the function's own.
+type Network interface {
+	// InNetwork runs f so that the sockets it opens belong to the network.
+	InNetwork(f func() error) error
+	// AddAddress makes an address one of the network's own. Each needs a label.
+	AddAddress(label int, addr netip.Addr) error
+}
+
+// open makes the routes that are known from the start, and the name server.
+func (s *Session) open() error {
+	routes := Routes(s.config.Allowed)
+	for i, name := range s.config.Names {
+		routes = append(routes, wildcardRoutes(s.config.Allowed, name, i)...)
+	}
+	s.names = slices.Clone(s.config.Names)
+	added := map[netip.Addr]bool{}
+	for _, route := range routes {
+		if addr := route.Inside.Addr(); !addr.IsLoopback() && !added[addr] {
+			added[addr] = true
+			if err := s.config.Network.AddAddress(len(added), addr); err != nil {
+				return fmt.Errorf("opening the way to %s: %w", route.Host, err)
+			}
+		}
+	}
+	return s.config.Network.InNetwork(func() error {
+		if err := s.listen(routes); err != nil {
+			return err
+		}
+		return s.serveDNS()
+	})
+}
+
+// wildcardRoutes are those of the nth name that a wildcard has allowed.
+func wildcardRoutes(allowed []string, name string, n int) (routes []Route) {
+	for _, port := range portsOf(allowed, name) {
+		routes = append(routes, Route{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 71, byte(n), 1}), port), name})
+	}
+	return routes
+}
+
+// listen must run in the function's network. It passes over routes that are open.
+func (s *Session) listen(routes []Route) error {
+	for _, route := range routes {
+		if slices.Contains(s.Routes(), route) {
+			continue
+		}
+		g, err := openGate(route.Inside)
+		if err != nil {
+			return fmt.Errorf("opening the way to %s: %w", route.Host, err)
+		}
+		s.mu.Lock()
+		s.gates, s.routes = append(s.gates, g), append(s.routes, route)
+		s.mu.Unlock()
+		context.AfterFunc(s.ctx, func() { g.raw.Close() })
+		s.afterDrain(func() { g.listener.Close() })
+		go s.dialAll(g, route)
+		go s.acceptAll(g, route)
+	}
+	return nil
+}
+
+// addressOf returns the address of an allowed host. One that only a wildcard allows
+// gets its routes now, if it exists.
+func (s *Session) addressOf(ctx context.Context, name string) (netip.Addr, error) {
+	for _, route := range Routes(s.config.Allowed) {
+		if route.Host == name {
+			return route.Inside.Addr(), nil
+		}
+	}
+	if s.config.Tap.StandIn == nil && !slices.Contains(s.Names(), name) {
+		if _, err := s.relay.Resolver.LookupHost(ctx, name); err != nil {
+			return netip.Addr{}, err
+		}
+	}
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	n := slices.Index(s.names, name)
+	if n < 0 && len(s.names) == maxNames {
+		err := fmt.Errorf("the server has looked up %d hosts that wildcards allow, and this instance can reach no more", maxNames)
+		s.sayOnce(err.Error())
+		return netip.Addr{}, err
+	} else if n < 0 {
+		n, s.names = len(s.names), append(s.names, name)
+	}
+	routes := wildcardRoutes(s.config.Allowed, name, n)
+	return routes[0].Inside.Addr(), s.config.Network.InNetwork(func() error { return s.listen(routes) })
+}
+
+// Routes returns those that are open.
+func (s *Session) Routes() []Route {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.routes)
+}
+
+// Names returns the hosts that wildcards have allowed so far, for the Config of a clone.
+func (s *Session) Names() []string {
+	s.naming.Lock()
+	defer s.naming.Unlock()
+	return slices.Clone(s.names)
+}
