@@ -53,6 +53,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 		s.awaitGateways(ctx, fn.Name)
 	}
 	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
+	s.warnOfUnfit(ctx, published, warn)
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
 		warn(warning)
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // Revisions implements ReleaseService.
@@ -67,6 +68,7 @@ func (s *Server) Refresh(ctx context.Context, request *apiv1.RefreshRequest, str
 	if err != nil {
 		return commandError(err)
 	}
+	s.warnOfUnfit(ctx, published, runtime.Warner(func(step string) { progress.send(step, 0, 0) }))
 	return progress.finish(describeRevision(published, published.Generation))
 }
 

@@ -52,5 +52,11 @@ func (s *Server) Secrets(ctx context.Context, _ *apiv1.SecretsRequest) (*apiv1.S
 
 func describeSecret(view *catalog.View, name string) *apiv1.Secret {
 	secret := view.Secrets[name]
-	return &apiv1.Secret{Name: name, Version: secret.Version, Updated: timestamppb.New(secret.Updated), UsedBy: view.UsersOf(name)}
+	described := &apiv1.Secret{Name: name, Version: secret.Version, Updated: timestamppb.New(secret.Updated), UsedBy: view.UsersOf(name)}
+	for _, function := range described.UsedBy {
+		if slices.Contains(view.RotatedSince(view.Functions[function].Spec), name) {
+			described.FormerValueIn = append(described.FormerValueIn, function)
+		}
+	}
+	return described
 }

@@ -45,6 +45,13 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			if (r.Number == fn.Main || r.Number == fn.Canary.Revision) && !c.hasCopy(r.Snapshot.ID().String()) {
 				add(false, "%s cannot start instances: %s", name, r.Unreachable())
 			}
+			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
+				cure := "a new snapshot is on its way, unless `forktree events` says that it failed"
+				if fn.Canary.Revision != 0 {
+					cure = "it gets a new snapshot once the traffic is no longer split"
+				}
+				add(true, "revision %d of %s has a former value of %s; %s", r.Number, name, strings.Join(stale, " and "), cure)
+			}
 		}
 		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
 		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {

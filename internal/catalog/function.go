@@ -105,6 +105,8 @@ type Rollout struct {
 	// Base is set for a refresh, and is the snapshot of the main revision at Since.
 	Base  snapshot.ID
 	Patch *Patch
+	// Automatic says that no operator asked for the refresh, so that it overtakes no command.
+	Automatic bool
 }
 
 // PublishSince makes a snapshot a revision of the function, in one transaction, and
@@ -133,7 +135,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 {
 		reads = append(reads, lastCommandKey)
 	}
-	err := c.apply(ctx, Command{Since: rollout.Since}, releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
+	release := releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
 		}
@@ -165,8 +167,11 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
 		}
 		return writes, nil
-	}))
-	if err != nil {
+	})
+	if rollout.Automatic {
+		release.subjects = nil
+	}
+	if err := c.apply(ctx, Command{Since: rollout.Since}, release); err != nil {
 		return Function{}, err
 	}
 	return next, nil

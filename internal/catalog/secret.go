@@ -83,3 +83,16 @@ func (v *View) CheckSecrets(fn manifest.Function) error {
 	}
 	return nil
 }
+
+// RotatedSince lists the secrets of which a revision's snapshot holds a former value.
+func (v *View) RotatedSince(revision manifest.Function) (names []string) {
+	if revision.Holds == nil {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(revision.Holds.SetAt)) {
+		if secret, set := v.Secrets[name]; set && !secret.Updated.Equal(revision.Holds.SetAt[name]) {
+			names = append(names, name)
+		}
+	}
+	return names
+}

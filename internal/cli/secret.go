@@ -38,6 +38,7 @@ func setSecretCommand() *cobra.Command {
 		Use:   "set SECRET",
 		Short: "Set or replace a secret, from standard input",
 		Long: `Set or replace a secret. Running instances get the new value, with no deploy.
+A server that was given the secret at its start gets a new snapshot, in the background.
 
 The value comes from standard input, less one final newline, or from a file. It is
 never an argument, since any user can read a command line.`,
@@ -68,7 +69,11 @@ never an argument, since any user can read a command line.`,
 			return err
 		}
 		warnFormerValue(cmd, set.Unreachable)
-		return printResult(cmd, *asJSON, set, "Set %s, at version %d.", args[0], set.Secret.GetVersion())
+		text := fmt.Sprintf("Set %s, at version %d.", args[0], set.Secret.GetVersion())
+		if functions := set.Secret.GetFormerValueIn(); len(functions) > 0 {
+			text += fmt.Sprintf(" The former value is in the snapshot of %s, until a new one has been published; `forktree secret list` shows when.", strings.Join(functions, " and "))
+		}
+		return printResult(cmd, *asJSON, set, "%s", text)
 	}
 	return cmd
 }
@@ -136,9 +141,10 @@ func listSecretsCommand() *cobra.Command {
 			return printResult(cmd, *asJSON, list, "No secret is set. `forktree secret set` adds one.")
 		}
 		table := newTable(cmd.OutOrStdout())
-		fmt.Fprintln(table, "SECRET\tVERSION\tUPDATED\tUSED BY")
+		fmt.Fprintln(table, "SECRET\tVERSION\tUPDATED\tUSED BY\tFORMER VALUE STILL IN")
 		for _, s := range list.Secrets {
-			fmt.Fprintf(table, "%s\t%d\t%s\t%s\n", s.Name, s.Version, s.Updated.AsTime().Local().Format(time.DateTime), strings.Join(s.UsedBy, ", "))
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", s.Name, s.Version, s.Updated.AsTime().Local().Format(time.DateTime),
+				strings.Join(s.UsedBy, ", "), strings.Join(s.FormerValueIn, ", "))
 		}
 		return table.Flush()
 	})

@@ -21,7 +21,10 @@ func snapshotCommand() *cobra.Command {
 		Short: "Refresh a function's data, and publish the result without a cold start",
 		Long: `Run the function's refresh hook (sdk.OnRefresh) in a fresh copy of its warm
 instance, and publish the result as a new revision. A node that holds the old
-image is sent only what changed. If the hook fails, nothing is published.`,
+image is sent only what changed. If the hook fails, nothing is published.
+
+A cloned server has no such hook. It is started and warmed up again, from the files
+that it was deployed with.`,
 		Example: `  forktree snapshot checkout --input prices.txt
   echo "42 9900" | forktree snapshot checkout --input - --traffic 10`,
 		Args: cobra.ExactArgs(1),

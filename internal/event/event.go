@@ -30,6 +30,9 @@ const (
 	ScaleOutFailed Kind = "scale-out-failed" // Ready, Took, Reason
 
 	CopyRepaired Kind = "copy-repaired" // a stored copy was rebuilt
+
+	Republished     Kind = "republished"      // a secret that a snapshot held was replaced: Snapshot is the new one; Reason, Took
+	RepublishFailed Kind = "republish-failed" // Reason
 )
 
 // The modes of a fork, as events, instances and scale requests name them.

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -31,6 +32,13 @@ func CheckSecret(name string, value []byte) error {
 		return fmt.Errorf("a secret's value must be from 1 to %d bytes long", MaxSecretBytes)
 	}
 	return checkSecretName(name)
+}
+
+// HeldSecrets marks a snapshot that has secrets in it. The node that takes the snapshot
+// fills it in, whatever the client has sent.
+type HeldSecrets struct {
+	Node  string               `json:"node"`
+	SetAt map[string]time.Time `json:"set_at"` // by name. It tells values apart, as a version would not after a delete
 }
 
 // SecretsUsed lists the secrets that the function reads, or its node reads for it.

@@ -31,6 +31,7 @@ type Server struct {
 	// These secrets are given to the parent, so they are in the snapshot.
 	StartSecrets []string          `json:"start_secrets,omitempty"` // as files
 	SecretEnv    map[string]string `json:"secret_env,omitempty"`    // as variables: the secret's name by the variable's
+	Holds        *HeldSecrets      `json:"holds_secrets,omitempty"` // nil unless there are any
 
 	// ConnectionLimits bounds the connections that the whole fleet has open to each
 	// host. Its keys are spelt as in allow_hosts.

@@ -55,6 +55,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 		}
 	}
 	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+		p.mark(&fn)
 		return p.config.Runtime.Warm(ctx, fn, artifact, step)
 	})
 	if err != nil {

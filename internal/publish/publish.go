@@ -93,10 +93,11 @@ func New(config Config) *Publisher {
 	return &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1)}
 }
 
-// Run repairs and collects stored copies until ctx ends.
+// Run repairs and collects stored copies, and follows rotations of secrets, until ctx ends.
 func (p *Publisher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { p.repair(ctx) })
+	loops.Go(func() { p.rotate(ctx) })
 	loops.Go(func() {
 		for poll.Sleep(ctx, p.timing.grace/10) {
 			if err := p.collect(ctx); err != nil {
@@ -128,3 +129,6 @@ func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []st
 // HasCopy reports whether this node's stored copy has been verified, and looks
 // untouched since. It reads none of it.
 func (p *Publisher) HasCopy(id snapshot.ID) bool { return p.shelf.sound(id) }
+
+// Fit says whether this node can clone a snapshot.
+func (p *Publisher) Fit(m snapshot.Manifest) <-chan runtime.Fit { return p.config.Runtime.Fit(m) }

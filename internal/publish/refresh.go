@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -36,10 +37,14 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 	}
 	defer unpin()
 	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
+		p.mark(&fn.Spec)
 		return refresher.Refresh(ctx, fn.Spec, base, input, step)
 	})
 	if err != nil {
 		return catalog.Function{}, err
+	}
+	if rollout.Base = base.ID(); fn.Spec.Runtime == manifest.RuntimeProcess { // after a cold start, no page is where it was
+		return p.release(ctx, fn.Spec, m, rollout, progress)
 	}
 
 	progress("finding what changed", 0, 0)
@@ -48,7 +53,7 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 		return catalog.Function{}, fmt.Errorf("storing the patch: %w", err)
 	}
 	p.shelf.adopt(patch.ID())
-	rollout.Base, rollout.Patch = base.ID(), &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}
+	rollout.Patch = &catalog.Patch{Base: base.ID(), Manifest: patch.Marshal()}
 	return p.release(ctx, fn.Spec, m, rollout, progress)
 }
 

@@ -9,11 +9,11 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// A Refresher is a Runtime that can make a new snapshot from an old one, without
-// a cold start.
+// A Refresher is a Runtime that can make a new snapshot from an old one.
 type Refresher interface {
 	// Refresh restores a whole image in a process of its own, gives input to
 	// the function's refresh hook, and captures the result as Warm does. Memory
-	// that the hook did not write stays as it was, and where it was.
+	// that the hook did not write stays as it was, and where it was. A runtime
+	// that has no such hook may start the function afresh from the image's files.
 	Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
 }

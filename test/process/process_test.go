@@ -76,7 +76,10 @@ func TestUnfitNodeIsNeverChosen(t *testing.T) {
 			spec.Prefix = []string{testenv.Tool(t, "unshare"), "--mount", "sh", "-c", `mount --bind "$0" ` + python + ` && exec "$@"`, other}
 		}
 	}})
-	clustertest.Deploy(t, cluster, fn, artifact, "s0-n0")
+	warnings := strings.Join(clustertest.Deploy(t, cluster, fn, artifact, "s0-n0").Warnings, "\n")
+	if !strings.Contains(warnings, "1 of 3 nodes, with 33% of the fleet's room") || !strings.Contains(warnings, unfit+": this node's "+python) {
+		t.Errorf("the deploy warns: %s", warnings)
+	}
 	clustertest.Eventually(t, func() error {
 		if said := run(t, cluster, "explain", fn.Name, unfit); !strings.Contains(said, python+" is not the one") {
 			return fmt.Errorf("explain says: %s", said)

@@ -1734,7 +1734,7 @@ type Shortfall struct {
 	Function string                 `protobuf:"bytes,1,opt,name=function,proto3" json:"function,omitempty"`
 	// For people to read.
 	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
-	// It concerns a window that has not opened yet.
+	// It costs no request yet, as when it concerns a window that has not opened.
 	Future        bool `protobuf:"varint,3,opt,name=future,proto3" json:"future,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

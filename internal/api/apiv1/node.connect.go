@@ -38,6 +38,8 @@ const (
 	NodeServiceNodeStatusProcedure = "/forktree.v1.NodeService/NodeStatus"
 	// NodeServiceEventsProcedure is the fully-qualified name of the NodeService's Events RPC.
 	NodeServiceEventsProcedure = "/forktree.v1.NodeService/Events"
+	// NodeServiceFitProcedure is the fully-qualified name of the NodeService's Fit RPC.
+	NodeServiceFitProcedure = "/forktree.v1.NodeService/Fit"
 	// StoreServiceStoreProcedure is the fully-qualified name of the StoreService's Store RPC.
 	StoreServiceStoreProcedure = "/forktree.v1.StoreService/Store"
 	// StoreServiceHasCopyProcedure is the fully-qualified name of the StoreService's HasCopy RPC.
@@ -50,6 +52,8 @@ type NodeServiceClient interface {
 	NodeStatus(context.Context, *NodeStatusRequest) (*NodeStatusResponse, error)
 	// Events returns what the node did lately.
 	Events(context.Context, *EventsRequest) (*EventsResponse, error)
+	// Fit says whether the node can clone a snapshot.
+	Fit(context.Context, *FitRequest) (*FitResponse, error)
 }
 
 // NewNodeServiceClient constructs a client for the forktree.v1.NodeService service. By default, it
@@ -75,6 +79,12 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 			connect.WithSchema(nodeServiceMethods.ByName("Events")),
 			connect.WithClientOptions(opts...),
 		),
+		fit: connect.NewClient[FitRequest, FitResponse](
+			httpClient,
+			baseURL+NodeServiceFitProcedure,
+			connect.WithSchema(nodeServiceMethods.ByName("Fit")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -82,6 +92,7 @@ func NewNodeServiceClient(httpClient connect.HTTPClient, baseURL string, opts ..
 type nodeServiceClient struct {
 	nodeStatus *connect.Client[NodeStatusRequest, NodeStatusResponse]
 	events     *connect.Client[EventsRequest, EventsResponse]
+	fit        *connect.Client[FitRequest, FitResponse]
 }
 
 // NodeStatus calls forktree.v1.NodeService.NodeStatus.
@@ -102,12 +113,23 @@ func (c *nodeServiceClient) Events(ctx context.Context, req *EventsRequest) (*Ev
 	return nil, err
 }
 
+// Fit calls forktree.v1.NodeService.Fit.
+func (c *nodeServiceClient) Fit(ctx context.Context, req *FitRequest) (*FitResponse, error) {
+	response, err := c.fit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // NodeServiceHandler is an implementation of the forktree.v1.NodeService service.
 type NodeServiceHandler interface {
 	// NodeStatus is cheap enough to poll ten times a second.
 	NodeStatus(context.Context, *NodeStatusRequest) (*NodeStatusResponse, error)
 	// Events returns what the node did lately.
 	Events(context.Context, *EventsRequest) (*EventsResponse, error)
+	// Fit says whether the node can clone a snapshot.
+	Fit(context.Context, *FitRequest) (*FitResponse, error)
 }
 
 // NewNodeServiceHandler builds an HTTP handler from the service implementation. It returns the path
@@ -129,12 +151,20 @@ func NewNodeServiceHandler(svc NodeServiceHandler, opts ...connect.HandlerOption
 		connect.WithSchema(nodeServiceMethods.ByName("Events")),
 		connect.WithHandlerOptions(opts...),
 	)
+	nodeServiceFitHandler := connect.NewUnaryHandlerSimple(
+		NodeServiceFitProcedure,
+		svc.Fit,
+		connect.WithSchema(nodeServiceMethods.ByName("Fit")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forktree.v1.NodeService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case NodeServiceNodeStatusProcedure:
 			nodeServiceNodeStatusHandler.ServeHTTP(w, r)
 		case NodeServiceEventsProcedure:
 			nodeServiceEventsHandler.ServeHTTP(w, r)
+		case NodeServiceFitProcedure:
+			nodeServiceFitHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -150,6 +180,10 @@ func (UnimplementedNodeServiceHandler) NodeStatus(context.Context, *NodeStatusRe
 
 func (UnimplementedNodeServiceHandler) Events(context.Context, *EventsRequest) (*EventsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.NodeService.Events is not implemented"))
+}
+
+func (UnimplementedNodeServiceHandler) Fit(context.Context, *FitRequest) (*FitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.NodeService.Fit is not implemented"))
 }
 
 // StoreServiceClient is a client for the forktree.v1.StoreService service.

@@ -1710,6 +1710,103 @@ func (x *HasCopyResponse) GetHasCopy() bool {
 	return false
 }
 
+type FitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Manifest      []byte                 `protobuf:"bytes,1,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FitRequest) Reset() {
+	*x = FitRequest{}
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FitRequest) ProtoMessage() {}
+
+func (x *FitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FitRequest.ProtoReflect.Descriptor instead.
+func (*FitRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *FitRequest) GetManifest() []byte {
+	if x != nil {
+		return x.Manifest
+	}
+	return nil
+}
+
+type FitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Why it cannot, and the cure. Empty if it can.
+	Unfit         string `protobuf:"bytes,2,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FitResponse) Reset() {
+	*x = FitResponse{}
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FitResponse) ProtoMessage() {}
+
+func (x *FitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_node_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FitResponse.ProtoReflect.Descriptor instead.
+func (*FitResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_node_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FitResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *FitResponse) GetUnfit() string {
+	if x != nil {
+		return x.Unfit
+	}
+	return ""
+}
+
 var File_forktree_v1_node_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_node_proto_rawDesc = "" +
@@ -1881,11 +1978,18 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x0eHasCopyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\",\n" +
 	"\x0fHasCopyResponse\x12\x19\n" +
-	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy2\x9f\x01\n" +
+	"\bhas_copy\x18\x01 \x01(\bR\ahasCopy\"(\n" +
+	"\n" +
+	"FitRequest\x12\x1a\n" +
+	"\bmanifest\x18\x01 \x01(\fR\bmanifest\"7\n" +
+	"\vFitResponse\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x14\n" +
+	"\x05unfit\x18\x02 \x01(\tR\x05unfit2\xd9\x01\n" +
 	"\vNodeService\x12M\n" +
 	"\n" +
 	"NodeStatus\x12\x1e.forktree.v1.NodeStatusRequest\x1a\x1f.forktree.v1.NodeStatusResponse\x12A\n" +
-	"\x06Events\x12\x1a.forktree.v1.EventsRequest\x1a\x1b.forktree.v1.EventsResponse2\x94\x01\n" +
+	"\x06Events\x12\x1a.forktree.v1.EventsRequest\x1a\x1b.forktree.v1.EventsResponse\x128\n" +
+	"\x03Fit\x12\x17.forktree.v1.FitRequest\x1a\x18.forktree.v1.FitResponse2\x94\x01\n" +
 	"\fStoreService\x12>\n" +
 	"\x05Store\x12\x19.forktree.v1.StoreRequest\x1a\x1a.forktree.v1.StoreResponse\x12D\n" +
 	"\aHasCopy\x12\x1b.forktree.v1.HasCopyRequest\x1a\x1c.forktree.v1.HasCopyResponseB1Z/github.com/forktree/forktree/internal/api/apiv1b\x06proto3"
@@ -1902,7 +2006,7 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
@@ -1922,41 +2026,45 @@ var file_forktree_v1_node_proto_goTypes = []any{
 	(*StoreResponse)(nil),         // 15: forktree.v1.StoreResponse
 	(*HasCopyRequest)(nil),        // 16: forktree.v1.HasCopyRequest
 	(*HasCopyResponse)(nil),       // 17: forktree.v1.HasCopyResponse
-	nil,                           // 18: forktree.v1.NodeStatusResponse.FunctionsEntry
-	(*timestamppb.Timestamp)(nil), // 19: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*FitRequest)(nil),            // 18: forktree.v1.FitRequest
+	(*FitResponse)(nil),           // 19: forktree.v1.FitResponse
+	nil,                           // 20: forktree.v1.NodeStatusResponse.FunctionsEntry
+	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
-	18, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
+	20, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
 	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
 	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	19, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	19, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	19, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	21, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	21, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	21, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
 	4,  // 7: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
-	20, // 8: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
-	20, // 9: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
-	20, // 10: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	22, // 8: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	22, // 9: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	22, // 10: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
 	7,  // 11: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
 	10, // 12: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	19, // 13: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	19, // 14: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	20, // 15: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	21, // 13: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	21, // 14: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	22, // 15: forktree.v1.Event.took:type_name -> google.protobuf.Duration
 	11, // 16: forktree.v1.Event.why:type_name -> forktree.v1.Why
 	12, // 17: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
 	13, // 18: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
 	3,  // 19: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
 	0,  // 20: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
 	8,  // 21: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	14, // 22: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	16, // 23: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 24: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 25: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	15, // 26: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 27: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	24, // [24:28] is the sub-list for method output_type
-	20, // [20:24] is the sub-list for method input_type
+	18, // 22: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	14, // 23: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	16, // 24: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	1,  // 25: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 26: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	19, // 27: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 28: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 29: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	25, // [25:30] is the sub-list for method output_type
+	20, // [20:25] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1974,7 +2082,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

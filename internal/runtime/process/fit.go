@@ -81,14 +81,15 @@ func (r *processRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
 }
 
 func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
-	if _, err := r.criu(); err != nil {
-		return runtime.Fit{Err: err}
-	}
 	var want platform
 	if err := json.Unmarshal(m.State, &want); err != nil {
 		return runtime.Fit{Err: fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)}
 	}
-	return runtime.Fit{Err: r.compare(want), CopyBytes: want.CopyBytes, Concurrency: want.Concurrency}
+	err := r.compare(want)
+	if err == nil { // CRIU's first trial takes longer than a deploy waits
+		_, err = r.criu()
+	}
+	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency}
 }
 
 func (r *processRuntime) compare(want platform) error {

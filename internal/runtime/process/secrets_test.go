@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"strings"
 	"sync"
 	"syscall"
@@ -20,6 +21,8 @@ import (
 
 // A vault holds a test's secrets, and what the function has printed.
 type vault struct {
+	resolver *net.Resolver
+
 	mu      sync.Mutex
 	values  map[string]string
 	changed chan struct{}
@@ -55,7 +58,8 @@ func (v *vault) set(name, value string) {
 
 // awaitLine returns all that was printed, once that holds text.
 func (v *vault) awaitLine(t *testing.T, text string) string {
-	for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+	t.Helper()
+	for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(time.Millisecond) {
 		v.mu.Lock()
 		printed := v.printed
 		v.mu.Unlock()
@@ -63,6 +67,7 @@ func (v *vault) awaitLine(t *testing.T, text string) string {
 			return printed
 		}
 	}
+	t.Fatalf("it has not printed %q", text)
 	return ""
 }
 
@@ -71,7 +76,7 @@ func (v *vault) warm(t *testing.T, before string, adjust func(*manifest.Function
 	fn.Env["BEFORE"] = before
 	adjust(&fn)
 	s := &subject{t: t, fn: fn, Runtime: process.New(process.Config{
-		Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Secrets: v,
+		Log: slog.New(slog.NewTextHandler(t.Output(), nil)), Secrets: v, Resolver: v.resolver,
 		Output: func(_, _, line string) {
 			v.mu.Lock()
 			defer v.mu.Unlock()
