@@ -69,6 +69,9 @@ Read these first, in this order.
 - [bounds](bounds.md): what one function could take from its node, and what stops it now
 - [sessions](sessions.md): pgx runs in the guest, on clean sessions that the node lends
 - [secrets](secrets.md): asked for at each use, and never before a snapshot
+- [server-secrets](server-secrets.md): files, variables and rotations for a cloned server, and encryption at rest
+- [container-wall](container-wall.md): cgroups, Docker's seccomp profile, and a user for each function
+- [connection-limits](connection-limits.md): permits in etcd, and DNS for wildcards
 
 ## How we know
 

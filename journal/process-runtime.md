@@ -90,7 +90,8 @@ lower `--interrupt-budget`.
 ## Limits without cgroups
 
 A cgroup for each clone would need a delegated tree, in two versions, and would be left behind by a killed node. The
-warden instead adds up its processes five times a second, with `RLIMIT_DATA` as a backstop. That is softer.
+warden instead adds up its processes five times a second, with `RLIMIT_DATA` as a backstop. That is softer, and
+[cgroups came later](container-wall.md).
 
 This machine withholds `CAP_SYS_RESOURCE`, so CRIU may not read the limits of a server that runs as another user. The
 shim first did without: the checkpoint got the limits that the warden set, and lost any that the server changed. It now

@@ -42,6 +42,4 @@ the search works, it must also find a value from `env` in a snapshot and in etcd
 A function can print what it was told. The node blots out each value that it gave to that process, also where the limit
 on a line's length cuts through it. This catches a careless log line, not an encoded one.
 
-## Not done
-
-The process runtime has no secrets or databases, and its manifest refuses them.
+Cloned servers got theirs [later](server-secrets.md), and stored snapshots their encryption.

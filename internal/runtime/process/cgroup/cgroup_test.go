@@ -1,0 +1,121 @@
+package cgroup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// The main thread must not be the one that a test locks.
+func init() { runtime.LockOSThread() }
+
+func newGroup(t testing.TB, tasks int64) *Group {
+	testenv.Need(t, Check() == nil, fmt.Sprintf("cgroups that it may write to (%v)", Check()))
+	g, err := New(tasks)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(g.Remove)
+	return g
+}
+
+func shell(t *testing.T, g *Group, script string) (printed string, err error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var out bytes.Buffer
+	cmd := exec.Command("sh", "-c", script)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = &out, &out, &syscall.SysProcAttr{}
+	before, _ := os.ReadFile("/proc/thread-self/cgroup")
+	if err := g.Start(cmd); err != nil {
+		t.Fatal(err)
+	}
+	if after, _ := os.ReadFile("/proc/thread-self/cgroup"); !bytes.Equal(before, after) {
+		t.Errorf("the thread that started it is left in\n%s", after)
+	}
+	err = cmd.Wait()
+	return out.String(), err
+}
+
+func TestKernelBoundsMemory(t *testing.T) {
+	const hog = "exec dd if=/dev/zero of=/dev/null bs=64M count=1"
+	g := newGroup(t, 8)
+	for _, limit := range []int64{128 << 20, Unlimited, 32 << 20} {
+		if err := g.LimitMemory(limit); err != nil {
+			t.Fatal(err)
+		}
+		printed, err := shell(t, g, hog)
+		if tooSmall := limit == 32<<20; (err != nil) != tooSmall || g.RanOutOfMemory() != tooSmall {
+			t.Errorf("64 MB, with a limit of %d: %v, %s", limit>>20, err, printed)
+		}
+	}
+}
+
+func TestKernelBoundsTasks(t *testing.T) {
+	const three = "(true; (true; true); true); true"
+	if printed, err := shell(t, newGroup(t, 3), three); err != nil {
+		t.Errorf("three processes of three: %v, %s", err, printed)
+	}
+	if printed, _ := shell(t, newGroup(t, 2), three); !strings.Contains(printed, "fork") {
+		t.Errorf("three processes of two printed %q", printed)
+	}
+}
+
+func TestGroupsOfKilledNodesAreSwept(t *testing.T) {
+	g := newGroup(t, 1)
+	dead := exec.Command("sh", "-c", "true")
+	if err := dead.Run(); err != nil {
+		t.Fatal(err)
+	}
+	for pid, stays := range map[int]bool{dead.Process.Pid: false, 1: true} {
+		for _, folder := range g.parent.folders {
+			left := filepath.Join(folder, fmt.Sprintf(nameFormat, pid, fmt.Sprint("test", os.Getpid())))
+			if err := os.Mkdir(left, 0o755); err != nil {
+				t.Fatal(err)
+			}
+			if g.parent.sweep(); (os.Remove(left) == nil) != stays {
+				t.Errorf("%s should stay: %t", left, stays)
+			}
+		}
+	}
+}
+
+// BenchmarkStart times a program's life: in no group, started in one, and moved to one afterwards.
+func BenchmarkStart(b *testing.B) {
+	for _, way := range []string{"none", "started", "moved"} {
+		b.Run(way, func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			for b.Loop() {
+				b.StopTimer()
+				time.Sleep(50 * time.Millisecond) // the kernel's lock is cheap only while it is in use
+				b.StartTimer()
+				var g, at *Group
+				if way != "none" {
+					g = newGroup(b, 8)
+				}
+				if way == "started" {
+					at = g
+				}
+				cmd := exec.Command("true")
+				cmd.SysProcAttr = &syscall.SysProcAttr{}
+				err := errors.Join(g.LimitMemory(1<<30), at.Start(cmd))
+				if err == nil && way == "moved" {
+					err = g.manager.AddPid("", cmd.Process.Pid)
+				}
+				if err := errors.Join(err, cmd.Wait()); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
