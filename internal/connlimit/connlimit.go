@@ -102,7 +102,7 @@ func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release 
 		if h.answeredAt.Before(began) {
 			return nil, errors.New("connection_limits needs etcd to allow this node one more connection, and etcd does not answer")
 		}
-		return nil, fmt.Errorf("%w, %d", ErrFull, limit)
+		return nil, fmt.Errorf("%w, %d; a node that does not answer keeps its part until `forktree node remove`", ErrFull, limit)
 	}
 	return func() {
 		l.mu.Lock()
