@@ -3,6 +3,7 @@ package process_test
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
@@ -42,7 +43,7 @@ func startRedis(t *testing.T, password string) (port int, command func(words ...
 	check(t, server.Start())
 	t.Cleanup(func() { server.Wait() })
 	command = func(words ...string) string {
-		said, _ := exec.Command("redis-cli", append([]string{"-p", fmt.Sprint(port), "-u", fmt.Sprint("redis://operator:operator@127.0.0.1:", port), "--no-auth-warning"}, words...)...).CombinedOutput()
+		said, _ := exec.Command("redis-cli", append([]string{"-u", fmt.Sprint("redis://operator:operator@127.0.0.1:", port), "--no-auth-warning"}, words...)...).CombinedOutput()
 		return strings.TrimSpace(string(said))
 	}
 	clustertest.Eventually(t, func() error { return differs(command("PING"), "PONG") })
@@ -193,7 +194,11 @@ func TestConnectionLimitHoldsAcrossTheFleet(t *testing.T) {
 		clustertest.Eventually(t, func() error {
 			var all sync.WaitGroup
 			for _, node := range slices.Repeat(nodes, 4) {
-				all.Go(func() { python(t, node.GatewayURL(), `answer = grab()`) })
+				all.Go(func() { // Redis is the witness, whatever becomes of the request
+					if response, err := http.Post(node.GatewayURL()+"/function/unruly/", "text/plain", strings.NewReader(`grab()`)); err == nil {
+						response.Body.Close()
+					}
+				})
 			}
 			if all.Wait(); open() > limit {
 				t.Fatalf("Redis has %d connections", open())
