@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // Functions implements FleetService.
@@ -93,9 +94,10 @@ func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
 	revision, _ := fn.Numbered(number)
 	manifestJSON, _ := json.Marshal(revision.Spec) // plain data, which came from JSON
 	m := revision.Snapshot
-	patch, _ := revision.PatchManifest()
+	var patch snapshot.Manifest
 	before, _ := fn.RollbackTo()
-	if revision.Patch != nil {
+	if revision.Refreshed() {
+		patch, _ = revision.PatchManifest()
 		base, _ := fn.RevisionOf(revision.Patch.Base)
 		before = base.Number
 	}

@@ -99,7 +99,7 @@ func (s *Server) describeRevisions(ctx context.Context, fn catalog.Function) *ap
 			Number: int32(r.Number), Code: int32(r.Code), Snapshot: id, Percent: int32(r.Percent), InUse: r.Number == fn.Main || r.Number == fn.Canary.Revision,
 			Published: timestamppb.New(r.Published), StoredOn: r.Stored, Instances: ready[id],
 		}
-		if patch, ok := r.PatchManifest(); ok {
+		if patch, ok := r.PatchManifest(); ok && r.Refreshed() {
 			described.RefreshedFrom, described.PatchBytes = r.Patch.Base.String(), patch.WireBytes
 		}
 		response.Revisions = append(response.Revisions, described)

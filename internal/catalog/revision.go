@@ -32,12 +32,15 @@ type Revision struct {
 	Percent   int // of the traffic
 }
 
-// A Patch is a shortcut to a refreshed snapshot, for nodes that hold the one it
+// A Patch is a shortcut to a snapshot, for nodes that hold the one it
 // was made from. Nothing depends on its being there.
 type Patch struct {
 	Base     snapshot.ID `json:"base"`
 	Manifest []byte      `json:"manifest"` // it is stored and fetched as a small snapshot
 }
+
+// Refreshed reports whether the revision's patch comes from a refresh, and not from a deploy.
+func (r Revision) Refreshed() bool { return r.Patch != nil && r.Code != r.Number }
 
 // PatchManifest returns the manifest of the revision's patch, if it has one.
 func (r Revision) PatchManifest() (snapshot.Manifest, bool) {

@@ -23,13 +23,22 @@ const patchPatience = 5 * time.Second
 // SavePatch stores the patch from an image to a snapshot that is stored here.
 // A node that stores the patch will Replicate that snapshot with it, if it can.
 func (d *Depot) SavePatch(ctx context.Context, base *image.Image, next snapshot.ID) (snapshot.Manifest, error) {
+	return d.savePatch(ctx, next, func(file *snapshot.File) (snapshot.Contents, error) { return snapshot.Diff(ctx, base, file) })
+}
+
+// SaveList is SavePatch for a base that need not be here, and of which only whole chunks are of use.
+func (d *Depot) SaveList(ctx context.Context, base, next snapshot.ID) (snapshot.Manifest, error) {
+	return d.savePatch(ctx, next, func(file *snapshot.File) (snapshot.Contents, error) { return snapshot.List(ctx, base, file) })
+}
+
+func (d *Depot) savePatch(ctx context.Context, next snapshot.ID, makePatch func(*snapshot.File) (snapshot.Contents, error)) (snapshot.Manifest, error) {
 	defer cores.Hold()()
 	file, err := d.store.Open(next)
 	if err != nil {
 		return snapshot.Manifest{}, err
 	}
 	defer file.Close()
-	patch, err := snapshot.Diff(ctx, base, file)
+	patch, err := makePatch(file)
 	if err != nil {
 		return snapshot.Manifest{}, err
 	}
@@ -66,8 +75,12 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 // applyPatch may fail at no cost but time: what the sink lacks is fetched afterwards.
 func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders []string, base snapshot.Holder, m snapshot.Manifest, sink link.Sink) error {
 	content, err := d.readPatch(ctx, patch, holders)
+	var order []int
 	if err == nil {
-		err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
+		order, err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
+	}
+	if img, ok := sink.(*image.Image); ok && err == nil {
+		img.SetOrder(order)
 	}
 	if err != nil && ctx.Err() == nil {
 		d.config.Log.Warn("fetching a snapshot without its patch", "snapshot", m.ID().Short(), "err", err)

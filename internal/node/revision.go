@@ -66,7 +66,7 @@ func (l *loop) paceImages(f *function) {
 	}
 }
 
-// patchTo finds the patch to a refreshed snapshot.
+// patchTo finds the patch to a snapshot.
 func (n *node) patchTo(id snapshot.ID) (patch snapshot.Manifest, holders []string) {
 	for _, fn := range n.catalog.View().Functions {
 		if revision, ok := fn.RevisionOf(id); ok {

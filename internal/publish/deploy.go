@@ -61,7 +61,25 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	if err != nil {
 		return catalog.Function{}, err
 	}
+	if rollout.Patch, err = p.shareFiles(ctx, fn, m); err != nil {
+		return catalog.Function{}, err
+	}
 	return p.release(ctx, fn, m, rollout, progress)
+}
+
+// shareFiles returns a patch with which the nodes that hold the main revision keep the
+// files that its container image has in common with the new one. It is nil if either has none.
+func (p *Publisher) shareFiles(ctx context.Context, fn manifest.Function, m snapshot.Manifest) (*catalog.Patch, error) {
+	former := p.config.Catalog.View().Functions[fn.Name]
+	if fn.Image == "" || former.Spec.Image == "" {
+		return nil, nil
+	}
+	patch, err := p.config.Depot.SaveList(ctx, former.Snapshot.ID(), m.ID())
+	if err != nil {
+		return nil, fmt.Errorf("storing the list of the snapshot's chunks: %w", err)
+	}
+	p.shelf.adopt(patch.ID())
+	return &catalog.Patch{Base: former.Snapshot.ID(), Manifest: patch.Marshal()}, nil
 }
 
 // release publishes a snapshot that has its first stored copy.

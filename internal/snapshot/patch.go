@@ -19,6 +19,9 @@ import (
 //
 //	offset in the chunk (2 bytes) | length less one (2) | the new bytes
 //
+// A chunk whose edits are left out can still be made, if the base has the same bytes
+// in any place. That is how revisions share the files of their container images.
+//
 // A patch is only a hint. The heads give every chunk's proof, each chunk that is
 // made is verified like one from the network, and the rest are fetched as usual.
 //
@@ -81,11 +84,29 @@ func Diff(ctx context.Context, base Holder, next *File) (Contents, error) {
 			return Contents{}, err
 		}
 	}
-	from, to := base.Manifest().ID(), next.Manifest().ID()
+	return patchContents(base.Manifest().ID(), next.Manifest().ID(), patch), nil
+}
+
+// List returns a patch that has no edits, and so can be made without its base.
+func List(ctx context.Context, base ID, next *File) (Contents, error) {
+	var patch []byte
+	for _, i := range next.Order() {
+		err := next.WithChunk(i, func(c Chunk) error {
+			patch = binary.BigEndian.AppendUint32(append(patch, c.Seal[:headSize]...), leftOut)
+			return ctx.Err()
+		})
+		if err != nil {
+			return Contents{}, err
+		}
+	}
+	return patchContents(base, next.Manifest().ID(), patch), nil
+}
+
+func patchContents(base, next ID, patch []byte) Contents {
 	return Contents{
-		Runtime: patchRuntime, State: slices.Concat(from[:], to[:]),
+		Runtime: patchRuntime, State: slices.Concat(base[:], next[:]),
 		Memory: io.NewSectionReader(bytes.NewReader(patch), 0, int64(len(patch))),
-	}, nil
+	}
 }
 
 // readPlain fills dst with a chunk, and with zeros where the snapshot has none.
@@ -143,10 +164,11 @@ func applyEdits(plain, edits []byte) error {
 // A patchEntry is a patch's part for one chunk.
 type patchEntry struct {
 	index       int
+	from        int // the chunk of the base that the edits apply to, or -1 if they are left out
 	head, edits []byte
 }
 
-// parsePatch returns the entries that are not left out, and the snapshot's tree.
+// parsePatch returns an entry for each chunk, and the snapshot's tree.
 func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error) {
 	leaves := make([]digest, m.Chunks())
 	for range leaves {
@@ -157,9 +179,11 @@ func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error
 		if patch = patch[headSize+4:]; index >= uint32(len(leaves)) || size != leftOut && int64(size) > int64(len(patch)) {
 			return nil, nil, errBadPatch
 		}
+		e := patchEntry{index: int(index), from: -1, head: head}
 		if leaves[index] = hash(head); size != leftOut {
-			entries, patch = append(entries, patchEntry{int(index), head, patch[:size]}), patch[size:]
+			e.from, e.edits, patch = e.index, patch[:size], patch[size:]
 		}
+		entries = append(entries, e)
 	}
 	t := newTree(leaves, m.depth())
 	if t.root() != m.Root {
@@ -170,13 +194,19 @@ func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error
 
 // ApplyPatch passes add every chunk of m that the patch makes from base,
 // verified, from several goroutines and roughly in sending order. A chunk's
-// bytes are valid only during the call.
-func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add func(Chunk) error) error {
+// bytes are valid only during the call. It returns all of m's chunks in sending order.
+func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add func(Chunk) error) (order []int, _ error) {
 	entries, tree, err := parsePatch(patch, m)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return inParallel(ctx, len(entries), func(k int) error {
+	for _, e := range entries {
+		order = append(order, e.index)
+	}
+	if entries, err = findMoved(entries, base); err != nil {
+		return nil, err
+	}
+	return order, inParallel(ctx, len(entries), func(k int) error {
 		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 		defer chunkBuffers.Put(buf)
 		e := entries[k]
@@ -188,10 +218,34 @@ func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add 
 	})
 }
 
+// findMoved looks in the base for the chunks that are left out, and drops the entries of those that it lacks.
+func findMoved(entries []patchEntry, base Holder) ([]patchEntry, error) {
+	isLeftOut := func(e patchEntry) bool { return e.from < 0 }
+	if !slices.ContainsFunc(entries, isLeftOut) {
+		return entries, nil
+	}
+	places := map[digest]int{}
+	for i := range base.Manifest().Chunks() {
+		err := base.WithChunk(i, func(seal, _ []byte) error {
+			places[digest(seal[plainHashAt:])] = i
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for k, e := range entries {
+		if i, found := places[digest(e.head[plainHashAt:])]; found && isLeftOut(e) {
+			entries[k].from = i
+		}
+	}
+	return slices.DeleteFunc(entries, isLeftOut), nil
+}
+
 // make appends the chunk's payload to its seal, and opens it.
 func (e patchEntry) make(seal []byte, base Holder, m Manifest) (c Chunk, err error) {
-	if len(e.edits) == 0 && e.index < base.Manifest().Chunks() {
-		err = base.WithChunk(e.index, func(_, payload []byte) (err error) {
+	if len(e.edits) == 0 && e.from < base.Manifest().Chunks() {
+		err = base.WithChunk(e.from, func(_, payload []byte) (err error) {
 			c, err = m.Open(append(seal, payload...))
 			return err
 		})
@@ -203,7 +257,7 @@ func (e patchEntry) make(seal []byte, base Holder, m Manifest) (c Chunk, err err
 	defer workspaces.Put(w)
 	_, _, size := m.Extent(e.index)
 	plain := w.plain[:size]
-	if err := errors.Join(readPlain(base, e.index, &w.plain), applyEdits(plain, e.edits)); err != nil {
+	if err := errors.Join(readPlain(base, e.from, &w.plain), applyEdits(plain, e.edits)); err != nil {
 		return Chunk{}, err
 	}
 	_, packed := w.pack(plain)

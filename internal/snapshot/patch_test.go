@@ -60,7 +60,7 @@ func patched(t testing.TB) (base fileHolder, next *File, patch []byte) {
 func TestPatchMakesAllButTheChunksThatChangedMost(t *testing.T) {
 	base, next, patch := patched(t)
 	var made atomic.Int32
-	err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(c Chunk) error {
+	_, err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(c Chunk) error {
 		made.Add(1)
 		return next.WithChunk(c.Index, func(want Chunk) error {
 			if c.Index == 2 || !bytes.Equal(c.Seal, want.Seal) || !bytes.Equal(c.Payload, want.Payload) {
@@ -71,6 +71,22 @@ func TestPatchMakesAllButTheChunksThatChangedMost(t *testing.T) {
 	})
 	if err != nil || made.Load() != 9 || len(patch) > 1000 {
 		t.Errorf("a patch of %d bytes made %d chunks of 10: %v", len(patch), made.Load(), err)
+	}
+}
+
+func TestListFindsChunksThatHaveMoved(t *testing.T) {
+	files, pages := make([]byte, 6*ChunkSize), make([]byte, 5*ChunkSize)
+	random := rand.NewChaCha8([32]byte{})
+	random.Read(files[:4*ChunkSize])
+	random.Read(pages)
+	base, next := fileHolder{fileOf(t, slices.Concat(pages[:2*ChunkSize], files))}, fileOf(t, slices.Concat(pages[2*ChunkSize:], files))
+	contents, err := List(t.Context(), base.Manifest().ID(), next)
+	check(t, err)
+	patch, _ := io.ReadAll(contents.Memory)
+	var made atomic.Int32
+	order, err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(Chunk) error { made.Add(1); return nil })
+	if err != nil || made.Load() != 6 || !slices.Equal(order, next.Order()) {
+		t.Errorf("it made %d of the 6 chunks of files, and gave the order %v: %v", made.Load(), order, err)
 	}
 }
 
@@ -86,7 +102,7 @@ func FuzzApplyPatch(f *testing.F) {
 		if wrongBase {
 			from = stranger
 		}
-		_ = ApplyPatch(t.Context(), patch, from, next.Manifest(), func(c Chunk) error {
+		_, _ = ApplyPatch(t.Context(), patch, from, next.Manifest(), func(c Chunk) error {
 			if _, err := next.Manifest().Open(slices.Concat(c.Seal, c.Payload)); err != nil {
 				t.Error(err)
 			}

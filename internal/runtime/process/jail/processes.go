@@ -113,11 +113,11 @@ func (c *Cell) Naps() (count int64) {
 	return count
 }
 
-// mayWaitForPage is for a thread that sleeps. The kernel names no place for one that
+// mayWaitForPage is for a thread that sleeps, also on an image's file. The kernel names no place for one that
 // is still on its core's queue, where it can stay long on a busy machine.
 func mayWaitForPage(thread string) bool {
 	place := read(thread, "wchan")
-	return place == "handle_userfault" || place == "0" && namesPlaces()
+	return place == "handle_userfault" || place == "request_wait_answer" || place == "0" && namesPlaces()
 }
 
 var namesPlaces = sync.OnceValue(func() bool {

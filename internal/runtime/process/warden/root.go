@@ -60,6 +60,9 @@ func mountImage(order Order) error {
 			err = errors.Join(err, unix.Mount(path, ImageRoot+path, "", unix.MS_BIND|unix.MS_REC, ""))
 		}
 	}
+	// Images often log to /dev/stdout, and opening that needs the pipe's permission.
+	owner := order.Account.credential()
+	err = errors.Join(err, unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)))
 	// Many images listen on port 80, and container runtimes allow that.
 	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
 }
