@@ -113,11 +113,12 @@ func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	}
 	// Root would be the machine's own. The function's user takes its place, and owns every file.
 	c.account = own
-	tree.Chown(c.account.UID, c.account.GID)
-	return errors.Join(
+	err = errors.Join(
 		tree.WriteFile("etc/passwd", fmt.Appendf(ended(passwd), "function:x:%d:%d::%s:/bin/sh\n", c.account.UID, c.account.GID, c.home)),
 		tree.WriteFile("etc/group", fmt.Appendf(ended(group), "function:x:%d:\n", c.account.GID)),
 	)
+	tree.Chown(c.account.UID, c.account.GID)
+	return err
 }
 
 // ended returns a text that a line can be appended to.
@@ -161,7 +162,7 @@ func (c *container) mount(j *jail.Jail, order *warden.Order) error {
 		return err
 	}
 	c.parentRead.from = c.contents
-	return mountFiles(j, c.index, &c.parentRead)
+	return rootfs.Serve(c.index, &c.parentRead, j.MountImage)
 }
 
 // addFiles copies a file or folder of the jail, if it exists.

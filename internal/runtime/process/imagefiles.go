@@ -14,7 +14,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
-	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -65,11 +64,7 @@ func mountSaved(j *jail.Jail, memory io.ReaderAt) error {
 	if err := errors.Join(err, json.Unmarshal(text, &p), j.Root.Remove(indexPath)); err != nil {
 		return err
 	}
-	return mountFiles(j, index, io.NewSectionReader(memory, p.Start, snapshot.MaxChunks*snapshot.ChunkSize))
-}
-
-func mountFiles(j *jail.Jail, index rootfs.Index, contents io.ReaderAt) error {
-	return rootfs.Serve(index, contents, func(options string) error { return j.MountFUSE(warden.ImageFiles, options) })
+	return rootfs.Serve(index, io.NewSectionReader(memory, p.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
 }
 
 // An imageReader reads an image's memory, and waits for chunks that have not come.

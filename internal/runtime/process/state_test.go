@@ -20,6 +20,10 @@ var documented = []string{
 
 func TestCloneHasItsParentsState(t *testing.T) {
 	s := warmUnruly(t, `import state; assert state.changes() == "", state.changes()`)
+	s.checkState(t)
+}
+
+func (s *subject) checkState(t *testing.T) {
 	for change := range strings.Lines(ask(t, s.clone(s.whole()), python(`answer = state.changes()`))) {
 		if name, _, _ := strings.Cut(change, ":"); !slices.Contains(documented, name) {
 			t.Error(change)

@@ -80,6 +80,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		return c, err
 	}
 	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
+	if j.HasImage() { // an overlay has no file handles, so CRIU must search for what inotify watches
+		order.Argv = append(order.Argv, "--irmap-scan-path", warden.ImageRoot)
+	}
 	err = run(ctx, j, cell, order, work)
 	if cell.Err() == nil {
 		err = cmp.Or(checkIPC(cell), err) // it says more than CRIU does about a segment
@@ -119,8 +122,10 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Timed, err = s.prepareTimers(); err != nil {
 		return c, err
 	}
-	c.Files, err = s.files()
-	return c, errors.Join(err, s.rootSockets())
+	if c.Files, err = s.files(); err == nil && j.HasImage() {
+		err = s.rootSockets()
+	}
+	return c, err
 }
 
 // wipedOnFork returns the areas that a process has asked not to pass on. The

@@ -13,9 +13,6 @@ import (
 // rootSockets is for a server with a root of its own. CRIU binds a Unix socket's
 // name again from the jail's root, where the server would not find it.
 func (s *splitter) rootSockets() error {
-	if _, err := s.root.Lstat(warden.ImageFiles[1:]); err != nil {
-		return nil
-	}
 	files, err := s.decode("files.img", &fdinfo.FileEntry{})
 	if err != nil {
 		return err

@@ -61,6 +61,8 @@ type Jail struct {
 	// Root is the folder, for the node to fill.
 	Root *os.Root
 
+	hasImage bool
+
 	calls  chan func() // run on the thread that lives in the folder
 	closed chan struct{}
 	once   sync.Once
@@ -207,13 +209,17 @@ func show(path string, flags uintptr) error {
 	return nil
 }
 
-// MountFUSE makes a folder, and mounts a read-only file system on it for the cells that
-// are opened afterwards. The mount ends with the jail and the last of them.
-func (j *Jail) MountFUSE(folder, options string) error {
+// MountImage mounts the FUSE file system of a container image, for the cells that are
+// opened afterwards. The mount ends with the jail and the last of them.
+func (j *Jail) MountImage(options string) error {
+	j.hasImage = true
 	return j.inside(func() error {
-		if err := os.Mkdir(folder, 0o700); err != nil {
+		if err := os.Mkdir(warden.ImageFiles, 0o700); err != nil {
 			return err
 		}
-		return unix.Mount("forktree", folder, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+		return unix.Mount("forktree", warden.ImageFiles, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
 	})
 }
+
+// HasImage reports whether MountImage has been called.
+func (j *Jail) HasImage() bool { return j.hasImage }

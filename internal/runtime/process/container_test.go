@@ -1,0 +1,150 @@
+package process_test
+
+import (
+	"archive/tar"
+	"context"
+	"encoding/hex"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/forktree/forktree/internal/lab/debimage"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+var pythonLayer = sync.OnceValues(func() (v1.Layer, error) { return debimage.Packages("python3") })
+
+// texts returns a layer of regular files, given as names and contents in turn.
+func texts(pairs ...string) v1.Layer {
+	return must(debimage.Layer(func(out *tar.Writer) (err error) {
+		for i := 0; i < len(pairs); i += 2 {
+			err = errors.Join(err, debimage.AddText(out, pairs[i], pairs[i+1]))
+		}
+		return err
+	}))
+}
+
+// unrulyImage returns the unruly server as an image, with Python and further layers.
+func unrulyImage(t testing.TB, config v1.Config, before string, layers ...v1.Layer) (manifest.Function, []byte) {
+	fn, _ := processtest.Unruly(t)
+	fn.Image, fn.Command, fn.Env["BEFORE"] = "./unruly.tar", nil, before
+	config.Entrypoint, config.Cmd, config.WorkingDir = []string{"python3"}, []string{"server.py"}, "/app"
+	app := must(debimage.Folder("processtest/unruly", "/app", debimage.AppUser))
+	packed := must(debimage.Archive(must(debimage.New(config, append([]v1.Layer{must(pythonLayer()), app}, layers...)...))))
+	bundle, release, err := oci.Fetch(t.Context(), &fn, packed, func(string, int64, int64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(release)
+	return fn, bundle
+}
+
+func warmImage(t *testing.T, config v1.Config, before string, layers ...v1.Layer) *subject {
+	t.Helper()
+	fn, bundle := unrulyImage(t, config, before, layers...)
+	return warm(t, fn, bundle)
+}
+
+func TestImageRunsAsItsConfigurationSays(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{User: "app", Env: []string{"GREETING=hello", "BEFORE=1/0"}}, "pass", texts("tmp/seed", "from the image"))
+	in := s.clone(s.whole())
+	expect(t, in, `answer = os.getuid(), os.getgid(), os.getgroups(), os.getcwd()`, "(1000, 1000, [50], '/app')")
+	expect(t, in, `answer = os.environ["GREETING"], os.environ["HOME"]`, "('hello', '/home/app')")
+	expect(t, in, `answer = open("/tmp/seed").read(), os.stat("/tmp/seed").st_uid`, "('from the image', 1000)")
+	expect(t, in, `open("/etc/mine", "w")`, "OSError 13")
+	expect(t, in, `open("/app/mine", "w"); open("/dev/stdout", "w")`, "")
+	expect(t, in, `answer = [p for p in ["/usr/sbin/criu", "/../usr/sbin/criu", "/proc/1/root/usr", "/run/images", os.environ["FORKTREE_WARMUP"]] if os.path.exists(p)]`, "[]")
+	if strings.Contains(string(s.contents.State), "/lib") {
+		t.Errorf("the snapshot depends on the node's files: %s", s.contents.State)
+	}
+}
+
+func TestRootOfAnImageOwnsItsFilesAndIsNotRoot(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{}, `low = socket.create_server(("", 80))`)
+	in := s.clone(s.whole())
+	expect(t, in, `import pwd; answer = os.getuid() != 0, pwd.getpwuid(os.getuid()).pw_dir`, "(True, '/root')")
+	expect(t, in, `open("/etc/passwd", "a"); os.mkdir("/data"); socket.create_server(("", 81))`, "")
+	expect(t, in, `os.chroot("/tmp")`, "OSError 1")
+	expect(t, in, `os.mknod("/disk", 0o60600, os.makedev(8, 0))`, "OSError 1")
+}
+
+func TestClonesHaveWhatTheParentWroteAndNotWhatEachOtherWrite(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{}, `import shutil, sqlite3, tempfile
+os.remove("/var/data/gone"); shutil.rmtree("/var/data/old"); os.mkdir("/var/data/old"); os.symlink("log", "/var/data/link")
+log = open("/var/data/log", "a", buffering=1); log.write("parent\n"); os.link("/var/data/log", "/var/data/same")
+nameless = tempfile.TemporaryFile(dir="/var/data"); nameless.write(b"kept")
+shared = mmap.mmap(os.open("/var/data/mapped", os.O_RDWR), 4); shared[:2] = b"ne"
+door = socket.socket(socket.AF_UNIX); door.bind("/var/data/door"); door.listen()
+db = sqlite3.connect("/var/data/db", check_same_thread=False, isolation_level=None); db.execute("create table t(x)")
+watch = libc.inotify_init1(0); libc.inotify_add_watch(watch, b"/var/data/old", 0x100); libc.inotify_add_watch(watch, b"/app", 0x100)`,
+		texts("var/data/gone", "x", "var/data/old/file", "x", "var/data/log", "image\n", "var/data/mapped", "oldw"))
+	img := s.whole()
+	for _, in := range []runtime.Instance{s.clone(img), s.clone(img)} {
+		expect(t, in, `answer = sorted(os.listdir("/var/data")), os.listdir("/var/data/old")`, "(['db', 'door', 'link', 'log', 'mapped', 'old', 'same'], [])")
+		expect(t, in, `log.write("clone\n"); answer = open("/var/data/link").read().split()`, "['image', 'parent', 'clone']")
+		expect(t, in, `nameless.seek(0); answer = nameless.read()`, "b'kept'")
+		expect(t, in, `was = shared[:]; shared[2:] = b"xt"; answer = was, open("/var/data/mapped").read()`, "(b'nedw', 'next')")
+		expect(t, in, `socket.socket(socket.AF_UNIX).connect("/var/data/door")`, "")
+		expect(t, in, `db.execute("insert into t values (1)"); answer = db.execute("select count(*) from t").fetchone()`, "(1,)")
+		expect(t, in, `open("/app/new", "x"); answer = b"new" in os.read(watch, 100)`, "True")
+	}
+}
+
+func TestCloneOfAnImageHasItsParentsState(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{User: "1234"}, `import state; assert state.changes() == "", state.changes()`)
+	s.checkState(t)
+}
+
+func TestLazyCloneWaitsOnlyForTheFilesThatItReads(t *testing.T) {
+	t.Parallel()
+	const size = 8 << 20
+	noise := make([]byte, 3*size)
+	rand.NewChaCha8([32]byte{}).Read(noise)
+	s := warmImage(t, v1.Config{}, `open("/read-once", "rb").read()`,
+		texts("read-once", string(noise[:size]), "unread", string(noise[size:2*size]), "lost", string(noise[2*size:])))
+	lazy, stop := s.lazy()
+	in := s.clone(lazy.Image)
+	expect(t, in, `import zlib; answer = os.path.getsize("/unread")`, "8388608")
+	m := lazy.Image.Manifest()
+	if have := lazy.Image.Count(); have > m.Chunks()/3 {
+		t.Errorf("the clone needed %d chunks of %d", have, m.Chunks())
+	}
+
+	// The files are large, so each begins a chunk.
+	turn := func(start []byte) int {
+		for k, i := range lazy.Sealed.Order() {
+			got := make([]byte, 16)
+			if code, offset, _ := m.Extent(i); !code {
+				if s.contents.Memory.ReadAt(got, offset); string(got) == string(start[:16]) {
+					return k
+				}
+			}
+		}
+		return -1
+	}
+	read, unread := turn(noise), turn(noise[size:])
+	if early := m.CodeChunks() + len(s.contents.Hot) + len(s.contents.Next); read < 0 || read >= early || unread < read || len(s.contents.Hot)*snapshot.ChunkSize > 3*size {
+		t.Errorf("the file that was read is sent at %d, the other at %d, and %d chunks are hot", read, unread, len(s.contents.Hot))
+	}
+
+	expect(t, in, `answer = open("/unread", "rb").read()[-4:].hex()`, hex.EncodeToString(noise[2*size-4:2*size]))
+	stop()
+	time.AfterFunc(200*time.Millisecond, func() { lazy.Image.Lose(errors.New("no holder is left")) })
+	if answer, err := in.Invoke(context.Background(), nil, python(`answer = len(open("/lost", "rb").read())`)); !errors.Is(err, runtime.ErrCrashed) {
+		t.Errorf("got %q, %v", answer, err)
+	}
+	<-in.Gone()
+}
