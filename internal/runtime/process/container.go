@@ -9,9 +9,11 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/moby/sys/user"
+	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
@@ -204,6 +206,30 @@ func (c *container) keepChanges(parent *jail.Cell) error {
 		tree.Remove(warmupPath)
 		return nil
 	})
+}
+
+// newOpenFiles returns the files that the server has made in its root and holds open, by
+// inode number. An overlay gives the image's own files numbers far above these.
+func newOpenFiles(cell *jail.Cell) map[uint64]string {
+	names := map[uint64]string{}
+	cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
+		var stat unix.Stat_t
+		var system unix.Statfs_t
+		if unix.Fstatfs(fd, &system) == nil && system.Type == unix.OVERLAYFS_SUPER_MAGIC && unix.Fstat(fd, &stat) == nil &&
+			stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Ino <= warden.MaxInode && isWritable(fd) && !strings.HasSuffix(name, " (deleted)") {
+			names[stat.Ino] = serversName(name)
+		}
+	})
+	return names
+}
+
+// stopSignal returns 0 for the usual one.
+func (c *container) stopSignal() unix.Signal {
+	name := strings.ToUpper(c.bundle.Config.StopSignal)
+	if number, err := strconv.Atoi(name); err == nil {
+		return unix.Signal(number)
+	}
+	return unix.SignalNum("SIG" + strings.TrimPrefix(name, "SIG"))
 }
 
 // holds reports whether the image came with a value. It may be called on nil.

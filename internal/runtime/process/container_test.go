@@ -88,17 +88,28 @@ nameless = tempfile.TemporaryFile(dir="/var/data"); nameless.write(b"kept")
 shared = mmap.mmap(os.open("/var/data/mapped", os.O_RDWR), 4); shared[:2] = b"ne"
 door = socket.socket(socket.AF_UNIX); door.bind("/var/data/door"); door.listen()
 db = sqlite3.connect("/var/data/db", check_same_thread=False, isolation_level=None); db.execute("create table t(x)")
+came = sqlite3.connect("/var/data/came", check_same_thread=False, isolation_level=None); came.execute("create table t(x)")
 watch = libc.inotify_init1(0); libc.inotify_add_watch(watch, b"/var/data/old", 0x100); libc.inotify_add_watch(watch, b"/app", 0x100)`,
-		texts("var/data/gone", "x", "var/data/old/file", "x", "var/data/log", "image\n", "var/data/mapped", "oldw"))
+		texts("var/data/gone", "x", "var/data/old/file", "x", "var/data/log", "image\n", "var/data/mapped", "oldw", "var/data/came", ""))
 	img := s.whole()
 	for _, in := range []runtime.Instance{s.clone(img), s.clone(img)} {
-		expect(t, in, `answer = sorted(os.listdir("/var/data")), os.listdir("/var/data/old")`, "(['db', 'door', 'link', 'log', 'mapped', 'old', 'same'], [])")
+		expect(t, in, `answer = sorted(os.listdir("/var/data")), os.listdir("/var/data/old")`, "(['came', 'db', 'door', 'link', 'log', 'mapped', 'old', 'same'], [])")
 		expect(t, in, `log.write("clone\n"); answer = open("/var/data/link").read().split()`, "['image', 'parent', 'clone']")
 		expect(t, in, `nameless.seek(0); answer = nameless.read()`, "b'kept'")
 		expect(t, in, `was = shared[:]; shared[2:] = b"xt"; answer = was, open("/var/data/mapped").read()`, "(b'nedw', 'next')")
 		expect(t, in, `socket.socket(socket.AF_UNIX).connect("/var/data/door")`, "")
-		expect(t, in, `db.execute("insert into t values (1)"); answer = db.execute("select count(*) from t").fetchone()`, "(1,)")
+		expect(t, in, `answer = [(d.execute("insert into t values (1)") and d.execute("select count(*) from t")).fetchone() for d in (db, came)]`, "[(1,), (1,)]")
 		expect(t, in, `open("/app/new", "x"); answer = b"new" in os.read(watch, 100)`, "True")
+	}
+}
+
+func TestImageIsStoppedWithItsOwnSignal(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{StopSignal: "SIGQUIT"}, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
+	in := s.clone(s.whole())
+	in.Stop()
+	if <-in.Gone(); in.CutOff() != "" {
+		t.Error(in.CutOff())
 	}
 }
 

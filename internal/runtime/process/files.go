@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -11,30 +12,46 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-// A fileSet is the regular files of a cell's /tmp, with the times that they were written.
+// writable gives the folders of a cell that hold what its server writes, by the server's names for them.
+var writable = map[string]string{"/tmp/": "/tmp", "/": warden.ImageChanges}
+
+// A fileSet is the regular files that a server has written, with the times.
 type fileSet map[string]time.Time
 
-func tmpFiles(cell *jail.Cell) fileSet {
-	files := fileSet{}
-	tmp, err := os.OpenRoot(cell.Path("/tmp"))
-	if err != nil {
-		return files // the cell has ended
-	}
-	defer tmp.Close()
-	_ = fs.WalkDir(tmp.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
-		if strings.HasPrefix(name, "hsperfdata_") { // the JVM's own counters
-			return fs.SkipDir
+// eachWritten visits those files. root lasts only for the call.
+func eachWritten(cell *jail.Cell, visit func(serversName string, info fs.FileInfo, root *os.Root, name string)) {
+	for prefix, folder := range writable {
+		root, err := os.OpenRoot(cell.Path(folder))
+		if err != nil {
+			continue // the cell has ended, or has no image
 		}
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				files["/tmp/"+name] = info.ModTime()
+		_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+			if strings.HasPrefix(name, "hsperfdata_") || path.Base(name) == "__pycache__" { // the JVM's and Python's own
+				return fs.SkipDir
 			}
-		}
-		return nil
-	})
+			if err == nil && entry.Type().IsRegular() {
+				if info, err := entry.Info(); err == nil {
+					visit(prefix+name, info, root, name)
+				}
+			}
+			return nil
+		})
+		root.Close()
+	}
+}
+
+func writtenFiles(cell *jail.Cell) fileSet {
+	files := fileSet{}
+	eachWritten(cell, func(name string, info fs.FileInfo, _ *os.Root, _ string) { files[name] = info.ModTime() })
 	return files
+}
+
+func isWritable(fd int) bool {
+	flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+	return flags&unix.O_ACCMODE != unix.O_RDONLY
 }
 
 func (now fileSet) writtenSince(before fileSet) (names []string) {
@@ -49,20 +66,15 @@ func (now fileSet) writtenSince(before fileSet) (names []string) {
 // stateFiles returns the files that requests write or are likely to, since a harmless
 // sample writes nothing: those that are open for writing, and SQLite's databases.
 func stateFiles(cell *jail.Cell, beforeRequests fileSet) []string {
-	now := tmpFiles(cell)
+	now := writtenFiles(cell)
 	names := now.writtenSince(beforeRequests)
 	cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
-		if flags, _ := unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0); !now[name].IsZero() && flags&unix.O_ACCMODE != unix.O_RDONLY {
+		if name = serversName(name); !now[name].IsZero() && isWritable(fd) {
 			names = append(names, name)
 		}
 	})
-	tmp, err := os.OpenRoot(cell.Path("/tmp"))
-	if err != nil {
-		return names
-	}
-	defer tmp.Close()
-	for name := range now {
-		if file, err := tmp.OpenFile(strings.TrimPrefix(name, "/tmp/"), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+	eachWritten(cell, func(name string, _ fs.FileInfo, root *os.Root, inRoot string) {
+		if file, err := root.OpenFile(inRoot, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
 			const sqlite = "SQLite format 3"
 			start := make([]byte, len(sqlite))
 			if _, _ = file.Read(start); string(start) == sqlite {
@@ -70,7 +82,7 @@ func stateFiles(cell *jail.Cell, beforeRequests fileSet) []string {
 			}
 			file.Close()
 		}
-	}
+	})
 	return names
 }
 
@@ -80,17 +92,17 @@ func filesWarning(names []string) string {
 	if names = slices.Compact(names); len(names) > most {
 		names = append(names[:most], fmt.Sprint("and ", len(names)-most, " more"))
 	}
-	return fmt.Sprintf("the server writes to files (%s). Each clone has a /tmp of its own, which no other sees and which ends with it, "+
+	return fmt.Sprintf("the server writes to files (%s). Each clone has copies of its own, which no other sees and which end with it, "+
 		"so keep orders, seats and sessions in a database", strings.Join(names, ", "))
 }
 
-// filesPeriod is how often a clone's /tmp is looked at.
+// filesPeriod is how often a clone's files are looked at.
 const filesPeriod = 5 * time.Second
 
 // watchFiles says so once if real requests write files, which the sample may not have
 // shown. A file must last from one look to the next, as an upload's copy does not.
 func (in *instance) watchFiles() {
-	atBirth := tmpFiles(in.cell)
+	atBirth := writtenFiles(in.cell)
 	var written []string
 	for ticks := time.Tick(filesPeriod); ; {
 		select {
@@ -98,7 +110,7 @@ func (in *instance) watchFiles() {
 			return
 		case <-ticks:
 		}
-		now := tmpFiles(in.cell)
+		now := writtenFiles(in.cell)
 		if written = slices.DeleteFunc(written, func(name string) bool { return now[name].IsZero() }); len(written) > 0 {
 			fmt.Fprintln(in.output, "forktree: warning:", filesWarning(written))
 			return

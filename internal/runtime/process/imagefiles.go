@@ -10,10 +10,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -21,14 +24,19 @@ import (
 // the server's pages. So they are stored, verified and sent as those are, and a lazy
 // clone waits only for what it reads. The snapshot's code has these two files for them.
 const (
-	indexPath     = criu.Images + "/files.index"
-	placementPath = criu.Images + "/files.json"
+	indexPath      = criu.Images + "/files.index"
+	savedImagePath = criu.Images + "/image.json"
 )
 
-// A placement says where in the snapshot's memory the contents are.
-type placement struct {
-	Start       int64 // on a chunk's boundary
+// A savedImage is what clones need to know of a container image.
+type savedImage struct {
+	Start       int64 // of the contents in the snapshot's memory, on a chunk's boundary
 	BundleBytes int64 // the contents begin with the bundle that was deployed
+
+	// See warden.Order.
+	Account    warden.Account
+	Inodes     map[uint64]string
+	StopSignal unix.Signal
 }
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
@@ -41,8 +49,8 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error 
 	c.start = size + -size&(snapshot.ChunkSize-1)
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
-	text, err := json.Marshal(placement{c.start, int64(len(c.original))})
-	return errors.Join(err, j.Root.WriteFile(placementPath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
+	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), c.account, newOpenFiles(parent), c.stopSignal()})
+	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 
 // addTo completes a snapshot's contents. A clone cannot start without what trial clones
@@ -53,18 +61,17 @@ func (c *container) addTo(contents *snapshot.Contents) {
 	contents.Next = c.parentRead.stop(c.start)
 }
 
-// mountSaved mounts the files that an unpacked snapshot has in its memory, if it has any.
-func mountSaved(j *jail.Jail, memory io.ReaderAt) error {
-	text, err := j.Root.ReadFile(placementPath)
+// mount reads s from a jail with a snapshot's code, and mounts the files, if there are any.
+func (s *savedImage) mount(j *jail.Jail, memory io.ReaderAt) error {
+	text, err := j.Root.ReadFile(savedImagePath)
 	if err != nil {
 		return ignoreMissing(err)
 	}
-	var p placement
 	index, err := j.Root.ReadFile(indexPath)
-	if err := errors.Join(err, json.Unmarshal(text, &p), j.Root.Remove(indexPath)); err != nil {
+	if err := errors.Join(err, json.Unmarshal(text, s), j.Root.Remove(indexPath)); err != nil {
 		return err
 	}
-	return rootfs.Serve(index, io.NewSectionReader(memory, p.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
+	return rootfs.Serve(index, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
 }
 
 // An imageReader reads an image's memory, and waits for chunks that have not come.

@@ -32,7 +32,8 @@ type template struct {
 	tool       *criu.Tool
 	jail       *jail.Jail
 	checkpoint criu.Checkpoint
-	cloneBytes int64 // see runtime.Fit.CopyBytes
+	image      savedImage // zero without a container image
+	cloneBytes int64      // see runtime.Fit.CopyBytes
 	secrets    *secretFiles
 	names      []string
 }
@@ -84,7 +85,7 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 	}
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
 		text, readErr := t.jail.Root.ReadFile(checkpointPath)
-		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), mountSaved(t.jail, memory))
+		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), t.image.mount(t.jail, memory))
 		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account))
 	}
 	if err == nil {

@@ -141,7 +141,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	defer parent.end()
 	w.startUp = w.sent.all()
-	files := tmpFiles(parent.cell)
+	files := writtenFiles(parent.cell)
 	if err = w.exercise(ctx, parent); err == nil {
 		err = w.settle(ctx, parent)
 	}

@@ -15,9 +15,11 @@ import (
 func (t *Tree) ApplyChanges(upper *os.Root) error {
 	t.layer++
 	linked := map[uint64]*node{} // by inode
+	names := map[*node]int{}     // how many each has had
+	t.root.visit("", func(_ string, n *node) { names[n]++ })
 	return fs.WalkDir(upper.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
 		if err == nil {
-			err = t.applyChange(upper, name, linked)
+			err = t.applyChange(upper, name, linked, names)
 		}
 		if err != nil {
 			return fmt.Errorf("saving /%s: %w", name, err)
@@ -26,7 +28,7 @@ func (t *Tree) ApplyChanges(upper *os.Root) error {
 	})
 }
 
-func (t *Tree) applyChange(upper *os.Root, name string, linked map[uint64]*node) error {
+func (t *Tree) applyChange(upper *os.Root, name string, linked map[uint64]*node, names map[*node]int) error {
 	info, err := upper.Lstat(name)
 	if err != nil {
 		return err
@@ -53,6 +55,9 @@ func (t *Tree) applyChange(upper *os.Root, name string, linked map[uint64]*node)
 		defer file.Close()
 		if n.is(unix.S_IFREG) {
 			linked[stat.Ino], err = n, t.store(n, file, info.Size())
+			if old := dir.children[base]; old != nil && old.is(unix.S_IFREG) && names[old] == 1 {
+				n.number = old.number // as the overlay has shown it
+			}
 		} else if n.children = map[string]*node{}; isOpaque(file) {
 			delete(dir.children, base)
 		}

@@ -37,12 +37,11 @@ func hasImage() bool {
 // mountImage needs /tmp to be mounted.
 func mountImage(order Order) error {
 	const work = changesMount + "/work"
-	var root unix.Stat_t
 	err := errors.Join(
 		os.MkdirAll(ImageRoot, 0o755), os.MkdirAll(changesMount, 0o700),
 		unix.Mount("tmpfs", changesMount, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=700,nr_inodes=256k,size=", order.MemoryLimit)),
 		os.Mkdir(ImageChanges, 0o700), os.Mkdir(work, 0o700),
-		unix.Stat(ImageFiles, &root), unix.Chown(ImageChanges, int(root.Uid), int(root.Gid)), unix.Chmod(ImageChanges, root.Mode&0o7777),
+		keepInodes(order.Inodes), copyAttributes("/"),
 	)
 	if err != nil {
 		return err

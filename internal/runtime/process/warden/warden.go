@@ -4,6 +4,7 @@
 package warden
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -59,8 +60,10 @@ type Order struct {
 	// What outlives that process gets SIGTERM in turn, and the warden waits for it.
 	Terminate bool
 
-	Dir     string  // where the server starts, if not in /app
-	Account Account // the server's, and the owner of what /tmp starts with
+	Dir        string            // where the server starts, if not in /app
+	Account    Account           // the server's, and the owner of what /tmp starts with
+	Inodes     map[uint64]string // files of an image that must have these inode numbers
+	StopSignal unix.Signal       // that Terminate sends in place of SIGTERM; taken from the first order
 
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
@@ -137,7 +140,7 @@ func run(replies *json.Encoder) error {
 				break
 			}
 			if order.Terminate {
-				terminating, err = true, errors.Join(unix.Kill(serverPID, unix.SIGTERM), replies.Encode(Reply{}))
+				terminating, err = true, errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
 				break
 			}
 			var pid int
