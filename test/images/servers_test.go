@@ -41,6 +41,7 @@ var servers = map[string]server{
 	"next":    {"next:16", nextImage, "/shows/%d", "/session"},
 	"express": {"express:5", expressImage, "/price?show=%d", "/session"},
 	"django":  {"django:3", djangoImage, "/price?show=%d", "/session"},
+	"nginx":   {"nginx:1", nginxImage, "/price.php?show=%d", "/session.php"},
 	"musl":    {"musl:1", muslImage, "/price?show=%d", "/session"},
 }
 
@@ -95,6 +96,12 @@ func djangoImage(t *testing.T) v1.Image {
 	return newImage(t, v1.Config{
 		Cmd: []string{"gunicorn", "--workers", "3", "--bind", "0.0.0.0:8000", "shop.wsgi"}, WorkingDir: "/code", ExposedPorts: exposing(8000),
 	}, packages(t, "gunicorn", "python3-django"), folder(t, "testdata/django", "/code", 0))
+}
+
+// nginxImage has two daemons, which meet at a Unix socket. Both expect to start as root.
+func nginxImage(t *testing.T) v1.Image {
+	return newImage(t, v1.Config{Cmd: []string{"/site/start.sh"}, ExposedPorts: exposing(80), StopSignal: "SIGQUIT"},
+		packages(t, append(debimage.Shell, "nginx", "php-fpm", "base-files")...), folder(t, "testdata/nginx", "/site", 0))
 }
 
 // muslImage has no glibc, no shell and no /etc.

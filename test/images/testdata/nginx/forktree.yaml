@@ -1,0 +1,5 @@
+name: nginx
+image: $REGISTRY/nginx:1
+quota: 8
+deadline: 10s
+sample: {path: /session.php}

@@ -1,0 +1,1 @@
+<p>price <?= $_GET["show"] * 7 ?></p>

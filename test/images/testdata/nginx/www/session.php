@@ -1,0 +1,1 @@
+<?= bin2hex(random_bytes(16));
