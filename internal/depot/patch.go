@@ -75,12 +75,8 @@ func (d *Depot) patchCopy(ctx context.Context, m snapshot.Manifest, w *snapshot.
 // applyPatch may fail at no cost but time: what the sink lacks is fetched afterwards.
 func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders []string, base snapshot.Holder, m snapshot.Manifest, sink link.Sink) error {
 	content, err := d.readPatch(ctx, patch, holders)
-	var order []int
 	if err == nil {
-		order, err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
-	}
-	if img, ok := sink.(*image.Image); ok && err == nil {
-		img.SetOrder(order)
+		err = snapshot.ApplyPatch(ctx, content, base, m, sink.Add)
 	}
 	if err != nil && ctx.Err() == nil {
 		d.config.Log.Warn("fetching a snapshot without its patch", "snapshot", m.ID().Short(), "err", err)

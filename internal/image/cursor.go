@@ -69,19 +69,8 @@ func (img *Image) follow(log *chunkLog, only int) *Cursor {
 	c := &Cursor{img: img, log: log, only: only, more: make(chan struct{}, 1)}
 	img.mu.Lock()
 	defer img.mu.Unlock()
-	if log == &img.arrivals && len(img.order.chunks) > 0 && len(log.chunks) == len(img.order.chunks) {
-		c.log = &img.order
-	}
-	c.log.cursors = append(c.log.cursors, c)
+	log.cursors = append(log.cursors, c)
 	return c
-}
-
-// SetOrder lists every chunk in the order for sending, for an image that gets them in
-// another. Once it is whole, Arrivals follows this list.
-func (img *Image) SetOrder(chunks []int) {
-	img.mu.Lock()
-	defer img.mu.Unlock()
-	img.order.chunks = chunks
 }
 
 // Next returns the next chunk, if there is one yet. It is safe for concurrent use.

@@ -59,7 +59,6 @@ type Image struct {
 	wanted      snapshot.Bitmap
 	codeMissing int
 	arrivals    chunkLog
-	order       chunkLog // see SetOrder
 	wants       chunkLog
 	sleepers    map[int][]*watch // the clones that wait for each chunk
 }

@@ -78,21 +78,17 @@ func (p *Publisher) load(ctx context.Context, fn catalog.Function) (img *image.I
 	return nil, nil, err
 }
 
-// storeSecond has another node store a new snapshot. For a refresh it prefers a
-// node that stores the base, and sends the patch ahead. A deploy's patch follows instead:
-// a copy that was made with it would have the files first, and pass them on first.
+// storeSecond has another node store a new snapshot. If that has a patch, it prefers a
+// node that stores the base, and sends the patch ahead.
 func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (string, error) {
-	base, _ := p.config.Catalog.View().Functions[function].RevisionOf(rollout.Base)
-	patch, patched := catalog.Revision{Patch: rollout.Patch}.PatchManifest()
-	refresh := rollout.Base != snapshot.ID{}
-	second, err := p.storeElsewhere(ctx, m, func(node string) {
+	var base catalog.Revision
+	if rollout.Patch != nil {
+		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
+	}
+	return p.storeElsewhere(ctx, m, func(node string) {
 		progress("storing a second copy on "+node, 0, 0)
-		if patched && refresh {
+		if patch, ok := (catalog.Revision{Patch: rollout.Patch}).PatchManifest(); ok {
 			_ = p.storeOn(ctx, node, patch) // without it, the whole snapshot travels
 		}
 	}, base.Stored...)
-	if err == nil && patched && !refresh {
-		_ = p.storeOn(ctx, second, patch) // this node has it too
-	}
-	return second, err
 }

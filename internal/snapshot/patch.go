@@ -194,19 +194,16 @@ func parsePatch(patch []byte, m Manifest) (entries []patchEntry, _ tree, _ error
 
 // ApplyPatch passes add every chunk of m that the patch makes from base,
 // verified, from several goroutines and roughly in sending order. A chunk's
-// bytes are valid only during the call. It returns all of m's chunks in sending order.
-func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add func(Chunk) error) (order []int, _ error) {
+// bytes are valid only during the call.
+func ApplyPatch(ctx context.Context, patch []byte, base Holder, m Manifest, add func(Chunk) error) error {
 	entries, tree, err := parsePatch(patch, m)
 	if err != nil {
-		return nil, err
-	}
-	for _, e := range entries {
-		order = append(order, e.index)
+		return err
 	}
 	if entries, err = findMoved(entries, base); err != nil {
-		return nil, err
+		return err
 	}
-	return order, inParallel(ctx, len(entries), func(k int) error {
+	return inParallel(ctx, len(entries), func(k int) error {
 		buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 		defer chunkBuffers.Put(buf)
 		e := entries[k]

@@ -60,7 +60,7 @@ func patched(t testing.TB) (base fileHolder, next *File, patch []byte) {
 func TestPatchMakesAllButTheChunksThatChangedMost(t *testing.T) {
 	base, next, patch := patched(t)
 	var made atomic.Int32
-	_, err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(c Chunk) error {
+	err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(c Chunk) error {
 		made.Add(1)
 		return next.WithChunk(c.Index, func(want Chunk) error {
 			if c.Index == 2 || !bytes.Equal(c.Seal, want.Seal) || !bytes.Equal(c.Payload, want.Payload) {
@@ -84,9 +84,9 @@ func TestListFindsChunksThatHaveMoved(t *testing.T) {
 	check(t, err)
 	patch, _ := io.ReadAll(contents.Memory)
 	var made atomic.Int32
-	order, err := ApplyPatch(t.Context(), patch, base, next.Manifest(), func(Chunk) error { made.Add(1); return nil })
-	if err != nil || made.Load() != 6 || !slices.Equal(order, next.Order()) {
-		t.Errorf("it made %d of the 6 chunks of files, and gave the order %v: %v", made.Load(), order, err)
+	err = ApplyPatch(t.Context(), patch, base, next.Manifest(), func(Chunk) error { made.Add(1); return nil })
+	if err != nil || made.Load() != 6 {
+		t.Errorf("it made %d of the 6 chunks of files: %v", made.Load(), err)
 	}
 }
 
@@ -102,7 +102,7 @@ func FuzzApplyPatch(f *testing.F) {
 		if wrongBase {
 			from = stranger
 		}
-		_, _ = ApplyPatch(t.Context(), patch, from, next.Manifest(), func(c Chunk) error {
+		_ = ApplyPatch(t.Context(), patch, from, next.Manifest(), func(c Chunk) error {
 			if _, err := next.Manifest().Open(slices.Concat(c.Seal, c.Payload)); err != nil {
 				t.Error(err)
 			}

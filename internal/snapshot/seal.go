@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +18,6 @@ type Contents struct {
 	Code, Memory *io.SectionReader // nil means empty
 	State        []byte
 	Hot          []int64 // offsets into Memory that a clone will need soon, hottest first
-	Next         []int64 // offsets to send after those, and before the rest
 }
 
 // Sealed is contents with their manifest. It keeps only hashes, and reads the
@@ -100,7 +98,7 @@ func (s *Sealed) Order() []int {
 	for i := range m.CodeChunks() {
 		add(i)
 	}
-	for _, offset := range slices.Concat(s.contents.Hot, s.contents.Next) {
+	for _, offset := range s.contents.Hot {
 		if offset >= 0 && offset < m.MemoryBytes {
 			add(m.CodeChunks() + int(offset/ChunkSize))
 		}

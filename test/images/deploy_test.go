@@ -172,7 +172,7 @@ func TestLargeImageIsDeployedAndItsNextRevisionSharesItsFiles(t *testing.T) {
 				received += traffic.ReceivedBytes
 			}
 		}
-		if t.Logf("%s received %d bytes of %d", node.Name, received, second.WireBytes); !slices.Contains(second.StoredOn, node.Name) && (received == 0 || received > size/10) {
+		if t.Logf("%s received %d bytes of %d", node.Name, received, second.WireBytes); received > size/10 || received == 0 && !slices.Contains(second.StoredOn, node.Name) {
 			t.Error("that should be only what has changed")
 		}
 	}

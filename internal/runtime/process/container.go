@@ -68,8 +68,8 @@ func openContainer(artifact []byte, own warden.Account) (c *container, err error
 // close may be called on nil.
 func (c *container) close() {
 	if c != nil {
-		c.parentRead.stop(0)
-		c.clonesRead.stop(0)
+		c.parentRead.stop()
+		c.clonesRead.stop()
 		c.added.Close()
 	}
 }

@@ -13,12 +13,12 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/lab/debimage"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
-	"github.com/forktree/forktree/internal/snapshot"
 )
 
 var pythonLayer = sync.OnceValues(func() (v1.Layer, error) { return debimage.Packages("python3") })
@@ -103,6 +103,33 @@ watch = libc.inotify_init1(0); libc.inotify_add_watch(watch, b"/var/data/old", 0
 	}
 }
 
+// daemon leaves a process behind that echoes, in a session whose leader has ended.
+const daemon = `ours, theirs = socket.socketpair()
+if os.fork() == 0:
+    os.setsid()
+    if os.fork() != 0: os._exit(0)
+    while True: theirs.send(theirs.recv(9))
+os.wait()`
+
+func TestDaemonsOfAnImageAreCloned(t *testing.T) {
+	t.Parallel()
+	s := warmImage(t, v1.Config{}, daemon)
+	expect(t, s.clone(s.whole()), `ours.send(b"here"); answer = ours.recv(9)`, "b'here'")
+}
+
+func TestDaemonOfAFolderIsWarnedOf(t *testing.T) {
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"] = "os.system('sleep 100 &')"
+	var steps string
+	_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, func(step string) { steps += step })
+	if err == nil {
+		closer.Close()
+	}
+	if !strings.Contains(steps, "have left the server's (sleep)") {
+		t.Errorf("the deploy said %q, %v", steps, err)
+	}
+}
+
 func TestImageIsStoppedWithItsOwnSignal(t *testing.T) {
 	t.Parallel()
 	s := warmImage(t, v1.Config{StopSignal: "SIGQUIT"}, `import signal; signal.signal(signal.SIGTERM, signal.SIG_IGN)`)
@@ -134,21 +161,18 @@ func TestLazyCloneWaitsOnlyForTheFilesThatItReads(t *testing.T) {
 		t.Errorf("the clone needed %d chunks of %d", have, m.Chunks())
 	}
 
-	// The files are large, so each begins a chunk.
-	turn := func(start []byte) int {
-		for k, i := range lazy.Sealed.Order() {
-			got := make([]byte, 16)
-			if code, offset, _ := m.Extent(i); !code {
-				if s.contents.Memory.ReadAt(got, offset); string(got) == string(start[:16]) {
-					return k
-				}
-			}
+	// What a trial clone has read is hot, so a copy that starts with the hot chunks runs a clone alone.
+	hot := imagetest.Empty(t, s.contents)
+	hot.FeedCode()
+	for i := range m.Chunks() {
+		if m.Hot.Has(i) {
+			hot.Feed(i)
 		}
-		return -1
 	}
-	read, unread := turn(noise), turn(noise[size:])
-	if early := m.CodeChunks() + len(s.contents.Hot) + len(s.contents.Next); read < 0 || read >= early || unread < read || len(s.contents.Hot)*snapshot.ChunkSize > 3*size {
-		t.Errorf("the file that was read is sent at %d, the other at %d, and %d chunks are hot", read, unread, len(s.contents.Hot))
+	hot.FeedFaults()
+	ask(t, s.clone(hot.Image), s.fn.SampleRequest())
+	if hot.Image.Faults() > m.Hot.Count()/4 || m.Hot.Count() > m.Chunks()/3 {
+		t.Errorf("%d chunks of %d are hot, and a clone needed %d more", m.Hot.Count(), m.Chunks(), hot.Image.Faults())
 	}
 
 	expect(t, in, `answer = open("/unread", "rb").read()[-4:].hex()`, hex.EncodeToString(noise[2*size-4:2*size]))

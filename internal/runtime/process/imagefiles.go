@@ -16,7 +16,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
-	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -34,7 +33,6 @@ type savedImage struct {
 	BundleBytes int64 // the contents begin with the bundle that was deployed
 
 	// See warden.Order.
-	Account    warden.Account
 	Inodes     map[uint64]string
 	StopSignal unix.Signal
 }
@@ -49,16 +47,14 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error 
 	c.start = size + -size&(snapshot.ChunkSize-1)
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
-	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), c.account, newOpenFiles(parent), c.stopSignal()})
+	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), newOpenFiles(parent), c.stopSignal()})
 	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 
-// addTo completes a snapshot's contents. A clone cannot start without what trial clones
-// have read. What only the parent has read is the likeliest to be wanted next.
+// addTo completes a snapshot's contents. What trial clones have read is sent first.
 func (c *container) addTo(contents *snapshot.Contents) {
 	contents.Memory = c.memory
-	contents.Hot = append(c.clonesRead.stop(0), contents.Hot...)
-	contents.Next = c.parentRead.stop(c.start)
+	contents.Hot = append(c.clonesRead.stop(), contents.Hot...)
 }
 
 // mount reads s from a jail with a snapshot's code, and mounts the files, if there are any.
@@ -125,15 +121,12 @@ func (r *chunkRecorder) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // stop ends all reading, since the kernel's read-ahead may outlast what is read from.
-// It returns the chunks' offsets, each moved by shift.
-func (r *chunkRecorder) stop(shift int64) (offsets []int64) {
+// It returns the chunks' offsets.
+func (r *chunkRecorder) stop() []int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.from = nil
-	for _, at := range r.offsets {
-		offsets = append(offsets, at+shift)
-	}
-	return offsets
+	return r.offsets
 }
 
 func sectionOf(content []byte) *io.SectionReader {

@@ -151,6 +151,9 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if names := stateFiles(parent.cell, files); len(names) > 0 {
 		w.warn(filesWarning(names))
 	}
+	if names := parent.cell.Strays(pid); len(names) > 0 {
+		w.warn(fmt.Sprintf("clones will not have the processes that have left the server's (%s); start them in the foreground, and not as daemons", strings.Join(names, ", ")))
+	}
 	w.progress("checkpointing")
 	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
 	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, !w.fn.CopyMemory)

@@ -30,8 +30,9 @@ const lazyFlag = 2
 
 // A Checkpoint is what a restore needs to know beside the folder Images.
 type Checkpoint struct {
-	PID    int    // the server's first process
-	Output string // the pipe that it printed to, as /proc names it
+	PID     int            // the server's first process
+	Account warden.Account // that it runs as
+	Output  string         // the pipe that it printed to, as /proc names it
 	// The parts of a pager.Layout, for each process.
 	Extents, Anonymous map[int]pager.Extents
 	// CopyBytes is the memory that each clone may come to hold without writing to it.

@@ -166,6 +166,16 @@ func innerPID(outer int) int {
 	return inner
 }
 
+// Strays names the warden's children other than the server, which a checkpoint leaves out.
+func (c *Cell) Strays(server int) (names []string) {
+	for _, child := range children(c.cmd.Process.Pid) {
+		if name := strings.TrimSpace(read(fmt.Sprint("/proc/", child), "comm")); name != "" && innerPID(child) != server {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // OuterPID returns the machine's number for one of the warden's children.
 func (c *Cell) OuterPID(inner int) (int, error) {
 	for _, child := range children(c.cmd.Process.Pid) {

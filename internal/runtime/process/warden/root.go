@@ -60,7 +60,7 @@ func mountImage(order Order) error {
 		}
 	}
 	// Images often log to /dev/stdout, and opening that needs the pipe's permission.
-	owner := order.Account.credential()
+	owner := order.Account.Credential()
 	err = errors.Join(err, unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)))
 	// Many images listen on port 80, and container runtimes allow that.
 	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
@@ -87,12 +87,8 @@ func unpackInto(folder string, packed io.Reader, owner Account) error {
 	return archive.UnpackFor(packed, root, int(owner.Credential().Uid), int(owner.Credential().Gid))
 }
 
-// enterServersRoot moves the calling thread, which must never serve another purpose,
-// to the root and folder that the server starts in.
+// enterServersRoot moves the process to the root and folder that the server starts in.
 func enterServersRoot(order Order) error {
-	if err := unix.Unshare(unix.CLONE_FS); err != nil {
-		return err
-	}
 	if hasImage() {
 		if err := unix.Chroot(ImageRoot); err != nil {
 			return err

@@ -10,10 +10,8 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"os/exec"
 	"os/signal"
 	"runtime"
-	"strings"
 	"syscall"
 	"time"
 
@@ -250,45 +248,5 @@ func start(order Order) (int, error) {
 	if err := setLimits(order.MemoryLimit); err != nil {
 		return 0, err
 	}
-	// CRIU wants a session that lies wholly inside what it saves.
-	attr.Sys = &syscall.SysProcAttr{Setsid: true, Credential: order.Account.Credential()}
-	var pid int
-	err = onOwnThread(func() error {
-		program, err := findProgram(order)
-		if err == nil {
-			err = installFilter()
-		}
-		if err != nil {
-			return err
-		}
-		if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err == nil {
-			pid, err = syscall.ForkExec(program, order.Argv, attr)
-		}
-		if err != nil {
-			return fmt.Errorf("starting %s: %w", program, err)
-		}
-		return nil
-	})
-	return pid, err
-}
-
-// findProgram leaves its thread where the server starts.
-func findProgram(order Order) (string, error) {
-	for _, pair := range order.Env {
-		if path, ok := strings.CutPrefix(pair, "PATH="); ok {
-			os.Setenv("PATH", path)
-		}
-	}
-	inImage := hasImage()
-	if err := enterServersRoot(order); err != nil {
-		return "", err
-	}
-	program, err := exec.LookPath(order.Argv[0])
-	if err != nil && inImage {
-		return "", fmt.Errorf("%w; correct the image's Entrypoint and Cmd, or the manifest's command", err)
-	}
-	if err != nil {
-		return "", fmt.Errorf("%w; a function sees only its own folder and the node's /usr and /opt, so install it there on every node, or correct the manifest's command", err)
-	}
-	return program, nil
+	return launch(order, attr.Files)
 }
