@@ -75,6 +75,10 @@ func TestRootOfAnImageOwnsItsFilesAndIsNotRoot(t *testing.T) {
 	in := s.clone(s.whole())
 	expect(t, in, `import pwd; answer = os.getuid() != 0, pwd.getpwuid(os.getuid()).pw_dir`, "(True, '/root')")
 	expect(t, in, `open("/etc/passwd", "a"); os.mkdir("/data"); socket.create_server(("", 81))`, "")
+	expect(t, in, `was = os.getresuid(), os.getresgid(), os.getgroups()
+os.chown("/data", 1000, 1000); os.setgroups([50]); os.setgid(1000); os.setuid(1000); os.setresuid(0, 0, 0); open("/data/file", "w")
+answer = was == (os.getresuid(), os.getresgid(), os.getgroups()), 0 in was[0] + was[1], was[2]`, "(True, False, [])")
+	expect(t, in, `answer = "CapPrm:\t0000000000000000" in open("/proc/self/status").read()`, "True")
 	expect(t, in, `os.chroot("/tmp")`, "OSError 1")
 	expect(t, in, `os.mknod("/disk", 0o60600, os.makedev(8, 0))`, "OSError 1")
 }

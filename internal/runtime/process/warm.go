@@ -228,7 +228,11 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 
 // startParent returns once the server says that it is ready.
 func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte) (parent *instance, pid int, err error) {
-	w.progress("starting the server")
+	if w.container != nil && w.account().UID == warden.AccountOf(w.fn.Name).UID {
+		w.progress("starting the server, not as the image's root but as an ordinary user that owns all its files")
+	} else {
+		w.progress("starting the server")
+	}
 	if err := w.install(j, artifact); err != nil {
 		return nil, 0, err
 	}

@@ -3,6 +3,7 @@ package warden
 import (
 	"fmt"
 	"runtime"
+	"slices"
 
 	"github.com/elastic/go-seccomp-bpf/arch"
 	docker "github.com/moby/profiles/seccomp"
@@ -26,6 +27,32 @@ func refusals() (rules []seccomp.Rule) {
 		// would die of SIGILL. Libraries that are refused it use AVX-512.
 		const archPrctl, requestPermission = 158, 0x1023
 		rules = append(rules, seccomp.On(archPrctl, forbidden, seccomp.Argument(0).Is(requestPermission)))
+	}
+	return rules
+}
+
+// standInRules are for the user that runs an image in place of root, and owns all its
+// files. Such images often hand files to another user and then become that one. Both
+// steps succeed, and change nothing.
+//
+// CRIU puts the filter on a clone before it gives up root. So a call that names the
+// account itself must really be made.
+func standInRules(account Account) (rules []seccomp.Rule) {
+	ignored := seccomp.Fail(0)
+	unlessOwn := func(id uint32, calls ...uint32) {
+		for _, call := range calls {
+			rules = append(rules, seccomp.On(call, seccomp.Allow, seccomp.Argument(0).Is(id)), seccomp.On(call, ignored))
+		}
+	}
+	unlessOwn(account.UID, unix.SYS_SETUID, unix.SYS_SETREUID, unix.SYS_SETRESUID)
+	unlessOwn(account.GID, unix.SYS_SETGID, unix.SYS_SETREGID, unix.SYS_SETRESGID)
+	calls := []uint32{unix.SYS_SETGROUPS, unix.SYS_FCHOWN, unix.SYS_FCHOWNAT}
+	if runtime.GOARCH == "amd64" {
+		const chown, lchown = 92, 94
+		calls = append(calls, chown, lchown)
+	}
+	for _, call := range calls {
+		rules = append(rules, seccomp.On(call, ignored))
 	}
 	return rules
 }
@@ -94,10 +121,10 @@ func translate(entry specs.LinuxSyscall) (action seccomp.Action, tests []seccomp
 
 // installFilter is for the thread that starts the server. CRIU could not save a server
 // if it were under a filter itself. It gives each clone the server's.
-func installFilter() error {
+func installFilter(further []seccomp.Rule) error {
 	rules, err := containerRules()
 	if err == nil {
-		_, err = seccomp.Install(0, append(refusals(), rules...)...)
+		_, err = seccomp.Install(0, slices.Concat(refusals(), further, rules)...)
 	}
 	if err != nil {
 		return fmt.Errorf("installing a seccomp filter: %w", err)

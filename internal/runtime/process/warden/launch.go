@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/seccomp"
 )
 
 // launcherName is the argv[0] of the process that becomes the server. Some settings
@@ -65,7 +67,11 @@ func launch(order Order, files []uintptr) (int, error) {
 
 // become returns only if the server cannot be started.
 func become(order Order) error {
+	var rules []seccomp.Rule
 	if hasImage() {
+		if IsFunctionUser(order.Account.UID) {
+			rules = standInRules(order.Account)
+		}
 		// In a container the first process adopts daemons, and CRIU saves only its descendants.
 		if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 			return err
@@ -80,7 +86,7 @@ func become(order Order) error {
 	for _, group := range account.Groups {
 		groups = append(groups, int(group))
 	}
-	err = errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.Gid)), syscall.Setuid(int(account.Uid)), installFilter())
+	err = errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.Gid)), syscall.Setuid(int(account.Uid)), installFilter(rules))
 	if err == nil {
 		err = syscall.Exec(program, order.Argv, order.Env)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -62,6 +63,8 @@ func mountImage(order Order) error {
 	// Images often log to /dev/stdout, and opening that needs the pipe's permission.
 	owner := order.Account.Credential()
 	err = errors.Join(err, unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)))
+	// Clones whose filter ignores setgroups would have the node's groups.
+	err = errors.Join(err, syscall.Setgroups(nil))
 	// Many images listen on port 80, and container runtimes allow that.
 	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
 }

@@ -4,3 +4,4 @@ quota: 8
 deadline: 10s
 memory_limit_mb: 512
 sample: {path: /session.jsp}
+warmup_requests: 100
