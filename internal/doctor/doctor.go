@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/sandbox"
 	"github.com/forktree/forktree/internal/transport"
 )
@@ -46,7 +47,7 @@ func Examine(ctx context.Context, data string) []Finding {
 	return []Finding{
 		processor(), instances(ctx), lazyForks(), landlock(), memory(), hugePages(),
 		disk(data), openFiles(), socketBuffers(), siteWindow(setting("/proc/sys/net/core/rmem_max")),
-		toolchain(ctx), processRuntime(ctx), controlGroups(),
+		toolchain(ctx), processRuntime(ctx), containerImages(), controlGroups(),
 	}
 }
 
@@ -62,6 +63,15 @@ func processor() Finding {
 	v3 := runtime.GOARCH != "amd64" || cpu.X86.HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasFMA
 	return judge("processor", v3, Failure, fmt.Sprintf("%d cores of %s", runtime.NumCPU(), runtime.GOARCH),
 		"compiled functions need the x86-64-v3 instructions (AVX2); in a virtual machine, pass the host's processor through")
+}
+
+func containerImages() Finding {
+	found := "/dev/fuse can be opened"
+	err := rootfs.Supported()
+	if err != nil {
+		found = err.Error()
+	}
+	return judge("container images", err == nil, Warning, found, "the node will run no function that has an image")
 }
 
 func lazyForks() Finding {

@@ -45,6 +45,7 @@ type container struct {
 	memory *io.SectionReader // the snapshot's, once it has been saved
 	start  int64             // of the contents in it
 
+	// Each is stopped before the bundle goes.
 	parentRead chunkRecorder // of the contents
 	clonesRead chunkRecorder // of the snapshot's memory, by trial clones
 }
