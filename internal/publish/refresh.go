@@ -44,6 +44,9 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 		return catalog.Function{}, err
 	}
 	if rollout.Base = base.ID(); fn.Spec.Runtime == manifest.RuntimeProcess { // after a cold start, no page is where it was
+		if rollout.Patch, err = p.shareFiles(ctx, fn.Spec, m); err != nil {
+			return catalog.Function{}, err
+		}
 		return p.release(ctx, fn.Spec, m, rollout, progress)
 	}
 

@@ -82,6 +82,32 @@ func TestPublishedImageNeedsItsRegistryNoMore(t *testing.T) {
 	}
 }
 
+func TestImageFollowsItsSecrets(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, local.Config{Sites: []int{2}})
+	dir := project(t, `name: site
+image: site.tar
+command: [busybox, sh, -c, 'printf %s "$KEY" >> variable; busybox ln -s /run/secrets/key file; exec busybox httpd -f']
+secrets: [key]
+secret_env: {KEY: key}
+`)
+	must(t, tarball.WriteToFile(dir+"/site.tar", nil, site(t, "page")))
+	for i, value := range []string{"the first value", "the second value"} {
+		_, err := u.try(t, value, "secret", "set", "key")
+		if must(t, err); i == 0 {
+			u.run(t, "deploy", dir)
+			must(t, os.Remove(dir+"/site.tar"))
+		}
+		clustertest.Eventually(t, func() error {
+			if got, _, err := get(u.Gateways()[0] + "/function/site/variable"); got != value {
+				return fmt.Errorf("the variable is %q (%v)", got, err)
+			}
+			return nil
+		})
+		u.mustServe(t, u.Nodes[0], "site/file", value)
+	}
+}
+
 func TestImageIsDeployedFromFiles(t *testing.T) {
 	t.Parallel()
 	u, dir := newUser(t, local.Config{Sites: []int{2}}), project(t, "name: site\nimage: oci:layout:blue\n")

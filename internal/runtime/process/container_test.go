@@ -6,6 +6,9 @@ import (
 	"encoding/hex"
 	"errors"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -148,6 +151,28 @@ func TestCloneOfAnImageHasItsParentsState(t *testing.T) {
 	t.Parallel()
 	s := warmImage(t, v1.Config{User: "1234"}, `import state; assert state.changes() == "", state.changes()`)
 	s.checkState(t)
+}
+
+func TestFilesOfAnImageAreServedNoLongerThanItLasts(t *testing.T) {
+	s := warmImage(t, v1.Config{}, "pass")
+	img := s.whole()
+	in := s.clone(img)
+	serves := func() bool {
+		return slices.ContainsFunc(must(filepath.Glob("/proc/self/fd/*")), func(fd string) bool {
+			target, _ := os.Readlink(fd)
+			return target == "/dev/fuse"
+		})
+	}
+	if !serves() {
+		t.Fatal("nothing serves the clone's files")
+	}
+	img.Close()
+	<-in.Gone()
+	for began := time.Now(); serves(); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("a mount is left")
+		}
+	}
 }
 
 func TestLazyCloneWaitsOnlyForTheFilesThatItReads(t *testing.T) {

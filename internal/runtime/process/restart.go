@@ -39,8 +39,8 @@ func recoverArtifact(code io.Reader, memory io.ReaderAt) ([]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if header.Name == placementPath {
-			var saved placement
+		if header.Name == savedImagePath {
+			var saved savedImage
 			if err := json.NewDecoder(in).Decode(&saved); err != nil {
 				return nil, err
 			}
