@@ -23,6 +23,9 @@ type Backend interface {
 	// drain goes on if ctx ends first. Resume undoes it.
 	Drain(ctx context.Context, cmd catalog.Command) error
 	Resume(ctx context.Context, cmd catalog.Command) error
+	// Stop has the node drain and exit once ctx ends. Unless it is forced, it
+	// refuses if the node is a voter that etcd cannot spare.
+	Stop(ctx context.Context, force bool) error
 }
 
 // NodeState is what one node knows of itself.

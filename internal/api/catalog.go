@@ -75,7 +75,7 @@ func noSuchNode(name string) error {
 func describeMembers(view *catalog.View) (members []*apiv1.Member) {
 	for _, m := range view.Members {
 		members = append(members, &apiv1.Member{
-			Name: m.Name, Site: m.Site, Room: int32(m.Room),
+			Name: m.Name, Site: m.Site, Room: int32(m.Room), Fenced: m.Fenced,
 			PeerAddr: m.PeerAddr, GatewayUrl: m.GatewayURL, ControlUrl: m.ControlURL,
 		})
 	}

@@ -3,7 +3,11 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
@@ -12,6 +16,14 @@ import (
 // Drain implements OperatorService.
 func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1.DrainResponse, error) {
 	within := cmp.Or(request.Within.AsDuration(), time.Minute)
+	if request.Name == s.config.Name && !request.Force {
+		// A drain leads up to a stop. The only voter can never be spared, so that would be no news.
+		asking, cancel := context.WithTimeout(ctx, catalogPatience/2)
+		defer cancel()
+		if err := s.config.Catalog.CanSpare(asking, request.Name); err != nil && !errors.Is(err, catalog.ErrOnlyVoter) {
+			return nil, errorf(connect.CodeFailedPrecondition, "etcd could not spare it (%w); add --force to drain it all the same", err)
+		}
+	}
 	return &apiv1.DrainResponse{}, s.operate(ctx, request.Command, request.Name, within, s.config.Backend.Drain,
 		func(ctx context.Context, node apiv1.OperatorServiceClient) error {
 			_, err := node.Drain(ctx, request)
@@ -26,6 +38,27 @@ func (s *Server) Resume(ctx context.Context, request *apiv1.ResumeRequest) (*api
 			_, err := node.Resume(ctx, request)
 			return err
 		})
+}
+
+// Stop implements OperatorService.
+func (s *Server) Stop(ctx context.Context, request *apiv1.StopRequest) (*apiv1.StopResponse, error) {
+	if _, ok := s.config.Catalog.View().Member(request.Name); !ok {
+		return nil, noSuchNode(request.Name)
+	}
+	if request.Name != s.config.Name {
+		ctx, cancel := context.WithTimeout(ctx, fanOutPatience)
+		defer cancel()
+		response, err := s.config.Peers.operator(request.Name).Stop(ctx, request)
+		return response, commandError(err)
+	}
+	response := &apiv1.StopResponse{Started: timestamppb.New(s.started)}
+	switch {
+	case request.Started == nil:
+		return response, nil
+	case !request.Started.AsTime().Equal(s.started):
+		return nil, errorf(connect.CodeAborted, "it has restarted since this command began")
+	}
+	return response, commandError(s.config.Backend.Stop(ctx, request.Force))
 }
 
 // operate acts here if this is the named node, and otherwise asks that one.

@@ -24,10 +24,11 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		ControlMessages: state.ControlMessages, ControlBytes: state.ControlBytes, CatalogRevision: view.Revision,
 		ReserveBytes: stats.ReserveBytes, ReserveMissingBytes: stats.ReserveMissingBytes,
 		StandbyBytes: stats.StandbyBytes, StandbyLimitBytes: state.StandbyLimit,
-		Draining:  state.Draining,
-		Now:       timestamppb.Now(),
-		Functions: map[string]*apiv1.FunctionState{},
-		Depot:     describeDepot(stats),
+		Draining:    state.Draining,
+		Unconfirmed: !s.config.Catalog.Registered(),
+		Now:         timestamppb.Now(),
+		Functions:   map[string]*apiv1.FunctionState{},
+		Depot:       describeDepot(stats),
 	}
 	for _, i := range state.Instances {
 		status.Instances = append(status.Instances, &apiv1.Instance{

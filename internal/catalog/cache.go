@@ -70,6 +70,11 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 func (c *cache) replace(s *section, revision int64, records []*mvccpb.KeyValue) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.load(s, revision, records)
+}
+
+// load is replace for a caller that holds mu.
+func (c *cache) load(s *section, revision int64, records []*mvccpb.KeyValue) {
 	if revision <= s.revision {
 		return
 	}

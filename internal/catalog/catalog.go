@@ -14,12 +14,15 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog/voter"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -27,7 +30,7 @@ import (
 // may be in other hands, and it must stop its instances.
 var (
 	ErrClosed     = errors.New("the catalog is closed")
-	ErrRemoved    = errors.New("this node was removed from the cluster; restart it to join again")
+	ErrRemoved    = errors.New("this node was removed from the cluster, or fenced; restart it to join again")
 	ErrSuperseded = errors.New("another process has joined under this node's name; give each node a name of its own")
 	ErrRolledBack = errors.New("the catalog has lost writes that this node saw; restore its disk, or restart every node to accept the loss")
 )
@@ -46,6 +49,9 @@ type Config struct {
 	Self      Member
 	Dir       string // a private folder, used only by a voter
 	Transport *transport.Transport
+	// PeersFile, if set, is where the node notes whom to ask at its next start,
+	// should etcd and the addresses below not answer.
+	PeersFile string
 
 	// Voters are the nodes that embed etcd, one or three, as name and peer
 	// address. Every voter must be given the same.
@@ -79,7 +85,9 @@ type Catalog struct {
 	log       *slog.Logger
 	transport *transport.Transport
 	endpoints endpoints
-	voter     *voter.Voter // nil unless this node is one
+	voters    map[string]string // as in Config; nil with an external etcd
+	voter     *voter.Voter      // nil unless this node is one
+	leaving   atomic.Bool
 	cache     *cache
 	current   currentSession
 
@@ -92,9 +100,9 @@ type Catalog struct {
 	workers sync.WaitGroup
 }
 
-// Open joins the cluster, and returns once the node is a member and View has
-// caught up. It waits for a quorum for as long as ctx lasts, and logs why.
-// From then on, no write by an earlier process of the same node can take effect.
+// Open joins the cluster, and returns once View has caught up: with etcd, or if
+// that does not answer, with the other nodes. It waits for either for as long as
+// ctx lasts, and logs why. View shows no parcel until the node is Registered.
 func Open(ctx context.Context, config Config) (*Catalog, error) {
 	if err := identity.CheckName(config.Self.Name); err != nil {
 		return nil, err
@@ -119,18 +127,33 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 }
 
 func (c *Catalog) open(ctx context.Context, config Config) (err error) {
+	before := recall(config.PeersFile)
 	if len(config.External.Endpoints) > 0 {
 		c.endpoints, err = externalEndpoints(config.External)
 	} else {
-		err = c.openEmbedded(ctx, config)
+		err = c.openEmbedded(ctx, config, before.Peers)
 	}
 	if err != nil {
 		return err
 	}
 	c.workers.Go(c.stayConnected)
 	c.workers.Go(c.pruneReceipts)
-	if err := c.register(ctx); err != nil {
-		return err
+	c.workers.Go(func() {
+		if err := c.register(c.life); err != nil {
+			c.end(err)
+		}
+	})
+	if config.PeersFile != "" {
+		c.workers.Go(func() { c.keepRemembering(config.PeersFile) })
+	}
+	if c.transport != nil {
+		c.transport.Handle(copyProtocol, c.serveCopy)
+	}
+	if c.transport != nil && !config.Recover { // a recovered catalog may be behind the peers
+		asking, stop := context.WithCancel(c.life)
+		defer stop()
+		addrs := slices.Concat(before.Peers, config.Join, slices.Collect(maps.Values(c.voters)))
+		c.workers.Go(func() { c.catchUpFromPeers(asking, addrs, before.Revision) })
 	}
 	select {
 	case <-c.cache.loaded:
@@ -161,6 +184,10 @@ func (c *Catalog) awaitOwnVoter(ctx context.Context) {
 // back, and it includes this node's own finished writes. It must not be changed.
 func (c *Catalog) View() *View { return c.cache.view() }
 
+// Registered reports whether etcd has confirmed this process as the node. From
+// then on, no write by an earlier process of the same node can take effect.
+func (c *Catalog) Registered() bool { return poll.Closed(c.registered) }
+
 // Changed delivers one signal after any number of changes to View. It is for
 // one receiver; others use View().Stale.
 func (c *Catalog) Changed() <-chan struct{} { return c.cache.changed }
@@ -189,7 +216,9 @@ func (c *Catalog) Close() error {
 		c.voter.Close()
 	}
 	if c.transport != nil {
-		c.transport.Handle(votersProtocol, nil)
+		for _, protocol := range []string{votersProtocol, copyProtocol, standingProtocol} {
+			c.transport.Handle(protocol, nil)
+		}
 	}
 	return nil
 }

@@ -25,7 +25,7 @@ import (
 const votersProtocol = "voters"
 
 // openEmbedded finds the voters, and starts this node's if it is one.
-func (c *Catalog) openEmbedded(ctx context.Context, config Config) (err error) {
+func (c *Catalog) openEmbedded(ctx context.Context, config Config, formerPeers []string) (err error) {
 	if config.Transport == nil {
 		return errors.New("embedded etcd needs a transport")
 	}
@@ -33,7 +33,7 @@ func (c *Catalog) openEmbedded(ctx context.Context, config Config) (err error) {
 	if len(voters) == 0 && len(config.Join) == 0 {
 		voters = map[string]string{c.self.Name: c.self.PeerAddr}
 	} else if len(voters) == 0 {
-		if voters, err = c.discover(ctx, config.Join); err != nil {
+		if voters, err = c.discover(ctx, config.Join, formerPeers); err != nil {
 			return err
 		}
 	}
@@ -46,7 +46,7 @@ func (c *Catalog) openEmbedded(ctx context.Context, config Config) (err error) {
 		io.WriteString(conn, encode(voters)) // whoever misses it asks again
 	})
 	servers := &voterServers{transport: config.Transport, addrs: voters, names: slices.Sorted(maps.Keys(voters))}
-	c.endpoints = servers
+	c.endpoints, c.voters = servers, voters
 	if servers.first = slices.Index(servers.names, c.self.Name); servers.first < 0 {
 		servers.first = rand.N(len(voters))
 		return nil
@@ -55,12 +55,15 @@ func (c *Catalog) openEmbedded(ctx context.Context, config Config) (err error) {
 		Name: c.self.Name, Dir: config.Dir, Voters: voters, Transport: config.Transport,
 		Recover: config.Recover, Log: c.log, Fail: c.end,
 	})
-	servers.own = c.voter
+	if servers.own = c.voter; err == nil {
+		config.Transport.Handle(standingProtocol, c.serveStanding)
+	}
 	return err
 }
 
-// discover asks the addresses in turn, until one knows the voters.
-func (c *Catalog) discover(ctx context.Context, join []string) (map[string]string, error) {
+// discover asks the addresses in turn, until one knows the voters. Once all
+// those to join have failed, it tries former peers as well.
+func (c *Catalog) discover(ctx context.Context, join, formerPeers []string) (map[string]string, error) {
 	strangers := map[string]bool{}
 	for turn, first := 0, rand.N(len(join)); ; turn++ {
 		addr := join[(first+turn)%len(join)]
@@ -73,6 +76,11 @@ func (c *Catalog) discover(ctx context.Context, join []string) (map[string]strin
 				return nil, err
 			}
 		}
+		if turn+1 >= len(join) && len(formerPeers) > 0 {
+			if voters, err := c.askForVoters(ctx, formerPeers[rand.N(len(formerPeers))], minPatience); err == nil {
+				return voters, nil
+			}
+		}
 		if turn%32 == 8 {
 			c.log.Warn("no address to join answers; still trying", "err", err)
 		}
@@ -83,16 +91,14 @@ func (c *Catalog) discover(ctx context.Context, join []string) (map[string]strin
 	}
 }
 
-func (c *Catalog) askForVoters(ctx context.Context, addr string, patience time.Duration) (map[string]string, error) {
+func (c *Catalog) askForVoters(ctx context.Context, addr string, patience time.Duration) (voters map[string]string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	conn, err := c.transport.Dial(ctx, "", addr, votersProtocol)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	defer context.AfterFunc(ctx, func() { conn.Close() })()
-	return readVoters(conn)
+	err = c.converse(ctx, "", addr, votersProtocol, func(conn net.Conn) (err error) {
+		voters, err = readVoters(conn)
+		return err
+	})
+	return voters, err
 }
 
 func readVoters(r io.Reader) (voters map[string]string, err error) {

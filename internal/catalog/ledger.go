@@ -181,8 +181,8 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 				return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 			}
 			writes = append(writes, write)
-		case node != t.Node && r.get(memberKey(node)) == nil:
-			return nil, fmt.Errorf("%w: %s is not a member", ErrRefused, node)
+		case node != t.Node && !r.mayReceive(node):
+			return nil, fmt.Errorf("%w: %s is not a member, or is fenced", ErrRefused, node)
 		default:
 			writes = append(writes, put(parcelKey(node, t.Function, id), count))
 		}
@@ -191,6 +191,11 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 		return nil, fmt.Errorf("%w: it spends %d rights but hands out %d", ErrRefused, spent, given)
 	}
 	return writes, nil
+}
+
+func (r *reading) mayReceive(node string) bool {
+	member, err := decodeJSON[Member](r.get(memberKey(node)))
+	return err == nil && !member.Fenced
 }
 
 func (t transfer) burn(r *reading, count int) (clientv3.Op, error) {

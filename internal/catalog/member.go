@@ -21,6 +21,8 @@ type Member struct {
 	Room       int    `json:"room"` // instances, of all functions together
 	// Draining says that the node is out of service, or was when it stopped.
 	Draining bool `json:"draining,omitempty"`
+	// Fenced says that its rights were reclaimed, and that it has not started since.
+	Fenced bool `json:"fenced,omitempty"`
 }
 
 func searchMembers(sorted []Member, name string) (int, bool) {
@@ -38,7 +40,7 @@ func (c *Catalog) register(ctx context.Context) error {
 		if string(r.get(keys[0]).GetValue()) != encode(c.self) {
 			writes = append(writes, put(keys[0], c.self))
 		}
-		response, err := c.commit(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
+		response, err := c.send(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
 		if err != nil {
 			return err
 		}
@@ -48,7 +50,7 @@ func (c *Catalog) register(ctx context.Context) error {
 	return nil
 }
 
-// nobody holds a removed node's name. The key stays, because a registration
+// nobody holds a removed or fenced node's name. The key stays, because a registration
 // that was sent while it did not exist may still be on its way.
 const nobody = "nobody"
 
@@ -75,28 +77,11 @@ func (c *Catalog) RemoveNode(ctx context.Context, cmd Command, node string) erro
 	if node == c.self.Name {
 		return errors.New("a node cannot remove itself, as its rights need a new holder; ask another node")
 	}
-	// The node's own Give may only delete parcels, which the guard on a prefix
-	// would miss, but it always adds a receipt.
-	keys := []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
-	return c.apply(ctx, cmd, nodeChange(node, keys, func(r *reading) ([]clientv3.Op, error) {
+	return c.apply(ctx, cmd, nodeChange(node, rightsKeys(node), func(r *reading) ([]clientv3.Op, error) {
 		if r.get(memberKey(node)) == nil {
 			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
 		}
-		writes := []clientv3.Op{
-			clientv3.OpDelete(memberKey(node)),
-			put(holderKey(node), nobody),
-			clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
-		}
-		held := map[string]int{}
-		for _, parcel := range decodeParcels(r.records[rightsPrefix(node)]) {
-			held[parcel.Function] += parcel.Count
-		}
-		for function, count := range held {
-			writes = append(writes,
-				clientv3.OpDelete(parcelKey(node, function, ""), clientv3.WithPrefix()),
-				put(parcelKey(c.self.Name, function, newID()), count))
-		}
-		return writes, nil
+		return append(c.takeRights(r, node), clientv3.OpDelete(memberKey(node))), nil
 	}))
 }
 

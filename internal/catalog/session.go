@@ -88,11 +88,13 @@ func (c *currentSession) explain(err error) error {
 	return fmt.Errorf("the catalog is unavailable (%v): %w", c.problem, err)
 }
 
-func (c *currentSession) observe(header *etcdserverpb.ResponseHeader) {
+func (c *currentSession) observe(header *etcdserverpb.ResponseHeader) { c.advance(position(header)) }
+
+func (c *currentSession) advance(seen voter.Seen) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if header.GetRevision() >= c.seen.Revision {
-		c.seen = position(header)
+	if seen.Revision >= c.seen.Revision {
+		c.seen = seen
 	}
 }
 
@@ -242,9 +244,20 @@ func (s *session) checkQuorum() {
 	}
 }
 
-// commit sends a transaction until it gets an answer. It may therefore run
-// more than once, and one that writes must make its own conditions false.
+// commit is send for a process that holds the node's name, and waits until this
+// one does. Any rights that it read before then might still be given away.
 func (c *Catalog) commit(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+	select {
+	case <-c.registered:
+	case <-ctx.Done():
+	case <-c.Done():
+	}
+	return c.send(ctx, conditions, then, otherwise)
+}
+
+// send sends a transaction until it gets an answer. It may therefore run
+// more than once, and one that writes must make its own conditions false.
+func (c *Catalog) send(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
 	for c.Err() == nil {
 		if ctx.Err() != nil {
 			return nil, c.current.explain(ctx.Err())

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
 )
 
 // follow feeds the cache from a session until that fails.
@@ -51,9 +53,13 @@ func (w *watcher) watch(s *section, reload bool) error {
 		// A large fleet's records may take a while; the probe guards this wait.
 		ctx, cancel := context.WithTimeout(w.session.life, 10*maxPatience)
 		defer cancel()
+		seen := w.catalog.current.furthest() // which peers may have moved on since the session began
 		response, err := w.session.kv.Get(ctx, s.prefix, clientv3.WithPrefix())
 		if err != nil {
 			return err
+		}
+		if seen.AheadOf(position(response.Header)) {
+			return voter.ErrRolledBack
 		}
 		revision = response.Header.Revision
 		w.catalog.current.observe(response.Header)

@@ -23,10 +23,15 @@ on SIGTERM, so a restart needs no drain beforehand.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	within := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the node to be empty")
+	force := cmd.Flags().Bool("force", false, "drain even a voter that etcd needs because another is down")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		cmd.PrintErrf("Draining %s...\n", args[0])
-		if err := cluster.Drain(cmd.Context(), args[0], *within); err != nil {
+		drain := cluster.Drain
+		if *force {
+			drain = cluster.ForceDrain
+		}
+		if err := drain(cmd.Context(), args[0], *within); err != nil {
 			return fmt.Errorf("drain %s: %w", args[0], err)
 		}
 		return printResult(cmd, *asJSON, map[string]string{"drained": args[0]}, "Drained %s. Stop it, or run `forktree node resume %[1]s`.", args[0])
@@ -47,6 +52,29 @@ func resumeNodeCommand() *cobra.Command {
 			return fmt.Errorf("resume %s: %w", args[0], err)
 		}
 		return printResult(cmd, *asJSON, map[string]string{"resumed": args[0]}, "%s is back in service.", args[0])
+	})
+	return cmd
+}
+
+func stopNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stop NODE",
+		Short: "Have a node drain and exit, unless etcd needs it",
+		Long: `Have a node drain and exit, as it does on SIGTERM. Its service manager may then
+start it again, as deploy/forktree.service does.
+
+Unlike a signal, this refuses a voter without which etcd would have no quorum.
+It works while etcd is down.`,
+		Example: "  forktree node stop edge7",
+		Args:    cobra.ExactArgs(1),
+	}
+	force := cmd.Flags().Bool("force", false, "stop even a voter that etcd cannot spare")
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
+		if err := cluster.Stop(cmd.Context(), args[0], *force); err != nil {
+			return fmt.Errorf("stop %s: %w", args[0], err)
+		}
+		return printResult(cmd, *asJSON, map[string]string{"stopping": args[0]}, "%s is draining, and will then exit.", args[0])
 	})
 	return cmd
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/node"
+	"github.com/forktree/forktree/internal/plan/fencing"
 )
 
 // productionFlags are those of `node` that docs/operations.md explains.
@@ -32,6 +33,9 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	flags.Int64Var(&c.ClientMemoryMB, "client-memory-mb", gateway.DefaultMemory>>20, "memory for clients' connections, requests and answers; beyond it the stalled are dropped")
 	flags.DurationVar(&c.DrainDelay, "drain-delay", 10*time.Second, "on SIGTERM, the time that a load balancer needs to see /readyz fail")
 	flags.DurationVar(&c.DrainTimeout, "drain-timeout", 30*time.Second, "on SIGTERM, the longest wait for others to take over")
+	flags.StringVar(&c.FenceCommands.PowerOff, "fence-command", "", "`program` that is given a dead node's name, site and host, and succeeds once that machine is off; its quota is then used again")
+	flags.StringVar(&c.FenceCommands.Confirm, "fence-confirm-command", "", "the same for a `program` that stops nothing, and so may also be run when a whole site is silent")
+	flags.DurationVar(&c.FenceAfter, "fence-after", fencing.DefaultPatience, "how long a node must have been silent before either is run")
 	flags.StringVar(&c.MetricsListen, "metrics-listen", "", "address for Prometheus to scrape without a token")
 	flags.StringVar(&c.Tracing.Endpoint, "otlp-endpoint", "", "send traces to this OpenTelemetry collector's gRPC port, as in http://collector:4317")
 	flags.Float64Var(&c.Tracing.Ratio, "trace-ratio", 0.001, "the share to trace of requests that bring no traceparent")
@@ -55,6 +59,11 @@ func resolveProduction(c *node.Config, logFormat string, level slog.Level) error
 		return usagef("--trace-ratio must be from 0 to 1")
 	case c.DrainDelay < 0 || c.DrainTimeout < c.DrainDelay:
 		return usagef("--drain-delay must be from 0 to --drain-timeout")
+	case c.FenceAfter < 0:
+		return usagef("--fence-after cannot be negative")
+	}
+	if err := c.FenceCommands.Check(); err != nil {
+		return usagef("%w", err)
 	}
 	if logFormat == "json" {
 		c.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))

@@ -72,7 +72,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 		SilenceUsage:  true,
 	}
 	node := NodeCommand(nil)
-	node.AddCommand(drainNodeCommand(), resumeNodeCommand(), removeNodeCommand())
+	node.AddCommand(drainNodeCommand(), resumeNodeCommand(), stopNodeCommand(), removeNodeCommand())
 	root.AddCommand(
 		upCommand(), downCommand(),
 		newCommand(), deployCommand(), invokeCommand(), scaleCommand(),

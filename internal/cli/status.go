@@ -59,13 +59,19 @@ func printNodes(w io.Writer, status *apiv1.StatusResponse) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t", member.Name, member.Site, member.GatewayUrl)
 		node := answers[member.Name]
 		if node == nil {
-			fmt.Fprintln(table, "unreachable\t-\t-\t-\t-\t")
+			state := "unreachable"
+			if member.Fenced {
+				state = "fenced"
+			}
+			fmt.Fprintf(table, "%s\t-\t-\t-\t-\t\n", state)
 			continue
 		}
 		used, free := node.Depot.GetSlotsUsed(), node.Depot.GetSlotsFree()
 		state := "up"
 		if node.Draining {
 			state = "draining"
+		} else if node.Unconfirmed {
+			state = "forwarding"
 		}
 		fmt.Fprintf(table, "%s\t%d/%d\t%d\t%d/%s\t%d/%d\t%s\n", state, len(node.Instances), member.Room, len(node.Images),
 			node.StandbyBytes>>20, megabytes(node.StandbyLimitBytes), used, used+free, roles(node))
@@ -128,6 +134,9 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 		fmt.Fprintf(w, "%s does not answer: %s\n", node.Node, node.Error)
 	}
 	for _, node := range status.Nodes {
+		if node.Unconfirmed {
+			fmt.Fprintf(w, "%s started without etcd, and only forwards requests until it reaches it.\n", node.Name)
+		}
 		if reason := node.Depot.GetLazyUnsupported(); reason != "" {
 			fmt.Fprintf(w, "%s makes only full forks: %s\n", node.Name, reason)
 		}

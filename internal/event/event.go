@@ -33,6 +33,9 @@ const (
 
 	Republished     Kind = "republished"      // a secret that a snapshot held was replaced: Snapshot is the new one; Reason, Took
 	RepublishFailed Kind = "republish-failed" // Reason
+
+	Fenced    Kind = "fenced"     // Node is off, and its rights are in use again; Took
+	NotFenced Kind = "not-fenced" // Node strands rights that demand needs; see Reason
 )
 
 // The modes of a fork, as events, instances and scale requests name them.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/fence"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/runtime"
@@ -38,6 +39,10 @@ type Config struct {
 	// A node that is told to stop drains for DrainTimeout at most. If a load
 	// balancer checks it, it keeps its gateway open for DrainDelay at least.
 	DrainDelay, DrainTimeout time.Duration
+
+	// FenceCommands are run on a node that has been silent for FenceAfter, if demand needs its rights.
+	FenceCommands fence.Commands
+	FenceAfter    time.Duration
 
 	// Where the catalog lives; see catalog.Config.
 	Join     []string

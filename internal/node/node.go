@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/api"
@@ -23,6 +24,7 @@ import (
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/fence"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/manifest"
@@ -51,6 +53,9 @@ type node struct {
 	loop      *loop
 	peers     *api.Peers
 	drainer   *drainer
+	fence     *fence.Watcher
+	stop      func()     // acts as the end of Run's context does
+	stops     sync.Mutex // held while a request to stop is weighed
 
 	certificates *gateway.Certificates // nil without TLS
 
@@ -62,8 +67,8 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	n := &node{Config: config}
 	n.Log = cmp.Or(n.Log, slog.Default())
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, n.stop = context.WithCancel(ctx)
+	defer n.stop()
 
 	unlock, err := lockDir(n.Dir)
 	if err != nil {
@@ -84,6 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.transport.Close()
+	n.transport.Handle(fence.Protocol, fence.Witness)
 	if n.catalog, err = n.join(ctx); err != nil {
 		return err
 	}
@@ -128,6 +134,7 @@ func Run(ctx context.Context, config Config) error {
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
 		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,
 	})
+	n.fence = n.newFence()
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)
 	n.transport.Handle(mesh.Protocol, n.mesh.Accept)
 	if n.Hooks.Started != nil {
@@ -158,7 +165,7 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 		self.ControlURL = "http://" + n.ControlListen
 	}
 	return catalog.Open(ctx, catalog.Config{
-		Self: self, Dir: filepath.Join(n.Dir, "catalog"), Transport: n.transport,
+		Self: self, Dir: filepath.Join(n.Dir, "catalog"), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
 		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, Log: n.Log,
 	})
 }

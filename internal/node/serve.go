@@ -39,6 +39,7 @@ func (n *node) serve(stop context.Context) error {
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)
+	go n.fence.Run(ctx)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token),
@@ -101,6 +102,12 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server) {
 	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
 	defer cancel()
 	control.AnnounceStop()
+	n.catalog.SetLeaving(true)
+	go func() { // a signal cannot be refused
+		if err := n.checkSpare(draining); err != nil {
+			n.Log.Warn("stopping a voter that etcd cannot spare; `forktree node stop` would have asked first", "why", err)
+		}
+	}()
 	n.drainer.leave(draining)
 	control.AwaitCalls(draining)
 	front.Drain(closing)

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -95,9 +96,12 @@ func (c *census) decide(plans [][]SitePlan) {
 	if c.now >= c.doubtUntil {
 		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
 	}
+	busy := 0.0
 	for _, s := range c.counted {
 		c.outlook.Unconfirmed += max(s.Unconfirmed, s.Ready*btoi(s.HoldOrder < hold.Order))
+		busy += s.busy(0, c.outlook.Service)
 	}
+	c.outlook.FleetWanted = max(c.fn.floor(hold), c.fn.Staged, int(math.Ceil(c.policy.Staff(busy))))
 	for _, s := range c.counted {
 		s.plan = SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
 	}

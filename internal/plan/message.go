@@ -141,6 +141,8 @@ type Outlook struct {
 	Outgoing    int `cbor:",omitempty"` // those of FleetReady that are being replaced
 	FleetRoom   int // of the nodes that the lead can reach
 	FleetHeld   int // their rights
+	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
+	FleetWanted int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
 	// well come back.
 	Awaiting bool `cbor:",omitempty"`

@@ -128,7 +128,7 @@ func (k *keeper) watch(ctx context.Context, view *catalog.View, revision catalog
 			a.since = time.Now()
 		}
 		a.probes++
-		if _, member := view.Member(node); !member {
+		if m, member := view.Member(node); !member || m.Fenced {
 			missing[node], overdue = a, append(overdue, node)
 			continue
 		}

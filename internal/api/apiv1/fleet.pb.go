@@ -1286,13 +1286,15 @@ func (x *FunctionsResponse) GetStopping() bool {
 }
 
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	PeerAddr      string                 `protobuf:"bytes,3,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"`
-	GatewayUrl    string                 `protobuf:"bytes,4,opt,name=gateway_url,json=gatewayUrl,proto3" json:"gateway_url,omitempty"`
-	ControlUrl    string                 `protobuf:"bytes,5,opt,name=control_url,json=controlUrl,proto3" json:"control_url,omitempty"`
-	Room          int32                  `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Site       string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	PeerAddr   string                 `protobuf:"bytes,3,opt,name=peer_addr,json=peerAddr,proto3" json:"peer_addr,omitempty"`
+	GatewayUrl string                 `protobuf:"bytes,4,opt,name=gateway_url,json=gatewayUrl,proto3" json:"gateway_url,omitempty"`
+	ControlUrl string                 `protobuf:"bytes,5,opt,name=control_url,json=controlUrl,proto3" json:"control_url,omitempty"`
+	Room       int32                  `protobuf:"varint,6,opt,name=room,proto3" json:"room,omitempty"`
+	// Its rights were taken once a fencing command had found it off. It has not started since.
+	Fenced        bool `protobuf:"varint,20,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1369,13 @@ func (x *Member) GetRoom() int32 {
 		return x.Room
 	}
 	return 0
+}
+
+func (x *Member) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 type MembersRequest struct {
@@ -2113,7 +2122,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x10FunctionsRequest\"d\n" +
 	"\x11FunctionsResponse\x123\n" +
 	"\tfunctions\x18\x01 \x03(\v2\x15.forktree.v1.FunctionR\tfunctions\x12\x1a\n" +
-	"\bstopping\x18\x02 \x01(\bR\bstopping\"\xa3\x01\n" +
+	"\bstopping\x18\x02 \x01(\bR\bstopping\"\xbb\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1b\n" +
@@ -2122,7 +2131,8 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"gatewayUrl\x12\x1f\n" +
 	"\vcontrol_url\x18\x05 \x01(\tR\n" +
 	"controlUrl\x12\x12\n" +
-	"\x04room\x18\x06 \x01(\x05R\x04room\"\x10\n" +
+	"\x04room\x18\x06 \x01(\x05R\x04room\x12\x16\n" +
+	"\x06fenced\x18\x14 \x01(\bR\x06fenced\"\x10\n" +
 	"\x0eMembersRequest\"a\n" +
 	"\x0fMembersResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +

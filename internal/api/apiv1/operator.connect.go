@@ -36,6 +36,8 @@ const (
 	OperatorServiceDrainProcedure = "/forktree.v1.OperatorService/Drain"
 	// OperatorServiceResumeProcedure is the fully-qualified name of the OperatorService's Resume RPC.
 	OperatorServiceResumeProcedure = "/forktree.v1.OperatorService/Resume"
+	// OperatorServiceStopProcedure is the fully-qualified name of the OperatorService's Stop RPC.
+	OperatorServiceStopProcedure = "/forktree.v1.OperatorService/Stop"
 )
 
 // OperatorServiceClient is a client for the forktree.v1.OperatorService service.
@@ -45,6 +47,10 @@ type OperatorServiceClient interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume undoes Drain, as restarting the node does.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
+	// Stop has the node drain and exit, as on SIGTERM, and returns once it has begun
+	// to. It needs no etcd, and takes two calls so that a late one cannot stop a
+	// later process: the first changes nothing, and tells what to send in the second.
+	Stop(context.Context, *StopRequest) (*StopResponse, error)
 }
 
 // NewOperatorServiceClient constructs a client for the forktree.v1.OperatorService service. By
@@ -70,6 +76,12 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 			connect.WithSchema(operatorServiceMethods.ByName("Resume")),
 			connect.WithClientOptions(opts...),
 		),
+		stop: connect.NewClient[StopRequest, StopResponse](
+			httpClient,
+			baseURL+OperatorServiceStopProcedure,
+			connect.WithSchema(operatorServiceMethods.ByName("Stop")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -77,6 +89,7 @@ func NewOperatorServiceClient(httpClient connect.HTTPClient, baseURL string, opt
 type operatorServiceClient struct {
 	drain  *connect.Client[DrainRequest, DrainResponse]
 	resume *connect.Client[ResumeRequest, ResumeResponse]
+	stop   *connect.Client[StopRequest, StopResponse]
 }
 
 // Drain calls forktree.v1.OperatorService.Drain.
@@ -97,6 +110,15 @@ func (c *operatorServiceClient) Resume(ctx context.Context, req *ResumeRequest) 
 	return nil, err
 }
 
+// Stop calls forktree.v1.OperatorService.Stop.
+func (c *operatorServiceClient) Stop(ctx context.Context, req *StopRequest) (*StopResponse, error) {
+	response, err := c.stop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // OperatorServiceHandler is an implementation of the forktree.v1.OperatorService service.
 type OperatorServiceHandler interface {
 	// Drain returns once the node has no instance, no quota right and no role.
@@ -104,6 +126,10 @@ type OperatorServiceHandler interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Resume undoes Drain, as restarting the node does.
 	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
+	// Stop has the node drain and exit, as on SIGTERM, and returns once it has begun
+	// to. It needs no etcd, and takes two calls so that a late one cannot stop a
+	// later process: the first changes nothing, and tells what to send in the second.
+	Stop(context.Context, *StopRequest) (*StopResponse, error)
 }
 
 // NewOperatorServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -125,12 +151,20 @@ func NewOperatorServiceHandler(svc OperatorServiceHandler, opts ...connect.Handl
 		connect.WithSchema(operatorServiceMethods.ByName("Resume")),
 		connect.WithHandlerOptions(opts...),
 	)
+	operatorServiceStopHandler := connect.NewUnaryHandlerSimple(
+		OperatorServiceStopProcedure,
+		svc.Stop,
+		connect.WithSchema(operatorServiceMethods.ByName("Stop")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/forktree.v1.OperatorService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case OperatorServiceDrainProcedure:
 			operatorServiceDrainHandler.ServeHTTP(w, r)
 		case OperatorServiceResumeProcedure:
 			operatorServiceResumeHandler.ServeHTTP(w, r)
+		case OperatorServiceStopProcedure:
+			operatorServiceStopHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -146,4 +180,8 @@ func (UnimplementedOperatorServiceHandler) Drain(context.Context, *DrainRequest)
 
 func (UnimplementedOperatorServiceHandler) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.OperatorService.Resume is not implemented"))
+}
+
+func (UnimplementedOperatorServiceHandler) Stop(context.Context, *StopRequest) (*StopResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("forktree.v1.OperatorService.Stop is not implemented"))
 }

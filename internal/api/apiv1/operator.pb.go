@@ -10,6 +10,7 @@ import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -26,8 +27,10 @@ type DrainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long to wait; a minute if absent.
-	Within        *durationpb.Duration `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
-	Command       *Command             `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
+	Within *durationpb.Duration `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
+	// Drain even one of three voters that etcd could not spare.
+	Force         bool     `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +77,13 @@ func (x *DrainRequest) GetWithin() *durationpb.Duration {
 		return x.Within
 	}
 	return nil
+}
+
+func (x *DrainRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 func (x *DrainRequest) GetCommand() *Command {
@@ -207,23 +217,137 @@ func (*ResumeResponse) Descriptor() ([]byte, []int) {
 	return file_forktree_v1_operator_proto_rawDescGZIP(), []int{3}
 }
 
+type StopRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Stop even a voter that etcd cannot spare.
+	Force bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// From the first call's response; absent in the first call.
+	Started       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=started,proto3" json:"started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopRequest) Reset() {
+	*x = StopRequest{}
+	mi := &file_forktree_v1_operator_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopRequest) ProtoMessage() {}
+
+func (x *StopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_operator_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopRequest.ProtoReflect.Descriptor instead.
+func (*StopRequest) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_operator_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StopRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *StopRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+func (x *StopRequest) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+type StopResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Started       *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=started,proto3" json:"started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopResponse) Reset() {
+	*x = StopResponse{}
+	mi := &file_forktree_v1_operator_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopResponse) ProtoMessage() {}
+
+func (x *StopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_operator_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopResponse.ProtoReflect.Descriptor instead.
+func (*StopResponse) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_operator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StopResponse) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
 var File_forktree_v1_operator_proto protoreflect.FileDescriptor
 
 const file_forktree_v1_operator_proto_rawDesc = "" +
 	"\n" +
-	"\x1aforktree/v1/operator.proto\x12\vforktree.v1\x1a\x17forktree/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\"\x85\x01\n" +
+	"\x1aforktree/v1/operator.proto\x12\vforktree.v1\x1a\x17forktree/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9b\x01\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
-	"\x06within\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06within\x12.\n" +
+	"\x06within\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x06within\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x0f\n" +
 	"\rDrainResponse\"S\n" +
 	"\rResumeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x10\n" +
-	"\x0eResumeResponse2\x94\x01\n" +
+	"\x0eResumeResponse\"m\n" +
+	"\vStopRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x124\n" +
+	"\astarted\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"D\n" +
+	"\fStopResponse\x124\n" +
+	"\astarted\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\astarted2\xd1\x01\n" +
 	"\x0fOperatorService\x12>\n" +
 	"\x05Drain\x12\x19.forktree.v1.DrainRequest\x1a\x1a.forktree.v1.DrainResponse\x12A\n" +
-	"\x06Resume\x12\x1a.forktree.v1.ResumeRequest\x1a\x1b.forktree.v1.ResumeResponseB1Z/github.com/forktree/forktree/internal/api/apiv1b\x06proto3"
+	"\x06Resume\x12\x1a.forktree.v1.ResumeRequest\x1a\x1b.forktree.v1.ResumeResponse\x12;\n" +
+	"\x04Stop\x12\x18.forktree.v1.StopRequest\x1a\x19.forktree.v1.StopResponseB1Z/github.com/forktree/forktree/internal/api/apiv1b\x06proto3"
 
 var (
 	file_forktree_v1_operator_proto_rawDescOnce sync.Once
@@ -237,28 +361,35 @@ func file_forktree_v1_operator_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_operator_proto_rawDescData
 }
 
-var file_forktree_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_forktree_v1_operator_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_forktree_v1_operator_proto_goTypes = []any{
-	(*DrainRequest)(nil),        // 0: forktree.v1.DrainRequest
-	(*DrainResponse)(nil),       // 1: forktree.v1.DrainResponse
-	(*ResumeRequest)(nil),       // 2: forktree.v1.ResumeRequest
-	(*ResumeResponse)(nil),      // 3: forktree.v1.ResumeResponse
-	(*durationpb.Duration)(nil), // 4: google.protobuf.Duration
-	(*Command)(nil),             // 5: forktree.v1.Command
+	(*DrainRequest)(nil),          // 0: forktree.v1.DrainRequest
+	(*DrainResponse)(nil),         // 1: forktree.v1.DrainResponse
+	(*ResumeRequest)(nil),         // 2: forktree.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 3: forktree.v1.ResumeResponse
+	(*StopRequest)(nil),           // 4: forktree.v1.StopRequest
+	(*StopResponse)(nil),          // 5: forktree.v1.StopResponse
+	(*durationpb.Duration)(nil),   // 6: google.protobuf.Duration
+	(*Command)(nil),               // 7: forktree.v1.Command
+	(*timestamppb.Timestamp)(nil), // 8: google.protobuf.Timestamp
 }
 var file_forktree_v1_operator_proto_depIdxs = []int32{
-	4, // 0: forktree.v1.DrainRequest.within:type_name -> google.protobuf.Duration
-	5, // 1: forktree.v1.DrainRequest.command:type_name -> forktree.v1.Command
-	5, // 2: forktree.v1.ResumeRequest.command:type_name -> forktree.v1.Command
-	0, // 3: forktree.v1.OperatorService.Drain:input_type -> forktree.v1.DrainRequest
-	2, // 4: forktree.v1.OperatorService.Resume:input_type -> forktree.v1.ResumeRequest
-	1, // 5: forktree.v1.OperatorService.Drain:output_type -> forktree.v1.DrainResponse
-	3, // 6: forktree.v1.OperatorService.Resume:output_type -> forktree.v1.ResumeResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	6, // 0: forktree.v1.DrainRequest.within:type_name -> google.protobuf.Duration
+	7, // 1: forktree.v1.DrainRequest.command:type_name -> forktree.v1.Command
+	7, // 2: forktree.v1.ResumeRequest.command:type_name -> forktree.v1.Command
+	8, // 3: forktree.v1.StopRequest.started:type_name -> google.protobuf.Timestamp
+	8, // 4: forktree.v1.StopResponse.started:type_name -> google.protobuf.Timestamp
+	0, // 5: forktree.v1.OperatorService.Drain:input_type -> forktree.v1.DrainRequest
+	2, // 6: forktree.v1.OperatorService.Resume:input_type -> forktree.v1.ResumeRequest
+	4, // 7: forktree.v1.OperatorService.Stop:input_type -> forktree.v1.StopRequest
+	1, // 8: forktree.v1.OperatorService.Drain:output_type -> forktree.v1.DrainResponse
+	3, // 9: forktree.v1.OperatorService.Resume:output_type -> forktree.v1.ResumeResponse
+	5, // 10: forktree.v1.OperatorService.Stop:output_type -> forktree.v1.StopResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_operator_proto_init() }
@@ -273,7 +404,7 @@ func file_forktree_v1_operator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_operator_proto_rawDesc), len(file_forktree_v1_operator_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

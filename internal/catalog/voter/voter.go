@@ -99,6 +99,9 @@ func (v *Voter) Recovered() <-chan struct{} { return v.recovered }
 // IsLeader reports whether this member leads, as far as it knows.
 func (v *Voter) IsLeader() bool { return v.child.Load().status().Leader == v.id }
 
+// HasLeader reports whether this member runs, and is part of a quorum as far as it knows.
+func (v *Voter) HasLeader() bool { return v.child.Load().status().Leader != 0 }
+
 // Close stops the member. It need not be gentle: everything that etcd has
 // confirmed is in its log.
 func (v *Voter) Close() {

@@ -1,0 +1,224 @@
+package catalog
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
+	"github.com/forktree/forktree/internal/poll"
+)
+
+// A node that starts while etcd does not answer takes the fleet's records from
+// other nodes, so that it can forward requests. It never takes rights that way:
+// an earlier process of its own may have a gift on its way to the ledger.
+
+// On copyProtocol a node sends the revision that it has, and gets a fleetCopy.
+// One that has not caught up itself hangs up.
+const copyProtocol = "catalog-copy"
+
+const (
+	// etcdHeadStart spares the other nodes when etcd is well, and is the pause between tries.
+	etcdHeadStart = time.Second
+	copyPatience  = 2 * time.Second
+	copiesAtOnce  = 128
+)
+
+// A fleetCopy is one node's records below fleet/.
+type fleetCopy struct {
+	Revision  int64
+	ChangedAt int64
+	Seen      voter.Seen
+	Records   []*mvccpb.KeyValue // left out unless Revision is later than the asker's
+}
+
+// remembered is what a node keeps on disk. An old, torn or lost file does no harm: the
+// addresses are only places to ask, and the revision is only a lower bound.
+type remembered struct {
+	Revision int64    `json:"revision"`
+	Peers    []string `json:"peers"`
+}
+
+func recall(path string) (r remembered) {
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &r) != nil {
+		return remembered{}
+	}
+	return r
+}
+
+// keepRemembering rewrites the file whenever the fleet's records have changed.
+func (c *Catalog) keepRemembering(path string) {
+	for written := int64(0); c.AwaitFleet(c.life, written+1) == nil; {
+		written, _ = c.cache.revision(&c.cache.fleet)
+		r := remembered{Revision: c.FleetRevision()}
+		for _, m := range c.View().Members {
+			if m.Name != c.self.Name {
+				r.Peers = append(r.Peers, m.PeerAddr)
+			}
+		}
+		if err := os.WriteFile(path, []byte(encode(r)), 0o600); err != nil {
+			c.log.Debug("the list of peers on disk is out of date", "err", err)
+		}
+	}
+}
+
+func (c *Catalog) serveCopy(conn net.Conn, _ string) {
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(maxPatience))
+	var has int64
+	if json.NewDecoder(io.LimitReader(conn, 64)).Decode(&has) != nil || !poll.Closed(c.cache.loaded) {
+		return
+	}
+	ours := c.cache.export(has)
+	ours.Seen = c.current.furthest()
+	io.WriteString(conn, encode(ours)) // whoever misses it asks again
+}
+
+// catchUpFromPeers tries until View is loaded, from peers or from etcd, or ctx ends.
+func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string, floor int64) {
+	for turn := 0; poll.Sleep(ctx, min(time.Duration(1+turn/4)*etcdHeadStart, maxPatience)); turn++ {
+		newest, err := c.pollPeers(ctx, addrs, floor)
+		if c.Registered() {
+			return
+		}
+		if err == nil {
+			c.current.advance(newest.Seen)
+			if c.cache.adopt(newest) {
+				c.log.Warn("etcd does not answer; caught up from other nodes, and only forwarding requests until it does", "revision", newest.Revision)
+			}
+			return
+		}
+		if turn%16 == 2 && ctx.Err() == nil {
+			c.log.Warn("cannot catch up from other nodes either; still trying", "err", err)
+		}
+	}
+}
+
+// pollPeers returns the newest copy that any member has. Most of them must answer,
+// or this node may be among a few that have all missed a release or a deletion.
+func (c *Catalog) pollPeers(ctx context.Context, addrs []string, floor int64) (fleetCopy, error) {
+	p := peerPoll{catalog: c, answered: map[string]bool{}}
+	var members []Member
+	for len(addrs) > 0 { // each answer may name more
+		p.ask(ctx, addrs)
+		members, addrs = p.newest.members(), nil
+		for _, m := range members {
+			if _, asked := p.answered[m.PeerAddr]; !asked && m.Name != c.self.Name {
+				addrs = append(addrs, m.PeerAddr)
+			}
+		}
+	}
+	listed, others, answers := false, 0, 0
+	for _, m := range members {
+		if m.Name == c.self.Name {
+			listed = m.PeerAddr == c.self.PeerAddr && m.Site == c.self.Site
+		} else if p.answered[m.PeerAddr] {
+			others, answers = others+1, answers+1
+		} else if !m.Fenced {
+			others++
+		}
+	}
+	switch {
+	case answers == 0 || 2*answers < others:
+		return fleetCopy{}, fmt.Errorf("%d other nodes answer, which is under half", answers)
+	case p.newest.Revision < floor:
+		return fleetCopy{}, errors.New("the nodes that answer know less than this one did")
+	case !listed:
+		return fleetCopy{}, errors.New("they do not know this node, at this address and site")
+	}
+	return p.newest, nil
+}
+
+// A peerPoll asks each address once.
+type peerPoll struct {
+	catalog *Catalog
+
+	mu       sync.Mutex      // guards the rest while ask runs
+	answered map[string]bool // by address; false for one that was asked in vain
+	newest   fleetCopy
+}
+
+func (p *peerPoll) ask(ctx context.Context, addrs []string) {
+	var group errgroup.Group
+	group.SetLimit(copiesAtOnce)
+	for _, addr := range nodeSet(addrs) {
+		group.Go(func() error {
+			theirs, err := p.fetch(ctx, addr)
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if p.answered[addr] = err == nil; err == nil && theirs.Revision > p.newest.Revision {
+				p.newest = theirs
+			}
+			return nil
+		})
+	}
+	group.Wait()
+}
+
+func (p *peerPoll) fetch(ctx context.Context, addr string) (theirs fleetCopy, err error) {
+	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+	defer cancel()
+	err = p.catalog.converse(ctx, "", addr, copyProtocol, func(conn net.Conn) error {
+		p.mu.Lock()
+		has := p.newest.Revision
+		p.mu.Unlock()
+		if _, err := fmt.Fprintln(conn, has); err != nil {
+			return err
+		}
+		return json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&theirs)
+	})
+	return theirs, err
+}
+
+// converse runs talk on a connection to another node, which it closes if ctx ends first.
+func (c *Catalog) converse(ctx context.Context, node, addr, protocol string, talk func(net.Conn) error) error {
+	conn, err := c.transport.Dial(ctx, node, addr, protocol)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	return talk(conn)
+}
+
+func (f fleetCopy) members() (members []Member) {
+	for _, record := range f.Records {
+		if m, err := decodeJSON[Member](record); err == nil && string(record.Key) == memberKey(m.Name) {
+			members = append(members, m)
+		}
+	}
+	return members
+}
+
+func (c *cache) export(askerHas int64) fleetCopy {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	ours := fleetCopy{Revision: c.fleet.revision, ChangedAt: c.fleet.changedAt}
+	if ours.Revision > askerHas {
+		ours.Records = slices.Collect(maps.Values(c.fleet.records))
+	}
+	return ours
+}
+
+// adopt loads the fleet's section from a peer's copy, unless etcd has begun to answer.
+func (c *cache) adopt(theirs fleetCopy) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.rights.revision != 0 {
+		return false
+	}
+	c.load(&c.fleet, theirs.Revision, theirs.Records)
+	c.fleet.changedAt = theirs.ChangedAt
+	return true
+}

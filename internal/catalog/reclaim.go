@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A Holding is a node's part of the ledger.
+type Holding struct {
+	// Incarnation changes whenever another process takes the node's name, or it is taken from one.
+	Incarnation int64
+	Rights      map[string]int // by function
+}
+
+// Holdings returns those of the nodes that have any rights now, by node.
+func (c *Catalog) Holdings(ctx context.Context) (map[string]Holding, error) {
+	r, err := c.read(ctx, ledgerPrefix)
+	if err != nil {
+		return nil, err
+	}
+	written := map[string]int64{}
+	for _, record := range r.records[ledgerPrefix] {
+		written[string(record.Key)] = record.ModRevision
+	}
+	holdings := map[string]Holding{}
+	for _, parcel := range decodeParcels(r.records[ledgerPrefix]) {
+		if _, known := holdings[parcel.Node]; !known {
+			holdings[parcel.Node] = Holding{written[holderKey(parcel.Node)], map[string]int{}}
+		}
+		holdings[parcel.Node].Rights[parcel.Function] += parcel.Count
+	}
+	return holdings, nil
+}
+
+// Incarnation returns the node's Holding.Incarnation as it is now.
+func (c *Catalog) Incarnation(ctx context.Context, node string) (int64, error) {
+	r, err := c.read(ctx, holderKey(node))
+	if err != nil {
+		return 0, err
+	}
+	return r.get(holderKey(node)).GetModRevision(), nil
+}
+
+// Reclaim takes over another node's rights, and marks it as fenced. The caller
+// vouches that the node's machine has been off at some moment since it read the
+// incarnation. If that has changed, the node may be running again, and Reclaim
+// returns ErrConflict.
+func (c *Catalog) Reclaim(ctx context.Context, node string, incarnation int64) error {
+	return c.updateOnce(ctx, append(rightsKeys(node), holderKey(node)), func(r *reading) ([]clientv3.Op, error) {
+		member, err := decodeJSON[Member](r.get(memberKey(node)))
+		if err != nil || node == c.self.Name || r.get(holderKey(node)).GetModRevision() != incarnation {
+			return nil, fmt.Errorf("node %s: %w", node, ErrConflict)
+		}
+		member.Fenced = true
+		return append(c.takeRights(r, node), put(memberKey(node), member)), nil
+	})
+}
+
+// rightsKeys are what takeRights must be guarded by. The node's own Give may only
+// delete parcels, which the guard on a prefix would miss, but it always adds a receipt.
+func rightsKeys(node string) []string {
+	return []string{memberKey(node), rightsPrefix(node), receiptsPrefix(node)}
+}
+
+// takeRights moves a node's rights to this one, and lets no process write in its
+// name until one registers again.
+func (c *Catalog) takeRights(r *reading, node string) []clientv3.Op {
+	writes := []clientv3.Op{put(holderKey(node), nobody), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix())}
+	held := map[string]int{}
+	for _, parcel := range decodeParcels(r.records[rightsPrefix(node)]) {
+		held[parcel.Function] += parcel.Count
+	}
+	for function, count := range held {
+		writes = append(writes,
+			clientv3.OpDelete(parcelKey(node, function, ""), clientv3.WithPrefix()),
+			put(parcelKey(c.self.Name, function, newID()), count))
+	}
+	return writes
+}

@@ -1,0 +1,217 @@
+// Package fence gets quota rights back from dead nodes. On the lead planner's node
+// it finds out who holds the rights that are out of reach, shows that to package
+// fencing, runs the operator's command, and then takes the rights in the ledger.
+//
+// No clock has a part in the quota's safety. A node's incarnation is read before
+// the command runs, so the command's success shows that this incarnation has
+// ended, and the ledger hands its rights over only if no other has followed.
+package fence
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/transport"
+)
+
+const (
+	lookPeriod = 100 * time.Millisecond
+	// settleTime is how long rights may seem to be missing while they change hands.
+	settleTime = 400 * time.Millisecond
+	// Rounds of probes are this far apart while a command could help, and otherwise.
+	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
+	// sweepPause is the least time between two probes of every holder in the fleet.
+	sweepPause      = 2 * time.Second
+	catalogPatience = 2 * time.Second
+)
+
+// Config connects a Watcher to its node.
+type Config struct {
+	Commands
+	Patience time.Duration // see fencing.Fencer
+
+	Name      string
+	Catalog   *catalog.Catalog
+	Transport *transport.Transport
+	// Supplies returns each function's by name, or nil unless the node is the lead.
+	Supplies func() map[string]fencing.Supply
+	Events   *event.Log
+	Log      *slog.Logger
+}
+
+// A Watcher is one node's part in fencing. It sends nothing while no right is missing.
+type Watcher struct {
+	Config
+	stranded atomic.Pointer[[]fencing.Suspect]
+	done     chan string // a node whose command has ended
+
+	// The rest belongs to Run.
+	born    time.Time
+	fencer  fencing.Fencer
+	sweptAt time.Time
+}
+
+// New returns a watcher that does nothing until Run.
+func New(config Config) *Watcher {
+	w := &Watcher{Config: config, done: make(chan string), born: time.Now()}
+	w.fencer = fencing.Fencer{Patience: config.Patience, CanPowerOff: config.PowerOff != "", CanConfirm: config.Confirm != ""}
+	w.stranded.Store(new([]fencing.Suspect))
+	return w
+}
+
+// Stranded returns the nodes that hold rights and do not answer. Only the lead knows any.
+func (w *Watcher) Stranded() []fencing.Suspect { return *w.stranded.Load() }
+
+func (w *Watcher) now() time.Duration { return time.Since(w.born) }
+
+// Run returns when ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	ticker := time.NewTicker(lookPeriod)
+	defer ticker.Stop()
+	var wholeAt, probedAt time.Time
+	for {
+		select {
+		case <-ticker.C:
+		case node := <-w.done:
+			w.fencer.Done(w.now(), node)
+		case <-ctx.Done():
+			return
+		}
+		missing, pause := false, calmPause
+		for _, supply := range w.Supplies() {
+			missing = missing || supply.Stranded() > 0
+			if supply.Shortage() > 0 && w.Commands != (Commands{}) {
+				pause = urgentPause
+			}
+		}
+		if !missing {
+			wholeAt = time.Now()
+			w.forget()
+		} else if time.Since(wholeAt) > settleTime && time.Since(probedAt) > pause {
+			if err := w.round(ctx); err != nil {
+				w.Log.Debug("cannot tell where the missing rights are", "err", err)
+				w.forget()
+			}
+			probedAt = time.Now()
+		}
+	}
+}
+
+func (w *Watcher) forget() {
+	w.fencer.Forget()
+	w.stranded.Store(new([]fencing.Suspect))
+}
+
+func (w *Watcher) round(ctx context.Context) error {
+	holdings, err := w.holdings(ctx)
+	if err != nil {
+		return err
+	}
+	began := w.now()
+	suspects := w.probe(ctx, w.candidates(holdings), holdings)
+	w.stranded.Store(&suspects)
+	supplies := w.Supplies()
+	// Probing takes time, in which the lead's count may have come to lag behind the ledger.
+	for function, supply := range supplies {
+		supply.Held = max(supply.Held, supply.Minted-heldBy(suspects, function))
+		supplies[function] = supply
+	}
+	for _, decision := range w.fencer.Review(began, w.now(), supplies, suspects) {
+		if decision.Action == fencing.Spare {
+			w.tell(event.NotFenced, decision.Suspect, decision.Reason, 0)
+		} else {
+			go w.carryOut(ctx, decision)
+		}
+	}
+	return nil
+}
+
+func heldBy(suspects []fencing.Suspect, function string) (rights int) {
+	for _, s := range suspects {
+		rights += s.Rights[function]
+	}
+	return rights
+}
+
+func (w *Watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	holdings, err := w.Catalog.Holdings(ctx)
+	delete(holdings, w.Name)
+	return holdings, err
+}
+
+// candidates are the nodes to probe: the last round's suspects, or every holder if
+// those do not account for all the rights that are missing.
+func (w *Watcher) candidates(holdings map[string]catalog.Holding) []string {
+	known := slices.DeleteFunc(w.fencer.Suspects(), func(node string) bool { return holdings[node].Rights == nil })
+	for function, supply := range w.Supplies() {
+		unexplained := supply.Stranded()
+		for _, node := range known {
+			unexplained -= holdings[node].Rights[function]
+		}
+		if unexplained > 0 && time.Since(w.sweptAt) > sweepPause {
+			w.sweptAt = time.Now()
+			return slices.Collect(maps.Keys(holdings))
+		}
+	}
+	return known
+}
+
+func (w *Watcher) carryOut(ctx context.Context, d fencing.Decision) {
+	began := time.Now()
+	if err := w.fence(ctx, d); err != nil {
+		w.tell(event.NotFenced, d.Suspect, err.Error(), time.Since(began))
+	} else {
+		w.tell(event.Fenced, d.Suspect, "", time.Since(began))
+	}
+	select {
+	case w.done <- d.Node:
+	case <-ctx.Done():
+	}
+}
+
+var errMovedOn = errors.New("it has restarted, or another node has taken its rights")
+
+func (w *Watcher) fence(ctx context.Context, d fencing.Decision) error {
+	// This also shows that etcd has a quorum now, and not only before the probes.
+	asking, cancel := context.WithTimeout(ctx, catalogPatience)
+	defer cancel()
+	incarnation, err := w.Catalog.Incarnation(asking, d.Node)
+	if err != nil {
+		return err
+	}
+	member, listed := w.Catalog.View().Member(d.Node)
+	if !listed || incarnation != d.Incarnation {
+		return errMovedOn
+	}
+	w.Log.Warn("running the fencing command", "on", d.Node, "to", d.Action, "rights", d.Rights)
+	if err := w.run(ctx, d.Action, member); err != nil {
+		return fmt.Errorf("the command to %s failed: %w", d.Action, err)
+	}
+	// The command's word holds for good, so this may wait out any outage of etcd.
+	if err = w.Catalog.Reclaim(ctx, d.Node, incarnation); errors.Is(err, catalog.ErrConflict) {
+		return errMovedOn
+	}
+	return err
+}
+
+func (w *Watcher) tell(kind event.Kind, s fencing.Suspect, reason string, took time.Duration) {
+	if kind == event.Fenced {
+		w.Log.Warn("fenced a node, and took its rights", "of", s.Node, "rights", s.Rights)
+	} else {
+		w.Log.Warn("a node strands rights that demand needs, and is not fenced", "on", s.Node, "rights", s.Rights, "because", reason)
+	}
+	for _, function := range slices.Sorted(maps.Keys(s.Rights)) {
+		w.Events.Add(event.Event{Kind: kind, Function: function, Node: s.Node, Reason: reason, Took: took})
+	}
+}

@@ -1,0 +1,173 @@
+package fence
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/plan/fencing"
+)
+
+// On Protocol the lead sends gateways' URLs, and gets a fencing.Reply for each,
+// both as JSON. A node speaks it from its first moment, so that one which is
+// still starting is not taken for dead.
+const Protocol = "witness"
+
+const (
+	// probePatience covers a TLS handshake between the furthest sites.
+	probePatience = time.Second
+	witnesses     = 3 // asked in each site; any may be dead too
+	maxMessage    = 1 << 20
+)
+
+// Witness serves Protocol.
+func Witness(conn net.Conn, _ string) {
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(3 * probePatience))
+	var urls []string
+	if json.NewDecoder(io.LimitReader(conn, maxMessage)).Decode(&urls) == nil {
+		json.NewEncoder(conn).Encode(probeGateways(context.Background(), urls)) // the lead notices a failure
+	}
+}
+
+// gatewayClient sends nothing of value, and asks only whether anything answers.
+var gatewayClient = &http.Client{
+	Timeout:   probePatience,
+	Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
+}
+
+func probeGateways(ctx context.Context, urls []string) []fencing.Reply {
+	replies := make([]fencing.Reply, len(urls))
+	var probes sync.WaitGroup
+	for i, url := range urls {
+		probes.Go(func() { replies[i] = probeGateway(ctx, url) })
+	}
+	probes.Wait()
+	return replies
+}
+
+func probeGateway(ctx context.Context, url string) fencing.Reply {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
+	if err != nil {
+		return fencing.Silent
+	}
+	response, err := gatewayClient.Do(request)
+	if err == nil {
+		response.Body.Close()
+	}
+	return replyOf(err)
+}
+
+func replyOf(err error) fencing.Reply {
+	switch {
+	case err == nil:
+		return fencing.Answered
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return fencing.Refused
+	}
+	return fencing.Silent
+}
+
+// probe returns the candidates that do not answer on their peer ports. Those that
+// were suspects before are also shown to their neighbours and the voters, at the same time.
+func (w *Watcher) probe(ctx context.Context, candidates []string, holdings map[string]catalog.Holding) []fencing.Suspect {
+	view, known := w.Catalog.View(), w.fencer.Suspects()
+	found := map[string]*fencing.Suspect{}
+	bySite := map[string][]catalog.Member{}
+	var probes sync.WaitGroup
+	for _, node := range candidates {
+		member, listed := view.Member(node)
+		if !listed {
+			continue
+		}
+		s := &fencing.Suspect{Node: node, Incarnation: holdings[node].Incarnation, Rights: holdings[node].Rights}
+		found[node] = s
+		probes.Go(func() { s.Peer = w.probePeer(ctx, member) })
+		if slices.Contains(known, node) {
+			bySite[member.Site] = append(bySite[member.Site], member)
+			probes.Go(func() { s.Gateway = probeGateway(ctx, member.GatewayURL) })
+			probes.Go(func() { s.EtcdNeeds = w.etcdNeeds(ctx, node) })
+		}
+	}
+	var mu sync.Mutex // guards every Witnesses
+	for site, accused := range bySite {
+		for _, witness := range w.witnessesIn(view, site, known) {
+			probes.Go(func() {
+				replies := w.askWitness(ctx, witness, accused)
+				mu.Lock()
+				defer mu.Unlock()
+				for i, reply := range replies {
+					found[accused[i].Name].Witnesses = append(found[accused[i].Name].Witnesses, reply)
+				}
+			})
+		}
+	}
+	probes.Wait()
+	var suspects []fencing.Suspect
+	for _, s := range found {
+		if s.Peer != fencing.Answered {
+			suspects = append(suspects, *s)
+		}
+	}
+	return suspects
+}
+
+func (w *Watcher) probePeer(ctx context.Context, member catalog.Member) fencing.Reply {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	conn, err := w.Transport.Dial(ctx, member.Name, member.PeerAddr, Protocol)
+	if err == nil {
+		conn.Close()
+	}
+	return replyOf(err)
+}
+
+func (w *Watcher) etcdNeeds(ctx context.Context, node string) string {
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	if err := w.Catalog.RunsWithout(ctx, node); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+func (w *Watcher) witnessesIn(view *catalog.View, site string, suspects []string) []catalog.Member {
+	others := slices.DeleteFunc(slices.Clone(view.Members), func(m catalog.Member) bool {
+		return m.Site != site || m.Fenced || slices.Contains(suspects, m.Name)
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	return others[:min(len(others), witnesses)]
+}
+
+// askWitness returns a reply for each of the accused, or none.
+func (w *Watcher) askWitness(ctx context.Context, witness catalog.Member, accused []catalog.Member) (replies []fencing.Reply) {
+	var urls []string
+	for _, m := range accused {
+		urls = append(urls, m.GatewayURL)
+	}
+	if witness.Name == w.Name {
+		return probeGateways(ctx, urls)
+	}
+	dialing, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	conn, err := w.Transport.Dial(dialing, witness.Name, witness.PeerAddr, Protocol)
+	if err != nil {
+		return nil
+	}
+	defer conn.Close()
+	conn.SetDeadline(time.Now().Add(2 * probePatience))
+	if json.NewEncoder(conn).Encode(urls) != nil || json.NewDecoder(io.LimitReader(conn, maxMessage)).Decode(&replies) != nil || len(replies) != len(urls) {
+		return nil
+	}
+	return replies
+}

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"github.com/forktree/forktree/internal/fence"
+	"github.com/forktree/forktree/internal/plan/fencing"
+)
+
+func (n *node) newFence() *fence.Watcher {
+	return fence.New(fence.Config{
+		Commands: n.FenceCommands, Patience: n.FenceAfter, Name: n.Name, Catalog: n.catalog, Transport: n.transport,
+		Supplies: n.loop.supplies, Events: &n.events, Log: n.Log,
+	})
+}
+
+// supplies may be called from any goroutine but the loop's.
+func (l *loop) supplies() (supplies map[string]fencing.Supply) {
+	if !l.roles.Load().leads {
+		return nil
+	}
+	l.do(func() {
+		supplies = map[string]fencing.Supply{}
+		for _, f := range *l.functions.Load() {
+			supplies[f.name] = fencing.Supply{
+				Minted: f.record.Minted, Quota: f.record.Spec.Quota,
+				Held: f.outlook.FleetHeld, Room: f.outlook.FleetRoom, Wanted: f.outlook.FleetWanted,
+			}
+		}
+	})
+	return supplies
+}

@@ -1,0 +1,197 @@
+// Package fencing decides which silent nodes to power off, so that the quota
+// rights which they hold can be used again.
+//
+// The quota does not rest on anything here: rights move only after the operator's
+// command has said that the machine is off. These rules keep that command away
+// from machines that are still of use.
+package fencing
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// DefaultPatience outlasts a restart of the node's process.
+	DefaultPatience = 3 * time.Second
+	// leastProbes keeps the prober's own freeze from passing for another node's silence.
+	leastProbes = 3
+	// retryAfter is the pause after a command has failed.
+	retryAfter = 5 * time.Second
+	// mostAtOnce bounds the commands that run together.
+	mostAtOnce = 64
+)
+
+// A Supply is one function's rights and the demand for them, as the lead planner sees it.
+type Supply struct {
+	Minted, Quota int
+	Held, Room    int // of the nodes that the lead reaches
+	Wanted        int // instances
+}
+
+// Stranded is the rights that are out of the lead's reach.
+func (s Supply) Stranded() int { return max(0, s.Minted-s.Held) }
+
+// Shortage is how many of those would be running instances, if they were in reach.
+func (s Supply) Shortage() int { return max(0, min(s.Wanted, s.Room, s.Quota, s.Minted)-s.Held) }
+
+// A Reply is what came of a probe.
+type Reply int
+
+const (
+	Silent   Reply = iota
+	Refused        // the machine says that nothing listens on the port
+	Answered       // the node's process does
+)
+
+// A Suspect holds rights, and does not answer the lead on its peer port.
+type Suspect struct {
+	Node        string
+	Incarnation int64          // changes when the node restarts
+	Rights      map[string]int // by function
+
+	Peer, Gateway Reply   // what the lead got from its two ports
+	Witnesses     []Reply // what nodes of its own site got from its gateway
+	EtcdNeeds     string  // why etcd cannot do without it, if so
+}
+
+// An Action is what to do about a suspect.
+type Action string
+
+const (
+	PowerOff Action = "power off" // run the command that may stop a machine
+	Confirm  Action = "confirm"   // run the one that only looks
+	Spare    Action = "spare"     // tell the operator why neither is run
+)
+
+// A Decision other than Spare must be followed by a call to Done.
+type Decision struct {
+	Suspect
+	Action Action
+	Reason string // for Spare
+}
+
+// A Fencer follows the suspects from one round of probes to the next.
+type Fencer struct {
+	Patience                time.Duration // of silence, before any command
+	CanPowerOff, CanConfirm bool          // which commands the operator has given
+
+	silences map[string]*silence
+	running  map[string]bool
+}
+
+// A silence is an unbroken run of failed probes of one incarnation.
+type silence struct {
+	incarnation int64
+	since       time.Duration
+	probes      int
+	retryAt     time.Duration
+	told        string // the last reason to spare it
+}
+
+// Review takes a round of probes that ran from began to now, while etcd had a
+// quorum. It fences no more nodes than the shortages need, the largest holders first.
+func (f *Fencer) Review(began, now time.Duration, supplies map[string]Supply, suspects []Suspect) (decisions []Decision) {
+	f.track(began, suspects)
+	shortage := map[string]int{}
+	for function, supply := range supplies {
+		shortage[function] = supply.Shortage()
+	}
+	relief := func(s Suspect) (rights int) {
+		for function, count := range s.Rights {
+			rights += min(count, max(0, shortage[function]))
+		}
+		return rights
+	}
+	expect := func(s Suspect) {
+		for function, count := range s.Rights {
+			shortage[function] -= count
+		}
+	}
+	for _, s := range suspects {
+		if f.running[s.Node] {
+			expect(s)
+		}
+	}
+	for _, s := range slices.SortedFunc(slices.Values(suspects), func(a, b Suspect) int {
+		return cmp.Or(cmp.Compare(relief(b), relief(a)), cmp.Compare(a.Node, b.Node))
+	}) {
+		quiet := f.silences[s.Node]
+		if f.running[s.Node] || len(f.running) >= mostAtOnce || relief(s) == 0 {
+			continue
+		}
+		if due := quiet.probes >= leastProbes && now >= max(quiet.since+f.Patience, quiet.retryAt); !due && !s.selling() {
+			continue
+		}
+		action, reason := f.choose(s)
+		if action != Spare {
+			f.running[s.Node] = true
+			expect(s)
+		} else if reason == quiet.told {
+			continue
+		}
+		quiet.told = reason
+		decisions = append(decisions, Decision{s, action, reason})
+	}
+	return decisions
+}
+
+func (f *Fencer) track(began time.Duration, suspects []Suspect) {
+	if f.running == nil {
+		f.running = map[string]bool{}
+	}
+	silences := map[string]*silence{}
+	for _, s := range suspects {
+		quiet := f.silences[s.Node]
+		if quiet == nil || quiet.incarnation != s.Incarnation {
+			quiet = &silence{incarnation: s.Incarnation}
+		}
+		if quiet.probes == 0 {
+			quiet.since = began
+		}
+		if quiet.probes++; s.selling() {
+			quiet.probes = 0
+		}
+		silences[s.Node] = quiet
+	}
+	f.silences = silences
+}
+
+func (s Suspect) selling() bool {
+	return s.Gateway == Answered || slices.Contains(s.Witnesses, Answered)
+}
+
+// choose does not take silence from afar as a sign of death: the node's site may
+// be cut off, and selling. Only a neighbour's word, or the machine's own, will do.
+func (f *Fencer) choose(s Suspect) (_ Action, reason string) {
+	seenDown := len(s.Witnesses) > 0 || s.Peer == Refused && s.Gateway == Refused
+	switch {
+	case s.selling():
+		return Spare, "it still answers buyers"
+	case s.EtcdNeeds != "":
+		return Spare, "etcd needs it: " + s.EtcdNeeds
+	case seenDown && f.CanPowerOff:
+		return PowerOff, ""
+	case f.CanConfirm:
+		return Confirm, ""
+	case f.CanPowerOff:
+		return Spare, "no node of its site answers, so the site may be cut off and selling"
+	}
+	return Spare, "no fencing command is set"
+}
+
+// Done ends a command. If the node is still a suspect, it gets another later.
+func (f *Fencer) Done(now time.Duration, node string) {
+	delete(f.running, node)
+	if quiet := f.silences[node]; quiet != nil {
+		quiet.retryAt = now + retryAfter
+	}
+}
+
+// Forget starts every silence again, for when probing stops.
+func (f *Fencer) Forget() { f.silences = nil }
+
+// Suspects names those of the last round, sorted.
+func (f *Fencer) Suspects() []string { return slices.Sorted(maps.Keys(f.silences)) }
