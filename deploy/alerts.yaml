@@ -68,14 +68,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.site }} cannot reach etcd"
-          description: Sales go on, but nothing can be deployed and no quota can move. Restart no node until it is back.
+          description: Sales go on, but nothing can be deployed and no quota can move. A node that restarts meanwhile only forwards requests.
       - alert: ForktreeQuotaStranded
-        expr: sum by (function) (forktree_quota_rights) < 0.9 * max by (function) (forktree_quota)
+        expr: max by (function) (forktree_quota) - sum by (function) (forktree_quota_rights) > 0.1 * max by (function) (forktree_quota)
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Dead nodes hold over a tenth of the quota of {{ $labels.function }}"
-          description: "`forktree status` names them. Restart them, or remove them."
+          summary: "{{ $value }} instances of the quota of {{ $labels.function }} are stranded on dead nodes"
+          description: "`forktree status` names them. Restart each, or once its machine is off run `forktree node remove NODE`. With --fence-command the fleet does that itself."
       - alert: ForktreeSnapshotAtRisk
         expr: sum by (function) (forktree_stored_copy) < 2
         for: 5m

@@ -26,8 +26,8 @@ tests:
         exp_alerts:
           - exp_labels: {function: checkout, severity: warning}
             exp_annotations:
-              summary: Dead nodes hold over a tenth of the quota of checkout
-              description: "`forktree status` names them. Restart them, or remove them."
+              summary: 50 instances of the quota of checkout are stranded on dead nodes
+              description: "`forktree status` names them. Restart each, or once its machine is off run `forktree node remove NODE`. With --fence-command the fleet does that itself."
   - interval: 1m
     input_series:
       # deployed: its standby fills within three minutes of each deploy.

@@ -36,6 +36,7 @@ const (
 
 type nodeConfig struct {
 	Name, Addr, Dir, Token, Links string
+	PeersFile                     string
 	Voters                        map[string]string
 	Join                          []string
 	Recover                       bool
@@ -87,7 +88,7 @@ func (n nodeConfig) open(ctx context.Context, log *slog.Logger) (*Catalog, *tran
 	}
 	c, err := Open(ctx, Config{
 		Self: Member{Name: n.Name, Site: "site", PeerAddr: peers.Addr()},
-		Dir:  n.Dir, Transport: peers, Voters: n.Voters, Join: n.Join, Recover: n.Recover, Log: log,
+		Dir:  n.Dir, PeersFile: n.PeersFile, Transport: peers, Voters: n.Voters, Join: n.Join, Recover: n.Recover, Log: log,
 	})
 	if err != nil {
 		peers.Close()

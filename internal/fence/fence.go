@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -27,14 +26,15 @@ const (
 	lookPeriod = 100 * time.Millisecond
 	// settleTime is how long rights may seem to be missing while they change hands.
 	settleTime = 400 * time.Millisecond
-	// Rounds of probes are this far apart while a command could help, and otherwise.
+	// Rounds of probes are this far apart while demand needs the rights, and while it
+	// does not. Those slow rounds let a spike find the silence long enough already.
 	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
 	// sweepPause is the least time between two probes of every holder in the fleet.
 	sweepPause      = 2 * time.Second
 	catalogPatience = 2 * time.Second
 )
 
-// Config connects a Watcher to its node.
+// Config connects Run to its node.
 type Config struct {
 	Commands
 	Patience time.Duration // see fencing.Fencer
@@ -48,33 +48,25 @@ type Config struct {
 	Log      *slog.Logger
 }
 
-// A Watcher is one node's part in fencing. It sends nothing while no right is missing.
-type Watcher struct {
+// A watcher is one node's part in fencing.
+type watcher struct {
 	Config
-	stranded atomic.Pointer[[]fencing.Suspect]
-	done     chan string // a node whose command has ended
-
-	// The rest belongs to Run.
+	done    chan string // a node whose command has ended
 	born    time.Time
 	fencer  fencing.Fencer
 	sweptAt time.Time
 }
 
-// New returns a watcher that does nothing until Run.
-func New(config Config) *Watcher {
-	w := &Watcher{Config: config, done: make(chan string), born: time.Now()}
+func (w *watcher) now() time.Duration { return time.Since(w.born) }
+
+// Run returns when ctx ends, or at once if there is no command. It sends nothing
+// while no right is missing.
+func Run(ctx context.Context, config Config) {
+	if config.Commands == (Commands{}) {
+		return
+	}
+	w := &watcher{Config: config, done: make(chan string), born: time.Now()}
 	w.fencer = fencing.Fencer{Patience: config.Patience, CanPowerOff: config.PowerOff != "", CanConfirm: config.Confirm != ""}
-	w.stranded.Store(new([]fencing.Suspect))
-	return w
-}
-
-// Stranded returns the nodes that hold rights and do not answer. Only the lead knows any.
-func (w *Watcher) Stranded() []fencing.Suspect { return *w.stranded.Load() }
-
-func (w *Watcher) now() time.Duration { return time.Since(w.born) }
-
-// Run returns when ctx ends.
-func (w *Watcher) Run(ctx context.Context) {
 	ticker := time.NewTicker(lookPeriod)
 	defer ticker.Stop()
 	var wholeAt, probedAt time.Time
@@ -89,36 +81,30 @@ func (w *Watcher) Run(ctx context.Context) {
 		missing, pause := false, calmPause
 		for _, supply := range w.Supplies() {
 			missing = missing || supply.Stranded() > 0
-			if supply.Shortage() > 0 && w.Commands != (Commands{}) {
+			if supply.Shortage() > 0 {
 				pause = urgentPause
 			}
 		}
 		if !missing {
 			wholeAt = time.Now()
-			w.forget()
+			w.fencer.Forget()
 		} else if time.Since(wholeAt) > settleTime && time.Since(probedAt) > pause {
 			if err := w.round(ctx); err != nil {
 				w.Log.Debug("cannot tell where the missing rights are", "err", err)
-				w.forget()
+				w.fencer.Forget()
 			}
 			probedAt = time.Now()
 		}
 	}
 }
 
-func (w *Watcher) forget() {
-	w.fencer.Forget()
-	w.stranded.Store(new([]fencing.Suspect))
-}
-
-func (w *Watcher) round(ctx context.Context) error {
+func (w *watcher) round(ctx context.Context) error {
 	holdings, err := w.holdings(ctx)
 	if err != nil {
 		return err
 	}
 	began := w.now()
 	suspects := w.probe(ctx, w.candidates(holdings), holdings)
-	w.stranded.Store(&suspects)
 	supplies := w.Supplies()
 	// Probing takes time, in which the lead's count may have come to lag behind the ledger.
 	for function, supply := range supplies {
@@ -142,7 +128,7 @@ func heldBy(suspects []fencing.Suspect, function string) (rights int) {
 	return rights
 }
 
-func (w *Watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {
+func (w *watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {
 	ctx, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	holdings, err := w.Catalog.Holdings(ctx)
@@ -152,7 +138,7 @@ func (w *Watcher) holdings(ctx context.Context) (map[string]catalog.Holding, err
 
 // candidates are the nodes to probe: the last round's suspects, or every holder if
 // those do not account for all the rights that are missing.
-func (w *Watcher) candidates(holdings map[string]catalog.Holding) []string {
+func (w *watcher) candidates(holdings map[string]catalog.Holding) []string {
 	known := slices.DeleteFunc(w.fencer.Suspects(), func(node string) bool { return holdings[node].Rights == nil })
 	for function, supply := range w.Supplies() {
 		unexplained := supply.Stranded()
@@ -167,7 +153,7 @@ func (w *Watcher) candidates(holdings map[string]catalog.Holding) []string {
 	return known
 }
 
-func (w *Watcher) carryOut(ctx context.Context, d fencing.Decision) {
+func (w *watcher) carryOut(ctx context.Context, d fencing.Decision) {
 	began := time.Now()
 	if err := w.fence(ctx, d); err != nil {
 		w.tell(event.NotFenced, d.Suspect, err.Error(), time.Since(began))
@@ -182,7 +168,7 @@ func (w *Watcher) carryOut(ctx context.Context, d fencing.Decision) {
 
 var errMovedOn = errors.New("it has restarted, or another node has taken its rights")
 
-func (w *Watcher) fence(ctx context.Context, d fencing.Decision) error {
+func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
 	// This also shows that etcd has a quorum now, and not only before the probes.
 	asking, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
@@ -205,7 +191,7 @@ func (w *Watcher) fence(ctx context.Context, d fencing.Decision) error {
 	return err
 }
 
-func (w *Watcher) tell(kind event.Kind, s fencing.Suspect, reason string, took time.Duration) {
+func (w *watcher) tell(kind event.Kind, s fencing.Suspect, reason string, took time.Duration) {
 	if kind == event.Fenced {
 		w.Log.Warn("fenced a node, and took its rights", "of", s.Node, "rights", s.Rights)
 	} else {

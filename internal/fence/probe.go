@@ -80,7 +80,7 @@ func replyOf(err error) fencing.Reply {
 
 // probe returns the candidates that do not answer on their peer ports. Those that
 // were suspects before are also shown to their neighbours and the voters, at the same time.
-func (w *Watcher) probe(ctx context.Context, candidates []string, holdings map[string]catalog.Holding) []fencing.Suspect {
+func (w *watcher) probe(ctx context.Context, candidates []string, holdings map[string]catalog.Holding) []fencing.Suspect {
 	view, known := w.Catalog.View(), w.fencer.Suspects()
 	found := map[string]*fencing.Suspect{}
 	bySite := map[string][]catalog.Member{}
@@ -122,7 +122,7 @@ func (w *Watcher) probe(ctx context.Context, candidates []string, holdings map[s
 	return suspects
 }
 
-func (w *Watcher) probePeer(ctx context.Context, member catalog.Member) fencing.Reply {
+func (w *watcher) probePeer(ctx context.Context, member catalog.Member) fencing.Reply {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	conn, err := w.Transport.Dial(ctx, member.Name, member.PeerAddr, Protocol)
@@ -132,7 +132,7 @@ func (w *Watcher) probePeer(ctx context.Context, member catalog.Member) fencing.
 	return replyOf(err)
 }
 
-func (w *Watcher) etcdNeeds(ctx context.Context, node string) string {
+func (w *watcher) etcdNeeds(ctx context.Context, node string) string {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	if err := w.Catalog.RunsWithout(ctx, node); err != nil {
@@ -141,7 +141,7 @@ func (w *Watcher) etcdNeeds(ctx context.Context, node string) string {
 	return ""
 }
 
-func (w *Watcher) witnessesIn(view *catalog.View, site string, suspects []string) []catalog.Member {
+func (w *watcher) witnessesIn(view *catalog.View, site string, suspects []string) []catalog.Member {
 	others := slices.DeleteFunc(slices.Clone(view.Members), func(m catalog.Member) bool {
 		return m.Site != site || m.Fenced || slices.Contains(suspects, m.Name)
 	})
@@ -150,7 +150,7 @@ func (w *Watcher) witnessesIn(view *catalog.View, site string, suspects []string
 }
 
 // askWitness returns a reply for each of the accused, or none.
-func (w *Watcher) askWitness(ctx context.Context, witness catalog.Member, accused []catalog.Member) (replies []fencing.Reply) {
+func (w *watcher) askWitness(ctx context.Context, witness catalog.Member, accused []catalog.Member) (replies []fencing.Reply) {
 	var urls []string
 	for _, m := range accused {
 		urls = append(urls, m.GatewayURL)

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
+
 	"github.com/forktree/forktree/internal/fence"
 	"github.com/forktree/forktree/internal/plan/fencing"
 )
 
-func (n *node) newFence() *fence.Watcher {
-	return fence.New(fence.Config{
+func (n *node) fenceDeadNodes(ctx context.Context) {
+	fence.Run(ctx, fence.Config{
 		Commands: n.FenceCommands, Patience: n.FenceAfter, Name: n.Name, Catalog: n.catalog, Transport: n.transport,
 		Supplies: n.loop.supplies, Events: &n.events, Log: n.Log,
 	})

@@ -36,11 +36,6 @@ func (n *node) gatherNode(sink metrics.Sink) {
 	sink.Gauge("members", "Nodes in the cluster, dead or alive.", float64(len(n.catalog.View().Members)))
 	sink.Counter("planning_sent_bytes_total", "Planning messages sent.", n.controlBytes.Load())
 	sink.Flag("catalog_up", "Whether a quorum of etcd answers this node.", catalogAnswers(context.Background(), n.catalog))
-	for _, s := range n.fence.Stranded() {
-		for function, rights := range s.Rights {
-			sink.With("function", function).With("holder", s.Node).Gauge("quota_stranded", "Rights on a node that does not answer the lead, which alone reports this.", float64(rights))
-		}
-	}
 	if n.certificates != nil {
 		sink.Gauge("certificate_expiry_timestamp_seconds", "When the first of the gateway's certificates runs out.", float64(n.certificates.Expiry().Unix()))
 	}

@@ -53,7 +53,6 @@ type node struct {
 	loop      *loop
 	peers     *api.Peers
 	drainer   *drainer
-	fence     *fence.Watcher
 	stop      func()     // acts as the end of Run's context does
 	stops     sync.Mutex // held while a request to stop is weighed
 
@@ -134,7 +133,6 @@ func Run(ctx context.Context, config Config) error {
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
 		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,
 	})
-	n.fence = n.newFence()
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)
 	n.transport.Handle(mesh.Protocol, n.mesh.Accept)
 	if n.Hooks.Started != nil {

@@ -39,7 +39,7 @@ func (n *node) serve(stop context.Context) error {
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)
-	go n.fence.Run(ctx)
+	go n.fenceDeadNodes(ctx)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token),

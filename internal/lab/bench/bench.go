@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/labnode"
 	"github.com/forktree/forktree/internal/lab/load"
 	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/linkmodel"
@@ -71,6 +72,7 @@ type run struct {
 	cluster  *local.Cluster
 	links    *linkmodel.Model
 	switches map[string]*labnode.Switches
+	power    *power.Switch // nil without fencing
 	watcher  *watcher
 	judge    *judge
 	cpu      host.CPUMeter
@@ -79,6 +81,9 @@ type run struct {
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
 	unfinished atomic.Int32   // the tasks that settling waits for
+
+	// lifecycle is held to kill, pause or revive a node, and guards faults.poweredOff. It comes before mu.
+	lifecycle sync.Mutex
 
 	mu        sync.Mutex // guards the rest
 	published []*apiv1.Function
@@ -167,6 +172,12 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 	r.awaited(func() { r.sampleWindow(ctx, samples) })
 	r.awaited(func() { r.profile(ctx) })
 	r.awaited(func() { r.fireEvents(ctx) })
+	if r.power != nil {
+		r.faults.poweredOff = map[string]func(){}
+		r.tasks.Go(func() {
+			r.power.Serve(ctx, func(node string) error { return r.powerOff(ctx, r.cluster.Node(node)) })
+		})
+	}
 	for _, f := range r.Scenario.Functions {
 		r.tasks.Go(func() { r.handOver(ctx, f) })
 	}

@@ -112,6 +112,11 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 	if r.AllAtOnce {
 		config.Args = append(config.Args, "--neighbours=0")
 	}
+	fencing, err := r.fenceFlags()
+	if err != nil {
+		return err
+	}
+	config.Args = append(config.Args, fencing...)
 	if r.cluster, err = local.Up(ctx, config); err != nil {
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/host"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // lookPatience is how long a fault waits for fresh word from the nodes before
@@ -24,17 +25,20 @@ const lookPatience = 30 * time.Millisecond
 
 // faults is what is wrong with the fleet at present.
 type faults struct {
-	down   []string             // killed or paused nodes
-	cutOff []string             // once for each partition
-	frozen []string             // instances
-	rates  map[string][]float64 // of slowed nodes and sites, once for each event
+	down      []string             // killed, paused or stopped nodes
+	lingering []string             // those of down whose processes may still exist
+	cutOff    []string             // once for each partition
+	frozen    []string             // instances
+	rates     map[string][]float64 // of slowed nodes and sites, once for each event
+
+	poweredOff map[string]func() // lingering nodes that were fenced, and how to tell the judge of their return
 }
 
 // strike chooses an event's victims and hits them.
 func (r *run) strike(ctx context.Context, e scenario.Event, random *rand.Rand) {
 	statuses := r.watcher.alive()
 	switch e.Target {
-	case scenario.BusiestParent, scenario.Leader, scenario.Planner, scenario.AnyInstance:
+	case scenario.BusiestParent, scenario.Leader, scenario.Planner, scenario.AnyInstance, scenario.MostRights:
 		statuses = r.watcher.refresh(ctx, r.upNodes(), lookPatience, e.Target == scenario.BusiestParent)
 	}
 	victims, note := fault.Choose(r.fleet(statuses), e.Target, e.Count, random)
@@ -90,6 +94,8 @@ func (r *run) hit(e scenario.Event, v fault.Victim, statuses map[string]*apiv1.N
 }
 
 func (r *run) hitNode(e scenario.Event, n *local.Node, random *rand.Rand) (mender, error) {
+	r.lifecycle.Lock()
+	defer r.lifecycle.Unlock()
 	switch e.Do {
 	case scenario.Kill:
 		return r.kill(e, n, random)
@@ -99,11 +105,13 @@ func (r *run) hitNode(e scenario.Event, n *local.Node, random *rand.Rand) (mende
 			return nil, err
 		}
 		r.mark(&r.faults.down, n.Name)
+		r.mark(&r.faults.lingering, n.Name)
 		return func(context.Context) error {
 			defer over()
-			r.unmark(&r.faults.down, n.Name)
-			return n.Resume()
+			return r.revive(n, false)
 		}, nil
+	case scenario.Stop:
+		return r.stop(n)
 	case scenario.StaleHeat:
 		return raise(&r.switches[n.Name].StaleHeat), nil
 	case scenario.FillSlots:
@@ -145,12 +153,33 @@ func (r *run) kill(e scenario.Event, n *local.Node, random *rand.Rand) (mender, 
 	})
 	return func(context.Context) error {
 		<-spoiled
+		r.lifecycle.Lock()
+		defer r.lifecycle.Unlock()
 		if err := n.Restart(); err != nil {
 			return err
 		}
 		r.unmark(&r.faults.down, n.Name)
 		over()
 		return nil
+	}, nil
+}
+
+// stop has a node drain and exit. The judge is not told, since that excuses nothing.
+func (r *run) stop(n *local.Node) (mender, error) {
+	r.cpu.Read([]int{n.PID()})
+	if err := syscall.Kill(n.PID(), syscall.SIGTERM); err != nil {
+		return nil, err
+	}
+	r.mark(&r.faults.down, n.Name)
+	r.mark(&r.faults.lingering, n.Name)
+	return func(ctx context.Context) error {
+		for n.Running() && poll.Sleep(ctx, 10*time.Millisecond) {
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		r.watcher.died(n.Name)
+		return r.revive(n, true)
 	}, nil
 }
 
@@ -270,7 +299,10 @@ func (r *run) fleet(statuses map[string]*apiv1.NodeStatusResponse) fault.Fleet {
 		node := fault.Node{
 			Name: n.Name, Site: n.Site,
 			Down: status == nil || slices.Contains(r.faults.down, n.Name), CutOff: slices.Contains(r.faults.cutOff, n.Name),
-			LeadsEtcd: status.GetLeadsEtcd(), Planner: status.GetPlanner(), Children: int(status.GetDepot().GetChildren()),
+			Votes: n.Voter, LeadsEtcd: status.GetLeadsEtcd(), Planner: status.GetPlanner(), Children: int(status.GetDepot().GetChildren()),
+		}
+		for _, f := range status.GetFunctions() {
+			node.Rights += int(f.Rights)
 		}
 		for _, traffic := range status.GetDepot().GetTraffic() {
 			node.BytesSent += traffic.SentBytes

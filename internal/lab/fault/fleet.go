@@ -21,6 +21,7 @@ type Node struct {
 	Down       bool // killed or paused
 	CutOff     bool // running, but other nodes cannot reach it
 
+	Votes     bool // it embeds etcd
 	LeadsEtcd bool
 	Planner   string // the node that this one takes for its site's planner
 	Publisher bool   // it stores the current snapshot of a function on disk
@@ -29,6 +30,7 @@ type Node struct {
 	BytesSent int64 // chunk bytes so far
 	Copies    []Copy
 	Instances []string
+	Rights    int // of all functions
 }
 
 // A Copy is a node's share of one snapshot, in memory or on disk.

@@ -54,6 +54,10 @@ func Choose(f Fleet, target scenario.Target, count int, random *rand.Rand) (vict
 				victims = append(victims, nodeVictims([]Node{planner})...)
 			}
 		}
+	case scenario.Voter:
+		victims = shuffled(random, nodeVictims(f.running(func(n Node) bool { return n.Votes })))
+	case scenario.MostRights:
+		victims = f.byRights()
 	case scenario.AnyInstance:
 		for _, n := range everyNode {
 			for _, id := range n.Instances {
@@ -95,6 +99,23 @@ func (f Fleet) busiestParents(count int) (victims []Victim, note string) {
 		doomed = append(doomed, n)
 	}
 	return nodeVictims(doomed), note
+}
+
+// byRights lists the nodes that do not vote, those with the most rights first. It
+// leaves each site a node, since its buyers have no other way in.
+func (f Fleet) byRights() []Victim {
+	nodes, left := f.running(func(Node) bool { return true }), map[string]int{}
+	for _, n := range nodes {
+		left[n.Site]++
+	}
+	slices.SortStableFunc(nodes, func(a, b Node) int { return cmp.Compare(b.Rights, a.Rights) })
+	var doomed []Node
+	for _, n := range nodes {
+		if !n.Votes && left[n.Site] > 1 {
+			doomed, left[n.Site] = append(doomed, n), left[n.Site]-1
+		}
+	}
+	return nodeVictims(doomed)
 }
 
 func (f Fleet) siteVictims(sites []string) []Victim {

@@ -137,8 +137,10 @@ func (m *machine) setUp() error {
 		return errors.New("a fleet cannot run Knative's decider; use bench or sim for that policy")
 	case m.Policy.Scheduled:
 		return errors.New("a fleet does not announce its on-sale; use bench or sim for that policy")
+	case m.Scenario.Fleet.FenceAfter > 0:
+		return errors.New("a fleet has no fencing command; use bench for that scenario")
 	case slices.ContainsFunc(m.Scenario.Events, unsupported):
-		return errors.New("a fleet cannot slow a link, damage a disk, or aim at an instance or a publisher; do that by hand, and tell merge with --fault")
+		return errors.New("a fleet cannot slow a link, damage a disk, stop a node, or aim at an instance, a publisher, a voter or by rights; do that by hand, and tell merge with --fault")
 	}
 	if err := m.readJournal(); err != nil {
 		return err

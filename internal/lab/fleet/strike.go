@@ -24,8 +24,8 @@ import (
 const lookPatience = 200 * time.Millisecond
 
 func unsupported(e scenario.Event) bool {
-	return e.Do == scenario.SlowLink || e.DamagesDisk() ||
-		e.Target == scenario.AnyInstance || e.Target == scenario.Publisher ||
+	return e.Do == scenario.SlowLink || e.Do == scenario.Stop || e.DamagesDisk() ||
+		e.Target == scenario.AnyInstance || e.Target == scenario.Publisher || e.Target == scenario.Voter || e.Target == scenario.MostRights ||
 		e.Do == scenario.Partition && dependsOnState(e.Target)
 }
 

@@ -202,6 +202,9 @@ func (p Promises) Broken() int {
 	return p.PublishedTwice + p.OneSnapshot + p.OneResponse + p.ScaleOutEnds + p.Quota + p.LinkSlots
 }
 
+// Fence is the Do of an Event that no scenario names: the fleet ran its fencing command.
+const Fence = "fence"
+
 // An Event is one of the scenario's events, as it was carried out.
 type Event struct {
 	AtS    float64  `json:"at_s"`

@@ -113,7 +113,7 @@ func parseScenario(v value) *Scenario {
 
 func parseFleet(v value) Fleet {
 	v.mapping("sites", "site_link_mbit", "node_link_mbit", "site_rtt_ms", "node_rtt_ms",
-		"link_slots", "instances_per_node", "node_memory_mb", "standby_mb", "slow_nodes")
+		"link_slots", "instances_per_node", "node_memory_mb", "standby_mb", "slow_nodes", "fence_after_s")
 	f := Fleet{
 		Sites:            parseSites(v.key("sites").required()),
 		SiteLinkMbit:     v.key("site_link_mbit").number(10_000, 0.001, maxMbit),
@@ -122,6 +122,7 @@ func parseFleet(v value) Fleet {
 		LinkSlots:        v.key("link_slots").integer(16, 0, 65535),
 		InstancesPerNode: v.key("instances_per_node").integer(8, 1, 65535),
 		NodeMemoryMB:     v.key("node_memory_mb").integer(0, 1, 1<<30),
+		FenceAfter:       v.key("fence_after_s").duration(time.Second, 0, 0.001),
 	}
 	if standby := v.key("standby_mb"); standby.present() {
 		f.StandbyMB = new(standby.integer(0, 0, 1<<30))
@@ -249,6 +250,7 @@ func parseTraffic(v value) Traffic {
 var eventKeys = map[Action][]string{
 	Kill:      {"target", "count", "for_s", "disk"},
 	Pause:     {"target", "count", "for_s"},
+	Stop:      {"target", "count", "for_s"},
 	Partition: {"target", "count", "for_s", "one_way"},
 	SlowLink:  {"target", "count", "for_s", "mbit"},
 	StaleHeat: {"target", "count", "for_s"},
@@ -258,7 +260,7 @@ var eventKeys = map[Action][]string{
 }
 
 func parseEvent(v value, s *Scenario) Event {
-	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Partition, SlowLink, StaleHeat, FillSlots, Publish, Scale)}
+	e := Event{Do: oneOf(v.key("do").required(), Kill, Kill, Pause, Stop, Partition, SlowLink, StaleHeat, FillSlots, Publish, Scale)}
 	v.name = "a " + string(e.Do) + " event"
 	v.mapping(append([]string{"at_s", "do"}, eventKeys[e.Do]...)...)
 	if e.At = v.key("at_s").required().duration(time.Second, 0, 0); e.At > s.Duration() {
@@ -279,13 +281,15 @@ func parseEvent(v value, s *Scenario) Event {
 
 func parseFault(v value, fleet Fleet, e *Event) {
 	e.Target = oneOf(v.key("target").required(), AnyNode,
-		BusiestParent, Publisher, AnyNode, AnySite, BusiestSite, Leader, Planner, AnyInstance, All)
+		BusiestParent, Publisher, AnyNode, AnySite, BusiestSite, Leader, Planner, Voter, MostRights, AnyInstance, All)
 	most := fleet.NodeCount()
 	switch e.Target {
 	case AnySite, BusiestSite, Planner:
 		most = len(fleet.Sites)
 	case Leader:
 		most = 1
+	case Voter:
+		most = min(most, 3)
 	case AnyInstance:
 		most *= fleet.InstancesPerNode
 		if e.Do != Kill && e.Do != Pause {

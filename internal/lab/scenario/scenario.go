@@ -43,6 +43,7 @@ type Fleet struct {
 	NodeMemoryMB     int  // 0 means no limit
 	StandbyMB        *int // the most that a node keeps filled for functions that it is not running; nil leaves that to the node
 	Slow             SlowNodes
+	FenceAfter       time.Duration // of silence, before a node whose rights are needed is powered off; 0 means never
 }
 
 // A Function is one deployment of the checkout example, and its traffic.
@@ -124,6 +125,7 @@ type Action string
 const (
 	Kill      Action = "kill"
 	Pause     Action = "pause"
+	Stop      Action = "stop" // by SIGTERM, so that the node drains first
 	Partition Action = "partition"
 	SlowLink  Action = "slow_link"
 	StaleHeat Action = "stale_heat"
@@ -144,8 +146,10 @@ const (
 	AnyNode       Target = "any-node"
 	AnySite       Target = "any-site"
 	BusiestSite   Target = "busiest-site"
-	Leader        Target = "leader"  // the node that leads etcd
-	Planner       Target = "planner" // the busiest site's
+	Leader        Target = "leader"      // the node that leads etcd
+	Planner       Target = "planner"     // the busiest site's
+	Voter         Target = "voter"       // any node that embeds etcd
+	MostRights    Target = "most-rights" // of those that do not, and never a site's last
 	AnyInstance   Target = "any-instance"
 	All           Target = "all"
 )

@@ -161,6 +161,7 @@ func (w *world) describe() (fleet fault.Fleet) {
 	for _, m := range w.machines {
 		seen := fault.Node{
 			Name: m.name, Site: m.site.name, Down: !m.running(), BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
+			Votes:  slices.Contains(w.ledger.voters, m),
 			CutOff: slices.ContainsFunc(w.partitions, func(p *partition) bool { return p.inside[m] }),
 		}
 		for _, f := range w.functions {
@@ -199,6 +200,7 @@ func (n *node) describeProcess(seen *fault.Node) {
 		seen.Copies = append(seen.Copies, held)
 	}
 	for _, d := range n.deployments {
+		seen.Rights += d.purse.Held()
 		for _, in := range d.instances {
 			if !in.killed && !in.frozen {
 				seen.Instances = append(seen.Instances, in.id)

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -32,6 +33,32 @@ func (tr *Trial) Kill(names ...string) (restart func()) {
 		over()
 		clustertest.Restart(tr.t, nodes...)
 	}
+}
+
+func (tr *Trial) powerOff(name string) error {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	tr.poweredOff[name] = append(tr.poweredOff[name], tr.Struck(check.Kill, name))
+	return tr.Node(name).Kill()
+}
+
+// PoweredOff names the nodes that the fencing command was run on, and that have not had PowerOn since.
+func (tr *Trial) PoweredOff() []string {
+	tr.mu.Lock()
+	defer tr.mu.Unlock()
+	return slices.Sorted(maps.Keys(tr.poweredOff))
+}
+
+// PowerOn starts a node that was fenced, and returns once it is ready.
+func (tr *Trial) PowerOn(name string) {
+	tr.t.Helper()
+	tr.mu.Lock()
+	for _, over := range tr.poweredOff[name] {
+		over()
+	}
+	delete(tr.poweredOff, name)
+	tr.mu.Unlock()
+	clustertest.Restart(tr.t, tr.Node(name))
 }
 
 // Pause freezes a node and its instances.

@@ -22,6 +22,7 @@ import (
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/lab/check"
+	"github.com/forktree/forktree/internal/lab/power"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
@@ -36,6 +37,8 @@ type Config struct {
 	// WrongClocks says that the times in nodes' events mean nothing, so
 	// automatic scale-outs cannot be judged.
 	WrongClocks bool
+	// Fencing gives every node a fencing command, which kills for good. See PoweredOff.
+	Fencing bool
 }
 
 // A Function is a deployment of the checkout example.
@@ -70,9 +73,10 @@ type Trial struct {
 
 	versionOf sync.Map // each snapshot's data version
 
-	mu       sync.Mutex // guards the rest
-	versions map[string]uint64
-	loads    []*Load
+	mu         sync.Mutex // guards the rest
+	versions   map[string]uint64
+	loads      []*Load
+	poweredOff map[string][]func() // for each call of the fencing command, what ends its fault
 }
 
 // turns bounds the clusters at once, so that a small machine is not swamped.
@@ -85,7 +89,15 @@ func Start(t *testing.T, config Config) *Trial {
 	t.Cleanup(func() { <-turns })
 	// Without neighbours copies start all at once, as on separate machines, so a fault hits the most.
 	config.Args = append([]string{"--reserve-mb=0", "--neighbours=0"}, config.Args...)
-	tr := &Trial{Cluster: clustertest.Start(t, config.Config), t: t, config: config, versions: map[string]uint64{}}
+	var powerSwitch *power.Switch
+	if config.Fencing {
+		var err error
+		if powerSwitch, err = power.Open(t.TempDir()); err != nil {
+			t.Fatal(err)
+		}
+		config.Args = append(config.Args, "--fence-command="+powerSwitch.Program)
+	}
+	tr := &Trial{Cluster: clustertest.Start(t, config.Config), t: t, config: config, versions: map[string]uint64{}, poweredOff: map[string][]func(){}}
 	tr.scenario = scenario.Scenario{Name: t.Name(), Seed: 1, Fleet: scenario.Fleet{Sites: config.Sites}}
 	if path := tr.LinkModelPath(); path != "" {
 		var err error
@@ -107,6 +119,11 @@ func Start(t *testing.T, config Config) *Trial {
 	tr.watcher = startWatcher(tr)
 	tr.verdict = sync.OnceValue(tr.judge)
 	t.Cleanup(func() { tr.verdict() })
+	if config.Fencing {
+		var serving sync.WaitGroup
+		serving.Go(func() { powerSwitch.Serve(t.Context(), tr.powerOff) })
+		t.Cleanup(serving.Wait)
+	}
 	return tr
 }
 

@@ -76,7 +76,7 @@ type Decision struct {
 // A Fencer follows the suspects from one round of probes to the next.
 type Fencer struct {
 	Patience                time.Duration // of silence, before any command
-	CanPowerOff, CanConfirm bool          // which commands the operator has given
+	CanPowerOff, CanConfirm bool          // which commands the operator has given; one at least
 
 	silences map[string]*silence
 	running  map[string]bool
@@ -176,10 +176,8 @@ func (f *Fencer) choose(s Suspect) (_ Action, reason string) {
 		return PowerOff, ""
 	case f.CanConfirm:
 		return Confirm, ""
-	case f.CanPowerOff:
-		return Spare, "no node of its site answers, so the site may be cut off and selling"
 	}
-	return Spare, "no fencing command is set"
+	return Spare, "no node of its site answers, so the site may be cut off and selling"
 }
 
 // Done ends a command. If the node is still a suspect, it gets another later.

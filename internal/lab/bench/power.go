@@ -1,0 +1,74 @@
+package bench
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/power"
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/local"
+)
+
+// bootTime is how long a fenced node stays off if no fault keeps it down.
+const bootTime = time.Second
+
+// fenceFlags opens the power switch, if the scenario has fencing.
+func (r *run) fenceFlags() (flags []string, err error) {
+	if r.Scenario.Fleet.FenceAfter == 0 {
+		return nil, nil
+	}
+	if r.power, err = power.Open(r.scratch); err != nil {
+		return nil, err
+	}
+	r.undo = append(r.undo, r.power.Close)
+	return []string{"--fence-command=" + r.power.Program, "--fence-after=" + r.Scenario.Fleet.FenceAfter.String()}, nil
+}
+
+// powerOff is the fencing command. A node that a fault holds down comes back when
+// that fault ends.
+func (r *run) powerOff(ctx context.Context, n *local.Node) error {
+	r.lifecycle.Lock()
+	defer r.lifecycle.Unlock()
+	r.mu.Lock()
+	down, lingers := slices.Contains(r.faults.down, n.Name), slices.Contains(r.faults.lingering, n.Name)
+	r.seen.Events = append(r.seen.Events, report.Event{AtS: report.Seconds(r.now()), Do: report.Fence, Hit: []string{n.Name}})
+	r.mu.Unlock()
+	kill := scenario.Event{Do: scenario.Kill}
+	switch {
+	case lingers && n.Running() && r.faults.poweredOff[n.Name] == nil:
+		r.cpu.Read([]int{n.PID()})
+		r.faults.poweredOff[n.Name] = r.judge.struck(kill, n.Name)
+		r.watcher.died(n.Name)
+	case !down:
+		r.note("%s was fenced at %v, when no fault held it down", n.Name, r.now().Round(time.Millisecond))
+		mend, err := r.kill(kill, n, nil)
+		if err != nil {
+			return err
+		}
+		r.awaited(func() {
+			if r.until(ctx, r.now()+bootTime) {
+				if err := mend(ctx); err != nil {
+					r.invalidate("%s could not be started after it was fenced: %v", n.Name, err)
+				}
+			}
+		})
+	}
+	return n.Kill()
+}
+
+// revive ends a pause or a stop. A paused node that has been fenced takes a new start too.
+func (r *run) revive(n *local.Node, stopped bool) error {
+	r.lifecycle.Lock()
+	defer r.lifecycle.Unlock()
+	r.unmark(&r.faults.lingering, n.Name)
+	defer r.unmark(&r.faults.down, n.Name)
+	if over := r.faults.poweredOff[n.Name]; over != nil {
+		delete(r.faults.poweredOff, n.Name)
+		defer over()
+	} else if !stopped {
+		return n.Resume()
+	}
+	return n.Restart()
+}
