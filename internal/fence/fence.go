@@ -78,12 +78,10 @@ func Run(ctx context.Context, config Config) {
 		case <-ctx.Done():
 			return
 		}
-		missing, pause := false, calmPause
-		for _, supply := range w.Supplies() {
-			missing = missing || supply.Stranded() > 0
-			if supply.Shortage() > 0 {
-				pause = urgentPause
-			}
+		missing, urgent := fencing.Missing(w.Supplies())
+		pause := calmPause
+		if urgent {
+			pause = urgentPause
 		}
 		if !missing {
 			wholeAt = time.Now()
@@ -105,13 +103,7 @@ func (w *watcher) round(ctx context.Context) error {
 	}
 	began := w.now()
 	suspects := w.probe(ctx, w.candidates(holdings), holdings)
-	supplies := w.Supplies()
-	// Probing takes time, in which the lead's count may have come to lag behind the ledger.
-	for function, supply := range supplies {
-		supply.Held = max(supply.Held, supply.Minted-heldBy(suspects, function))
-		supplies[function] = supply
-	}
-	for _, decision := range w.fencer.Review(began, w.now(), supplies, suspects) {
+	for _, decision := range w.fencer.Review(began, w.now(), w.Supplies(), suspects) {
 		if decision.Action == fencing.Spare {
 			w.tell(event.NotFenced, decision.Suspect, decision.Reason, 0)
 		} else {
@@ -119,13 +111,6 @@ func (w *watcher) round(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-func heldBy(suspects []fencing.Suspect, function string) (rights int) {
-	for _, s := range suspects {
-		rights += s.Rights[function]
-	}
-	return rights
 }
 
 func (w *watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {

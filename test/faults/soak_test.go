@@ -13,10 +13,15 @@ import (
 )
 
 // The long soak is the same command with --for 30m.
-func TestShortSoak(t *testing.T) { soak(t, "evicted") }
+func TestShortSoak(t *testing.T) { soak(t, "--standby=evicted", "--fencing=false") }
+
+func TestShortSoakWithFencing(t *testing.T) {
+	t.Parallel()
+	soak(t, "--standby=evicted", "--fencing")
+}
 
 func TestShortSoakWithStandby(t *testing.T) {
-	events, err := os.ReadFile(filepath.Join(soak(t, "on"), "events.jsonl"))
+	events, err := os.ReadFile(filepath.Join(soak(t, "--standby=on", "--fencing=false"), "events.jsonl"))
 	if n := bytes.Count(events, []byte("overwritten by snapshot")); n == 0 {
 		t.Errorf("no image was overwritten (%v)", err)
 	} else {
@@ -24,10 +29,10 @@ func TestShortSoakWithStandby(t *testing.T) {
 	}
 }
 
-func soak(t *testing.T, standby string) (out string) {
+func soak(t *testing.T, flags ...string) (out string) {
 	testenv.Need(t, database.Installed(), database.Needs)
 	out = t.TempDir()
-	soak := exec.CommandContext(t.Context(), clustertest.Binary(t), "soak", "--seed=3", "--for=45s", "--rps=300", "--standby="+standby, "--out="+out)
+	soak := exec.CommandContext(t.Context(), clustertest.Binary(t), append([]string{"soak", "--seed=3", "--for=45s", "--rps=300", "--out=" + out}, flags...)...)
 	if said, err := soak.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, said)
 	}

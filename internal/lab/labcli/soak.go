@@ -22,6 +22,7 @@ type soakFlags struct {
 	out     string
 	extras  []string
 	standby policy.Standby
+	fencing bool
 }
 
 func soakCommand() *cobra.Command {
@@ -49,6 +50,7 @@ promise was broken, an answer was wrong, or the fleet did not come back whole.`,
 	cmd.Flags().Float64Var(&flags.rate, "rps", 3000, "the mean requests a second")
 	cmd.Flags().StringVar(&flags.out, "out", "", "the output folder (default out/soak-SEED)")
 	cmd.Flags().Var(&flags.standby, "standby", "what idle nodes hold: on (one image, which they keep overwriting), evicted (touched memory alone) or off (nothing)")
+	cmd.Flags().BoolVar(&flags.fencing, "fencing", true, "let the fleet power off silent nodes, and add a drain and a failure at a full quota to each round")
 	extrasFlag(cmd, &flags.extras, backoffice.Payments)
 	return cmd
 }
@@ -60,6 +62,9 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 	o := bench.Options{Scenario: soak.Draw(flags.seed, flags.length, flags.rate), Extras: flags.extras, Out: flags.out, Progress: cmd.ErrOrStderr()}
 	if o.Standby = flags.standby; o.Standby == policy.StandbyOn {
 		soak.AddStandby(o.Scenario)
+	}
+	if flags.fencing {
+		soak.AddFencing(o.Scenario)
 	}
 	if o.Out == "" {
 		o.Out = filepath.Join("out", fmt.Sprint("soak-", flags.seed))

@@ -250,13 +250,18 @@ func unrecovered(f *function, figures *report.Function) (found []string) {
 }
 
 func TestRandomFaultSchedules(t *testing.T) {
+	trySchedules(t, situations, func(seed uint64, met map[string]bool) { trySeed(t, seed, FleetCosts(), met) })
+}
+
+// trySchedules tries each seed, and fails if some situation arose in none.
+func trySchedules(t *testing.T, situations map[string]func(*world) bool, try func(seed uint64, met map[string]bool)) {
 	met := make([]map[string]bool, *seeds)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range met {
 		met[i] = map[string]bool{}
 		workers.Go(func() error {
-			trySeed(t, *firstSeed+uint64(i), FleetCosts(), met[i])
+			try(*firstSeed+uint64(i), met[i])
 			return nil
 		})
 	}
@@ -283,13 +288,17 @@ func TestRandomFaultSchedulesOnOneMachine(t *testing.T) {
 }
 
 func trySeed(t *testing.T, seed uint64, costs Costs, met map[string]bool) {
-	name, text := fmt.Sprintf("schedule-%d.yaml", seed), []byte(randomSchedule(seed))
+	trySchedule(t, seed, randomSchedule(seed), func(s *scenario.Scenario) []string { return flaws(t, s, costs, met) })
+}
+
+func trySchedule(t *testing.T, seed uint64, schedule string, flaws func(*scenario.Scenario) []string) {
+	name, text := fmt.Sprintf("schedule-%d.yaml", seed), []byte(schedule)
 	s, err := scenario.Parse(name, text)
 	if err != nil {
 		t.Errorf("%v\n%s", err, text)
 		return
 	}
-	found := flaws(t, s, costs, met)
+	found := flaws(s)
 	if len(found) == 0 {
 		return
 	}

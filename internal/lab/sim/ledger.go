@@ -81,18 +81,25 @@ func (w *world) reachesLedger(m *machine) bool {
 	})
 }
 
+// register is Catalog.register.
+func (n *node) register() {
+	n.incarnation++
+	n.registeredAs, n.unconfirmed, n.fenced = n.incarnation, false, false
+	n.listAsDraining(n.machine, false)
+}
+
 // transact runs change at the ledger and then done on the node, however long
 // that takes. A change that is under way when the node dies still commits.
 func (n *node) transact(change, done func()) {
 	l := &n.ledger
-	if !n.reachesLedger(n.machine) {
+	if n.unconfirmed || !n.reachesLedger(n.machine) {
 		n.after(ledgerPoll, func() { n.transact(change, done) })
 		return
 	}
 	l.busyUntil = max(l.busyUntil, n.now) + n.Costs.LedgerTurn
 	n.world.after(l.busyUntil-n.now+n.roundTrip(l.leader)/2+n.Costs.LedgerSync+n.quorumTrip(l.leader), func() {
 		switch {
-		case n.lives > n.life: // the catalog fences off an earlier life
+		case n.incarnation != n.registeredAs: // a later life, or fencing, has taken its name
 		case !n.ledgerUp():
 			n.after(ledgerPoll, func() { n.transact(change, done) })
 		default:
@@ -165,11 +172,16 @@ func (d *deployment) give(to map[string]int, recall bool) {
 	})
 }
 
-// spend applies a gift, unless one of its parcels is gone.
+// spend applies a gift, unless one of its parcels is gone or a recipient is fenced.
 func (w *world) spend(f *function, from *machine, gift quota.Gift) {
 	kept := slices.DeleteFunc(slices.Clone(f.parcels[from.index]), func(p quota.Parcel) bool { return slices.Contains(gift.Spend, p.ID) })
 	if len(kept)+len(gift.Spend) != len(f.parcels[from.index]) {
 		return
+	}
+	for name := range gift.To {
+		if name != quota.Nobody && w.named[name].fenced {
+			return
+		}
 	}
 	f.parcels[from.index] = kept
 	w.grant(f, from, gift.Keep)

@@ -48,6 +48,10 @@ type machine struct {
 	node     *node // nil while no process serves
 	lives    int
 
+	// What the ledger says of it.
+	incarnation      int64
+	fenced, draining bool
+
 	staleHeat, slotsFilled int // faults in force
 	sentBytes              float64
 }

@@ -31,6 +31,10 @@ type node struct {
 	born   time.Duration
 	random *rand.Rand
 
+	registeredAs int64 // the machine's incarnation
+	unconfirmed  bool  // it has caught up from other nodes, and has not registered
+	phase        phase
+
 	dead, paused bool
 	pausedAt     time.Duration
 	postponed    []task // what came due while it was paused
@@ -58,15 +62,21 @@ type node struct {
 	slotsUsed int
 }
 
-// start gives the machine a node that has caught up with the ledger.
-func (w *world) start(m *machine) *node {
+// start gives the machine a node that has caught up: with the ledger, or if it
+// is unconfirmed, with other nodes.
+func (w *world) start(m *machine, unconfirmed bool) *node {
 	m.lives++
 	n := &node{
 		world: w, machine: m, life: m.lives, born: w.now, random: w.Scenario.Rand(fmt.Sprint("node ", m.name, m.lives)),
 		timerAt: never, freeRoom: w.Scenario.Fleet.InstancesPerNode, blankAt: make([]time.Duration, w.Costs.Waiting),
 		peers: map[string]*peer{}, idleCPU: 1, cpuAt: w.now, cpuUsed: m.cores.used(w.now),
 	}
-	m.node = n
+	if m.node, n.unconfirmed = n, unconfirmed; unconfirmed {
+		n.fromLedger(func() { n.register(); n.notify() })
+	} else {
+		n.register()
+	}
+	n.watchForDeadNodes()
 	n.agent = plan.NewAgent(m.name, w.fleet, w.Policy.Plan, n.random)
 	for _, f := range w.functions {
 		n.deployments = append(n.deployments, &deployment{
@@ -75,7 +85,7 @@ func (w *world) start(m *machine) *node {
 		})
 	}
 	n.syncCatalog()
-	n.after(ordersPatience, func() { n.open = true })
+	n.after(ordersPatience, func() { n.open = n.phase < closing })
 	// Nodes do not start in step.
 	n.after(time.Duration(n.random.Int64N(int64(25*time.Millisecond))), n.turn)
 	return n
@@ -161,11 +171,14 @@ func (n *node) syncCatalog() {
 		}
 		planned[i] = d.fn.record
 		before := d.purse.Held()
-		d.purse.Sync(d.fn.parcels[n.index])
+		if !n.unconfirmed {
+			d.purse.Sync(d.fn.parcels[n.index])
+		}
 		if d.reconcile(); d.purse.Held() != before {
 			n.agent.Stir(n.age())
 		}
 	}
+	n.agent.SetFleet(n.fleet)
 	n.agent.SetFunctions(planned)
 	n.syncImages()
 	for _, request := range n.ledger.requests[n.knownRequests:] {
@@ -195,6 +208,9 @@ func (n *node) syncImages() {
 			}
 		}
 		d.syncKeep()
+		if n.phase >= empty {
+			from = forkSource{}
+		}
 		d.setSource(from)
 		if d.copy == plan.Stored && !d.preloaded {
 			d.preloaded = true
@@ -205,7 +221,11 @@ func (n *node) syncImages() {
 	}
 }
 
-func (d *deployment) syncKeep() { d.sizer.Keep = d.agent.Keep(d.age(), d.fn.Name) }
+func (d *deployment) syncKeep() {
+	if d.sizer.Keep = d.agent.Keep(d.age(), d.fn.Name); d.phase >= replacing {
+		d.sizer.Keep = 0
+	}
+}
 
 // paceImage holds back an image that arrives beside one that serves. A real node
 // fills it on half a core, and receiving it takes about as much again.
@@ -238,6 +258,7 @@ func (n *node) observe() plan.Observation {
 			n.agent.Refuse(n.age(), d.fn.Name, d.failure)
 		}
 	}
+	n.understate(seen.Functions)
 	n.tidy()
 	if n.staleHeat == 0 {
 		free, idle := n.memory()
@@ -279,10 +300,12 @@ func (d *deployment) obey(order plan.Order) {
 		d.syncImages()
 	}
 	d.obeyStandby(order)
-	d.sizer.Target = order.Instances
+	if d.phase == inService {
+		d.sizer.Target = order.Instances
+	}
 	d.reconcile()
 	d.setRoutes(order.Routes)
-	d.open = d.open || len(order.Routes.Peers)+len(order.Routes.Sites) > 0
+	d.open = d.open || d.phase < closing && len(order.Routes.Peers)+len(order.Routes.Sites) > 0
 	if to := quota.RetainingGift(order.Give, d.purse.Held(), order.Retain); len(to) > 0 && !d.giving {
 		d.give(to, order.Recall)
 	}

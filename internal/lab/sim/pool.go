@@ -33,6 +33,7 @@ type deployment struct {
 	giving    bool
 
 	router                  *route.Router
+	routes                  *route.Table // nil at first
 	entered, fromOtherSites uint64
 	lastRequest             time.Duration
 

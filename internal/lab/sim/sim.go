@@ -71,8 +71,9 @@ type world struct {
 	unscored   int // buyers
 	unfinished int // events
 
-	overhear func(from *node, sent plan.Envelope) // if set, sees every planning message
-	steer    func(*scenario.Arrival)              // if set, may change where a buyer enters
+	overhear     func(from *node, sent plan.Envelope) // if set, sees every planning message
+	steer        func(*scenario.Arrival)              // if set, may change where a buyer enters
+	overseeFence func(victim *machine)                // if set, sees every fencing command start
 }
 
 // Run plays the scenario. An error means that there is no report; the report's
@@ -159,7 +160,7 @@ func (w *world) setUp(ctx context.Context) error {
 		m.setRate()
 	}
 	for _, m := range w.machines {
-		w.start(m)
+		w.start(m, false)
 	}
 	w.stageAll()
 	w.advance(ordersPatience)

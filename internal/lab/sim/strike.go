@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/lab/fault"
 	"github.com/forktree/forktree/internal/lab/report"
@@ -102,7 +103,14 @@ func (n *node) hitNode(e scenario.Event) (mend func()) {
 	switch e.Do {
 	case scenario.Pause:
 		n.pause()
-		return n.resume
+		return func() {
+			if n.dead { // it has been fenced
+				n.restart(n.machine)
+			}
+			n.resume()
+		}
+	case scenario.Stop:
+		return n.stop()
 	case scenario.StaleHeat:
 		n.staleHeat++
 		return func() { n.staleHeat-- }
@@ -122,21 +130,36 @@ func (n *node) hitNode(e scenario.Event) (mend func()) {
 	}
 }
 
-// restart starts a node as soon as it can catch up with the ledger. A voter
-// helps to make the quorum that it needs.
+// restart starts a node as soon as it can catch up with the ledger, or after a
+// second with most other nodes. A voter helps to make the quorum that it needs.
 func (w *world) restart(m *machine) {
 	w.unfinished++
 	w.after(w.Costs.Restart, func() {
+		began := w.now
 		w.every(ledgerPoll, nil, func() bool {
-			if !w.reachesLedger(m) && !slices.Contains(w.ledger.voters, m) {
+			unconfirmed := !w.reachesLedger(m) && !slices.Contains(w.ledger.voters, m)
+			if unconfirmed && (w.now < began+time.Second || !w.reachesMost(m)) {
 				return true
 			}
 			w.unfinished--
-			w.start(m)
+			w.start(m, unconfirmed)
 			w.stageAll()
 			return false
 		})
 	})
+}
+
+func (w *world) reachesMost(m *machine) bool {
+	answers, others := 0, 0
+	for _, other := range w.machines {
+		if other.running() && w.joined(m, other) {
+			answers++
+		}
+		if other != m && !other.fenced {
+			others++
+		}
+	}
+	return answers > 0 && 2*answers >= others
 }
 
 func (n *node) hitInstance(e scenario.Event, id string) (mend func()) {
@@ -160,7 +183,7 @@ func (w *world) describe() (fleet fault.Fleet) {
 	}
 	for _, m := range w.machines {
 		seen := fault.Node{
-			Name: m.name, Site: m.site.name, Down: !m.running(), BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
+			Name: m.name, Site: m.site.name, Down: !m.running() || m.node.phase > inService, BytesSent: int64(m.sentBytes), LeadsEtcd: m == w.ledger.leader,
 			Votes:  slices.Contains(w.ledger.voters, m),
 			CutOff: slices.ContainsFunc(w.partitions, func(p *partition) bool { return p.inside[m] }),
 		}

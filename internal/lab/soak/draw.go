@@ -109,6 +109,21 @@ func AddStandby(s *scenario.Scenario) {
 	s.Functions, s.Fleet.StandbyMB = append(s.Functions, f), new(standbyMB)
 }
 
+// AddFencing gives a drawn run's nodes a fencing command, with so little patience that
+// it is run on nodes that are about to come back. Each storm also gets a drain, and a
+// request for the whole quota just after the node with the most rights has failed.
+func AddFencing(s *scenario.Scenario) {
+	s.Fleet.FenceAfter = time.Second
+	d, f := dealer{Scenario: s, random: s.Rand("fencing")}, s.Functions[0]
+	for d.from = 0; d.from < s.Duration(); d.from += Round {
+		failure := d.fault(kind{pick(d.random, scenario.Kill, scenario.Pause), scenario.MostRights})
+		failure.For = d.between(longestFault/2, longestFault)
+		demand := scenario.Event{At: failure.At, Do: scenario.Scale, Function: f.Name, Instances: f.Quota}
+		d.Events = append(d.Events, failure, demand, d.fault(kind{scenario.Stop, scenario.AnyNode}))
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+}
+
 // A dealer adds one round at a time.
 type dealer struct {
 	*scenario.Scenario

@@ -18,6 +18,7 @@ type Result struct {
 	// Faults hit something. Missed ones found their target already down.
 	Faults    int `json:"faults"`
 	Missed    int `json:"missed"`
+	Fenced    int `json:"fenced"` // runs of the fencing command
 	ScaleOuts int `json:"scale_outs"`
 	// Rounds are counted as recovered if 99% of their last second was good.
 	Rounds    int `json:"rounds"`
@@ -31,7 +32,9 @@ type Result struct {
 func Judge(r *report.Report) Result {
 	result := Result{Length: time.Duration(r.DurationS) * time.Second, ScaleOuts: len(r.ScaleOuts), Failures: append([]string{}, r.Violations...)}
 	for _, e := range r.Events {
-		if len(e.Hit) > 0 {
+		if e.Do == report.Fence {
+			result.Fenced++
+		} else if len(e.Hit) > 0 {
 			result.Faults++
 		} else if scenario.Action(e.Do).IsFault() {
 			result.Missed++
@@ -74,6 +77,9 @@ func Judge(r *report.Report) Result {
 func (r Result) Write(w io.Writer) {
 	fmt.Fprintf(w, "%v, %d requests (%d good), %d faults (%d more found no target), %d scale requests\n",
 		r.Length, r.Requests, r.Good, r.Faults, r.Missed, r.ScaleOuts)
+	if r.Fenced > 0 {
+		fmt.Fprintf(w, "the fencing command was run %d times\n", r.Fenced)
+	}
 	fmt.Fprintf(w, "%d of %d rounds ended with 99%% good answers\n", r.Recovered, r.Rounds)
 	for _, failure := range r.Failures {
 		fmt.Fprintln(w, "FAILED:", failure)

@@ -37,6 +37,14 @@ func (s Supply) Stranded() int { return max(0, s.Minted-s.Held) }
 // Shortage is how many of those would be running instances, if they were in reach.
 func (s Supply) Shortage() int { return max(0, min(s.Wanted, s.Room, s.Quota, s.Minted)-s.Held) }
 
+// Missing says whether any function's rights are stranded, and whether demand needs them.
+func Missing(supplies map[string]Supply) (stranded, needed bool) {
+	for _, s := range supplies {
+		stranded, needed = stranded || s.Stranded() > 0, needed || s.Shortage() > 0
+	}
+	return stranded, needed
+}
+
 // A Reply is what came of a probe.
 type Reply int
 
@@ -97,6 +105,12 @@ func (f *Fencer) Review(began, now time.Duration, supplies map[string]Supply, su
 	f.track(began, suspects)
 	shortage := map[string]int{}
 	for function, supply := range supplies {
+		// The lead's count lags behind the ledger, and may still lack rights that have been reclaimed.
+		inReach := supply.Minted
+		for _, s := range suspects {
+			inReach -= s.Rights[function]
+		}
+		supply.Held = max(supply.Held, inReach)
 		shortage[function] = supply.Shortage()
 	}
 	relief := func(s Suspect) (rights int) {

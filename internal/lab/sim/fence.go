@@ -1,0 +1,182 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/report"
+	"github.com/forktree/forktree/internal/plan/fencing"
+)
+
+// These, and the behaviour in this file, mirror package fence.
+const (
+	fenceLook, fenceSettle = 100 * time.Millisecond, 400 * time.Millisecond
+	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
+	probePatience          = time.Second
+)
+
+const (
+	// longestCommand bounds each half of a fencing command: until the power is off, and until it says so.
+	longestCommand = time.Second
+	// bootTime is how long a fenced node stays off if no fault keeps it down.
+	bootTime = time.Second
+)
+
+// A fenceWatcher is one node's part in fencing.
+type fenceWatcher struct {
+	*node
+	fencer            fencing.Fencer
+	wholeAt, probedAt time.Duration
+	probing           bool
+}
+
+func (n *node) watchForDeadNodes() {
+	if patience := n.Scenario.Fleet.FenceAfter; patience > 0 {
+		w := &fenceWatcher{node: n, fencer: fencing.Fencer{Patience: patience, CanPowerOff: true}}
+		n.every(fenceLook, n, w.look)
+	}
+}
+
+func (n *node) supplies() map[string]fencing.Supply {
+	if !n.agent.Leads() {
+		return nil
+	}
+	supplies := map[string]fencing.Supply{}
+	for _, d := range n.deployments {
+		supplies[d.fn.Name] = fencing.Supply{
+			Minted: d.fn.Quota, Quota: d.fn.Quota, Held: d.outlook.FleetHeld, Room: d.outlook.FleetRoom, Wanted: d.outlook.FleetWanted,
+		}
+	}
+	return supplies
+}
+
+func (w *fenceWatcher) look() bool {
+	missing, urgent := fencing.Missing(w.supplies())
+	pause := calmPause
+	if urgent {
+		pause = urgentPause
+	}
+	switch {
+	case w.probing:
+	case !missing || w.unconfirmed || !w.reachesLedger(w.machine):
+		w.wholeAt = w.now
+		w.fencer.Forget()
+	case w.now > w.wholeAt+fenceSettle && w.now > w.probedAt+pause:
+		w.probe()
+	}
+	return true
+}
+
+// probe reads the ledger now, and finds each holder as it is when the probes end.
+func (w *fenceWatcher) probe() {
+	var holders []fencing.Suspect
+	took := time.Duration(0)
+	for _, m := range w.world.machines {
+		rights := map[string]int{}
+		for _, f := range w.functions {
+			if held := f.heldBy(m); held > 0 {
+				rights[f.Name] = held
+			}
+		}
+		if len(rights) > 0 && m != w.machine {
+			holders = append(holders, fencing.Suspect{Node: m.name, Incarnation: m.incarnation, Rights: rights})
+			if took = max(took, 3*w.roundTrip(m)); reply(m, w.joined(w.machine, m)) == fencing.Silent {
+				took = max(took, probePatience)
+			}
+		}
+	}
+	began := w.age()
+	w.probing = true
+	w.after(took, func() {
+		w.probing, w.probedAt = false, w.now
+		var suspects []fencing.Suspect
+		for _, s := range holders {
+			if s = w.examine(s); s.Peer != fencing.Answered {
+				suspects = append(suspects, s)
+			}
+		}
+		for _, d := range w.fencer.Review(began, w.age(), w.supplies(), suspects) {
+			if d.Action != fencing.Spare {
+				w.carryOut(d.Suspect)
+			}
+		}
+	})
+}
+
+func reply(m *machine, reached bool) fencing.Reply {
+	switch {
+	case !reached || m.node != nil && m.node.paused:
+		return fencing.Silent
+	case m.node == nil:
+		return fencing.Refused
+	}
+	return fencing.Answered
+}
+
+// examine lets a partition cut a gateway off from other sites, but not from its own, where its buyers are.
+func (w *fenceWatcher) examine(s fencing.Suspect) fencing.Suspect {
+	m := w.named[s.Node]
+	s.Peer = reply(m, w.joined(w.machine, m))
+	s.Gateway = reply(m, w.joined(w.machine, m) || w.site == m.site)
+	if slices.ContainsFunc(m.site.machines, func(witness *machine) bool { return witness.running() && w.joined(w.machine, witness) }) {
+		s.Witnesses = []fencing.Reply{reply(m, true)}
+	}
+	if l := &w.ledger; slices.Contains(l.voters, m) && (l.leader == m || slices.ContainsFunc(l.voters, func(other *machine) bool {
+		return other != m && !(other.running() && w.joined(w.machine, other) && w.joined(other, l.leader))
+	})) {
+		s.EtcdNeeds = "the other voters are no quorum"
+	}
+	return s
+}
+
+func (w *fenceWatcher) carryOut(s fencing.Suspect) {
+	m := w.named[s.Node]
+	done := func() { w.fencer.Done(w.age(), s.Node) }
+	if !w.reachesLedger(w.machine) || m.incarnation != s.Incarnation {
+		done()
+		return
+	}
+	if w.overseeFence != nil {
+		w.overseeFence(m)
+	}
+	delay := func() time.Duration { return time.Duration(w.random.Int64N(int64(longestCommand))) }
+	// The order to power off outlives a lead that dies or freezes.
+	w.world.after(delay(), func() {
+		w.powerOff(m)
+		w.after(delay(), func() { w.transact(func() { w.reclaim(m, s.Incarnation) }, done) })
+	})
+}
+
+func (w *world) powerOff(m *machine) {
+	w.seen.Events = append(w.seen.Events, report.Event{AtS: report.Seconds(w.now - w.zero), Do: report.Fence, Hit: []string{m.name}})
+	n := m.node
+	if n == nil {
+		return
+	}
+	if n.kill(); !n.paused && n.phase == inService { // otherwise it comes back when its fault ends
+		w.unfinished++
+		w.after(bootTime, func() { w.restart(m); w.unfinished-- })
+	}
+}
+
+// reclaim is Catalog.Reclaim.
+func (n *node) reclaim(from *machine, incarnation int64) {
+	if from.incarnation != incarnation {
+		return
+	}
+	from.incarnation++
+	from.fenced = true
+	for _, f := range n.functions {
+		held := f.heldBy(from)
+		f.parcels[from.index] = nil
+		n.grant(f, n.machine, held)
+		n.auditRights(f)
+	}
+}
+
+func (f *function) heldBy(m *machine) (rights int) {
+	for _, parcel := range f.parcels[m.index] {
+		rights += parcel.Count
+	}
+	return rights
+}
