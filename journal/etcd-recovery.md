@@ -39,7 +39,7 @@ unix sockets, which are tunnelled through the peer port.
 - At most one disk is bad at a time, where a disk stays bad until its voter has recovered. Two that are empty or
   corrupt are noticed, and the voters wait. An old disk together with another bad one may go unnoticed by the voters.
   A running node that has seen more than the store now holds then stops.
-- **A restarting voter needs both others**, and without a quorum its node does not serve. With one voter dead, restarting a
+- **A restarting voter needs both others**, and without a quorum its node [only forwards](restarts.md). With one voter dead, restarting a
   second stops etcd until the first is back. Plain etcd would carry on; we chose safety. Running nodes keep serving.
   One other is not enough, not even the last leader: it cannot know what the two did while it was cut off.
   `TestConfirmedWriteSurvivesOneBadDisk` builds that case.

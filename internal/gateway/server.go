@@ -104,6 +104,7 @@ func (s *Server) Serve() {
 
 // Drain takes no more connections, and waits for the requests in progress.
 func (s *Server) Drain(ctx context.Context) {
+	s.emptyBacklog(ctx)
 	s.stop((*client).cutIdleShort)
 	drained := make(chan struct{})
 	go func() {

@@ -1,0 +1,49 @@
+# Taking a dead node's rights
+
+**Problem.** Only its holder can give a right up, so a dead node strands its share. With a third of nine nodes lost at a full
+quota, 8 to 9.5% of the load was lost until somebody ran `node remove`.
+
+| Option | |
+|---|---|
+| Leases, after which a node ends its own instances | Trusts clocks, and a frozen node ends nothing. Not built. |
+| Spare rights above the quota | Breaks the promise whenever the node was only cut off. Not built. |
+| **Run the operator's command, which makes the death certain** | As cluster managers do for shared disks. Time decides only when to try. |
+
+## Why the quota holds
+
+The lead reads the node's incarnation, which is the revision of the key that each of its processes writes on joining. It then runs
+the command, and takes the rights in a transaction that requires the same incarnation. The command's success shows that this
+process is gone, and a later one fails the transaction. Two leads, a slow command or a lead that dies halfway only cost time.
+
+A fenced node stays a member, marked as fenced, so that `status` still shows a machine that wants attention. The ledger refuses gifts to it.
+Joining again clears the mark.
+
+## When the command is kept away
+
+None of this is needed for the quota. It is in `plan/fencing`, and protects sales.
+
+- **Silence from afar proves nothing.** A site that is cut off and selling looks just like a dead one. So a node of the same site must have
+  found the gateway silent, or the machine itself must refuse both ports. For a whole silent site there is a second command, which only looks.
+- **A voter** is fenced only while the other two answer and one of them leads.
+- **No more nodes than demand needs**, the largest holders first. While demand needs none, the lead still probes every 5 s, so that a spike does
+  not have to wait out the silence.
+- A node counts as alive from the moment that its peer port is open. A voter may take ten seconds more to open its gateway.
+
+## The model
+
+`test/model/ledger.pml` has parcels, gifts, late and repeated transactions, lagging views, crashes, starts on any disk, fencing and a quota that falls
+and rises. Spin searches every interleaving within a budget, with a quota of two. It found no flaw in the ledger as it was.
+
+| Nodes | Gifts | Resent | Crashes | Fences | Deploys | States |
+|---|---|---|---|---|---|---|
+| 2 | 1 | 1 | 1 | 1 | 1 | 3.1 million |
+| 2 | 2 | 1 | 1 | 0 | 2 | 0.9 million |
+| 3 | 1 | 0 | 0 | 1 | 1 | 0.2 million |
+
+`go test ./test/model -deep` adds larger budgets. Each of twelve planted flaws removes one safeguard that the code has, and each is found, in 28 to
+700,000 states. etcd is one copy of the truth in the model, so the [recovery of its voters](etcd-recovery.md) is assumed and not proved. Nothing
+ties the model to the code but its comments, and the tests of the same cases in `internal/catalog`.
+
+## Measurements
+
+`forktree bench scenarios/lost-third-9.yaml` loses a third of nine nodes at a full quota.
