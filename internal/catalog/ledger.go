@@ -181,7 +181,7 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 				return nil, fmt.Errorf("%w: %w", ErrRefused, err)
 			}
 			writes = append(writes, write)
-		case node != t.Node && !r.mayReceive(node):
+		case node != t.Node && !r.mayRun(node):
 			return nil, fmt.Errorf("%w: %s is not a member, or is fenced", ErrRefused, node)
 		default:
 			writes = append(writes, put(parcelKey(node, t.Function, id), count))
@@ -193,7 +193,8 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 	return writes, nil
 }
 
-func (r *reading) mayReceive(node string) bool {
+// mayRun is false for a node that is known to be off.
+func (r *reading) mayRun(node string) bool {
 	member, err := decodeJSON[Member](r.get(memberKey(node)))
 	return err == nil && !member.Fenced
 }

@@ -113,9 +113,8 @@ func (c *Catalog) sortPermits(records []*mvccpb.KeyValue, limit int) (held, beyo
 }
 
 // claims returns writes that each take a permit, unless another node is quicker. One
-// whose node has been removed is free.
+// whose node has been removed or fenced is free.
 func (c *Catalog) claims(host string, limit, count int, taken map[int]*mvccpb.KeyValue) (writes []clientv3.Op) {
-	view := c.View()
 	for _, n := range rand.Perm(limit) {
 		if len(writes) == count {
 			break
@@ -124,10 +123,12 @@ func (c *Catalog) claims(host string, limit, count int, taken map[int]*mvccpb.Ke
 		free := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", taken[n].GetModRevision())}
 		if taken[n] != nil {
 			owner, _ := decodeJSON[string](taken[n]) // what names no node belongs to no member
-			if _, member := view.Member(owner); member {
+			keys := []string{memberKey(owner)}
+			membership := c.cache.guess(keys)
+			if membership.mayRun(owner) {
 				continue
 			}
-			free = append(free, clientv3.Compare(clientv3.CreateRevision(memberKey(owner)), "=", 0))
+			free = append(free, membership.unchanged(keys)...)
 		}
 		writes = append(writes, clientv3.OpTxn(free, []clientv3.Op{put(key, c.self.Name)}, nil))
 	}

@@ -10,6 +10,12 @@ func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
 	c, ctx := newCluster(t, 1, 0).start(), patient(t)
 	a, b := c.join("a"), c.join("b")
 	b.publish(t, 6)
+	permits := func(node client) int {
+		valid, _, err := node.SetPermits(ctx, "host", 2, func() (int, int) { return 2, 0 })
+		must(t, err)
+		return valid
+	}
+	permits(b)
 	holdings, err := a.Holdings(ctx)
 	if must(t, err); len(holdings) != 1 || holdings["b"].Rights["f"] != 6 {
 		t.Fatalf("the holdings are %+v", holdings)
@@ -20,6 +26,10 @@ func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
 	b = c.join("b")
 	wantError(t, a.Reclaim(ctx, "b", holdings["b"].Incarnation), ErrConflict)
 
+	if got := permits(a); got != 0 {
+		t.Fatalf("it took %d permits of a running node", got)
+	}
+
 	incarnation, err := a.Incarnation(ctx, "b")
 	must(t, err)
 	b.stop()
@@ -27,6 +37,9 @@ func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
 	wantError(t, a.Reclaim(ctx, "b", incarnation), ErrConflict)
 	if member, _ := a.View().Member("b"); !member.Fenced || a.View().Rights("f") != 6 {
 		t.Fatalf("after fencing the view has %+v", a.View())
+	}
+	if got := permits(a); got != 2 {
+		t.Fatalf("it took %d permits of a fenced node", got)
 	}
 	spend, _ := a.parcels()
 	wantError(t, a.Give(ctx, "f", spend, 3, map[string]int{"b": 3}), ErrRefused)
