@@ -188,6 +188,13 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	p.reconcile()
 }
 
+// ForksFrom reports whether the snapshot is the pool's source, which may outlast its time as the newest.
+func (p *Pool) ForksFrom(id snapshot.ID) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.source != nil && p.source.Snapshot == id
+}
+
 // Status is a pool's state at one moment.
 type Status struct {
 	Serving, Slow        bool

@@ -111,13 +111,13 @@ func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.So
 	return from
 }
 
-// dropRetired frees older snapshots' images once no instance runs on them.
+// dropRetired frees older snapshots' images once no instance runs on them, or is about to.
 func (l *loop) dropRetired(f *function) {
 	f.retired = slices.DeleteFunc(f.retired, func(id snapshot.ID) bool {
 		if id == f.snapshot || f.canary != nil && id == f.canary.snapshot {
 			return true
 		}
-		if f.patchesFrom(id) {
+		if f.patchesFrom(id) || f.pool.ForksFrom(id) {
 			return false
 		}
 		name := id.String()

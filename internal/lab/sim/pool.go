@@ -75,7 +75,7 @@ func (d *deployment) setSource(from forkSource) {
 
 func (d *deployment) dropRetired() {
 	d.retired = slices.DeleteFunc(d.retired, func(s *snapshot) bool {
-		if slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {
+		if s == d.source.snapshot || slices.ContainsFunc(d.instances, func(in *instance) bool { return in.snapshot == s }) {
 			return false
 		}
 		if img := d.image(s); img != nil {
