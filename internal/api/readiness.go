@@ -42,7 +42,7 @@ func (c census) readiness() (list []*apiv1.Readiness) {
 			r := node.Functions[name].GetReadiness()
 			answers[node.Name] = readiness.Node{
 				Ready: int(r.GetReady()), Most: int(r.GetMost()), Rights: int(node.Functions[name].GetRights()),
-				InMemory: r.GetInMemory(), Stored: r.GetStored(), SharedCores: r.GetSharedCores(),
+				InMemory: r.GetInMemory(), Stored: r.GetStored(),
 				Start: r.GetStart().AsDuration(), Copy: r.GetCopy().AsDuration(), Load: r.GetLoad().AsDuration(),
 			}
 		}
@@ -53,7 +53,7 @@ func (c census) readiness() (list []*apiv1.Readiness) {
 
 func describeReadiness(r readiness.Node) *apiv1.NodeReadiness {
 	return &apiv1.NodeReadiness{
-		Ready: int32(r.Ready), Most: int32(r.Most), InMemory: r.InMemory, Stored: r.Stored, SharedCores: r.SharedCores,
+		Ready: int32(r.Ready), Most: int32(r.Most), InMemory: r.InMemory, Stored: r.Stored,
 		Start: durationpb.New(r.Start), Copy: durationpb.New(r.Copy), Load: durationpb.New(r.Load),
 	}
 }

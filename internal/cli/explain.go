@@ -17,8 +17,9 @@ func explainCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain [FUNCTION | NODE | INSTANCE]...",
 		Short: "Show why forks went where they did",
-		Long: `Show why recent forks went where they did: the need, each candidate's heat score
-term by term, the parents and the mode. Name a function, a node, both, or an
+		Long: `Show why recent forks went where they did: the need, when each candidate was
+predicted to serve and how many requests it would save, the parents, the mode,
+and how long the chosen node then took. Name a function, a node, both, or an
 instance. Nodes keep their latest events in memory, so old reasons are forgotten.`,
 		Example: `  forktree explain checkout
   forktree explain checkout s1-n0
@@ -71,7 +72,7 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 	} else if instance != nil {
 		fmt.Fprintf(w, "%s is a %s fork from %s to %s.\n\n", instance.Id, instance.Mode, instance.ParentNode, instance.Node)
 	}
-	events := response.Events
+	events, outcomes := pairOutcomes(response.Events)
 	if len(events) == 0 {
 		fmt.Fprintln(w, "No node remembers such a placement. A node that stores the snapshot needs none.")
 	}
@@ -93,8 +94,31 @@ func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 		if e.Why != nil {
 			printWhy(w, e.Why)
 		}
+		if predicted := e.Predicted.AsDuration().Seconds(); outcomes[e] != nil {
+			fmt.Fprintf(w, "  serving:  predicted after %.2f s, and took %.2f s\n", predicted, outcomes[e].Took.AsDuration().Seconds())
+		} else if predicted > 0 {
+			fmt.Fprintf(w, "  serving:  predicted after %.2f s; its planner has not seen the copy end\n", predicted)
+		}
 		fmt.Fprintln(w)
 	}
+}
+
+// pairOutcomes takes events in order of time. It returns the decisions, and for each
+// placement the event that says how it ended.
+func pairOutcomes(events []*apiv1.Event) (decisions []*apiv1.Event, outcomes map[*apiv1.Event]*apiv1.Event) {
+	outcomes = map[*apiv1.Event]*apiv1.Event{}
+	latest := map[[2]string]*apiv1.Event{}
+	for _, e := range events {
+		key := [2]string{e.Snapshot, e.Subject()}
+		if e.Kind == string(event.Serving) {
+			outcomes[latest[key]] = e
+			continue
+		}
+		if decisions = append(decisions, e); e.Kind == string(event.Placed) {
+			latest[key] = e
+		}
+	}
+	return decisions, outcomes
 }
 
 func printWhy(w io.Writer, why *apiv1.Why) {
@@ -129,11 +153,7 @@ func printWhy(w io.Writer, why *apiv1.Why) {
 	}
 	row("heat:", func(r *apiv1.Rating) string { return r.Node })
 	for _, name := range names {
-		row("  "+name, func(r *apiv1.Rating) string { return signed(values[[2]string{r.Node, name}]) })
+		row("  "+name, func(r *apiv1.Rating) string { return fmt.Sprintf("%.3g", values[[2]string{r.Node, name}]) })
 	}
-	row("  = score", func(r *apiv1.Rating) string { return signed(r.Score) })
-}
-
-func signed(value float64) string {
-	return strings.Replace(fmt.Sprintf("%+.2f", value), "-0.00", "+0.00", 1)
+	row("  requests saved", func(r *apiv1.Rating) string { return fmt.Sprintf("%.0f", r.Score) })
 }

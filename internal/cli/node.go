@@ -144,7 +144,8 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 
 	flags.AddFlagSet(productionFlags(c, &o.logFormat))
 	flags.AddFlagSet(limitFlags(&o.limits))
-	flags.IntVar(&c.Neighbours, "neighbours", 0, "how many other nodes use the same cores; such nodes take turns to copy an image")
+	flags.Int("neighbours", 0, "")
+	_ = flags.MarkDeprecated("neighbours", "nodes now measure how fast they copy") // fails only for an unknown name
 	flags.StringVar(&o.linkModel, "link-model", "", "file of modelled links that the nodes on one machine share, as \"up\" makes")
 }
 
@@ -168,9 +169,6 @@ func (o *nodeOptions) resolve() (config node.Config, err error) {
 	}
 	if config.Site == "" { // to the planners, no name means no site at all
 		return config, usagef("--site cannot be empty; name the site that the node stands in")
-	}
-	if config.Neighbours < 0 {
-		return config, usagef("--neighbours cannot be negative")
 	}
 	if config.Token, err = joinToken(o.tokenFile); err != nil {
 		return config, err

@@ -4,6 +4,7 @@ import (
 	"os"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -41,8 +42,8 @@ func Example_why() {
 	printWhy(os.Stdout, &apiv1.Why{
 		Need: "demand is rising", Mode: "lazy, since the parent is near", Parents: []string{"a", "b"}, LazyParent: "a",
 		Candidates: []*apiv1.Rating{
-			{Node: "c", Score: 1.5, Terms: []*apiv1.Term{{Name: "room", Value: 2}, {Name: "age", Value: -0.5}}},
-			{Node: "d", Score: 1, Terms: []*apiv1.Term{{Name: "room", Value: 1}}},
+			{Node: "c", Score: 24000, Terms: []*apiv1.Term{{Name: "room", Value: 8}, {Name: "seconds", Value: 0.5}}},
+			{Node: "d", Score: 9000, Terms: []*apiv1.Term{{Name: "room", Value: 4}}},
 		},
 	})
 	// Output:
@@ -50,20 +51,21 @@ func Example_why() {
 	//   mode:     lazy, since the parent is near
 	//   parents:  a, b
 	//   faults:   a
-	//   heat:      c      d
-	//     room     +2.00  +1.00
-	//     age      -0.50  +0.00
-	//     = score  +1.50  +1.00
+	//   heat:             c      d
+	//     room            8      4
+	//     seconds         0.5    0
+	//     requests saved  24000  9000
 }
 
 func Example_explanation() {
 	at := timestamppb.New(time.Date(2030, 3, 1, 10, 0, 0, 0, time.Local))
 	printExplanation(os.Stdout, &apiv1.ExplainResponse{Events: []*apiv1.Event{{
-		Time: at, Kind: "placed", Function: "checkout", Node: "c", Mode: "lazy",
+		Time: at, Kind: "placed", Function: "checkout", Node: "c", Mode: "lazy", Predicted: durationpb.New(time.Second),
 		Why: &apiv1.Why{Planner: "a", Need: "demand is rising", Mode: "the parent is near"},
-	}}}, 0)
+	}, {Time: at, Kind: "serving", Function: "checkout", Node: "c", Took: durationpb.New(1200 * time.Millisecond)}}}, 0)
 	// Output:
 	// 10:00:00.000  checkout goes to c as a lazy fork, chosen by a
 	//   need:     demand is rising
 	//   mode:     the parent is near
+	//   serving:  predicted after 1.00 s, and took 1.20 s
 }

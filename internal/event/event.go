@@ -7,7 +7,8 @@ import "time"
 type Kind string
 
 const (
-	Placed  Kind = "placed"  // a planner chose a node for an image; Why holds the reasons
+	Placed  Kind = "placed"  // a planner chose a node for an image; Why holds the reasons, Predicted the time until it serves
+	Serving Kind = "serving" // the planner has heard that the node has it all; Took counts from Placed, beside Predicted
 	Refused Kind = "refused" // a node or a parent turned a decision down; see Reason
 
 	FetchStarted Kind = "fetch-started" // Mode, Parent
@@ -55,18 +56,19 @@ type Event struct {
 	Time time.Time `json:"time"` // set by the log
 	Kind Kind      `json:"kind"`
 
-	Function string        `json:"function,omitempty"`
-	Snapshot string        `json:"snapshot,omitempty"`
-	Instance string        `json:"instance,omitempty"`
-	Node     string        `json:"node,omitempty"` // the node it is about, when not the one that logs it
-	Parent   string        `json:"parent,omitempty"`
-	Mode     string        `json:"mode,omitempty"` // local, lazy or full
-	ScaleOut string        `json:"scale_out,omitempty"`
-	Wanted   int           `json:"wanted,omitempty"`
-	Ready    int           `json:"ready,omitempty"`
-	Took     time.Duration `json:"took_ns,omitempty"`
-	Reason   string        `json:"reason,omitempty"`
-	Why      *Why          `json:"why,omitempty"`
+	Function  string        `json:"function,omitempty"`
+	Snapshot  string        `json:"snapshot,omitempty"`
+	Instance  string        `json:"instance,omitempty"`
+	Node      string        `json:"node,omitempty"` // the node it is about, when not the one that logs it
+	Parent    string        `json:"parent,omitempty"`
+	Mode      string        `json:"mode,omitempty"` // local, lazy or full
+	ScaleOut  string        `json:"scale_out,omitempty"`
+	Wanted    int           `json:"wanted,omitempty"`
+	Ready     int           `json:"ready,omitempty"`
+	Took      time.Duration `json:"took_ns,omitempty"`
+	Predicted time.Duration `json:"predicted_ns,omitempty"`
+	Reason    string        `json:"reason,omitempty"`
+	Why       *Why          `json:"why,omitempty"`
 }
 
 // Why explains a placement: where, from whom and how.
@@ -79,14 +81,14 @@ type Why struct {
 	Mode       string   `json:"mode"` // why this mode
 }
 
-// A Rating is a node's heat score, which is the sum of its terms.
+// A Rating is a node's heat: its Score is the requests that a copy to it is predicted to save.
 type Rating struct {
 	Node  string  `json:"node"`
 	Score float64 `json:"score"`
 	Terms []Term  `json:"terms"`
 }
 
-// A Term is one weighted part of a rating.
+// A Term is one figure behind a rating, in the unit that its name gives.
 type Term struct {
 	Name  string  `json:"name"`
 	Value float64 `json:"value"`

@@ -156,7 +156,7 @@ func (n *Node) flags() []string {
 	flags := []string{
 		"--name=" + n.Name, "--site=" + n.Site, "--data=" + n.Dir(),
 		"--gateway-listen=" + n.GatewayAddr, "--control-listen=" + n.ControlAddr, "--peer-listen=" + n.PeerAddr,
-		"--domain=localhost", "--token-file=" + n.cluster.path(tokenFile), fmt.Sprint("--neighbours=", len(n.cluster.Nodes)-1),
+		"--domain=localhost", "--token-file=" + n.cluster.path(tokenFile),
 	}
 	for _, other := range n.cluster.Nodes {
 		if other.Voter {

@@ -50,8 +50,8 @@ type Config struct {
 	External catalog.External
 	Recover  bool
 
-	Room        int           // instances, of all functions together
-	Neighbours  int           // other nodes that use the same cores
+	Room int // instances, of all functions together
+
 	Slots       int           // lazy links
 	MemoryLimit int64         // bytes, for images and instances' private memory; 0 is none
 	LazyLatency time.Duration // added to each lazy fetch

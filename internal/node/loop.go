@@ -187,6 +187,9 @@ func (l *loop) act(actions plan.Actions) {
 			l.fetchCanary(order)
 		}
 	}
+	if actions.TestSpeed != "" {
+		go l.testSpeed(actions.TestSpeed)
+	}
 	for _, e := range actions.Events {
 		e.Function = plan.FunctionOf(e.Function)
 		l.events.Add(e)

@@ -37,6 +37,7 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 	"github.com/forktree/forktree/internal/tracing"
 	"github.com/forktree/forktree/internal/transport"
+	"github.com/forktree/forktree/internal/transport/speedtest"
 )
 
 type node struct {
@@ -135,6 +136,7 @@ func Run(ctx context.Context, config Config) error {
 	})
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)
 	n.transport.Handle(mesh.Protocol, n.mesh.Accept)
+	n.transport.Handle(speedtest.Protocol, speedtest.Serve)
 	if n.Hooks.Started != nil {
 		n.Hooks.Started(n.catalog, n.depot)
 	}

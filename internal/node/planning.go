@@ -23,7 +23,7 @@ func (l *loop) observe() plan.Observation {
 		f.use.Observe(l.now(), status.Live > 0, f.record.Spec.Idle)
 		l.syncCopySearch(f, counters.Refused)
 		seen.Functions = append(seen.Functions, plan.Local{
-			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Parents: f.parents,
+			Function: f.name, Snapshot: f.snapshot.String(), Copy: f.copy, Arrived: f.inMemory, Parents: f.parents,
 			Standby: f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)),
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
 			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
@@ -47,7 +47,7 @@ func (l *loop) observe() plan.Observation {
 	if l.Hooks.HeatStale == nil || !l.Hooks.HeatStale() {
 		seen.Heat = &heat.Report{
 			Room: l.Room, FreeRoom: l.shared.Room.Free(), FreeMemory: stats.MemoryFree,
-			Cores: float64(cores.All()), Neighbours: l.Neighbours, IdleCPU: l.cpu.idleShare(),
+			Cores: float64(cores.All()), IdleCPU: l.cpu.idleShare(),
 			Slots: stats.SlotsUsed + stats.SlotsFree, FreeSlots: stats.SlotsFree, Streams: stats.Streams,
 		}
 		if stats.LazyUnsupported != nil {

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/readiness"
@@ -28,9 +27,6 @@ func (l *loop) publishReadiness(locals []plan.Local, freeMemory int64) {
 		}
 		if f.pool.Status().Failure != "" || f.inMemory == 0 && !f.filling && freeMemory < image.Footprint(f.record.Snapshot) {
 			r.Most = min(r.Most, r.Ready)
-		}
-		if l.Neighbours > 0 {
-			r.SharedCores = float64(cores.All()) / float64(1+l.Neighbours)
 		}
 		f.published.Store(&r)
 	}

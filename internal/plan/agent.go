@@ -39,6 +39,8 @@ type Actions struct {
 	Send   []Envelope
 	Orders []Order // for this node; tell the agent with Refuse if a Fetch is turned down
 	Events []event.Event
+	// TestSpeed names a node to run a speed test with. Give the result to Agent.Tested.
+	TestSpeed string
 }
 
 // An Envelope is a message and its recipient.
@@ -146,6 +148,13 @@ func (a *Agent) Refuse(now time.Duration, function, reason string) {
 		a.member.wake(now)
 	}
 	f.refusal, f.refusedUntil = reason, now+refusalLasts
+}
+
+// Tested takes the result of a speed test, in bytes a second.
+func (a *Agent) Tested(rate float64) {
+	if a.member.meter.Tested(rate) {
+		a.member.nextSpeedTest()
+	}
 }
 
 // Planner is the node that this one reports to.

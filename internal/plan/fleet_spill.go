@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/spill"
 )
 
@@ -34,12 +35,20 @@ func (c *census) planCapacity() []spill.Flow {
 	if !c.policy.Automatic {
 		return nil
 	}
-	soon := func(s *counted) float64 { return s.busy(c.policy.imageLead(s.MeanCores), c.calmService) }
+	soon := func(s *counted) float64 { return s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService) }
 	forecast := 1e-9
 	for _, s := range c.counted {
 		forecast += soon(s)
 	}
 	scale := min(1, utilization*float64(c.outlook.FleetHeld)/forecast)
+
+	claims := make([]share.Claim, len(c.counted))
+	for i, s := range c.counted {
+		claims[i] = share.Claim{Cap: s.Room, Weight: soon(s) + 1e-9}
+	}
+	for i, instances := range share.Divide(c.fn.Quota, claims) {
+		c.counted[i].plan.Share = max(1, instances)
+	}
 
 	// Rights follow the demand if the ledger is up, and stay put if it is not.
 	// Be ready for either.

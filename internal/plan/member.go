@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/demand"
@@ -21,6 +22,8 @@ type member struct {
 	uplink       uplink
 	plannerStamp uint64
 	lastHeat     heat.Report
+	meter        heat.Meter
+	testPeer     int // counts through the site's nodes
 	alertUntil   time.Duration
 	states       map[string]*memberFunction
 }
@@ -32,6 +35,9 @@ type memberFunction struct {
 	order           Order // the last one
 	orderedAt       time.Duration
 	keeper          keeper
+	snapshot        string         // the newest that it has reported
+	progress        *heat.Progress // nil unless an image is arriving
+	paced           bool           // it arrives beside one that serves, and so not at full speed
 }
 
 func (m *member) function(name string) *memberFunction {
@@ -61,10 +67,7 @@ func (m *member) stir(now time.Duration) {
 }
 
 func (m *member) report(now time.Duration, seen Observation) {
-	report := &Report{Heat: seen.Heat, StandbyBytes: seen.StandbyBytes, Functions: make([]NodeReport, len(seen.Functions))}
-	if seen.Heat != nil {
-		m.lastHeat = *seen.Heat
-	}
+	report := &Report{StandbyBytes: seen.StandbyBytes, Functions: make([]NodeReport, len(seen.Functions))}
 	busy := now < m.alertUntil
 	for i, local := range seen.Functions {
 		f := m.function(local.Function)
@@ -74,6 +77,7 @@ func (m *member) report(now time.Duration, seen Observation) {
 			Imported:  f.imported.Observe(now, local.FromOtherSites),
 			HoldOrder: m.HoldOrder(local.Function),
 			Keep:      m.promise(now, local.Function),
+			Remaining: m.followCopy(now, f, local),
 		}
 		if now < f.refusedUntil {
 			r.Refusal = f.refusal
@@ -84,6 +88,12 @@ func (m *member) report(now time.Duration, seen Observation) {
 		report.Functions[i] = r
 		busy = busy || r.Entry.Active() || r.Imported.Active() || r.Copy == Arriving || r.Live != r.Ready
 	}
+	if seen.Heat != nil {
+		measured := *seen.Heat
+		m.meter.Fill(&measured)
+		m.lastHeat, report.Heat = measured, &measured
+	}
+	m.testSpeed(now, report.Functions)
 	period := idlePeriod
 	if busy {
 		period = sitePeriod
@@ -92,6 +102,45 @@ func (m *member) report(now time.Duration, seen Observation) {
 
 	report.Beat = m.holds.beat(now, period, m.plannerStamp)
 	m.uplink.report(now, &Message{Report: report})
+}
+
+// followCopy returns how long an arriving image will still take, or 0.
+func (m *member) followCopy(now time.Duration, f *memberFunction, local Local) time.Duration {
+	if local.Snapshot != f.snapshot { // copies are likeliest after a release
+		f.snapshot, f.progress = local.Snapshot, nil
+		m.meter.Refresh(now)
+	}
+	if local.Copy != Arriving {
+		if local.Copy == Whole && f.progress != nil && !f.paced {
+			m.meter.Copied(now, f.progress)
+		}
+		f.progress = nil
+		return 0
+	}
+	if f.progress == nil {
+		at := slices.IndexFunc(m.functions, func(fn *Function) bool { return fn.Name == local.Function })
+		if at < 0 {
+			return 0
+		}
+		f.progress, f.paced = heat.NewProgress(now, m.lastHeat, m.functions[at].WireBytes), local.Serving && !local.Slow
+	}
+	return f.progress.Remaining(now, local.Arrived)
+}
+
+// testSpeed asks for a speed test if one is due, and the link is not needed for an image.
+func (m *member) testSpeed(now time.Duration, functions []NodeReport) {
+	needed := func(r NodeReport) bool { return r.Copy == Arriving || r.Entry.Surging() }
+	if len(functions) > 0 && m.lastHeat.Streams == 0 && !slices.ContainsFunc(functions, needed) && m.meter.TestDue(now) {
+		m.nextSpeedTest()
+	}
+}
+
+// nextSpeedTest goes round the site's other nodes.
+func (m *member) nextSpeedTest() {
+	if peers := m.fleet.nodes[m.site]; len(peers) > 1 {
+		m.out.TestSpeed = peers[(m.fleet.Rank(m.self)+1+m.testPeer%(len(peers)-1))%len(peers)]
+		m.testPeer++
+	}
 }
 
 func (m *member) hearOrders(now time.Duration, from sender, orders *Orders) {

@@ -62,10 +62,11 @@ type Report struct {
 type NodeReport struct {
 	Local
 	Entry, Imported demand.Trend
-	Refusal         string    // why it turned down the last fetch, if that was recent
-	ScaleOut        *ScaleOut // echoed, so that it outlives the planner
-	HoldOrder       int64     `cbor:",omitempty"` // of the newest hold that it has heard of
-	Keep            int       `cbor:",omitempty"` // ready instances that it will not end until it is told otherwise
+	Remaining       time.Duration `cbor:",omitempty"` // until an Arriving copy is predicted to be whole
+	Refusal         string        // why it turned down the last fetch, if that was recent
+	ScaleOut        *ScaleOut     // echoed, so that it outlives the planner
+	HoldOrder       int64         `cbor:",omitempty"` // of the newest hold that it has heard of
+	Keep            int           `cbor:",omitempty"` // ready instances that it will not end until it is told otherwise
 }
 
 // Local is what a node can see of a function by itself.
@@ -73,6 +74,7 @@ type Local struct {
 	Function string
 	Snapshot string // the newest that the node knows of
 	Copy     Copy
+	Arrived  float64         `cbor:"-"`          // the share of an Arriving copy that is here
 	Standby  standby.Holding `cbor:",omitempty"` // a copy that is Filling does not show in Copy
 	Parents  []string        // see source.Machine.Parents; while Arriving or Filling
 	Serving  bool            // it can fork now, perhaps from an older snapshot
@@ -187,7 +189,8 @@ type SiteSummary struct {
 	// Now, and before images began to move; 0 if unknown.
 	Service, CalmService time.Duration
 
-	MeanCores float64 // of its nodes
+	// Lookahead is how far ahead of demand its copies must start.
+	Lookahead time.Duration `cbor:",omitempty"`
 
 	// Instances.
 	Want, Ready, Live int
@@ -229,9 +232,11 @@ type Plan struct {
 type SitePlan struct {
 	Function string
 	Outlook  Outlook
-	Prepare  int  // instances to have images for, other sites' spill included
-	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
-	Spill    []route.Site
+	Prepare  int // instances to have images for, other sites' spill included
+	// Share is the most instances that the site could expect of the quota in a surge; 0 if not known.
+	Share int  `cbor:",omitempty"`
+	Keep  *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
+	Spill []route.Site
 	// Level is how busy the site's instances may be before it spills; 0 if not known.
 	Level float64
 	// Expecting says that images are moving somewhere in the fleet.

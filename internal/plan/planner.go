@@ -54,7 +54,7 @@ func (p *planner) function(name string) *siteFunction {
 	if f != nil {
 		return f
 	}
-	f = &siteFunction{ordered: map[string]*ordered{}, activeAt: -never}
+	f = &siteFunction{ordered: map[string]*ordered{}, placed: map[string]placement{}, activeAt: -never}
 	// Until the lead is heard from, carry on with what the last planner said.
 	if last := p.member.function(name).order; last.Routes != nil {
 		f.plan = SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites}

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"math"
-	"time"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
@@ -19,17 +18,8 @@ type Policy struct {
 
 	// Staff is the number of instances for a load, in busy instances.
 	Staff func(busy float64) float64
-	// Fill is the share of its holders' room that a site would like to use.
-	// The rest is there for local forks, and is added when copying is cheap.
-	Fill float64
-	// SurgeFill takes its place while the site's demand surges. The forecast is
-	// then far too low, and a copy can take longer than the holders' room lasts.
-	SurgeFill float64
-	// ImageLead is how far ahead of demand images are started moving, on
-	// machines that keep up with their links.
-	ImageLead time.Duration
 
-	Destination, Parent heat.Rater
+	Placer heat.Placer
 
 	// Stripes is how many shares an image has on its way between sites, and Peers the
 	// most nodes that one pulls from within its site.
@@ -61,27 +51,15 @@ type ModeFacts struct {
 // DefaultPolicy is the product as shipped.
 func DefaultPolicy() Policy {
 	return Policy{
-		Automatic:   true,
-		Staff:       staff,
-		Fill:        0.7,
-		SurgeFill:   0.15,
-		ImageLead:   time.Second,
-		Destination: heat.Destination,
-		Parent:      heat.Parent,
-		Stripes:     8,
-		Peers:       11,
-		Sites:       tree.Striped,
-		Nodes:       tree.Striped,
-		Mode:        chooseMode,
+		Automatic: true,
+		Staff:     staff,
+		Placer:    heat.Measured{},
+		Stripes:   8,
+		Peers:     11,
+		Sites:     tree.Striped,
+		Nodes:     tree.Striped,
+		Mode:      chooseMode,
 	}
-}
-
-// maxLeads bounds imageLead, as a forecast further out is mostly a guess.
-const maxLeads = 3
-
-// imageLead is longer for a site of small machines, where a copy takes longer.
-func (p Policy) imageLead(meanCores float64) time.Duration {
-	return time.Duration(float64(p.ImageLead) * min(tree.Slowdown(meanCores), maxLeads))
 }
 
 // staff adds a share for imbalance between nodes, and a square root for the

@@ -20,12 +20,12 @@ import (
 // to turn a change of behaviour into a diff.
 //
 //	fleet sites=(4,4) quota=N holders=(a0,b0)   nodes are a0, a1... b0...
-//	      [shared-cores=N]                       all on one machine
 //	load SITE rps=N [over=1s]                    ramp to that rate
 //	spill SITE rps=N                             what it gets from other sites
 //	hold N [mode=lazy] [via=NODE] [for=10s]
 //	run DURATION                                 prints what was placed and ended
-//	kill|revive|stale-heat|fill-slots|fill-room|slow-down|slow-copy NODE...
+//	kill|revive|stale-heat|fill-slots|fill-room|slow-down|slow-copy|slow-link NODE...
+//	stall                                        the copies that are running
 //	delete                                       the function
 //	show
 func TestScenarios(t *testing.T) {
@@ -43,8 +43,9 @@ func TestScenarios(t *testing.T) {
 }
 
 const (
-	toyTransfer = 400 * time.Millisecond
-	toyRoom     = 8
+	toyTransfer  = 400 * time.Millisecond
+	toyRoom      = 8
+	toyWireBytes = 500 << 20
 )
 
 type toyFleet struct {
@@ -54,7 +55,6 @@ type toyFleet struct {
 	ramps   map[string]toyRamp
 	spills  map[string]float64
 	history strings.Builder
-	cores   float64 // that all the nodes share; 0 if each has its own
 }
 
 type toyLetter struct {
@@ -91,7 +91,7 @@ type toyNode struct {
 func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 	var sizes []int
 	var holders []string
-	fn := &Function{Name: "f", Snapshot: "v1", ImageBytes: 600 << 20, WireBytes: 500 << 20, Idle: 5 * time.Second}
+	fn := &Function{Name: "f", Snapshot: "v1", ImageBytes: 600 << 20, WireBytes: toyWireBytes, Idle: 5 * time.Second}
 	d.ScanArgs(t, "sites", &sizes)
 	d.ScanArgs(t, "holders", &holders)
 	d.ScanArgs(t, "quota", &fn.Quota)
@@ -105,7 +105,6 @@ func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 		}
 	}
 	w, fleet := &toyFleet{ramps: map[string]toyRamp{}, spills: map[string]float64{}}, NewFleet(siteOf)
-	d.MaybeScanArgs(t, "shared-cores", &w.cores)
 	for i, name := range names {
 		n := &toyNode{Agent: NewAgent(name, fleet, DefaultPolicy(), rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond, transfer: toyTransfer}
 		n.SetFunctions([]*Function{fn})
@@ -138,6 +137,12 @@ func (w *toyFleet) command(t *testing.T, d *datadriven.TestData) string {
 		for _, n := range w.nodes {
 			n.Forget(w.now, "f")
 			n.SetFunctions(nil)
+		}
+	case "stall":
+		for _, n := range w.nodes {
+			if n.local.Copy == Arriving {
+				n.transfer, n.wholeAt = time.Minute, w.now+time.Minute
+			}
 		}
 	case "spill":
 		var rate float64
@@ -178,6 +183,8 @@ func (n *toyNode) suffer(t *testing.T, fault string) {
 		n.service *= 4
 	case "slow-copy":
 		n.transfer = time.Minute
+	case "slow-link":
+		n.transfer = 10 * toyTransfer
 	case "fill-room":
 		n.room = 0
 	default:
@@ -217,6 +224,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	if l.Copy == Arriving && w.now >= n.wholeAt {
 		l.Copy, l.Parents = Whole, nil
 	}
+	l.Arrived = 1 - float64(n.wholeAt-w.now)/float64(n.transfer)
 	w.give(n)
 	l.Leaving = n.leaving
 	l.Entered, l.Serving, l.Limit = uint64(n.entered), l.Copy == Whole, min(l.Rights-n.leaving, n.room)
@@ -228,9 +236,6 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 			seen := Observation{Functions: []Local{*l}}
 			if !n.staleHeat {
 				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: 4 << 30}
-				if w.cores > 0 {
-					seen.Heat.Cores, seen.Heat.Neighbours = w.cores, len(w.nodes)-1
-				}
 			}
 			return seen
 		})
@@ -238,6 +243,9 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	actions := n.Take()
 	for _, envelope := range actions.Send {
 		w.mail = append(w.mail, toyLetter{n.self, envelope})
+	}
+	if peer := actions.TestSpeed; peer != "" && !w.node(peer).dead {
+		n.Tested(toyWireBytes / max(n.transfer, w.node(peer).transfer).Seconds())
 	}
 	for _, order := range actions.Orders {
 		w.obey(n, order, elapsed)

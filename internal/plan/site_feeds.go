@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
-	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
 )
@@ -141,9 +140,9 @@ func (s *survey) importSources(stripe int) []string {
 // lazyParents returns whom the node should ask for a lazy link, if anyone.
 func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed, links map[string]int) ([]string, string) {
 	var near []string
-	for _, r := range heat.Rank(s.candidates(holders, links), s.policy.Parent, s.random) {
-		if s.nodes[r.Node].heat.FreeSlots > links[r.Node] && len(near) < few {
-			near = append(near, r.Node)
+	for _, h := range s.byFaultTime(holders, links) {
+		if h.heat.FreeSlots > links[h.name] && len(near) < few {
+			near = append(near, h.name)
 		}
 	}
 	lazy, why := s.policy.Mode(ModeFacts{
@@ -166,7 +165,7 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed,
 
 // logPlacement takes the mode of a feed that has no lazy parent.
 func (s *survey) logPlacement(node, mode string, feed source.Feed, why *event.Why) {
-	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: mode, Why: why}
+	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: mode, Why: why, Predicted: s.placed[node].predicted}
 	why.Parents = feed.Parents()
 	if len(feed.Lazy) > 0 {
 		e.Mode, e.Parent, why.LazyParent = event.ModeLazy, feed.Lazy[0], feed.Lazy[0]

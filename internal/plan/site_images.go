@@ -1,19 +1,17 @@
 package plan
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 const (
-	// Every copy takes CPU from requests. Those that can wait go to a site's
-	// nodes in waves, and not while copies slow requests by more than slowedBy.
-	waves    = 4
-	slowedBy = 1.1
 	// doorsLast keeps the choice of doors steady, since the lead builds on it.
 	doorsLast = time.Second
 	// copyPaysAfter is roughly when forwarding one instance's worth of requests
@@ -25,14 +23,17 @@ const (
 	rightsPatience = 600 * time.Millisecond
 )
 
+// backgroundCopies is how many of a site's nodes may take a copy that no request waits for.
+func backgroundCopies(nodes int) int { return (nodes + 3) / 4 }
+
 // counted is how many instances the planner expects of a node with the image.
 // Rights are brought to it while the image travels, unless the ledger turns out
 // to be down.
-func (s *survey) counted(n *surveyed) float64 {
+func (s *survey) counted(n *surveyed) int {
 	if s.starved() {
-		return float64(min(n.Rights, n.room))
+		return min(n.Rights, n.room)
 	}
-	return float64(n.room)
+	return n.room
 }
 
 // starved says that the nodes with the image have been waiting for rights, and
@@ -42,13 +43,7 @@ func (s *survey) starved() bool {
 }
 
 func (s *survey) covered() float64 {
-	covered := 0.0
-	for _, n := range s.members {
-		if n.equipped() {
-			covered += s.counted(n)
-		}
-	}
-	return covered
+	return float64(s.total(func(n *surveyed) int { return s.counted(n) * btoi(n.expected()) }))
 }
 
 func (n *surveyed) eligible() bool {
@@ -60,60 +55,17 @@ func (s *survey) forwardsAll(n *surveyed) bool {
 	return s.policy.Automatic && !n.equipped() && n.eligible() && n.Entry.Once*s.service.Seconds() >= 1
 }
 
-// surgeCallsForMore says whether to copy the image before any forecast needs it.
-func (s *survey) surgeCallsForMore(covered float64) bool {
-	surging := s.entry.Surging() && s.now > s.quietAt+onsetSettles
-	return s.policy.Automatic && surging && covered < float64(s.fn.Quota) &&
-		covered*s.policy.SurgeFill < float64(s.prepare-s.pinnedTotal())
-}
-
-// rank orders the nodes that could be given the image, the promised doors first.
-func (s *survey) rank() []event.Rating {
-	ratings := heat.Rank(s.candidates(s.where((*surveyed).eligible), nil), s.policy.Destination, s.random)
-	ratings = slices.DeleteFunc(ratings, func(r event.Rating) bool { return r.Score < 0 })
-	place := func(r event.Rating) int {
-		if at := slices.Index(s.doors, r.Node); at >= 0 {
-			return at
-		}
-		return len(s.doors)
-	}
-	slices.SortStableFunc(ratings, func(a, b event.Rating) int { return place(a) - place(b) })
-	return ratings
-}
-
-func (s *survey) candidates(nodes []*surveyed, links map[string]int) []heat.Candidate {
-	busiest := 1e-9
-	for _, n := range s.members {
-		busiest = max(busiest, n.Entry.Once)
-	}
-	candidates := make([]heat.Candidate, len(nodes))
-	for i, n := range nodes {
-		c := heat.Candidate{
-			Node: n.name, Report: n.heat, Age: s.now - n.heatAt, Demand: n.Entry.Once / busiest,
-			Stored: n.Copy == Stored, Outdated: n.Serving && n.Copy == None, Rights: n.Rights,
-			ImageBytes: s.fn.ImageBytes, PendingLinks: links[n.name],
-		}
-		if n.Ceiling != nil {
-			c.Report.FreeRoom = min(c.Report.FreeRoom, *n.Ceiling-n.Live)
-		}
-		for j := range n.report.Functions {
-			other := &n.report.Functions[j]
-			c.PendingImages += btoi(other.Copy == Arriving || s.function(other.Function).ordered[n.name] != nil)
-		}
-		candidates[i] = c
-	}
-	return candidates
-}
-
 // nextDoors names the nodes that will get the image next. The lead needs them
 // ahead, to plan the tree between all sites in one go.
 func (s *survey) nextDoors() []string {
 	valid := len(s.where(func(n *surveyed) bool { return n.eligible() && slices.Contains(s.doors, n.name) }))
 	if s.now >= s.doorsUntil || valid < len(s.doors) || len(s.doors) == 0 {
 		s.doors, s.doorsUntil = nil, s.now+doorsLast
-		ratings := s.rank()
-		for _, r := range ratings[:min(few, len(ratings))] {
-			s.doors = append(s.doors, r.Node)
+		ranked := s.rank(s.predictAll(s.where((*surveyed).eligible)))
+		for _, p := range ranked[:min(few, len(ranked))] {
+			if p.Serves <= ranked[0].Serves+s.copyTime { // other sites would wait for a slow one
+				s.doors = append(s.doors, p.Node)
+			}
 		}
 	}
 	return s.doors
@@ -142,83 +94,117 @@ func (s *survey) spreadImage() {
 		s.forwardsSince = s.now
 	}
 	sources := s.where(func(n *surveyed) bool { return n.complete() || n.receiving() })
-	importing := len(sources) == 0
-	if importing && (s.plan.Snapshot != s.fn.Snapshot || len(s.plan.Import) == 0) {
-		return
+	supply := s.supply()
+	if importing := len(sources) == 0; !importing || s.plan.Snapshot == s.fn.Snapshot && len(s.plan.Import) > 0 {
+		if joiners := s.chooseJoiners(supply, importing); len(joiners) > 0 {
+			s.attach(joiners, sources)
+		}
 	}
-	if joiners := s.chooseJoiners(importing); len(joiners) > 0 {
-		s.attach(joiners, sources)
-	}
+	s.markLate(supply)
 }
 
-func (s *survey) chooseJoiners(importing bool) []joiner {
-	covered, holders := s.covered(), len(s.where((*surveyed).equipped))
-	receiving, roomInWave := len(s.where((*surveyed).receiving)), s.roomInWave()
-	unhurried := func() bool {
-		slowed := s.calmService > 0 && float64(s.service) > slowedBy*float64(s.calmService)
-		return !slowed && receiving < (len(s.members)+waves-1)/waves
+// chooseJoiners takes the nodes that must have the image, then as many as the site
+// must have, and then those that save requests. It adds them to the supply.
+func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []joiner) {
+	// A node with a stored copy loads that when it is asked for an instance.
+	free := s.predictAll(s.where(func(n *surveyed) bool { return n.eligible() && n.Copy != Stored }))
+	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.slow(n)) })
+	join := func(ranked []heat.Prediction, need string) {
+		p, n := ranked[0], s.named(ranked[0].Node)
+		joiners = append(joiners, joiner{n, need, s.ratings(ranked)})
+		s.placed[n.name] = placement{s.fn.Snapshot, s.now, p.Serves * time.Duration(btoi(!n.Serving))}
+		if receiving += btoi(n.Serving || p.Serves <= 2*s.copyTime); !n.Serving {
+			supply.Add(p)
+			holders++
+		}
+		free = slices.DeleteFunc(slices.Clone(free), func(other heat.Prediction) bool { return other.Node == p.Node })
 	}
-	// Headroom is against the function's own growth. Room that another function's spike
-	// has taken is no reason for a copy, which would compete with that spike's.
-	lent := float64(s.total(func(n *surveyed) int { return btoi(n.equipped()) * max(0, n.heat.Room-n.heat.FreeRoom-n.Live) }))
-	needOf := func(n *surveyed) string {
-		switch {
-		case !n.eligible():
-			return ""
-		case n.Copy == Stored:
-			return "" // it loads its own copy when it is asked for an instance
-		case s.pins[n.name] > 0:
-			return "a scale request names the node"
-		case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):
-			return "other sites take the image through this node"
-		case n.runs() && (receiving == 0 || unhurried()):
-			return "the node runs an older snapshot"
-		case n.Serving:
-			return ""
-		case s.pins != nil && !s.policy.Automatic:
-			return ""
-		case s.hold.Mode != "" && holders < s.plan.Outlook.Floor:
-			return "a scale request with a mode is spread as widely as it can be"
-		case n.sharesCores() && roomInWave <= 0:
-			return ""
-		case covered < float64(s.prepare-s.pinnedTotal()) && s.counted(n) > 0:
-			return fmt.Sprintf("the site should be ready for %d instances, and has room for %.0f", s.prepare, covered)
-		case holders == 1 && s.needsSecondHolder():
-			return "one node would run the whole quota, and stop the function by dying"
-		case unhurried() && (covered+lent)*s.policy.Fill < float64(s.prepare-s.pinnedTotal()) && s.policy.Automatic && s.counted(n) > 0:
-			return "the site's holders would have little room left for local forks"
-		case unhurried() && s.surgeCallsForMore(covered) && s.counted(n) > 0:
-			return "demand is surging, and may soon need all the room that the holders have"
-		case s.now > s.forwardsSince+copyPaysAfter && s.forwardsAll(n) && unhurried():
-			return "the node has long been forwarding enough requests to keep an instance busy"
-		case importing && holders == 0 && s.fn.EverySite:
-			return "the manifest asks for a copy in every site"
-		case importing && holders == 0 && s.pins == nil:
-			return "the site has requests and no copy"
+
+	ranked := s.doorsFirst(s.rank(free))
+	for i, p := range ranked {
+		if need := s.required(s.named(p.Node), receiving < backgroundCopies(len(s.members))); need != "" {
+			join(ranked[i:], need)
 		}
-		return ""
 	}
-	if !slices.ContainsFunc(s.members, func(n *surveyed) bool { return needOf(n) != "" }) {
-		return nil
+	free = slices.DeleteFunc(free, func(p heat.Prediction) bool { return s.named(p.Node).Serving })
+	if s.pins != nil && !s.policy.Automatic {
+		return joiners
 	}
-	ratings := s.rank()
-	var joiners []joiner
-	for i, rating := range ratings {
-		n := s.members[slices.IndexFunc(s.members, func(n *surveyed) bool { return n.name == rating.Node })]
-		need := needOf(n)
-		if need == "" {
-			continue
+	for least, need := s.leastHolders(importing); holders < least && len(free) > 0; {
+		join(s.doorsFirst(s.rank(free)), need)
+	}
+	// meet adds nodes while they save requests, and while mayStart allows.
+	meet := func(instances float64, why string, mayStart func() bool) {
+		for mayStart() {
+			worthwhile := supply.Worthwhile(free, instances)
+			if len(worthwhile) == 0 {
+				return
+			}
+			s.policy.Placer.Rank(worthwhile, s.random)
+			join(s.doorsFirst(worthwhile), fmt.Sprintf("%s: the site should have room for %.0f instances", why, instances))
 		}
-		joiners = append(joiners, joiner{n, need, ratings[i:min(i+few, len(ratings))]})
-		receiving++
-		if n.sharesCores() {
-			roomInWave, s.waveAt = roomInWave-1, s.now
-		}
-		if !n.Serving {
-			covered, holders = covered+s.counted(n), holders+1
-		}
+	}
+	needed := float64(s.prepare - s.pinnedTotal())
+	meet(needed, "demand, or a scale request, calls for more", func() bool { return true })
+	if s.policy.Automatic {
+		instances, why := s.withSpare(needed)
+		meet(instances, why, func() bool { return receiving < backgroundCopies(len(s.members)) })
 	}
 	return joiners
+}
+
+// required says why this node and no other must have the image, if it must. Copies
+// that can wait start only if mayWait is set.
+func (s *survey) required(n *surveyed, mayWait bool) string {
+	switch {
+	case s.pins[n.name] > 0:
+		return "a scale request names the node"
+	case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.name):
+		return "other sites take the image through this node"
+	case mayWait && n.runs():
+		return "the node runs an older snapshot"
+	case mayWait && s.now > s.forwardsSince+copyPaysAfter && s.forwardsAll(n):
+		return "the node has long been forwarding enough requests to keep an instance busy"
+	}
+	return ""
+}
+
+// leastHolders is how many of the site's nodes must have the image whatever the demand.
+func (s *survey) leastHolders(importing bool) (int, string) {
+	switch {
+	case s.hold.Mode != "" && s.plan.Outlook.Floor > 0:
+		return s.plan.Outlook.Floor, "a scale request with a mode is spread as widely as it can be"
+	case s.needsSecondHolder():
+		return 2, "one node would run the whole quota, and stop the function by dying"
+	case importing && s.fn.EverySite:
+		return 1, "the manifest asks for a copy in every site"
+	case importing && s.pins == nil:
+		return 1, "the site has requests and no copy"
+	}
+	return 0, ""
+}
+
+// withSpare adds room for a forecast that turns out too low.
+func (s *survey) withSpare(needed float64) (instances float64, why string) {
+	// Spare room is against the function's own growth. Room that another function's
+	// spike has taken is no reason for a copy, which would compete with that spike's.
+	lent := s.total(func(n *surveyed) int { return btoi(n.equipped()) * max(0, n.heat.Room-n.heat.FreeRoom-n.Live) })
+	instances, why = needed/tuning.TargetFill-float64(lent), "its holders would have little room left for local forks"
+	if s.entry.Surging() && s.now > s.quietAt+onsetSettles {
+		feared := s.policy.Staff(s.entry.Compounded(s.lookahead) * cmp.Or(s.calmService, s.service).Seconds())
+		feared = min(min(feared, float64(cmp.Or(s.plan.Share, s.fn.Quota)))/tuning.TargetFill, float64(s.fn.Quota))
+		if feared > instances {
+			return feared, "demand is surging"
+		}
+	}
+	return instances, why
+}
+
+// doorsFirst moves the nodes that the lead has been promised to the front.
+func (s *survey) doorsFirst(ranked []heat.Prediction) []heat.Prediction {
+	place := func(p heat.Prediction) uint { return uint(slices.Index(s.doors, p.Node)) } // the others wrap round to last
+	slices.SortStableFunc(ranked, func(a, b heat.Prediction) int { return cmp.Compare(place(a), place(b)) })
+	return ranked
 }
 
 func (s *survey) pinnedTotal() int {

@@ -29,7 +29,7 @@ func (s *survey) size() {
 	s.prepare = max(s.plan.Prepare, s.plan.Outlook.Floor)
 	if s.policy.Automatic {
 		rights := s.total(func(n *surveyed) int { return n.Rights })
-		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.policy.imageLead(s.meanCores), cmp.Or(s.calmService, s.service)))), rights))
+		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.lookahead, cmp.Or(s.calmService, s.service)))), rights))
 	}
 }
 
@@ -64,6 +64,9 @@ func (s *survey) assignInstances() {
 		}
 		stuck := s.now > max(s.floorMetAt, s.since)+2*rightsPatience
 		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
+			if n.late {
+				return 0
+			}
 			if s.starved() || stuck {
 				return n.Limit
 			}

@@ -30,7 +30,7 @@ func (s *survey) moveRights() {
 	if s.now < s.rebalanceAt && len(s.leaving) == 0 {
 		return
 	}
-	equipped := max(1, len(s.where((*surveyed).equipped)))
+	equipped := max(1, len(s.where((*surveyed).expected)))
 	evenShare := (s.prepare + equipped - 1) / equipped
 	if slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.target > n.Rights }) {
 		evenShare = 0 // an instance that is asked for comes before one that may be
@@ -48,7 +48,7 @@ func (s *survey) moveRights() {
 		if destroying {
 			a.Held = usable(n)
 		}
-		if n.equipped() {
+		if n.expected() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}

@@ -49,7 +49,7 @@ func (p *planner) planStandby(now time.Duration, all []*survey, live []*nodeStat
 			s.standby.wantsImport = false
 		}
 		site.Improve(func(c standby.Copy) bool {
-			started := filling < (len(live)+waves-1)/waves && surveys[c.Function].orderStandby(live[c.Node].name)
+			started := filling < backgroundCopies(len(live)) && surveys[c.Function].orderStandby(live[c.Node].name)
 			filling += btoi(started)
 			return started
 		})

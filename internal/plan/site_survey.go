@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 
@@ -34,8 +35,8 @@ type siteFunction struct {
 	activeAt    time.Duration
 	quietAt     time.Duration // when requests last came slower than sustainedRate
 
-	ordered       map[string]*ordered // fetches that their nodes have not confirmed
-	waveAt        time.Duration       // when a node that shares cores was last told to fetch
+	ordered       map[string]*ordered  // fetches that their nodes have not confirmed
+	placed        map[string]placement // copies that are not yet whole
 	doors         []string
 	doorsUntil    time.Duration
 	starvedSince  time.Duration
@@ -72,9 +73,11 @@ type survey struct {
 	service         time.Duration
 	timed           bool // service was measured in this site
 	startTime       time.Duration
-	meanCores       float64
-	want            int // instances that the demand calls for
-	prepare         int // instances to have images and rights for
+	job             heat.Job      // a copy to one more node
+	copyTime        time.Duration // until a typical node would serve
+	lookahead       time.Duration // how far ahead of demand copies start
+	want            int           // instances that the demand calls for
+	prepare         int           // instances to have images and rights for
 }
 
 type surveyed struct {
@@ -84,6 +87,7 @@ type surveyed struct {
 	current bool    // it knows the same snapshot as the planner
 	room    int     // for this function
 	speed   float64 // of its instances, as a share of the site's mean
+	late    bool    // its image will come well after the site has enough others
 	target  int
 	keep    *int
 	pending *Fetch
@@ -98,6 +102,9 @@ func (n *surveyed) complete() bool  { return n.current && n.Copy >= Stored }
 
 // equipped says that the node can fork, or will when its image is there.
 func (n *surveyed) equipped() bool { return n.Serving || n.receiving() }
+
+// expected says that the planner counts on the node for instances.
+func (n *surveyed) expected() bool { return n.equipped() && !n.late }
 
 // lasting leaves out the instances of a node that drains, or whose rights are recalled.
 func (n *surveyed) lasting() int { return min(n.Ready, n.Limit) }
@@ -136,7 +143,6 @@ func (p *planner) survey(now time.Duration, fn *Function, live []*nodeState) *su
 		}
 		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
 		service.add(r.Ready, r.Service)
-		s.meanCores += (state.heat.Cores - s.meanCores) / float64(len(nodes))
 		if r.StartTime > 0 {
 			startTimes = append(startTimes, r.StartTime)
 		}
@@ -192,6 +198,8 @@ func (s *survey) notePending(n *surveyed) {
 
 // decide adds the function's order to those of each live node.
 func (s *survey) decide(orders []Orders) {
+	s.checkPredictions()
+	s.describeJob()
 	s.size()
 	s.spreadImage()
 	s.assignInstances()
@@ -209,7 +217,7 @@ func (s *survey) decide(orders []Orders) {
 
 func (s *survey) summary() SiteSummary {
 	sum := SiteSummary{
-		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, MeanCores: s.meanCores,
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.now-max(s.quietAt, s.since) > sustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order,
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(),
@@ -233,7 +241,7 @@ func (s *survey) summary() SiteSummary {
 		}
 		sum.Capacity += float64(n.Capacity) * n.worth()
 		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
-		if n.equipped() {
+		if n.expected() {
 			sum.Useful += s.useful(n)
 		}
 		if s.brisk(n) {
@@ -255,7 +263,7 @@ func (s *survey) summary() SiteSummary {
 	sum.Holders = s.best(few, (*surveyed).complete, idlest)
 	sum.Arriving = s.best(few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
 	sum.Short = s.best(2*few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
-		if n.equipped() && !s.slowerThanFleet(n, briskWithin) {
+		if n.expected() && !s.slowerThanFleet(n, briskWithin) {
 			return n.Rights - n.room
 		}
 		return n.Rights

@@ -7,11 +7,8 @@ package readiness
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
-
-	"github.com/forktree/forktree/internal/plan"
 )
 
 const (
@@ -46,9 +43,6 @@ type Node struct {
 	// whole, since demand would start it again.
 	InMemory float64 `json:"in_memory,omitempty"` // from 0 to 1
 	Stored   bool    `json:"stored,omitempty"`
-
-	// SharedCores is its part of a machine that it shares with other nodes, or 0.
-	SharedCores float64 `json:"shared_cores,omitempty"`
 
 	// What it last measured, or 0: a local fork, a copy for demand from other nodes,
 	// and a load from its own disk.
@@ -160,25 +154,18 @@ func (f Fleet) arrivals() (all []arrival) {
 	}
 	copying, loading := timeOf(func(n Node) time.Duration { return n.Copy }), timeOf(func(n Node) time.Duration { return n.Load })
 	for _, site := range f.Sites {
-		cores := 0.0
-		for _, n := range site {
-			cores += n.SharedCores
-		}
-		wave, inLine := max(1, int(math.Round(cores/plan.CoresPerCopy))), 0
 		for _, n := range slices.SortedStableFunc(slices.Values(site), func(a, b Node) int {
 			return cmp.Or(cmp.Compare(b.InMemory, a.InMemory), cmp.Compare(b.Most, a.Most))
 		}) {
 			if n.AtOnce() == n.Most {
 				continue
 			}
-			a, waits := copying, 0
+			a := copying
 			if n.Stored {
 				a = loading
-			} else if n.SharedCores > 0 {
-				waits, inLine = inLine/wave, inLine+1
 			}
 			a.instances = n.Most - n.AtOnce()
-			a.after = time.Duration(waits)*min(a.after, plan.WaveLasts) + time.Duration(float64(a.after)*(1-n.InMemory))
+			a.after = time.Duration(float64(a.after) * (1 - n.InMemory))
 			all = append(all, a)
 		}
 	}

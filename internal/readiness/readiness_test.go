@@ -13,7 +13,6 @@ func TestEstimate(t *testing.T) {
 		holder = Node{Most: 8, Rights: 8, InMemory: 1, Start: 50 * ms}
 		blank  = Node{Most: 8, Rights: 8}
 		copied = Node{Most: 8, Rights: 8, InMemory: 1, Start: 50 * ms, Copy: 2 * time.Second}
-		shared = Node{Most: 8, Rights: 8, SharedCores: 2}
 	)
 	times := func(n int, node Node) []Node { return slices.Repeat([]Node{node}, n) }
 	site := func(nodes ...Node) [][]Node { return [][]Node{nodes} }
@@ -38,8 +37,6 @@ func TestEstimate(t *testing.T) {
 			"8 at once (0.1 s); all 16 in about 0.6 s, once 1 more node has the image"},
 		"only a disk has it": {Fleet{Quota: 8, Sites: site(Node{Most: 8, Stored: true, Start: 50 * ms, Load: 700 * ms})},
 			"none at once; all 8 in about 0.8 s, once 1 more node has the image"},
-		"nodes of one machine take turns": {Fleet{Quota: 40, Sites: [][]Node{{copied}, times(4, shared)}},
-			"8 at once (0.1 s); all 40 in about 5.1 s, once 4 more nodes have the image"},
 		"an older revision runs": {Fleet{Quota: 16, Sites: site(copied, Node{Ready: 3, Most: 8, Rights: 8})},
 			"11 at once (0.1 s); all 16 in about 2.1 s, once 1 more node has the image"},
 

@@ -20,6 +20,9 @@ func NewEvent(loggedBy string, e event.Event) *Event {
 	if e.Took != 0 {
 		out.Took = durationpb.New(e.Took)
 	}
+	if e.Predicted != 0 {
+		out.Predicted = durationpb.New(e.Predicted)
+	}
 	if why := e.Why; why != nil {
 		out.Why = &Why{Planner: why.Planner, Need: why.Need, Parents: why.Parents, LazyParent: why.LazyParent, Mode: why.Mode}
 		for _, candidate := range why.Candidates {
@@ -39,7 +42,7 @@ func (e *Event) Native() event.Event {
 		Seq: e.Seq, Time: e.Time.AsTime(), Kind: event.Kind(e.Kind),
 		Function: e.Function, Snapshot: e.Snapshot, Instance: e.Instance,
 		Node: e.Node, Parent: e.Parent, Mode: e.Mode,
-		ScaleOut: e.ScaleOut, Wanted: int(e.Wanted), Ready: int(e.Ready), Took: e.Took.AsDuration(), Reason: e.Reason,
+		ScaleOut: e.ScaleOut, Wanted: int(e.Wanted), Ready: int(e.Ready), Took: e.Took.AsDuration(), Predicted: e.Predicted.AsDuration(), Reason: e.Reason,
 	}
 	if why := e.Why; why != nil {
 		out.Why = &event.Why{Planner: why.Planner, Need: why.Need, Parents: why.Parents, LazyParent: why.LazyParent, Mode: why.Mode}

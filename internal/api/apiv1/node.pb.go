@@ -602,7 +602,6 @@ type NodeReadiness struct {
 	Most          int32                  `protobuf:"varint,2,opt,name=most,proto3" json:"most,omitempty"`
 	InMemory      float64                `protobuf:"fixed64,3,opt,name=in_memory,json=inMemory,proto3" json:"in_memory,omitempty"`
 	Stored        bool                   `protobuf:"varint,4,opt,name=stored,proto3" json:"stored,omitempty"`
-	SharedCores   float64                `protobuf:"fixed64,5,opt,name=shared_cores,json=sharedCores,proto3" json:"shared_cores,omitempty"`
 	Start         *durationpb.Duration   `protobuf:"bytes,6,opt,name=start,proto3" json:"start,omitempty"`
 	Copy          *durationpb.Duration   `protobuf:"bytes,7,opt,name=copy,proto3" json:"copy,omitempty"`
 	Load          *durationpb.Duration   `protobuf:"bytes,8,opt,name=load,proto3" json:"load,omitempty"`
@@ -666,13 +665,6 @@ func (x *NodeReadiness) GetStored() bool {
 		return x.Stored
 	}
 	return false
-}
-
-func (x *NodeReadiness) GetSharedCores() float64 {
-	if x != nil {
-		return x.SharedCores
-	}
-	return 0
 }
 
 func (x *NodeReadiness) GetStart() *durationpb.Duration {
@@ -1198,6 +1190,7 @@ type Event struct {
 	Reason        string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`
 	Why           *Why                   `protobuf:"bytes,15,opt,name=why,proto3" json:"why,omitempty"`
 	LoggedBy      string                 `protobuf:"bytes,16,opt,name=logged_by,json=loggedBy,proto3" json:"logged_by,omitempty"`
+	Predicted     *durationpb.Duration   `protobuf:"bytes,17,opt,name=predicted,proto3" json:"predicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1342,6 +1335,13 @@ func (x *Event) GetLoggedBy() string {
 		return x.LoggedBy
 	}
 	return ""
+}
+
+func (x *Event) GetPredicted() *durationpb.Duration {
+	if x != nil {
+		return x.Predicted
+	}
+	return nil
 }
 
 type Why struct {
@@ -1885,16 +1885,15 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"hold_order\x18\x0e \x01(\x03R\tholdOrder\x128\n" +
 	"\treadiness\x18\x0f \x01(\v2\x1a.forktree.v1.NodeReadinessR\treadinessB\n" +
 	"\n" +
-	"\b_ceiling\"\xa0\x02\n" +
+	"\b_ceiling\"\x83\x02\n" +
 	"\rNodeReadiness\x12\x14\n" +
 	"\x05ready\x18\x01 \x01(\x05R\x05ready\x12\x12\n" +
 	"\x04most\x18\x02 \x01(\x05R\x04most\x12\x1b\n" +
 	"\tin_memory\x18\x03 \x01(\x01R\binMemory\x12\x16\n" +
-	"\x06stored\x18\x04 \x01(\bR\x06stored\x12!\n" +
-	"\fshared_cores\x18\x05 \x01(\x01R\vsharedCores\x12/\n" +
+	"\x06stored\x18\x04 \x01(\bR\x06stored\x12/\n" +
 	"\x05start\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x05start\x12-\n" +
 	"\x04copy\x18\a \x01(\v2\x19.google.protobuf.DurationR\x04copy\x12-\n" +
-	"\x04load\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04load\"\x90\x03\n" +
+	"\x04load\x18\b \x01(\v2\x19.google.protobuf.DurationR\x04loadJ\x04\b\x05\x10\x06\"\x90\x03\n" +
 	"\x05Image\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\tR\bsnapshot\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -1945,7 +1944,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\bfunction\x18\x03 \x01(\tR\bfunction\"r\n" +
 	"\x0eEventsResponse\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.forktree.v1.EventR\x06events\x124\n" +
-	"\astarted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xc4\x03\n" +
+	"\astarted\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xfd\x03\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12.\n" +
 	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x12\n" +
@@ -1963,7 +1962,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x04took\x18\r \x01(\v2\x19.google.protobuf.DurationR\x04took\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12\"\n" +
 	"\x03why\x18\x0f \x01(\v2\x10.forktree.v1.WhyR\x03why\x12\x1b\n" +
-	"\tlogged_by\x18\x10 \x01(\tR\bloggedBy\"\xb7\x01\n" +
+	"\tlogged_by\x18\x10 \x01(\tR\bloggedBy\x127\n" +
+	"\tpredicted\x18\x11 \x01(\v2\x19.google.protobuf.DurationR\tpredicted\"\xb7\x01\n" +
 	"\x03Why\x12\x18\n" +
 	"\aplanner\x18\x01 \x01(\tR\aplanner\x12\x12\n" +
 	"\x04need\x18\x02 \x01(\tR\x04need\x123\n" +
@@ -2060,24 +2060,25 @@ var file_forktree_v1_node_proto_depIdxs = []int32{
 	21, // 14: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
 	22, // 15: forktree.v1.Event.took:type_name -> google.protobuf.Duration
 	11, // 16: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	12, // 17: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	13, // 18: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 19: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 20: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	8,  // 21: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	18, // 22: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
-	14, // 23: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	16, // 24: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 25: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 26: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	19, // 27: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 28: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 29: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 17: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	12, // 18: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	13, // 19: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 20: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 21: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	8,  // 22: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	18, // 23: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	14, // 24: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	16, // 25: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	1,  // 26: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 27: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	19, // 28: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 29: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 30: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }

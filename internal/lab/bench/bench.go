@@ -48,8 +48,6 @@ type Options struct {
 	Profile scenario.Window
 	// Bug is planted in every node, to test the checker.
 	Bug labnode.Bug
-	// AllAtOnce has the nodes copy as if each had a machine, and so take no turns.
-	AllAtOnce bool
 	// Binary has the commands `lab node` and `lab load`. The default is the
 	// running program.
 	Binary string

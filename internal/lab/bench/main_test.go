@@ -58,7 +58,7 @@ func options(t *testing.T, name, policyName string) Options {
 		t.Fatal(err)
 	}
 	// The scenarios count on copies that overlap, however few cores there are.
-	return Options{Scenario: s, Policy: p, AllAtOnce: true, Checkout: checkout, Binary: binary, Out: t.TempDir(), Progress: t.Output()}
+	return Options{Scenario: s, Policy: p, Checkout: checkout, Binary: binary, Out: t.TempDir(), Progress: t.Output()}
 }
 
 func mustRun(t *testing.T, o Options) *report.Report {

@@ -71,6 +71,7 @@ func (r *run) observeFunction(name string, s *samples, census check.Census) repo
 	o.Tree = r.tree(wholeImages(s.statuses, name), events, census)
 	scored := slices.DeleteFunc(events, func(e report.LoggedEvent) bool { return !r.Scenario.Score.Contains(e.Time.Sub(r.zero)) })
 	o.Forks, o.Orphans = report.CountForks(scored), report.CountOrphans(scored)
+	o.Placements = report.ListPlacements(scored)
 	return o
 }
 

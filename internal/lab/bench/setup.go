@@ -109,9 +109,6 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 		},
 		Args: r.Policy.NodeFlags(fleet, r.Standby),
 	}
-	if r.AllAtOnce {
-		config.Args = append(config.Args, "--neighbours=0")
-	}
 	fencing, err := r.fenceFlags()
 	if err != nil {
 		return err

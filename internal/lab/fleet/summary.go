@@ -91,7 +91,9 @@ type Flow struct {
 type NodeFunction struct {
 	Forks   report.Forks   `json:"forks"`
 	Orphans report.Orphans `json:"orphans"`
-	Holder  *report.Holder `json:"holder,omitempty"`
+
+	Placements []report.Placement `json:"placements,omitempty"` // that the node made as a planner
+	Holder     *report.Holder     `json:"holder,omitempty"`
 }
 
 // A Sample is a node at one moment. Counters run from the node's start.
@@ -189,6 +191,7 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 	}
 	scored := slices.DeleteFunc(own, func(e report.LoggedEvent) bool { return !m.Scenario.Score.Contains(e.Time.Sub(m.summary.Start)) })
 	f.Forks, f.Orphans = report.CountForks(scored), report.CountOrphans(scored)
+	f.Placements = report.ListPlacements(scored)
 	return f
 }
 

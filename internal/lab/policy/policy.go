@@ -8,9 +8,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/heat"
 )
 
 // Default names the product as shipped.
@@ -57,7 +55,7 @@ func All() []Policy {
 		{Name: "doubling", Summary: "a tree of whole-image copies", Plan: with(doubling), Doubling: true},
 		{Name: "lazy-only", Summary: "lazy forks alone", Plan: with(func(p *plan.Policy) { p.Mode, p.EagerLazy = always(true), true })},
 		{Name: "full-only", Summary: "full forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(false) })},
-		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Destination, p.Parent = unrated, unrated })},
+		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Placer = blind{} })},
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
 		{Name: "scheduled", Summary: "the on-sale announced with `forktree schedule`", Plan: shipped, Scheduled: true},
@@ -79,6 +77,3 @@ func Named(name string) (Policy, error) {
 func always(lazy bool) func(plan.ModeFacts) (bool, string) {
 	return func(plan.ModeFacts) (bool, string) { return lazy, "the policy has no other mode" }
 }
-
-// unrated ties every candidate, and heat.Rank takes ties in random order.
-func unrated(c heat.Candidate) event.Rating { return event.Rating{Node: c.Node} }

@@ -52,6 +52,7 @@ type FunctionObservations struct {
 	StagedImages int   // whole images held in the fleet at the window's start
 	Forks        Forks
 	Orphans      Orphans
+	Placements   []Placement
 	Tree         []Holder
 }
 
@@ -125,7 +126,7 @@ func buildFunction(s *scenario.Scenario, index int, t *Tally, o FunctionObservat
 		CostRatio:            ratio(instanceSeconds, float64(total[Good])*spec.Service.Seconds()),
 		PeakInstances:        peak,
 		ExecutionsPerRequest: ratio(float64(o.Executions), float64(total.Offered())),
-		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans,
+		StagedImages:         o.StagedImages, Forks: o.Forks, Orphans: o.Orphans, Prediction: judgePredictions(o.Placements),
 		TreeDepth:  newForest(o.Tree).depth,
 		WrongInRun: sum(tally.Steps)[Wrong],
 		Quota:      spec.Quota,

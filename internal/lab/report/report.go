@@ -82,14 +82,16 @@ type Function struct {
 	RecoveredS float64 `json:"recovered_s"`
 	// CostRatio is instance-seconds over the seconds spent on good answers.
 	// It is 0 if there were none.
-	CostRatio            float64  `json:"cost_ratio"`
-	PeakInstances        int      `json:"peak_instances"`
-	ExecutionsPerRequest float64  `json:"executions_per_request"`
-	StagedImages         int      `json:"staged_images"`
-	Forks                Forks    `json:"forks"`
-	TreeDepth            int      `json:"tree_depth"`
-	Orphans              Orphans  `json:"orphans"`
-	Seconds              []Second `json:"seconds"`
+	CostRatio            float64 `json:"cost_ratio"`
+	PeakInstances        int     `json:"peak_instances"`
+	ExecutionsPerRequest float64 `json:"executions_per_request"`
+	StagedImages         int     `json:"staged_images"`
+	Forks                Forks   `json:"forks"`
+	TreeDepth            int     `json:"tree_depth"`
+	Orphans              Orphans `json:"orphans"`
+
+	Prediction *Prediction `json:"prediction,omitempty"`
+	Seconds    []Second    `json:"seconds"`
 
 	WrongInRun  int64     `json:"wrong_in_run"` // outside the scored window too
 	Quota       int       `json:"quota"`

@@ -35,6 +35,7 @@ func (f *Function) figures() []figure {
 		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
 		{"images held at the start", strconv.Itoa(f.StagedImages)},
 		{"forks: local / lazy / full", fmt.Sprintf("%d / %d / %d", f.Forks.Local, f.Forks.Lazy, f.Forks.Full)},
+		{"error of predicted copy times", f.predictionText()},
 		{"tree depth", strconv.Itoa(f.TreeDepth)},
 		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},
 	}
@@ -45,6 +46,13 @@ func (f *Function) capacityText() string {
 		return "never"
 	}
 	return fmt.Sprintf("%.1f s", *f.CapacityS)
+}
+
+func (f *Function) predictionText() string {
+	if f.Prediction == nil {
+		return "no copies"
+	}
+	return fmt.Sprintf("%.0f%%, the median of %d", f.Prediction.MedianErrorPct, len(f.Prediction.Placements))
 }
 
 func (f *Function) costText() string {

@@ -274,7 +274,7 @@ func trySchedules(t *testing.T, situations map[string]func(*world) bool, try fun
 	}
 }
 
-// Nodes that share cores copy images in waves, which a fault must not stop for good.
+// On shared cores copies are far slower than predicted, and hold up the requests.
 func TestRandomFaultSchedulesOnOneMachine(t *testing.T) {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))

@@ -151,6 +151,9 @@ func (n *node) turn() {
 	for _, e := range actions.Events {
 		n.log(e)
 	}
+	if actions.TestSpeed != "" {
+		n.testSpeed(n.named[actions.TestSpeed])
+	}
 	n.checkWatches()
 	if due := n.born + n.agent.Due(); due < n.timerAt {
 		n.timerAt = due
@@ -251,6 +254,9 @@ func (n *node) observe() plan.Observation {
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites,
 		}
+		if img := n.image(d.newest); img != nil {
+			seen.Functions[i].Arrived = 1 - img.missing()
+		}
 		if img := n.image(d.newest); img != nil && img.steering != nil {
 			seen.Functions[i].Parents = img.steering.Parents()
 		}
@@ -266,9 +272,6 @@ func (n *node) observe() plan.Observation {
 			Room: n.Scenario.Fleet.InstancesPerNode, FreeRoom: n.freeRoom, FreeMemory: int64(free + idle),
 			Cores: n.machine.cores.count, IdleCPU: n.idleShare(),
 			Slots: n.Scenario.Fleet.LinkSlots, FreeSlots: n.freeSlots(), Streams: n.bulkStreams(),
-		}
-		if n.Costs.SharedCores {
-			seen.Heat.Neighbours = len(n.world.machines) - 1
 		}
 	}
 	return seen

@@ -143,6 +143,7 @@ func (w *world) report() *report.Report {
 		seen := report.FunctionObservations{Instances: f.census, Executions: f.executions, StagedImages: f.staged, Tree: w.tree(f)}
 		scored := w.scoredEvents(f)
 		seen.Forks, seen.Orphans = report.CountForks(scored), report.CountOrphans(scored)
+		seen.Placements = report.ListPlacements(scored)
 		o.Functions[f.Name] = seen
 		for r, count := range f.results() {
 			if count > 0 && result(r) != answered {

@@ -87,8 +87,7 @@ func Start(t *testing.T, config Config) *Trial {
 	t.Helper()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
-	// Without neighbours copies start all at once, as on separate machines, so a fault hits the most.
-	config.Args = append([]string{"--reserve-mb=0", "--neighbours=0"}, config.Args...)
+	config.Args = append([]string{"--reserve-mb=0"}, config.Args...)
 	var powerSwitch *power.Switch
 	if config.Fencing {
 		var err error

@@ -1,127 +1,110 @@
-// Package heat rates nodes as destinations and as parents of a fork. A rating
-// is only a hint: the node itself refuses what it has no room for.
+// Package heat predicts, from what nodes have measured of themselves, when a node
+// would be serving if it were sent an image now, and how many requests that would
+// save. A prediction is only a hint: the node itself refuses what it has no room for.
 package heat
 
 import (
 	"cmp"
-	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// A Report is a node's own account of its free resources.
+// A Report is a node's own account of its free resources and its speed.
 type Report struct {
 	Room, FreeRoom   int     // instances, of all functions
 	Slots, FreeSlots int     // lazy links
 	Cores            float64 // that the node may use; 0 if unknown
-	Neighbours       int     `cbor:",omitempty"` // other nodes that use the same cores
 	IdleCPU          float64 // 0 to 1
 	FreeMemory       int64   // bytes, counting images that could be evicted
 	Streams          int     // bulk streams that it is sending
+
+	// These come from its Meter, and are 0 until measured.
+	Link    float64 `cbor:",omitempty"` // bytes a second
+	CopyCPU float64 `cbor:",omitempty"` // core-seconds for each byte of a copy
 }
 
-// A Candidate is a node as its planner sees it.
+// Typical returns the median of each figure that sets a copy's speed.
+func Typical(reports []Report) Report {
+	median := func(of func(Report) float64) float64 {
+		var known []float64
+		for _, r := range reports {
+			if value := of(r); value > 0 {
+				known = append(known, value)
+			}
+		}
+		if slices.Sort(known); len(known) == 0 {
+			return 0
+		}
+		return known[len(known)/2]
+	}
+	return Report{
+		Cores: median(func(r Report) float64 { return r.Cores }), IdleCPU: median(func(r Report) float64 { return r.IdleCPU }),
+		Link: median(func(r Report) float64 { return r.Link }), CopyCPU: median(func(r Report) float64 { return r.CopyCPU }),
+	}
+}
+
+// copyCores is what a copy would get: the idle cores, or on a busy machine the one
+// that its threads win from the others.
+func (r Report) copyCores() float64 { return max(1, r.Cores*r.IdleCPU) }
+
+// A Job is a copy into one site, whichever node it goes to.
+type Job struct {
+	Bytes   int64         // on the wire
+	Connect time.Duration // until bytes flow at full speed
+	Sources time.Duration // that the parents need to send it all
+	Start   time.Duration // from a whole image to a ready instance
+	Typical Report        // of the site's nodes, for what one has not measured
+}
+
+// A Candidate is a node that has been sent an image, or could be.
 type Candidate struct {
 	Node   string
 	Report Report
-	Age    time.Duration // of Report
-
-	Demand     float64 // requests entering here, over the site's busiest node's
-	Stored     bool    // the snapshot is on its own disk
-	Outdated   bool    // it runs an older snapshot of the function
-	Rights     int
-	ImageBytes int64
-
-	// What the planner has sent its way that Report cannot show yet.
-	PendingImages, PendingLinks int
+	Room   int  // instances that it would add
+	Full   bool // the image would not fit in its memory
+	// OtherCopies are running or ordered there, and would share its link and cores.
+	OtherCopies int
+	// Remaining is the node's own estimate for a copy that is running, or 0.
+	Remaining time.Duration
 }
 
-// A Rater scores a candidate. Higher is better.
-type Rater func(Candidate) event.Rating
+// A Prediction says when a node would be serving, and why then.
+type Prediction struct {
+	Node   string
+	Room   int
+	Serves time.Duration // from now
+	Never  bool          // it would refuse the image
+	// The copy takes the longest of these three.
+	Link, CPU, Sources time.Duration
 
-// halfLife is the age at which a report is worth half as much as a fresh one.
-// The rest of its weight goes to an average guess.
-const halfLife = time.Second
-
-// enoughCores is the idle cores at which the link, and not the machine, sets a copy's pace.
-const enoughCores = 4
-
-// Destination rates a node as the next holder of an image. Below zero, the node
-// is not worth asking.
-func Destination(c Candidate) event.Rating {
-	room := max(1, c.Report.Room)
-	return total(c.Node, []event.Term{
-		{Name: "image on disk", Value: 0.50 * oneIf(c.Stored)},
-		{Name: "runs the function", Value: 0.20 * oneIf(c.Outdated)},
-		{Name: "near the demand", Value: 0.10 * c.Demand},
-		{Name: "quota rights", Value: 0.15 * ratio(c.Rights, room)},
-		{Name: "free room", Value: 0.35 * c.trust(ratio(c.Report.FreeRoom, room))},
-		{Name: "idle CPU", Value: 0.15 * c.trust(c.Report.IdleCPU)},
-		{Name: "cores for the copy", Value: 0.35 * c.trust(ratio(c.Report.Cores*c.Report.IdleCPU, enoughCores))},
-		{Name: "free memory", Value: 0.10 * c.trust(ratio(c.Report.FreeMemory, 2*c.ImageBytes))},
-		{Name: "free slots", Value: 0.05 * c.trust(c.freeSlots())},
-		{Name: "idle link", Value: 0.10 * c.trust(c.idleLink())},
-		{Name: "image does not fit", Value: -2 * c.weight() * oneIf(c.Report.FreeMemory < c.ImageBytes)},
-		{Name: "already on its way", Value: 0 - 0.30*float64(min(c.PendingImages, 1))},
-	})
+	// In instance-seconds: the core time that the copy takes, and the shortage that it ends.
+	Costs, Saves float64
 }
 
-// Parent rates a holder as the other end of a lazy link.
-func Parent(c Candidate) event.Rating {
-	return total(c.Node, []event.Term{
-		{Name: "free slots", Value: 0.50 * c.trust(c.freeSlots())},
-		{Name: "idle link", Value: 0.30 * c.trust(c.idleLink())},
-		{Name: "idle CPU", Value: 0.20 * c.trust(c.Report.IdleCPU)},
-	})
-}
-
-func (c Candidate) weight() float64 { return math.Exp2(-c.Age.Seconds() / halfLife.Seconds()) }
-
-func (c Candidate) trust(reported float64) float64 { return c.weight()*reported + (1-c.weight())*0.5 }
-
-func (c Candidate) freeSlots() float64 {
-	return ratio(c.Report.FreeSlots-c.PendingLinks, c.Report.Slots)
-}
-
-func (c Candidate) idleLink() float64 { return 1 / (1 + float64(c.Report.Streams)/4) }
-
-func ratio[N int | int64 | float64](part, whole N) float64 {
-	return min(1, max(0, float64(part)/float64(max(whole, 1))))
-}
-
-func oneIf(b bool) float64 {
-	if b {
-		return 1
+// Predict is the product's model. Link, cores and parents work at the same time, so
+// the slowest of them sets the pace.
+func Predict(c Candidate, job Job) Prediction {
+	bytes, sharing := float64(job.Bytes), float64(1+c.OtherCopies)
+	p := Prediction{
+		Node: c.Node, Room: c.Room, Sources: job.Sources, Never: c.Full,
+		Link:  seconds(sharing * bytes / cmp.Or(c.Report.Link, job.Typical.Link, tuning.DefaultLink)),
+		Costs: bytes * cmp.Or(c.Report.CopyCPU, job.Typical.CopyCPU, tuning.DefaultCopyCPU),
 	}
-	return 0
-}
-
-func total(node string, terms []event.Term) event.Rating {
-	rating := event.Rating{Node: node, Terms: terms}
-	for _, t := range terms {
-		rating.Score += t.Value
+	if c.Report.Cores > 0 {
+		p.CPU = seconds(sharing * p.Costs / c.Report.copyCores())
 	}
-	return rating
+	p.Serves = cmp.Or(c.Remaining, job.Connect+max(p.Link, p.CPU, p.Sources)) + job.Start
+	return p
 }
 
-// margin is the difference in score within which candidates count as equally
-// good, and are taken in random order: always taking the single best of stale
-// reports draws a herd.
-const margin = 0.05
-
-// Rank rates the candidates and returns them in the order to use them.
-func Rank(candidates []Candidate, rate Rater, random *rand.Rand) []event.Rating {
-	ratings := make([]event.Rating, len(candidates))
-	shaken := make(map[string]float64, len(candidates))
-	for i, c := range candidates {
-		ratings[i] = rate(c)
-		shaken[c.Node] = ratings[i].Score + margin*random.Float64()
-	}
-	slices.SortStableFunc(ratings, func(a, b event.Rating) int {
-		return cmp.Compare(shaken[b.Node], shaken[a.Node])
-	})
-	return ratings
+// Temperature sums a report up for people: the share that is in use of the node's
+// scarcest resource, from 0 to 1.
+func Temperature(r Report) float64 {
+	used := func(free, all int) float64 { return float64(all-free) / float64(max(all, 1)) }
+	return min(1, max(0, 1-r.IdleCPU, used(r.FreeRoom, r.Room), used(r.FreeSlots, r.Slots)))
 }
+
+// seconds stops at an hour, so that sums cannot overflow whatever a node reports.
+func seconds(s float64) time.Duration { return time.Duration(min(s, 3600) * float64(time.Second)) }

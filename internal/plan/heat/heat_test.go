@@ -1,104 +1,150 @@
 package heat
 
 import (
-	"cmp"
 	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-const imageBytes = 600 << 20
+const ms = time.Millisecond
 
-func idle() Candidate {
-	return Candidate{ImageBytes: imageBytes, Report: Report{
-		Room: 8, FreeRoom: 8, Slots: 16, FreeSlots: 16, Cores: 4, IdleCPU: 1, FreeMemory: 2 * imageBytes,
-	}}
-}
+var idle = Report{Room: 8, FreeRoom: 8, Slots: 16, FreeSlots: 16, Cores: 4, IdleCPU: 1, Link: 1e9, CopyCPU: 2e-9}
 
-func TestWhatMovesARating(t *testing.T) {
-	const worse, same, better = -1, 0, 1
-	for _, c := range []struct {
-		name                string
-		change              func(*Candidate)
-		destination, parent int
+func TestSlowestResourceSetsThePace(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(*Candidate, *Job)
+		want   time.Duration
 	}{
-		{"a stored copy", func(c *Candidate) { c.Stored = true }, better, same},
-		{"an older snapshot", func(c *Candidate) { c.Outdated = true }, better, same},
-		{"demand", func(c *Candidate) { c.Demand = 1 }, better, same},
-		{"rights", func(c *Candidate) { c.Rights = 4 }, better, same},
-		{"less room", func(c *Candidate) { c.Report.FreeRoom = 2 }, worse, same},
-		{"fewer cores", func(c *Candidate) { c.Report.Cores = 2 }, worse, same},
-		{"more cores than a copy can use", func(c *Candidate) { c.Report.Cores = 64 }, same, same},
-		{"an image on its way", func(c *Candidate) { c.PendingImages = 1 }, worse, same},
-		{"busy cores", func(c *Candidate) { c.Report.IdleCPU = 0.2 }, worse, worse},
-		{"streams", func(c *Candidate) { c.Report.Streams = 8 }, worse, worse},
-		{"slots taken", func(c *Candidate) { c.Report.FreeSlots = 4 }, worse, worse},
-		{"slots promised", func(c *Candidate) { c.PendingLinks = 12 }, worse, worse},
+		"a fast link":        {func(*Candidate, *Job) {}, 500 * ms},
+		"a slow link":        {func(c *Candidate, _ *Job) { c.Report.Link = 1e8 }, 5000 * ms},
+		"busy cores":         {func(c *Candidate, _ *Job) { c.Report.IdleCPU = 0 }, 1000 * ms},
+		"slow parents":       {func(_ *Candidate, j *Job) { j.Sources = 2 * time.Second }, 2000 * ms},
+		"another copy":       {func(c *Candidate, _ *Job) { c.OtherCopies = 1 }, 1000 * ms},
+		"nothing measured":   {func(c *Candidate, j *Job) { c.Report, j.Typical = Report{}, Report{Link: 2e8} }, 2500 * ms},
+		"a running copy":     {func(c *Candidate, _ *Job) { c.Remaining = 70 * ms }, 70 * ms},
+		"the steps about it": {func(_ *Candidate, j *Job) { j.Connect, j.Start = 100*ms, 20*ms }, 620 * ms},
 	} {
-		changed := idle()
-		c.change(&changed)
-		moved := func(rate Rater) int { return cmp.Compare(rate(changed).Score, rate(idle()).Score) }
-		if d, p := moved(Destination), moved(Parent); d != c.destination || p != c.parent {
-			t.Errorf("%s moved the ratings as destination and parent by %d and %d, want %d and %d", c.name, d, p, c.destination, c.parent)
+		candidate, job := Candidate{Report: idle}, Job{Bytes: 5e8}
+		c.change(&candidate, &job)
+		if got := Predict(candidate, job).Serves; got.Round(ms) != c.want {
+			t.Errorf("%s: serves after %v, want %v", name, got, c.want)
 		}
 	}
 }
 
-func TestOnlyAFreshReportRulesANodeOut(t *testing.T) {
-	c := idle()
-	c.Demand, c.Rights, c.Report.FreeMemory = 1, 8, imageBytes-1
-	if score := Destination(c).Score; score >= 0 {
-		t.Errorf("a node with no memory for the image scores %v", score)
+func TestSavingsMatchACountByTheMillisecond(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	draw := func() Prediction {
+		return Prediction{Room: random.IntN(9), Serves: time.Duration(random.IntN(3)*random.IntN(800)) * ms}
 	}
-	c.Age = 10 * halfLife
-	if score := Destination(c).Score; score < 0 {
-		t.Errorf("a node that once had no memory still scores %v", score)
+	for range 300 {
+		var supply Supply
+		for range random.IntN(6) {
+			supply.Add(draw())
+		}
+		p, need, want := draw(), 30*random.Float64(), 0.0
+		for at := p.Serves; at < time.Second; at += ms {
+			short := need
+			for _, other := range supply.byTime {
+				if other.Serves <= at {
+					short -= float64(other.Room)
+				}
+			}
+			want += max(0, min(short, float64(p.Room))) / 1000
+		}
+		if got := supply.Saves(p, need, time.Second); math.Abs(got-want) > 1e-6 {
+			t.Fatalf("%+v saves %g of a need of %g with %+v, want %g", p, got, need, supply, want)
+		}
 	}
 }
 
-func TestOldReportsCountForLess(t *testing.T) {
-	for name, rate := range map[string]Rater{"destination": Destination, "parent": Parent} {
-		lead := func(age time.Duration) float64 {
-			free, full := idle(), idle()
-			full.Report.FreeRoom, full.Report.FreeSlots, full.Report.IdleCPU = 0, 0, 0
-			free.Age, full.Age = age, age
-			return rate(free).Score - rate(full).Score
-		}
-		if fresh, old := lead(0), lead(halfLife); fresh <= 0 || math.Abs(old-fresh/2) > 1e-9 {
-			t.Errorf("as a %s, an idle node leads a full one by %v, and after one half-life by %v", name, fresh, old)
+func TestOnlyACopyThatIsFarBehindIsMadeUpFor(t *testing.T) {
+	for remaining, want := range map[time.Duration]int{1100 * ms: 0, 5000 * ms: 1} {
+		var supply Supply
+		supply.Add(Prediction{Room: 8, Serves: remaining})
+		if got := supply.Worthwhile([]Prediction{{Room: 8, Serves: time.Second, Costs: 3}}, 8); len(got) != want {
+			t.Errorf("with %v to go: %+v", remaining, got)
 		}
 	}
 }
 
-func TestRankShufflesOnlyNearTies(t *testing.T) {
-	scores := map[string]float64{"poor": 1 - 2*margin, "good": 1, "best": 1 + margin/5}
-	rate := func(c Candidate) event.Rating { return event.Rating{Node: c.Node, Score: scores[c.Node]} }
+func TestAShortageIsNeverLeftStanding(t *testing.T) {
+	if got := new(Supply).Worthwhile([]Prediction{{Room: 1, Serves: time.Minute, Costs: 100}}, 1); len(got) != 1 {
+		t.Error("the only node was thought too dear")
+	}
+}
+
+func TestNearTiesFallAtRandomButSlowNodesComeLast(t *testing.T) {
 	random, firsts := rand.New(rand.NewPCG(1, 2)), map[string]int{}
-	for range 200 {
-		ranked := Rank([]Candidate{{Node: "poor"}, {Node: "good"}, {Node: "best"}}, rate, random)
-		if last := ranked[2]; last.Node != "poor" || last.Score != scores["poor"] {
-			t.Fatalf("ranked %v", ranked)
-		}
+	for range 300 {
+		ranked := new(Supply).Worthwhile([]Prediction{
+			{Node: "slow", Room: 8, Serves: 2000 * ms}, {Node: "a", Room: 8, Serves: 1000 * ms}, {Node: "b", Room: 8, Serves: 1020 * ms},
+		}, 100)
+		Measured{}.Rank(ranked, random)
 		firsts[ranked[0].Node]++
 	}
-	if firsts["good"] == 0 || firsts["best"] <= firsts["good"] {
-		t.Errorf("the first places went %v", firsts)
+	if firsts["slow"] > 0 || firsts["a"] < 50 || firsts["b"] < 50 {
+		t.Errorf("first choices: %v", firsts)
 	}
 }
 
-func TestTemperatureRisesWithUse(t *testing.T) {
-	r := idle().Report
-	cold := Temperature(r)
-	r.FreeRoom, r.IdleCPU = 4, 0.5
-	warm := Temperature(r)
-	r.FreeRoom, r.FreeSlots, r.IdleCPU, r.Streams = 0, 0, 0, 64
-	if hot := Temperature(r); cold != 0 || warm <= cold || hot <= warm || hot > 1 {
-		t.Errorf("idle, half used and full are %v, %v and %v", cold, warm, hot)
+// runTests gives the meter the results that it asks for, from peers taken in turn.
+func runTests(m *Meter, from, to time.Duration, own float64, peers ...float64) (tests int, link float64) {
+	for now := from; now < to; now += 25 * ms {
+		for due := m.TestDue(now); due; tests++ {
+			due = m.Tested(min(own, peers[m.taken%len(peers)]))
+		}
 	}
-	if unknown := Temperature(Report{}); !(unknown >= 0 && unknown <= 1) {
-		t.Errorf("an empty report has temperature %v", unknown)
+	var r Report
+	m.Fill(&r)
+	return tests, r.Link
+}
+
+func TestMeterTellsItsOwnLinkFromItsPeers(t *testing.T) {
+	var m Meter
+	if _, link := runTests(&m, 0, 200*ms, 1e9, 1e8, 1e8, 1e9); link != 1e9 {
+		t.Errorf("beside slow peers it measured %g", link)
+	}
+	if _, link := runTests(&m, 200*ms, 1500*ms, 1e8, 1e9); link != 1e8 {
+		t.Errorf("a second after its link slowed it measured %g", link)
+	}
+	runTests(&m, 1500*ms, 5*time.Minute, 1e8, 1e9)
+	if tests, _ := runTests(&m, 5*time.Minute, 15*time.Minute, 1e8, 1e9); tests > 11 {
+		t.Errorf("it ran %d tests in ten steady minutes", tests)
+	}
+}
+
+func TestMeterLearnsTheCostOfACopyUnlessTheLinkWasFull(t *testing.T) {
+	for took, want := range map[time.Duration]float64{550 * ms: 0, time.Second: 8e-9, time.Minute: 2 * tuning.DefaultCopyCPU} {
+		var m Meter
+		var r Report
+		m.Copied(took, NewProgress(0, idle, 5e8))
+		if m.Fill(&r); math.Abs(r.CopyCPU-want) > 1e-12 {
+			t.Errorf("after a copy of %v a byte costs %g, want %g", took, r.CopyCPU, want)
+		}
+	}
+}
+
+func TestRunningCopyShowsItsOwnPace(t *testing.T) {
+	for _, lasts := range []time.Duration{500 * ms, 5000 * ms} {
+		p, now := NewProgress(0, idle, 5e8), time.Duration(0)
+		var remaining time.Duration
+		for ; now <= lasts/2; now += 25 * ms {
+			remaining = p.Remaining(now, float64(now)/float64(lasts))
+		}
+		if math.Abs(float64(remaining)/float64(lasts/2)-1) > 0.05 {
+			t.Errorf("halfway through %v it predicts %v more", lasts, remaining)
+		}
+	}
+}
+
+func TestTemperatureFollowsTheScarcestResource(t *testing.T) {
+	busy := idle
+	busy.FreeRoom, busy.IdleCPU = 2, 0.5
+	if cold, hot := Temperature(idle), Temperature(busy); cold != 0 || hot != 0.75 {
+		t.Errorf("idle: %g, busy: %g", cold, hot)
 	}
 }

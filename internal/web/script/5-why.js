@@ -40,14 +40,13 @@ function tell(story) {
   }
   return [
     ...section("Why one more node", html("p", "", why.need)),
-    ...(why.candidates?.length ? section(`Why this node: heat scores by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))) : []),
+    ...(why.candidates?.length ? section(`Why this node: predictions by ${why.planner}`, ratingTable(why.candidates.slice(0, 1 + RIVALS_SHOWN))) : []),
     ...section("Why this mode", html("p", "", why.mode)),
     ...section("From whom", html("p", "", [...new Set(why.parents)].join(", ") + (why.lazy_parent ? `; page faults go to ${why.lazy_parent}` : ""))),
     ...history,
   ];
 }
 
-// A policy that places at random gives ratings with no terms.
 function ratingTable(ratings) {
   const row = (tag, name, cellOf) => html("tr", "", html(tag, "quiet", name), ...ratings.map((rating) => html(tag, "", cellOf(rating))));
   const valueOf = (rating, name) => rating.terms?.find((term) => term.name === name)?.value ?? 0;
@@ -55,12 +54,13 @@ function ratingTable(ratings) {
   return html("table", "terms",
     row("th", "", (rating) => rating.node),
     ...names.map((name) => row("td", name, (rating) => valueOf(rating, name).toFixed(2))),
-    row("td", "score; higher is better", (rating) => rating.score.toFixed(2)));
+    row("td", "requests saved", (rating) => rating.score.toFixed(0)));
 }
 
-function wordsFor({ kind, mode, parent, reason, took_ns: took = 0 }) {
+function wordsFor({ kind, mode, parent, reason, took_ns: took = 0, predicted_ns: predicted = 0 }) {
   const words = {
     placed: `chosen for a ${placedAs(mode)}`,
+    serving: `could serve after ${duration(took / 1e9)}, against a predicted ${duration(predicted / 1e9)}`,
     refused: "turned the order down",
     "fetch-started": "began to get the image",
     "fetch-done": `had all of it after ${duration(took / 1e9)}${parent ? `, most from ${parent}` : ""}`,
