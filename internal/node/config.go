@@ -69,7 +69,7 @@ type Config struct {
 // Hooks let the lab swap policies and inject faults. No flag or request can set
 // them, so a production node has none.
 type Hooks struct {
-	Policy      *plan.Policy
+	Policy      plan.Policy
 	Depot       depot.Hooks
 	HeatStale   func() bool // reports of free resources are dropped while it is true
 	PublishStep func(label string)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -36,7 +38,7 @@ type loop struct {
 	lastHeat  atomic.Pointer[heat.Report]
 
 	born        time.Time
-	agent       *plan.Agent
+	agent       *agent.Agent
 	fleet       *plan.Fleet
 	members     []catalog.Member // that fleet was made from
 	shared      *dispatch.Node
@@ -118,14 +120,11 @@ func (l *loop) awaitOrders(ctx context.Context) {
 // start runs the loop until the catalog is closed, so that a node that is
 // draining still has its instances and its routes.
 func (l *loop) start(shared *dispatch.Node) {
-	policy := plan.DefaultPolicy()
-	if l.Hooks.Policy != nil {
-		policy = *l.Hooks.Policy
-	}
-	shared.Automatic = policy.Automatic
+	policy := cmp.Or[plan.Policy](l.Hooks.Policy, plan.Default{})
+	shared.Automatic = policy.Automatic()
 	l.shared = shared
 	l.syncMembers(l.catalog.View())
-	l.agent = plan.NewAgent(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	l.agent = agent.New(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
@@ -173,7 +172,7 @@ func (l *loop) run() {
 	}
 }
 
-func (l *loop) act(actions plan.Actions) {
+func (l *loop) act(actions agent.Actions) {
 	for _, envelope := range actions.Send {
 		payload := plan.Encode(envelope.Message)
 		l.controlMessages.Add(1)

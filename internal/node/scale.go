@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // scaleOuts sees explicit scale-out requests to their end. It belongs to the loop.
 type scaleOuts struct {
 	catalog  *catalog.Catalog
-	agent    *plan.Agent
+	agent    *agent.Agent
 	log      *slog.Logger
 	now      func() time.Duration        // the agent's clock
 	function func(name string) *function // nil unless it is deployed

@@ -14,6 +14,6 @@ func (l *loop) testSpeed(peer string) {
 		return
 	}
 	if rate, err := speedtest.Run(conn); err == nil {
-		l.do(func() { l.agent.Tested(rate) })
+		l.do(func() { l.agent.Tested(l.now(), rate) })
 	}
 }

@@ -3,11 +3,9 @@ package plan
 import (
 	"slices"
 	"time"
-)
 
-// spareLeads is how many sites offer a node that is unlikely to be a planner
-// too. Those come first in the order of succession as lead.
-const spareLeads = 5
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
 
 // A Fleet is the membership, live or not. It never changes; agents may share one.
 type Fleet struct {
@@ -32,7 +30,7 @@ func NewFleet(siteOf map[string]string, draining ...string) *Fleet {
 		nodes := f.nodes[site]
 		slices.Sort(nodes)
 		staying := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return slices.Contains(draining, node) })
-		if len(f.leads) < spareLeads && len(staying) > 0 {
+		if len(f.leads) < tuning.SpareLeads && len(staying) > 0 {
 			f.leads = append(f.leads, staying[len(staying)-1])
 		}
 		leaving := slices.DeleteFunc(nodes, func(node string) bool { return !slices.Contains(draining, node) })
@@ -60,6 +58,30 @@ func NewFleet(siteOf map[string]string, draining ...string) *Fleet {
 // Rank is the node's place in its site, from 0.
 func (f *Fleet) Rank(node string) int { return slices.Index(f.nodes[f.siteOf[node]], node) }
 
+// Sites returns the sites' names, sorted.
+func (f *Fleet) Sites() []string { return f.sites }
+
+// Nodes returns a site's nodes, in the order of succession as its planner.
+func (f *Fleet) Nodes(site string) []string { return f.nodes[site] }
+
+// SiteOf returns "" for a node that is not a member.
+func (f *Fleet) SiteOf(node string) string { return f.siteOf[node] }
+
+// Has reports whether the node is a member.
+func (f *Fleet) Has(node string) bool {
+	_, member := f.siteOf[node]
+	return member
+}
+
+// Size is the number of nodes.
+func (f *Fleet) Size() int { return len(f.siteOf) }
+
+// Leads returns every node, in the order of succession as lead.
+func (f *Fleet) Leads() []string { return f.leads }
+
+// Relays returns every node, in the order in which to ask them to pass messages on.
+func (f *Fleet) Relays() []string { return f.relays }
+
 // A Function is what planning needs to know of a deployed function.
 type Function struct {
 	Name       string
@@ -76,9 +98,21 @@ type Function struct {
 	Idle       time.Duration // without requests, before a site's last instance goes
 }
 
-// transfer is a rough time for one image on one link. It only weighs an extra
+// Transfer is a rough time for one image on one link. It only weighs an extra
 // hop against an overloaded parent.
-func (f *Function) transfer() time.Duration {
+func (f *Function) Transfer() time.Duration {
 	const bytesPerSecond = 1.25e9
 	return max(10*time.Millisecond, time.Duration(float64(f.WireBytes)/bytesPerSecond*float64(time.Second)))
+}
+
+// Floor is the instances that the function must have under the hold.
+func (f *Function) Floor(hold Hold) int { return min(max(hold.Instances, f.Min), f.Quota) }
+
+// AllButOne is the most rights for one node, so that its death does not stop the function, or 0 for no limit. While a lowered
+// quota has a surplus, there is one only in choosing the rights that will be left.
+func (f *Function) AllButOne(hold Hold, destroying bool) int {
+	if len(hold.Nodes) > 0 || f.Minted > f.Quota && !destroying {
+		return 0
+	}
+	return max(0, f.Quota-1)
 }

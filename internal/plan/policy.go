@@ -1,43 +1,38 @@
 package plan
 
 import (
-	"math"
+	"slices"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// A Policy holds the planners' choices that could reasonably be made another
-// way. All nodes of a cluster use the same one. Start from DefaultPolicy.
-type Policy struct {
-	// Automatic makes the planners follow demand. Without it they start only
+// A Policy makes the choices that rivals make differently. All nodes of a cluster use
+// the same one. A rival embeds Default, and replaces the methods in which it differs.
+type Policy interface {
+	// Automatic says whether the planners follow demand. If not, they start only
 	// what holds and minimums ask for, and nodes never fork by themselves.
-	Automatic bool
+	Automatic() bool
 
-	// Staff is the number of instances for a load, in busy instances.
-	Staff func(busy float64) float64
+	heat.Placer
 
-	Placer heat.Placer
+	// Mode chooses between a lazy and a full fork.
+	Mode(ModeFacts) Mode
 
-	// Stripes is how many shares an image has on its way between sites, and Peers the
-	// most nodes that one pulls from within its site.
-	Stripes, Peers int
-	Sites, Nodes   tree.Grower
-
-	// Mode chooses between a lazy and a full fork, and says why.
-	Mode func(ModeFacts) (lazy bool, why string)
-
-	// EagerLazy starts lazy clones however slow their faults are.
-	EagerLazy bool
-
-	// Outlets, if set, names the nodes that send a site's image to other sites,
-	// given those that hold it, are receiving it, and will get it next.
-	Outlets func(holders, arriving, next []string) []string
-
-	// Amend, if set, has the last word on a node's feed.
-	Amend func(node string, feed source.Feed, publishers []string) source.Feed
+	// Shape is the number of stripes that an image has on its way between sites, and
+	// the most nodes that one pulls from within its site.
+	Shape() (stripes, peers int)
+	// Grow decides who feeds whom, among sites or among the nodes of one.
+	Grow(tree.Request) tree.Tree
+	// Exporters names the nodes that should send a site's image to other sites, given
+	// those that hold it, are receiving it, and will get it next. Of the last, so many
+	// are expected to start now.
+	Exporters(holders, arriving, next []string, starting int) []string
+	// Feed has the last word on a node's feed.
+	Feed(planned source.Feed, publishers []string) source.Feed
 }
 
 // ModeFacts is what is known of a fork when its mode is chosen.
@@ -48,34 +43,47 @@ type ModeFacts struct {
 	Serving    bool   // the node runs an older snapshot meanwhile
 }
 
-// DefaultPolicy is the product as shipped.
-func DefaultPolicy() Policy {
-	return Policy{
-		Automatic: true,
-		Staff:     staff,
-		Placer:    heat.Measured{},
-		Stripes:   8,
-		Peers:     11,
-		Sites:     tree.Striped,
-		Nodes:     tree.Striped,
-		Mode:      chooseMode,
-	}
+// A Mode is how a fork starts.
+type Mode struct {
+	Lazy  bool
+	Eager bool // lazy clones start however slow their faults are
+	Why   string
 }
 
-// staff adds a share for imbalance between nodes, and a square root for the
-// chance bunching of arrivals, which matters more in a small pool.
-func staff(busy float64) float64 { return busy/0.96 + 0.25*math.Sqrt(busy) }
+// Default is the product as shipped.
+type Default struct{ heat.Measured }
 
-func chooseMode(f ModeFacts) (lazy bool, why string) {
+// Automatic implements Policy.
+func (Default) Automatic() bool { return true }
+
+// Mode takes a lazy link wherever one can be had nearby. The link costs only a slot,
+// and the node predicts for itself when its clones are worth starting.
+func (Default) Mode(f ModeFacts) Mode {
 	switch {
 	case f.Asked != "":
-		return f.Asked == event.ModeLazy, "the scale request asked for it"
+		lazy := f.Asked == event.ModeLazy
+		return Mode{Lazy: lazy, Eager: lazy, Why: "the scale request asked for it"}
 	case f.Serving:
-		return false, "the node serves from the older snapshot meanwhile"
+		return Mode{Why: "the node serves from the older snapshot meanwhile"}
 	case !f.NearParent:
-		return false, "no node of the site has the whole image, and faults between sites are too slow"
+		return Mode{Why: "no node of the site has the whole image, and faults between sites are too slow"}
 	case !f.FreeSlots:
-		return false, "no link slot is free"
+		return Mode{Why: "no link slot is free"}
 	}
-	return true, "a node of the site has the whole image and a free slot"
+	return Mode{Lazy: true, Why: "a node of the site has the whole image and a free slot"}
 }
+
+// Shape implements Policy.
+func (Default) Shape() (stripes, peers int) { return tuning.Stripes, tuning.Peers }
+
+// Grow implements Policy.
+func (Default) Grow(r tree.Request) tree.Tree { return tree.Striped(r) }
+
+// Exporters spares the holders while their site is growing. Their uplinks are then
+// taken, and those of the nodes that they feed have room.
+func (Default) Exporters(_, arriving, next []string, starting int) []string {
+	return slices.Concat(arriving, next[:min(len(next), starting)])
+}
+
+// Feed implements Policy.
+func (Default) Feed(planned source.Feed, _ []string) source.Feed { return planned }

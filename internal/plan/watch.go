@@ -3,11 +3,9 @@ package plan
 import (
 	"fmt"
 	"time"
-)
 
-// settleTime is how long a fleet that has all it can get is watched for more.
-// Rights on the move, and a site between planners, are missing for less.
-const settleTime = 2 * time.Second
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
 
 // A Watch decides when an explicit scale-out request has ended.
 type Watch struct {
@@ -40,7 +38,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	o = w.outlook
 	end.Ready = o.FleetReady
 	seen := o.HoldOrder != 0
-	full := w.fullSince != 0 && now >= w.fullSince+settleTime && (current && !o.Awaiting || now >= w.Deadline)
+	full := w.fullSince != 0 && now >= w.fullSince+tuning.SettleTime && (current && !o.Awaiting || now >= w.Deadline)
 	confirmed := o.FleetReady - o.Unconfirmed - o.Outgoing
 	switch {
 	case seen && confirmed >= wanted:

@@ -84,7 +84,7 @@ func (s *Settings) applyPolicy(config *node.Config, switches *Switches) error {
 	if err != nil {
 		return err
 	}
-	config.Hooks.Policy = &p.Plan
+	config.Hooks.Policy = p.Plan
 	if p.Cold {
 		config.Hooks.WrapRuntime = func(r runtime.Runtime) runtime.Runtime { return coldRuntime{r, s.ColdStart, switches} }
 	}

@@ -39,23 +39,17 @@ type Policy struct {
 
 // All returns every policy, the default first.
 func All() []Policy {
-	shipped := plan.DefaultPolicy()
-	with := func(change func(*plan.Policy)) plan.Policy {
-		p := shipped
-		change(&p)
-		return p
-	}
-	manual := with(func(p *plan.Policy) { p.Automatic = false })
+	shipped := plan.Default{}
 	return []Policy{
 		{Name: Default, Summary: "the product as shipped", Plan: shipped},
 		{Name: "cold", Summary: "our decisions, with cold starts", Plan: shipped, Staged: true, Cold: true},
-		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual, Staged: true, Cold: true, Knative: true},
-		{Name: "knative-clone", Summary: "Knative's decider, with our forks", Plan: manual, Knative: true},
-		{Name: "star", Summary: "every node copies the whole image from the publishers", Plan: with(star)},
-		{Name: "doubling", Summary: "a tree of whole-image copies", Plan: with(doubling), Doubling: true},
-		{Name: "lazy-only", Summary: "lazy forks alone", Plan: with(func(p *plan.Policy) { p.Mode, p.EagerLazy = always(true), true })},
-		{Name: "full-only", Summary: "full forks alone", Plan: with(func(p *plan.Policy) { p.Mode = always(false) })},
-		{Name: "random", Summary: "placement without heat", Plan: with(func(p *plan.Policy) { p.Placer = blind{} })},
+		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual{}, Staged: true, Cold: true, Knative: true},
+		{Name: "knative-clone", Summary: "Knative's decider, with our forks", Plan: manual{}, Knative: true},
+		{Name: "star", Summary: "every node copies the whole image from the publishers", Plan: star{}},
+		{Name: "doubling", Summary: "a tree of whole-image copies", Plan: doubling{}, Doubling: true},
+		{Name: "lazy-only", Summary: "lazy forks alone", Plan: lazyOnly{}},
+		{Name: "full-only", Summary: "full forks alone", Plan: fullOnly{}},
+		{Name: "random", Summary: "placement without heat", Plan: blind{}},
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
 		{Name: "scheduled", Summary: "the on-sale announced with `forktree schedule`", Plan: shipped, Scheduled: true},
@@ -74,6 +68,19 @@ func Named(name string) (Policy, error) {
 	return Policy{}, fmt.Errorf("there is no policy %q; choose from %s", name, strings.Join(known, ", "))
 }
 
-func always(lazy bool) func(plan.ModeFacts) (bool, string) {
-	return func(plan.ModeFacts) (bool, string) { return lazy, "the policy has no other mode" }
+// manual leaves the number of instances to scale requests.
+type manual struct{ plan.Default }
+
+func (manual) Automatic() bool { return false }
+
+const noOtherMode = "the policy has no other mode"
+
+type lazyOnly struct{ plan.Default }
+
+func (lazyOnly) Mode(plan.ModeFacts) plan.Mode {
+	return plan.Mode{Lazy: true, Eager: true, Why: noOtherMode}
 }
+
+type fullOnly struct{ plan.Default }
+
+func (fullOnly) Mode(plan.ModeFacts) plan.Mode { return plan.Mode{Why: noOtherMode} }

@@ -77,7 +77,7 @@ func TestPrestartedCarriesEachSitesPeak(t *testing.T) {
 
 func TestStarDrawsEvenlyOnPublishersAlone(t *testing.T) {
 	planned := source.Feed{Stripes: [][]string{{"relay"}}, Lazy: []string{"relay"}}
-	feed := named(t, "star").Plan.Amend("child", planned, []string{"p", "q"})
+	feed := named(t, "star").Plan.Feed(planned, []string{"p", "q"})
 	first := map[string]int{}
 	for _, parents := range feed.Stripes {
 		first[parents[0]]++

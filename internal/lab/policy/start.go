@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/demand"
 )
 
 // Start lists the node of each instance that runs before the traffic begins,
@@ -66,7 +67,7 @@ func (p Policy) Announced(s *scenario.Scenario, function int) int {
 func (p Policy) peak(s *scenario.Scenario, function int) int {
 	f, total := s.Functions[function], 0
 	for _, share := range s.SiteShares(function) {
-		total += int(math.Ceil(p.Plan.Staff(share * f.Traffic.PeakRate() * f.Service.Seconds())))
+		total += int(math.Ceil(demand.Staff(share * f.Traffic.PeakRate() * f.Service.Seconds())))
 	}
 	return min(f.Quota, max(total, f.Start.Instances))
 }

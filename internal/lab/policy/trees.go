@@ -6,47 +6,49 @@ import (
 	"strings"
 	"time"
 
-	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/plan/tree"
+	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // star has every node draw evenly on all publishers, which keeps each of their
 // uplinks full to the end. It gets as many connections as the product uses.
-func star(p *plan.Policy) {
-	streams := p.Stripes
-	p.Mode, p.Peers = always(false), 0
-	p.Amend = func(_ string, feed source.Feed, publishers []string) source.Feed {
-		if len(publishers) == 0 {
-			return feed
-		}
-		var fromPublishers source.Feed
-		for stripe := range max(streams, len(publishers)) {
-			first := stripe % len(publishers)
-			fromPublishers.Stripes = append(fromPublishers.Stripes, slices.Concat(publishers[first:], publishers[:first]))
-		}
-		return fromPublishers
+type star struct{ fullOnly }
+
+func (star) Shape() (stripes, peers int) { return tuning.Stripes, 0 }
+
+func (star) Feed(planned source.Feed, publishers []string) (feed source.Feed) {
+	if len(publishers) == 0 {
+		return planned
 	}
+	for stripe := range max(tuning.Stripes, len(publishers)) {
+		first := stripe % len(publishers)
+		feed.Stripes = append(feed.Stripes, slices.Concat(publishers[first:], publishers[:first]))
+	}
+	return feed
 }
 
 // doubling plans one tree for the whole image. The copy along each edge still
 // gets as many connections as the product uses, so that neither one core nor
 // one connection's ramp holds it back.
-func doubling(p *plan.Policy) {
-	streams := p.Stripes
-	p.Stripes, p.Peers, p.Sites, p.Nodes, p.Mode = 1, 0, binomial, binomial, always(false)
-	// The product exports through nodes that are still receiving. Here that would
-	// cost a round, so a site exports through whoever is whole first.
-	p.Outlets = func(holders, arriving, next []string) []string {
-		if len(holders) > 0 {
-			return holders
-		}
-		soonest := slices.Concat(arriving, next)
-		return soonest[:min(1, len(soonest))]
+type doubling struct{ fullOnly }
+
+func (doubling) Shape() (stripes, peers int) { return 1, 0 }
+
+func (doubling) Grow(r tree.Request) tree.Tree { return binomial(r) }
+
+// Exporters takes whoever is whole first. The product exports through nodes that are
+// still receiving, which here would cost a round.
+func (doubling) Exporters(holders, arriving, next []string, _ int) []string {
+	if len(holders) > 0 {
+		return holders
 	}
-	p.Amend = func(_ string, feed source.Feed, _ []string) source.Feed {
-		return source.Feed{Stripes: slices.Repeat(feed.Stripes, streams)}
-	}
+	soonest := slices.Concat(arriving, next)
+	return soonest[:min(1, len(soonest))]
+}
+
+func (doubling) Feed(planned source.Feed, _ []string) source.Feed {
+	return source.Feed{Stripes: slices.Repeat(planned.Stripes, tuning.Stripes)}
 }
 
 // binomial gives each joiner the holder that could finish a copy soonest, so

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
 )
 
 // A controlLoad is the planning messages that one node sent and received.
@@ -26,7 +27,7 @@ func controlTraffic(t testing.TB, o Options) map[string]controlLoad {
 		l := loads[node]
 		l.messages, l.bytes, l.codec = l.messages+1, l.bytes+bytes, l.codec+codec
 	}
-	w.overhear = func(from *node, sent plan.Envelope) {
+	w.overhear = func(from *node, sent agent.Envelope) {
 		if !w.Scenario.Score.Contains(w.now - w.zero) {
 			return
 		}

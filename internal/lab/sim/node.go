@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/plan/quota"
@@ -39,7 +40,7 @@ type node struct {
 	pausedAt     time.Duration
 	postponed    []task // what came due while it was paused
 
-	agent            *plan.Agent
+	agent            *agent.Agent
 	timerAt          time.Duration
 	woken, stirred   bool
 	deployments      []*deployment // in the scenario's order
@@ -77,10 +78,10 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 		n.register()
 	}
 	n.watchForDeadNodes()
-	n.agent = plan.NewAgent(m.name, w.fleet, w.Policy.Plan, n.random)
+	n.agent = agent.New(m.name, w.fleet, w.Policy.Plan, n.random)
 	for _, f := range w.functions {
 		n.deployments = append(n.deployments, &deployment{
-			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic},
+			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic()},
 			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
 		})
 	}

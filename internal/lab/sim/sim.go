@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/plan/quota"
 )
 
@@ -71,9 +72,9 @@ type world struct {
 	unscored   int // buyers
 	unfinished int // events
 
-	overhear     func(from *node, sent plan.Envelope) // if set, sees every planning message
-	steer        func(*scenario.Arrival)              // if set, may change where a buyer enters
-	overseeFence func(victim *machine)                // if set, sees every fencing command start
+	overhear     func(from *node, sent agent.Envelope) // if set, sees every planning message
+	steer        func(*scenario.Arrival)               // if set, may change where a buyer enters
+	overseeFence func(victim *machine)                 // if set, sees every fencing command start
 }
 
 // Run plays the scenario. An error means that there is no report; the report's

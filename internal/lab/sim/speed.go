@@ -15,7 +15,7 @@ func (n *node) testSpeed(peer *machine) {
 	}
 	rate *= 1 - 0.2*n.random.Float64()
 	n.after(min(seconds(5e6/rate), 100*time.Millisecond), func() {
-		n.agent.Tested(rate)
+		n.agent.Tested(n.age(), rate)
 		n.turn()
 	})
 }

@@ -46,3 +46,8 @@ func (s *Steady) Update(now time.Duration, need float64, startTime time.Duration
 	}
 	return s.count
 }
+
+// Staff is the number of instances for a load, given in busy instances. It adds a share
+// for imbalance between nodes, and a square root for the chance bunching of arrivals,
+// which matters more in a small pool.
+func Staff(busy float64) float64 { return busy/0.96 + 0.25*math.Sqrt(busy) }

@@ -1,0 +1,321 @@
+// Package agent is one node's share of the planning, as a pure state machine. It picks
+// who plans the site and who leads the fleet, carries their messages round cut links,
+// and runs the planners whose turn it is. What to do is decided by packages member,
+// site and fleet.
+package agent
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/member"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// Actions are what an agent asks of its node.
+type Actions struct {
+	Send   []Envelope
+	Orders []plan.Order // for this node; tell the agent with Refuse if a Fetch is turned down
+	Events []event.Event
+	// TestSpeed names a node to run a speed test with. Give the result to Agent.Tested.
+	TestSpeed string
+}
+
+// An Envelope is a message and its recipient.
+type Envelope struct {
+	To      string
+	Message *plan.Message
+}
+
+// An Agent is one node's share of the planning. Give it the fleet and the
+// functions, then call Tick whenever Due has come and Receive for each message,
+// and after either carry out what Take returns. Times count from any fixed
+// moment on a clock that never goes back.
+type Agent struct {
+	self      string
+	site      string
+	policy    plan.Policy
+	random    *rand.Rand
+	fleet     *plan.Fleet
+	functions []*plan.Function
+	holds     holds
+	out       Actions
+
+	member  reporter
+	planner *planner // nil unless the node follows itself
+	lead    *lead    // nil unless some planner reports here
+}
+
+// New returns the agent of the named node, which must be in the fleet.
+func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) *Agent {
+	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}}
+	a.member = reporter{Agent: a, decisions: member.New()}
+	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
+	a.SetFleet(fleet)
+	return a
+}
+
+// SetFleet replaces the membership. One that lacks this node is ignored.
+func (a *Agent) SetFleet(fleet *plan.Fleet) {
+	if !fleet.Has(a.self) {
+		return
+	}
+	site := fleet.SiteOf(a.self)
+	a.fleet, a.site = fleet, site
+	a.member.uplink.setCandidates(fleet.Nodes(site), fleet.Nodes(site))
+	if a.planner != nil {
+		a.planner.uplink.setCandidates(fleet.Leads(), fleet.Relays())
+	}
+}
+
+// SetFunctions replaces the deployed functions. Their order must be stable.
+func (a *Agent) SetFunctions(functions []*plan.Function) { a.functions = functions }
+
+// Forget drops what was planned for a deleted function, so that the next one of
+// that name does not inherit its orders.
+func (a *Agent) Forget(now time.Duration, function string) {
+	a.member.decisions.Forget(function)
+	if a.planner != nil {
+		a.log(a.planner.decisions.Forget(now, function, "the function was deleted"))
+	}
+	if a.lead != nil {
+		a.lead.decisions.Forget(function)
+	}
+}
+
+func (a *Agent) view(now time.Duration) plan.View {
+	return plan.View{Now: now, Self: a.self, Site: a.site, Fleet: a.fleet, Functions: a.functions, Holds: &a.holds}
+}
+
+// Hold takes an explicit request, from a client or from the catalog.
+func (a *Agent) Hold(now time.Duration, hold plan.Hold) { a.learn(now, []plan.Hold{hold}) }
+
+// Renew keeps a hold from running out. Call it at every turn while its request is
+// open, or the planners would give up instances that somebody is still waiting for.
+func (a *Agent) Renew(now time.Duration, hold plan.Hold) {
+	known := a.holds.byFunction[hold.Function]
+	if known.Order == hold.Order && hold.Instances > 0 && known.until < now+tuning.Renewal/2 {
+		hold.Remaining, hold.Renewals = tuning.Renewal, known.Renewals+1
+		a.Hold(now, hold)
+	}
+}
+
+// HoldOrder returns the Order of the newest hold known for the function.
+func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
+
+// CurrentHold returns that hold, with no instances if it has ended.
+func (a *Agent) CurrentHold(now time.Duration, function string) plan.Hold {
+	return a.holds.Current(now, function)
+}
+
+// Keep is how many of the function's ready instances the node must not end,
+// whatever its orders say. Ask with each order, and before each observation: a
+// scale request ends on the instances that are reported after it was heard of.
+func (a *Agent) Keep(now time.Duration, function string) int {
+	return a.member.decisions.Keep(a.view(now), function)
+}
+
+// Wake says that something has changed that the planner should hear at once.
+func (a *Agent) Wake(now time.Duration) { a.member.wake(now) }
+
+// Stir says that something has changed that can wait for the next busy period.
+func (a *Agent) Stir(now time.Duration) { a.member.stir(now) }
+
+// Refuse says that the node turned down the function's Fetch, or cannot fork it.
+func (a *Agent) Refuse(now time.Duration, function, reason string) {
+	if a.member.decisions.Refuse(now, function, reason) {
+		a.member.wake(now)
+	}
+}
+
+// Tested takes the result of a speed test, in bytes a second.
+func (a *Agent) Tested(now time.Duration, rate float64) {
+	a.out.TestSpeed = a.member.decisions.Tested(a.view(now), rate)
+}
+
+// Planner is the node that this one reports to.
+func (a *Agent) Planner() string { return a.member.uplink.Leader() }
+
+// Lead is the node that this one reports to as a planner, or "" if it is none.
+func (a *Agent) Lead() string {
+	if a.planner == nil {
+		return ""
+	}
+	return a.planner.uplink.Leader()
+}
+
+// Unreachable names the planners and the lead that this node reaches only through
+// others and, if it is a planner, the sites that do not answer it.
+func (a *Agent) Unreachable() (nodes, sites []string) {
+	for _, u := range a.uplinks() {
+		if len(u.via()) > 0 {
+			nodes = append(nodes, u.Leader())
+		}
+	}
+	if a.planner != nil {
+		sites = a.planner.distances.unreachable
+	}
+	if a.lead != nil {
+		for _, p := range a.lead.planners {
+			if len(p.via) > 0 {
+				nodes = append(nodes, p.node)
+			}
+		}
+	}
+	return nodes, sites
+}
+
+// Leads reports whether any planner reports to this node.
+func (a *Agent) Leads() bool { return a.lead != nil }
+
+// Due is when Tick should next be called.
+func (a *Agent) Due() time.Duration {
+	due := min(a.member.due, a.member.uplink.Due())
+	if a.planner != nil {
+		due = min(due, a.planner.due, a.planner.uplink.Due())
+	}
+	if a.lead != nil {
+		due = min(due, a.lead.due)
+	}
+	return due
+}
+
+// Tick runs the roles that are due. It calls observe only if it needs to.
+func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
+	if a.member.uplink.advance(now) {
+		a.member.wake(now)
+	}
+	if now >= a.member.due {
+		a.member.report(now, observe())
+	}
+	if a.planner != nil && a.Planner() != a.self {
+		a.planner.stepDown(now)
+		a.planner = nil
+	}
+	if a.planner != nil && a.planner.uplink.advance(now) {
+		a.planner.greetLead(now)
+	}
+	if a.planner != nil && now >= a.planner.due {
+		a.planner.step(now)
+	}
+	if a.lead != nil && now >= a.lead.due && !a.lead.step(now) {
+		a.lead = nil
+	}
+}
+
+// Receive takes a message.
+func (a *Agent) Receive(now time.Duration, from string, m *plan.Message) {
+	if m.Relayed != nil {
+		a.relay(now, from, m.Relayed)
+		return
+	}
+	a.receive(now, sender{node: from}, m)
+}
+
+func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
+	site := a.fleet.SiteOf(from.node)
+	switch {
+	case !a.fleet.Has(from.node):
+	case m.Report != nil && site == a.site && a.Planner() == a.self:
+		if a.planner == nil {
+			a.planner = newPlanner(a, now)
+		}
+		a.learn(now, m.Report.Holds)
+		a.planner.hearReport(now, from, m.Report)
+	case m.Orders != nil:
+		a.learn(now, m.Orders.Holds)
+		a.member.hearOrders(now, from, m.Orders)
+	case m.SiteReport != nil:
+		if a.lead == nil {
+			a.lead = newLead(a, now)
+		}
+		a.learn(now, m.SiteReport.Holds)
+		a.lead.hearReport(now, from, site, m.SiteReport)
+	case m.Plan != nil && a.planner != nil:
+		a.learn(now, m.Plan.Holds)
+		a.planner.hearPlan(now, from, m.Plan)
+	case m.Probe != nil:
+		a.hearProbe(now, from, site, *m.Probe)
+	}
+}
+
+// Take returns the actions gathered since the last call.
+func (a *Agent) Take() Actions {
+	out := a.out
+	a.out = Actions{}
+	return out
+}
+
+func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe plan.Probe) {
+	switch {
+	case !probe.Answer:
+		// A node that follows another planner would drop the asker's reports.
+		if probe.For != plan.Planner || a.Planner() == a.self || a.member.uplink.Searching() {
+			probe.Answer = true
+			a.send(now, from.node, &plan.Message{Probe: &probe}, from.via...)
+		}
+	case probe.For == plan.Planner:
+		if _, anew := a.member.uplink.hear(now, from, tuning.SiteSlack); anew {
+			a.member.wake(now)
+		}
+	case a.planner == nil:
+	case probe.For == plan.Lead:
+		if _, anew := a.planner.uplink.hear(now, from, tuning.FleetSlack); anew {
+			a.planner.greetLead(now)
+		}
+	default:
+		a.planner.distances.hear(now, from.node, site, probe)
+	}
+}
+
+// learn passes a new hold on without waiting for the next period.
+func (a *Agent) learn(now time.Duration, offered []plan.Hold) {
+	if !a.holds.learn(now, offered) {
+		return
+	}
+	a.member.wake(now)
+	if a.planner != nil {
+		a.planner.reportSoon(now)
+	}
+	if a.lead != nil {
+		a.lead.hurry(now)
+	}
+}
+
+// send passes a message to a node, through the others if any are named.
+func (a *Agent) send(now time.Duration, to string, m *plan.Message, via ...string) {
+	switch {
+	case to == a.self:
+		a.Receive(now, a.self, m)
+	case len(via) == 0:
+		a.out.Send = append(a.out.Send, Envelope{to, m})
+	default:
+		ahead := append(slices.Clone(via[1:]), to)
+		a.out.Send = append(a.out.Send, Envelope{via[0], &plan.Message{Relayed: &plan.Relayed{Ahead: ahead, Message: m}}})
+	}
+}
+
+func (a *Agent) log(events []event.Event) { a.out.Events = append(a.out.Events, events...) }
+
+// A schedule says when a role next runs.
+type schedule struct {
+	last, due time.Duration
+}
+
+func (s *schedule) ran(now, period time.Duration) { s.last, s.due = now, now+period }
+
+// within brings the next run forward to the given time after the last one.
+func (s *schedule) within(now, period time.Duration) { s.due = min(s.due, max(now, s.last+period)) }
+
+func (s *schedule) hurry(now time.Duration) { s.within(now, tuning.MinGap) }
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,137 @@
+package agent
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/fleet"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// lead is the role of one node in the fleet: it gathers the sites' reports for a
+// fleet.Planner, and sends them its plans.
+type lead struct {
+	*Agent
+	schedule
+	since     time.Duration
+	planners  []*plannerState // sorted by site
+	decisions *fleet.Planner
+	// After a long stall, reports that waited to be read pass for new until then.
+	doubtUntil time.Duration
+
+	// The live sites as of the last step, and the distances between them.
+	sites     []*fleet.Site
+	siteMap   *fleet.Map
+	remeasure time.Duration
+}
+
+type plannerState struct {
+	fleet.Site
+	node    string
+	via     []string // the way that its last report came
+	heardAt time.Duration
+}
+
+func newLead(a *Agent, now time.Duration) *lead {
+	return &lead{Agent: a, since: now, decisions: fleet.New(a.policy)}
+}
+
+func (l *lead) hearReport(now time.Duration, from sender, site string, report *plan.SiteReport) {
+	at, found := slices.BinarySearchFunc(l.planners, from.node, func(p *plannerState, node string) int {
+		return cmp.Or(cmp.Compare(p.Name, site), cmp.Compare(p.node, node))
+	})
+	if !found {
+		l.planners = slices.Insert(l.planners, at, &plannerState{node: from.node, Site: fleet.Site{Name: site}})
+	}
+	p := l.planners[at]
+	if p.Report == nil || report.Next < p.Report.Next {
+		l.within(now, tuning.SitePeriod)
+	}
+	if p.Report != nil && !slices.Equal(p.Report.Unreachable, report.Unreachable) {
+		l.remeasure = now
+	}
+	p.Report, p.heardAt, p.via = report, now, from.via
+	if len(report.RoundTrips) > 0 {
+		if len(report.RoundTrips) > len(p.RoundTrips) {
+			l.remeasure = min(l.remeasure, now+tuning.FleetSlack)
+		}
+		p.RoundTrips = report.RoundTrips
+	}
+	l.within(now, report.Next)
+}
+
+// step reports whether any planner is left.
+func (l *lead) step(now time.Duration) bool {
+	if l.last > 0 && now > l.due+tuning.IdlePeriod {
+		l.doubtUntil = now + tuning.IdlePeriod + tuning.FleetSlack
+	}
+	if stalled := l.last > 0 && now > l.due+tuning.FleetSlack/2; stalled {
+		for _, p := range l.planners {
+			p.heardAt += now - max(l.due, p.heardAt)
+		}
+	}
+	l.planners = slices.DeleteFunc(l.planners, func(p *plannerState) bool {
+		return now > p.heardAt+p.Report.Next+tuning.FleetSlack
+	})
+	period := tuning.IdlePeriod
+	for _, p := range l.planners {
+		period = min(period, p.Report.Next)
+	}
+	l.chooseSites(now)
+	warm := len(l.sites) >= len(l.fleet.Sites()) || now >= l.since+tuning.LeadWarmUp
+	if !warm {
+		period = tuning.FleetPeriod
+	}
+	l.ran(now, period)
+
+	plans := make([][]plan.SitePlan, len(l.sites))
+	if warm {
+		plans = l.decisions.Step(fleet.Input{View: l.view(now), Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})
+	}
+	at := 0
+	for _, p := range slices.Clone(l.planners) {
+		for l.sites[at].Name != p.Name {
+			at++
+		}
+		message := &plan.Plan{Beat: l.holds.beat(now, period, p.Report.HoldStamp)}
+		if l.sites[at] == &p.Site {
+			message.Functions = plans[at]
+		} else {
+			message.Functions = adviceOnly(plans[at])
+		}
+		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
+	}
+	return len(l.planners) > 0
+}
+
+// adviceOnly is for a site's second planner, which must not repeat the first's work.
+func adviceOnly(plans []plan.SitePlan) []plan.SitePlan {
+	advice := make([]plan.SitePlan, len(plans))
+	for i, p := range plans {
+		p.Outlook.Floor = 0
+		advice[i] = plan.SitePlan{Function: p.Function, Outlook: p.Outlook, Spill: p.Spill, Expecting: p.Expecting}
+	}
+	return advice
+}
+
+// chooseSites picks one planner to speak for each site: the one that is on
+// time, and among those the one that the most nodes follow.
+func (l *lead) chooseSites(now time.Duration) {
+	standing := func(p *plannerState) int {
+		return p.Report.Nodes * (1 + 1000*btoi(now < p.heardAt+p.Report.Next+tuning.SiteSlack))
+	}
+	var sites []*fleet.Site
+	var speaker *plannerState
+	for _, p := range l.planners {
+		if speaker == nil || speaker.Name != p.Name {
+			sites, speaker = append(sites, &p.Site), p
+		} else if standing(p) > standing(speaker) {
+			sites[len(sites)-1], speaker = &p.Site, p
+		}
+	}
+	if !slices.Equal(sites, l.sites) || now >= l.remeasure {
+		l.sites, l.siteMap, l.remeasure = sites, fleet.NewMap(sites), now+5*time.Second
+	}
+}

@@ -1,0 +1,66 @@
+package agent
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/member"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// reporter is the role that every node plays: it sends a member.Planner's reports to the
+// site's planner, and passes that one's orders on.
+type reporter struct {
+	*Agent
+	schedule
+	decisions    *member.Planner
+	uplink       uplink
+	plannerStamp uint64
+	alertUntil   time.Duration
+}
+
+func (m *reporter) wake(now time.Duration) {
+	m.alertUntil = now + tuning.StaysAlert
+	m.hurry(now)
+}
+
+func (m *reporter) stir(now time.Duration) {
+	m.alertUntil = now + tuning.StaysAlert
+	m.within(now, tuning.SitePeriod)
+}
+
+func (m *reporter) report(now time.Duration, seen plan.Observation) {
+	out := m.decisions.Step(m.view(now), seen)
+	period := tuning.IdlePeriod
+	if out.Busy || now < m.alertUntil {
+		period = tuning.SitePeriod
+	}
+	m.ran(now, period)
+	m.out.TestSpeed = cmp.Or(m.out.TestSpeed, out.TestSpeed)
+	out.Report.Beat = m.holds.beat(now, period, m.plannerStamp)
+	m.uplink.report(now, &plan.Message{Report: out.Report})
+}
+
+func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Orders) {
+	planner, anew := m.uplink.hear(now, from, orders.Next)
+	if !planner {
+		return
+	}
+	if anew {
+		m.wake(now)
+	}
+	m.plannerStamp = orders.HoldStamp
+	for _, order := range orders.Functions {
+		if order.Routes == nil {
+			continue
+		}
+		if orders.HoldStamp != m.holds.stamp {
+			order.Keep = nil // the planner may be working to an older hold
+		}
+		if m.decisions.Hear(m.view(now), order) {
+			m.stir(now)
+		}
+		m.out.Orders = append(m.out.Orders, order)
+	}
+}

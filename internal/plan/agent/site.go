@@ -1,0 +1,146 @@
+package agent
+
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/follow"
+	"github.com/forktree/forktree/internal/plan/site"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// planner is the role of one node in each site: it gathers the nodes' reports for a
+// site.Planner, sends them its orders, and reports to the lead.
+type planner struct {
+	*Agent
+	schedule
+	since     time.Duration
+	nodes     map[string]*nodeState
+	decisions *site.Planner
+	distances distances
+	// After a long stall, reports that waited to be read pass for new until then.
+	doubtUntil time.Duration
+
+	uplink    uplink
+	leadStamp uint64
+	reporting schedule
+}
+
+type nodeState struct {
+	site.Node
+	via     []string // the way that its last report came
+	heardAt time.Duration
+}
+
+func newPlanner(a *Agent, now time.Duration) *planner {
+	p := &planner{
+		Agent: a, since: now, uplink: uplink{Follower: follow.New(tuning.FleetSlack), agent: a, role: plan.Lead},
+		nodes: map[string]*nodeState{}, decisions: site.New(a.policy, a.random, a.member.decisions.LastOrders()),
+		distances: distances{Agent: a, known: map[string]time.Duration{}, contacts: map[string]string{}, unanswered: map[string]int{}},
+	}
+	p.uplink.setCandidates(a.fleet.Leads(), a.fleet.Relays())
+	return p
+}
+
+func (p *planner) hearReport(now time.Duration, from sender, report *plan.Report) {
+	n := p.nodes[from.node]
+	if n == nil {
+		n = &nodeState{Node: site.Node{Name: from.node, Heat: p.member.decisions.Typical(), HeatAt: now - time.Minute}}
+		p.nodes[from.node] = n
+	}
+	if n.Report == nil || p.decisions.HearReport(now, n.Report, report) || report.Next < n.Report.Next {
+		p.reportSoon(now)
+	}
+	n.Report, n.heardAt, n.via = report, now, from.via
+	if report.Heat != nil {
+		n.Heat, n.HeatAt = *report.Heat, now
+	}
+	p.within(now, report.Next)
+}
+
+func (p *planner) hearPlan(now time.Duration, from sender, message *plan.Plan) {
+	if lead, _ := p.uplink.hear(now, from, message.Next); !lead {
+		return
+	}
+	p.leadStamp = message.HoldStamp
+	for _, next := range message.Functions {
+		if pressing, changed := p.decisions.HearPlan(next); pressing {
+			p.hurry(now)
+		} else if changed {
+			p.within(now, tuning.SitePeriod)
+		}
+	}
+}
+
+// stepDown ends the open scale-outs. Those of a planner that dies are taken
+// over from its members' reports instead.
+func (p *planner) stepDown(now time.Duration) {
+	for _, fn := range p.functions {
+		p.log(p.decisions.Forget(now, fn.Name, "planning went back to "+p.Planner()+", which asks anew"))
+	}
+	p.member.decisions.ForgetScaleOuts()
+}
+
+func (p *planner) reportSoon(now time.Duration) {
+	p.hurry(now)
+	p.reporting.hurry(now)
+}
+
+// greetLead tells a new lead all that it needs.
+func (p *planner) greetLead(now time.Duration) {
+	p.distances.tellAt = now
+	p.reportSoon(now)
+}
+
+func (p *planner) step(now time.Duration) {
+	if p.last > 0 && now > p.due+tuning.SiteSlack/2 {
+		p.since = now // this node was held up, so its members only seem to be silent
+	}
+	if p.last > 0 && now > p.due+tuning.IdlePeriod {
+		p.doubtUntil = now + tuning.IdlePeriod + tuning.SiteSlack
+	}
+	period := tuning.IdlePeriod
+	var live []*nodeState
+	for _, name := range p.fleet.Nodes(p.site) {
+		n := p.nodes[name]
+		switch {
+		case n != nil && now <= n.heardAt+n.Report.Next+tuning.SiteSlack:
+			live = append(live, n)
+			period = min(period, n.Report.Next)
+		case now < p.since+tuning.PlannerWarmUp:
+			// Call back those that have gone over to a stand-in.
+			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod}}})
+		}
+	}
+	warm := len(live) == len(p.fleet.Nodes(p.site)) || now >= p.since+tuning.PlannerWarmUp
+	if !warm {
+		period = tuning.SitePeriod
+	}
+	p.ran(now, period)
+
+	in := site.Input{View: p.view(now), Since: p.since, Doubtful: now < p.doubtUntil, Summarize: warm && now+tuning.MinGap >= p.reporting.due}
+	for _, n := range live {
+		in.Nodes = append(in.Nodes, &n.Node)
+	}
+	out := site.Output{Orders: make([][]plan.Order, len(live))}
+	if warm {
+		out = p.decisions.Step(in)
+	}
+	p.log(out.Events)
+	for i, n := range live {
+		p.send(now, n.Name, &plan.Message{Orders: &plan.Orders{Beat: p.holds.beat(now, period, n.Report.HoldStamp), Functions: out.Orders[i]}}, n.via...)
+	}
+	p.distances.probe(now)
+	p.distances.check(now, out.Spill)
+	if in.Summarize {
+		p.reportToLead(now, max(period, tuning.FleetPeriod), len(live), out.Summaries)
+	}
+}
+
+func (p *planner) reportToLead(now, period time.Duration, nodes int, summaries []plan.SiteSummary) {
+	p.reporting.ran(now, period)
+	p.uplink.report(now, &plan.Message{SiteReport: &plan.SiteReport{
+		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes,
+		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Functions: summaries,
+	}})
+}

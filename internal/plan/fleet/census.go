@@ -1,0 +1,123 @@
+package fleet
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// function is what the lead remembers of a function between steps.
+type function struct {
+	snapshot       string
+	imports        map[string]*importing // by site
+	lastCopies     map[string]lastCopy   // by site
+	standbyImports map[string]string     // by site, the one that it takes a standby copy from
+	rebalanceAt    time.Duration
+	stranded       int // rights that no site reported at the last rebalancing
+	reach          rightsInReach
+	surplusSince   time.Duration // or since some was last ordered destroyed; zero without a surplus
+	servableAt     time.Duration
+	floorTotal     int
+	floorMetAt     time.Duration // or when floorTotal was set
+	awaitingSince  time.Duration // the floor has been short, with images on their way
+}
+
+// A census is one function in the whole fleet during one step.
+type census struct {
+	Input
+	policy plan.Policy
+	*function
+	fn          *plan.Function
+	counted     []*counted // the sites that know the function
+	outlook     plan.Outlook
+	calmService time.Duration
+}
+
+type counted struct {
+	*plan.SiteSummary
+	name  string
+	index int     // in Input.Sites
+	load  float64 // busy instances that it is expected to carry soon
+	plan  plan.SitePlan
+
+	staged int // its part of Function.Staged
+}
+
+func (p *Planner) census(in Input, fn *plan.Function) *census {
+	now := in.Now
+	f := p.states[fn.Name]
+	if f == nil || f.snapshot != fn.Snapshot {
+		reach := rightsInReach{fn.Minted, now} // a new lead cannot tell since when any are missing
+		servableAt := now
+		if f != nil {
+			reach, servableAt = f.reach, f.servableAt
+		}
+		f = &function{snapshot: fn.Snapshot, imports: map[string]*importing{}, lastCopies: map[string]lastCopy{},
+			standbyImports: map[string]string{}, reach: reach, servableAt: servableAt}
+		p.states[fn.Name] = f
+	}
+	c := &census{Input: in, policy: p.policy, function: f, fn: fn}
+	var service, calmService plan.MeanService
+	for i, site := range in.Sites {
+		at := slices.IndexFunc(site.Report.Functions, func(s plan.SiteSummary) bool { return s.Function == fn.Name })
+		if at < 0 {
+			continue
+		}
+		s := &site.Report.Functions[at]
+		c.counted = append(c.counted, &counted{SiteSummary: s, name: site.Name, index: i})
+		c.outlook.FleetReady += s.Ready
+		c.outlook.Outgoing += s.Outgoing
+		c.outlook.Refusal = cmp.Or(c.outlook.Refusal, s.Refusal)
+		c.outlook.FleetRoom += s.Room
+		c.outlook.FleetHeld += s.Rights
+		service.Add(s.Ready+s.Elsewhere, s.Service)
+		calmService.Add(s.Ready+s.Elsewhere, s.CalmService)
+	}
+	c.outlook.Service, c.calmService = service.Mean(), calmService.Mean()
+	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted)
+	c.noteServable()
+	return c
+}
+
+// noteServable waits out the time in which a site may be missing from the count,
+// or may not yet have heard of a deploy.
+func (c *census) noteServable() {
+	c.outlook.NoCopy = !slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Copy == plan.Whole || s.Outdated })
+	running := slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Live > 0 })
+	if running || !c.outlook.NoCopy && c.outlook.FleetHeld > 0 && c.outlook.FleetRoom > 0 {
+		c.servableAt = c.Now
+	}
+	c.outlook.Unservable = c.Now > c.servableAt+tuning.MissedWithin
+}
+
+// decide adds the function's plan to those of each site.
+func (c *census) decide(plans [][]plan.SitePlan) {
+	hold := c.Hold(c.fn.Name).Above(c.fn.Min)
+	if !c.Doubtful {
+		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
+	}
+	busy := 0.0
+	for _, s := range c.counted {
+		c.outlook.Unconfirmed += max(s.Unconfirmed, s.Ready*btoi(s.HoldOrder < hold.Order))
+		busy += s.busy(0, c.outlook.Service)
+	}
+	c.outlook.FleetWanted = max(c.fn.Floor(hold), c.fn.Staged, int(math.Ceil(demand.Staff(busy))))
+	for _, s := range c.counted {
+		s.plan = plan.SitePlan{Function: c.fn.Name, Snapshot: c.fn.Snapshot, Outlook: c.outlook}
+	}
+	c.divideFloor(hold)
+	c.planKeeps(hold)
+	c.divideStaged()
+	c.planSpill(c.planCapacity())
+	c.planImports(hold)
+	c.planStandbyImports()
+	c.moveRights(hold)
+	for _, s := range c.counted {
+		plans[s.index] = append(plans[s.index], s.plan)
+	}
+}

@@ -1,0 +1,112 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// divideFloor shares out a hold or the minimum: first where there is demand,
+// then to the instances that are running, then evenly. Rights follow; if they
+// seem not to, the rest goes where they are. If images are long in coming, it
+// goes where instances can start without one.
+func (c *census) divideFloor(hold plan.Hold) {
+	overdue := c.imagesOverdue(hold)
+	if pins := hold.Pinned(func(string) bool { return true }); pins != nil {
+		bySite := map[string]int{}
+		for node, count := range pins {
+			bySite[c.Fleet.SiteOf(node)] += count
+		}
+		for _, s := range c.counted {
+			s.plan.Outlook.Floor = bySite[s.name]
+		}
+		return
+	}
+	total := min(c.fn.Floor(hold), c.outlook.FleetHeld)
+	if total == 0 {
+		return
+	}
+	if c.outlook.FleetReady >= total || c.floorTotal != total {
+		c.floorTotal, c.floorMetAt = total, c.Now
+	}
+	stuck := c.Now > c.floorMetAt+2*tuning.RightsPatience
+	// The odd instances stay where they are, or go where the image is.
+	sites := slices.Clone(c.counted)
+	slices.SortStableFunc(sites, func(a, b *counted) int {
+		return cmp.Or(cmp.Compare(b.Live, a.Live), cmp.Compare(b.Copy, a.Copy))
+	})
+	// A gift that an outage of the ledger has caught is held, but is of no use.
+	usable := func(s *counted) int {
+		if stuck {
+			return min(s.Limit, s.Room)
+		}
+		return min(s.Rights, s.Room)
+	}
+	tiers := []func(*counted) (limit, weight int){
+		func(s *counted) (int, int) { return min(s.Want, usable(s)) * btoi(s.Useful > 0), s.Want },
+		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
+		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
+		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },
+		func(s *counted) (int, int) { return usable(s) * btoi(stuck), s.Room },
+		func(s *counted) (int, int) { return s.Room, s.Room },
+	}
+	claims := make([]share.Claim, len(sites))
+	for _, tier := range tiers {
+		for i, s := range sites {
+			limit, weight := tier(s)
+			claims[i] = share.Claim{Floor: s.plan.Outlook.Floor, Cap: limit, Weight: float64(weight)}
+		}
+		for i, floor := range share.Divide(total, claims) {
+			sites[i].plan.Outlook.Floor, sites[i].plan.Overdue = floor, overdue
+			// A hold comes with a load, whose forecast would add nodes a moment
+			// later, when every uplink of the tree is taken. Let them join now.
+			sites[i].plan.Prepare = floor + floor*3/4
+		}
+	}
+}
+
+// imagesOverdue says that the floor has long been short, with images on their way.
+// A hold with a mode asks for just those images, so it waits for them.
+func (c *census) imagesOverdue(hold plan.Hold) bool {
+	awaited := slices.ContainsFunc(c.counted, func(s *counted) bool { return len(s.Arriving) > 0 })
+	if !awaited || c.outlook.FleetReady >= c.fn.Floor(hold) || c.awaitingSince == 0 {
+		c.awaitingSince = c.Now
+	}
+	return hold.Mode == "" && c.Now > c.awaitingSince+tuning.ImagePatience
+}
+
+// divideStaged readies the sites for a load that is known to be coming. Nobody
+// knows yet where it will enter, so it is shared out by room.
+func (c *census) divideStaged() {
+	if c.fn.Staged == 0 {
+		return
+	}
+	claims := make([]share.Claim, len(c.counted))
+	for i, s := range c.counted {
+		claims[i] = share.Claim{Cap: s.Room, Weight: float64(s.Room)}
+	}
+	for i, staged := range share.Divide(min(c.fn.Staged, c.fn.Quota), claims) {
+		s := c.counted[i]
+		s.staged = staged
+		s.plan.Prepare = max(s.plan.Prepare, staged+staged/3)
+	}
+}
+
+// planKeeps shares the floor out between the sites. It counts only on instances
+// whose nodes know of the hold, since any others may be ended at any moment.
+func (c *census) planKeeps(hold plan.Hold) {
+	total := c.fn.Floor(hold)
+	if total == 0 || c.Doubtful || c.outlook.Unconfirmed > 0 {
+		return
+	}
+	stocks := make([]share.Stock, len(c.counted))
+	for i, s := range c.counted {
+		stocks[i] = share.Stock{Planned: s.plan.Outlook.Floor, Lasting: s.Lasting, Kept: s.Kept}
+	}
+	for i, keep := range share.Keep(total, stocks) {
+		c.counted[i].plan.Keep = &keep
+	}
+}

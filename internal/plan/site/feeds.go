@@ -1,0 +1,175 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/tree"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// attach gives each joiner its parents and its mode. The joiners form groups of peers.
+// In the trees a group stands as one member, named after its first node: it takes in one
+// image, and its nodes have one image's worth of uplink left over between them.
+func (s *survey) attach(joiners []joiner, sources []*surveyed) {
+	stripes, peers := s.policy.Shape()
+	groups := formGroups(joiners, peers)
+	request := tree.Request{
+		Stripes: stripes, Transfer: s.fn.Transfer(), Machines: true,
+		RoundTrip: func(string, string) time.Duration { return tuning.NodeRoundTrip },
+	}
+	if size := len(joiners); len(sources) == 0 {
+		request.Stripes = len(s.plan.Import)
+	} else if len(groups) == 1 && size > 1 {
+		request.Stripes = size * max(1, request.Stripes/size) // the same share for each
+	}
+	streams := s.streams()
+	for _, n := range sources {
+		request.Sources = append(request.Sources, tree.Member{
+			Name: n.Name, Streams: streams[n.Name], Busy: n.fast() && n.Ready > 0, Cores: n.Heat.Cores, Whole: n.complete(),
+		})
+	}
+	named := map[string]group{}
+	for _, g := range groups {
+		named[g[0].Name] = g
+		request.Joiners = append(request.Joiners, tree.Member{Name: g[0].Name, Cores: g[0].Heat.Cores})
+	}
+	// A tree leaves one image's worth of uplink over. Keep it on the first
+	// joiners, since the lead sends other sites to them.
+	for i := range request.Stripes {
+		request.Joiners[i%min(max(1, tuning.Few/len(groups[0])), len(groups))].Streams++
+	}
+	grown := s.policy.Grow(request)
+
+	holders := s.where((*surveyed).complete)
+	lastResort := slices.Concat(s.best(2, (*surveyed).complete, func(n *surveyed) int { return streams[n.Name] }), s.fn.Publishers)
+	links := map[string]int{}
+	for _, g := range groups {
+		lineages := make([][]string, len(grown))
+		for stripe := range grown {
+			for _, name := range grown.Lineage(stripe, g[0].Name) {
+				if name == tree.Outside {
+					lineages[stripe] = append(lineages[stripe], s.importSources(stripe)...)
+				} else if above, isGroup := named[name]; isGroup {
+					lineages[stripe] = append(lineages[stripe], above.exporter(stripe))
+				} else {
+					lineages[stripe] = append(lineages[stripe], name)
+				}
+			}
+			lineages[stripe] = append(lineages[stripe], lastResort...)
+		}
+		for _, j := range g {
+			feed := g.feed(j.Name, lineages)
+			why := &event.Why{Planner: s.Self, Need: j.need, Candidates: j.ratings}
+			var mode plan.Mode
+			feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
+			feed.Eager, why.Mode = mode.Eager, mode.Why
+			feed = s.policy.Feed(feed, s.fn.Publishers)
+			j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}
+			s.ordered[j.Name] = &ordered{j.pending, s.Now}
+			s.logPlacement(j.Name, event.ModeFull, feed, why)
+		}
+	}
+}
+
+// A group is joiners that pull from each other.
+type group []joiner
+
+// formGroups makes as few groups as the limit on a node's peers allows, of about one size.
+func formGroups(joiners []joiner, peers int) (groups []group) {
+	for left := (len(joiners) + peers) / (peers + 1); left > 0; left-- {
+		size := (len(joiners) + left - 1) / left
+		groups, joiners = append(groups, joiners[:size]), joiners[size:]
+	}
+	return groups
+}
+
+// Stripes come in at the last nodes and leave from the first, which the lead counts on too.
+func (g group) importer(stripe int) string { return g[len(g)-1-stripe%len(g)].Name }
+func (g group) exporter(stripe int) string { return g[stripe%len(g)].Name }
+
+func (g group) feed(node string, lineages [][]string) source.Feed {
+	feed := source.Feed{Stripes: make([][]string, len(lineages))}
+	for stripe, lineage := range lineages {
+		if g.importer(stripe) == node {
+			feed.Stripes[stripe] = plan.Distinct(lineage, node)
+		}
+	}
+	for _, peer := range g {
+		if peer.Name != node {
+			feed.Peers = append(feed.Peers, peer.Name)
+		}
+	}
+	return feed
+}
+
+// streams counts what each node is sending, or has been told to.
+func (s *survey) streams() map[string]int {
+	streams := map[string]int{}
+	for _, n := range s.members {
+		if n.pending != nil {
+			for _, parent := range slices.Concat(n.pending.Feed.Parents(), n.pending.Feed.Peers) {
+				streams[parent]++
+			}
+		} else if n.Copy == plan.Arriving {
+			for _, parent := range n.Parents {
+				streams[parent]++
+			}
+		}
+	}
+	for _, n := range s.members {
+		if n.Heat.Streams > streams[n.Name] && s.Now-n.HeatAt < tuning.SiteSlack {
+			streams[n.Name] = n.Heat.Streams // it feeds other sites too
+		}
+	}
+	return streams
+}
+
+// importSources leaves out any of the site's own nodes that have since said
+// that they have no copy.
+func (s *survey) importSources(stripe int) []string {
+	return slices.DeleteFunc(slices.Clone(s.plan.Import[stripe]), func(node string) bool {
+		return slices.ContainsFunc(s.members, func(n *surveyed) bool { return n.Name == node })
+	})
+}
+
+// lazyParents returns whom the node should ask for a lazy link, if anyone.
+func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed, links map[string]int) ([]string, plan.Mode) {
+	var near []string
+	for _, h := range s.byFaultTime(holders, links) {
+		if h.Heat.FreeSlots > links[h.Name] && len(near) < tuning.Few {
+			near = append(near, h.Name)
+		}
+	}
+	mode := s.policy.Mode(plan.ModeFacts{
+		Asked: s.hold.Mode, Serving: n.Serving,
+		NearParent: len(holders) > 0, FreeSlots: len(near) > 0 && n.Heat.FreeSlots > 0,
+	})
+	if !mode.Lazy {
+		return nil, mode
+	}
+	parents := plan.Distinct(slices.Concat(near, feed.Parents(), slices.Concat(feed.Stripes...), feed.Peers), n.Name)
+	parents = parents[:min(len(parents), 2*tuning.Few)]
+	if len(near) > 0 && s.hold.Mode == "" {
+		parents = near
+	}
+	if len(parents) > 0 {
+		links[parents[0]]++
+	}
+	return parents, mode
+}
+
+// logPlacement takes the mode of a feed that has no lazy parent.
+func (s *survey) logPlacement(node, mode string, feed source.Feed, why *event.Why) {
+	e := event.Event{Kind: event.Placed, Function: s.fn.Name, Snapshot: s.fn.Snapshot, Node: node, Mode: mode, Why: why, Predicted: s.placed[node].predicted}
+	why.Parents = feed.Parents()
+	if len(feed.Lazy) > 0 {
+		e.Mode, e.Parent, why.LazyParent = event.ModeLazy, feed.Lazy[0], feed.Lazy[0]
+	} else if len(why.Parents) > 0 {
+		e.Parent = why.Parents[0]
+	}
+	s.log(e)
+}

@@ -1,0 +1,98 @@
+package site
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// size works out how many instances the site needs now, and how many it should
+// be able to start without moving an image.
+func (s *survey) size() {
+	load := s.entry.Add(s.imported)
+	staffFor := func(ahead, service time.Duration) float64 {
+		return demand.Staff(load.Forecast(ahead) * service.Seconds())
+	}
+	room := s.total(func(n *surveyed) int { return n.room })
+	s.want = s.steady.Update(s.Now, min(staffFor(tuning.ReactionTime+s.startTime, s.service), float64(room)), s.startTime)
+	if s.Now-s.activeAt < s.fn.Idle {
+		s.want = max(s.want, 1)
+	}
+	s.prepare = max(s.plan.Prepare, s.plan.Outlook.Floor)
+	if s.policy.Automatic() {
+		rights := s.total(func(n *surveyed) int { return n.Rights })
+		s.prepare = max(s.prepare, min(int(math.Ceil(staffFor(s.lookahead, cmp.Or(s.calmService, s.service)))), rights))
+	}
+}
+
+// assignInstances gives demand to the nodes that can meet it now. A hold can
+// wait, so it is spread over the nodes whose image is still on its way as well.
+func (s *survey) assignInstances() {
+	// Those that already run more keep the odd instance.
+	nodes := s.where((*surveyed).equipped)
+	slices.SortStableFunc(nodes, func(a, b *surveyed) int { return cmp.Compare(b.Live, a.Live) })
+	raise := func(total int, limit func(*surveyed) int) {
+		claims := make([]share.Claim, len(nodes))
+		for i, n := range nodes {
+			claims[i] = share.Claim{Floor: n.target, Cap: limit(n)}
+		}
+		for i, count := range share.Divide(total, claims) {
+			nodes[i].target = count
+		}
+	}
+	if s.policy.Automatic() {
+		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })
+		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
+	}
+	if s.pins == nil {
+		raise(s.plan.Outlook.Floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
+		// The site may have rights enough, but on other nodes, and no ledger to move them.
+		if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
+			s.floorMetAt = s.Now
+		}
+		if s.plan.Overdue {
+			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
+			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.room * btoi(n.Serving) })
+		}
+		stuck := s.Now > max(s.floorMetAt, s.Since)+2*tuning.RightsPatience
+		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
+			if n.late {
+				return 0
+			}
+			if s.starved() || stuck {
+				return n.Limit
+			}
+			return n.room
+		})
+	}
+	for _, n := range nodes {
+		n.target = max(n.target, s.pins[n.Name])
+	}
+}
+
+// assignKeeps shares the site's keep out between its nodes. A planner that has
+// no word from the lead on this hold, as when it stands in for one that is only
+// slow, cannot tell what the fleet can spare.
+func (s *survey) assignKeeps() {
+	if s.pins != nil {
+		for _, n := range s.members {
+			n.keep = new(s.pins[n.Name])
+		}
+		return
+	}
+	if s.plan.Keep == nil || s.plan.Outlook.HoldOrder < s.hold.Order {
+		return
+	}
+	stocks := make([]share.Stock, len(s.members))
+	for i, n := range s.members {
+		stocks[i] = share.Stock{Planned: n.target, Lasting: n.lasting(), Kept: n.kept()}
+	}
+	for i, keep := range share.Keep(*s.plan.Keep, stocks) {
+		s.members[i].keep = &keep
+	}
+}

@@ -1,0 +1,69 @@
+package site
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// trackScaleOut opens a scale-out when demand calls for more instances than are
+// ready, and ends each one with a result.
+func (s *survey) trackScaleOut() {
+	ready := s.total(func(n *surveyed) int { return n.Ready })
+	want := s.want
+	if !s.policy.Automatic() || !slices.ContainsFunc(s.members, (*surveyed).equipped) {
+		want = 0 // the site's requests are served elsewhere
+	}
+	for _, n := range s.members {
+		if echoed := n.ScaleOut; s.scaleOut == nil && echoed != nil && s.lastClosed == "" {
+			s.scaleOut, s.openedAt = echoed, s.Now-echoed.Age
+		}
+	}
+	if s.scaleOut == nil {
+		justFailed := want <= s.failedFor && s.Now < s.failedAt+tuning.ScaleOutLimit
+		if want > ready && !justFailed {
+			s.scaleOut, s.openedAt = &plan.ScaleOut{ID: fmt.Sprintf("%s-%08x", s.Site, s.random.Uint32()), Wanted: want}, s.Now
+			s.log(event.Event{Kind: event.ScaleOutBegan, Function: s.fn.Name, ScaleOut: s.scaleOut.ID, Wanted: want, Ready: ready})
+		}
+		return
+	}
+	open := plan.ScaleOut{ID: s.scaleOut.ID, Wanted: s.scaleOut.Wanted, Age: s.Now - s.openedAt}
+	result := event.Event{Kind: event.ScaleOutReady, Function: s.fn.Name, ScaleOut: open.ID, Wanted: open.Wanted, Ready: ready, Took: open.Age}
+	switch {
+	case s.Doubtful && open.Age <= tuning.ScaleOutLimit:
+		s.scaleOut = &open
+		return
+	case ready >= open.Wanted:
+	case ready >= want && want > 0:
+		result.Wanted, result.Reason = want, "demand fell meanwhile"
+	case want == 0 || open.Age > tuning.ScaleOutLimit:
+		result.Kind, result.Reason = event.ScaleOutFailed, s.obstacle(open.Wanted)
+		s.failedFor, s.failedAt = want, s.Now
+	default:
+		s.scaleOut = &open
+		return
+	}
+	s.log(result)
+	s.scaleOut, s.lastClosed = nil, open.ID
+}
+
+func (s *survey) obstacle(wanted int) string {
+	if rights := s.total(func(n *surveyed) int { return n.Rights }); rights < wanted {
+		return fmt.Sprintf("the function's quota is %d, and the site has %d of those rights", s.fn.Quota, rights)
+	}
+	if room := s.total(func(n *surveyed) int { return n.room }); room < wanted {
+		return fmt.Sprintf("the site's reachable nodes have room for only %d", room)
+	}
+	for _, n := range s.members {
+		if n.Refusal != "" {
+			return n.Name + ": " + n.Refusal
+		}
+	}
+	if s.want == 0 {
+		return "the demand ended first"
+	}
+	return "the image or the instances were not ready in time"
+}

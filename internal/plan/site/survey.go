@@ -1,0 +1,295 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/demand"
+	"github.com/forktree/forktree/internal/plan/heat"
+	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// function is what a planner remembers of a function between steps.
+type function struct {
+	plan     plan.SitePlan
+	leaving  []quota.Move // rights that the lead has asked for
+	recalled bool         // they may be taken from running instances
+	retained int          // rights that must stay
+
+	// calmService is the service time before images began to move. They slow
+	// requests down, which must not be taken as a reason to move more of them.
+	calmService time.Duration
+	steady      demand.Steady
+	activeAt    time.Duration
+	quietAt     time.Duration // when requests last came slower than sustainedRate
+
+	ordered       map[string]*ordered  // fetches that their nodes have not confirmed
+	placed        map[string]placement // copies that are not yet whole
+	doors         []string
+	doorsUntil    time.Duration
+	starvedSince  time.Duration
+	forwardsSince time.Duration // see forwardsAll
+	floorMetAt    time.Duration
+	rightsCameAt  time.Duration // to any node of the site
+	rebalanceAt   time.Duration
+
+	standby standbyState
+
+	scaleOut   *plan.ScaleOut
+	openedAt   time.Duration
+	lastClosed string // a scale-out's ID, which members may still echo
+	failedFor  int    // the Wanted of the last one, if it failed
+	failedAt   time.Duration
+}
+
+type ordered struct {
+	fetch *plan.Fetch
+	at    time.Duration
+}
+
+// A survey is one function in one site during one step.
+type survey struct {
+	*step
+	*function
+	fn      *plan.Function
+	hold    plan.Hold
+	pins    map[string]int
+	members []*surveyed // the nodes that know the function
+
+	entry, imported demand.Trend
+	service         time.Duration
+	timed           bool // service was measured in this site
+	startTime       time.Duration
+	job             heat.Job      // a copy to one more node
+	copyTime        time.Duration // until a typical node would serve
+	lookahead       time.Duration // how far ahead of demand copies start
+	want            int           // instances that the demand calls for
+	prepare         int           // instances to have images and rights for
+}
+
+type surveyed struct {
+	*Node
+	*plan.NodeReport
+	index   int     // among the step's live nodes
+	current bool    // it knows the same snapshot as the planner
+	room    int     // for this function
+	speed   float64 // of its instances, as a share of the site's mean
+	late    bool    // its image will come well after the site has enough others
+	target  int
+	keep    *int
+	pending *plan.Fetch
+	give    map[string]int
+	recall  bool
+	retain  int
+}
+
+// receiving and complete describe the newest snapshot.
+func (n *surveyed) receiving() bool { return n.current && n.Copy == plan.Arriving || n.pending != nil }
+func (n *surveyed) complete() bool  { return n.current && n.Copy >= plan.Stored }
+
+// equipped says that the node can fork, or will when its image is there.
+func (n *surveyed) equipped() bool { return n.Serving || n.receiving() }
+
+// expected says that the planner counts on the node for instances.
+func (n *surveyed) expected() bool { return n.equipped() && !n.late }
+
+// lasting leaves out the instances of a node that drains, or whose rights are recalled.
+func (n *surveyed) lasting() int { return min(n.Ready, n.Limit) }
+func (n *surveyed) kept() int    { return min(n.lasting(), n.Keep) }
+
+// runs is also true of a node that can fork no more, but keeps clones for a floor.
+func (n *surveyed) runs() bool { return n.Serving || n.lasting() > 0 }
+
+func (n *surveyed) fast() bool { return n.Serving && !n.Slow }
+
+func (n *surveyed) worth() float64 {
+	if n.Slow {
+		return n.Speed
+	}
+	return n.speed
+}
+
+func (p *step) survey(fn *plan.Function) *survey {
+	now, live := p.Now, p.Nodes
+	s := &survey{step: p, function: p.state(fn.Name), fn: fn, hold: p.Hold(fn.Name).Above(fn.Min)}
+	s.pins = s.hold.Pinned(func(node string) bool { return p.Fleet.SiteOf(node) == p.Site })
+	nodes := make([]surveyed, 0, len(live))
+	var service plan.MeanService
+	var startTimes []time.Duration
+	for i, state := range live {
+		at := slices.IndexFunc(state.Report.Functions, func(r plan.NodeReport) bool { return r.Function == fn.Name })
+		if at < 0 {
+			continue
+		}
+		r := &state.Report.Functions[at]
+		nodes = append(nodes, surveyed{Node: state, NodeReport: r, index: i, current: r.Snapshot == fn.Snapshot})
+		n := &nodes[len(nodes)-1]
+		s.members = append(s.members, n)
+		s.notePending(n)
+		if n.room = state.roomFor(now, r); r.Ceiling != nil {
+			n.room = min(n.room, *r.Ceiling)
+		}
+		s.entry, s.imported = s.entry.Add(r.Entry), s.imported.Add(r.Imported)
+		service.Add(r.Ready, r.Service)
+		if r.StartTime > 0 {
+			startTimes = append(startTimes, r.StartTime)
+		}
+	}
+	if slices.Sort(startTimes); len(startTimes) > 0 {
+		s.startTime = startTimes[len(startTimes)/2] // one node's stuck fork is no reason to staff far ahead
+	}
+	s.timed = service.Mean() > 0
+	s.service = cmp.Or(service.Mean(), s.plan.Outlook.Service, tuning.UnknownService)
+	for _, n := range s.members {
+		n.speed = plan.RelativeSpeed(n.Service, s.service)
+	}
+	if moving := s.plan.Expecting || slices.ContainsFunc(s.members, (*surveyed).receiving); s.timed && (!moving || s.calmService == 0 || s.service < s.calmService) {
+		s.calmService = s.service
+	}
+	if s.entry.Once < tuning.SustainedRate || p.Since == now {
+		s.quietAt = now
+	}
+	if s.entry.Once+s.imported.Once > 1 {
+		s.activeAt = now
+	}
+	return s
+}
+
+// roomFor is the instances of a function that the node has room for. When heat
+// is old, a node that has the image corrects it by saying what it can run.
+func (n *Node) roomFor(now time.Duration, r *plan.NodeReport) int {
+	room := min(n.Heat.Room, r.Live+n.Heat.FreeRoom)
+	switch {
+	case now-n.HeatAt <= tuning.SiteSlack || r.Copy == plan.None:
+		return room
+	case r.Limit < r.Rights:
+		return r.Limit
+	}
+	return max(room, r.Limit)
+}
+
+func (s *survey) notePending(n *surveyed) {
+	o := s.ordered[n.Name]
+	if o == nil {
+		return
+	}
+	confirmed := n.current && (n.Copy == plan.Arriving || n.Copy == plan.Whole)
+	if confirmed || n.Refusal != "" || s.Now > o.at+tuning.OrderLasts || o.fetch.Snapshot != s.fn.Snapshot {
+		delete(s.ordered, n.Name)
+		return
+	}
+	n.pending = o.fetch
+}
+
+// decide adds the function's order to those of each live node.
+func (s *survey) decide(orders [][]plan.Order) {
+	s.checkPredictions()
+	s.describeJob()
+	s.size()
+	s.spreadImage()
+	s.assignInstances()
+	s.assignKeeps()
+	s.moveRights()
+	s.trackScaleOut()
+	routes := s.routes()
+	for _, n := range s.members {
+		orders[n.index] = append(orders[n.index], plan.Order{
+			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
+			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
+		})
+	}
+}
+
+func (s *survey) summary() plan.SiteSummary {
+	sum := plan.SiteSummary{
+		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, Lookahead: s.lookahead,
+		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
+		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order,
+		WantsStandby: s.standby.wantsImport || s.fillsStandby(),
+	}
+	if s.timed {
+		sum.Service, sum.CalmService = s.service, s.calmService
+	}
+	for _, n := range s.members {
+		ready := n.Ready
+		if s.pins != nil { // a request that names nodes is not met by instances elsewhere
+			ready = min(ready, s.pins[n.Name])
+			sum.Elsewhere += n.Ready - ready
+		}
+		sum.Ready, sum.Live, sum.Rights, sum.Room = sum.Ready+ready, sum.Live+n.Live, sum.Rights+n.Rights, sum.Room+n.room
+		sum.Limit, sum.Lasting, sum.Kept = sum.Limit+n.Limit, sum.Lasting+n.lasting(), sum.Kept+n.kept()
+		sum.Leaving += n.Leaving
+		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
+		sum.Outgoing += min(ready, n.Outgoing)
+		if sum.Refusal == "" && n.Refusal != "" {
+			sum.Refusal = n.Name + ": " + n.Refusal
+		}
+		sum.Capacity += float64(n.Capacity) * n.worth()
+		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
+		if n.expected() {
+			sum.Useful += s.useful(n)
+		}
+		if s.brisk(n) {
+			sum.Spendable += n.room
+		} else if n.Serving {
+			sum.Spendable += min(n.Rights, n.room)
+		}
+		sum.Users, sum.LargestRoom = sum.Users+btoi(n.usesRights()), max(sum.LargestRoom, n.room)
+		sum.Sluggish += btoi(s.sluggish(n))
+		if n.Capacity > 0 {
+			sum.Serving = append(sum.Serving, n.Name)
+		}
+	}
+	if s.Doubtful {
+		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
+	}
+	streams := s.streams()
+	idlest := func(n *surveyed) int { return streams[n.Name] }
+	sum.Holders = s.best(tuning.Few, (*surveyed).complete, idlest)
+	sum.Arriving = s.best(tuning.Few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
+	sum.Short = s.best(2*tuning.Few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
+		if n.expected() && !s.slowerThanFleet(n, tuning.BriskWithin) {
+			return n.Rights - n.room
+		}
+		return n.Rights
+	})
+	switch {
+	case len(sum.Holders) > 0:
+		sum.Copy = plan.Whole
+	case len(sum.Arriving) > 0:
+		sum.Copy = plan.Arriving
+	}
+	return sum
+}
+
+// best names the nodes with the lowest key among those that qualify.
+func (s *survey) best(count int, qualifies func(*surveyed) bool, key func(*surveyed) int) []string {
+	nodes := s.where(qualifies)
+	slices.SortStableFunc(nodes, func(a, b *surveyed) int { return cmp.Compare(key(a), key(b)) })
+	var names []string
+	for _, n := range nodes[:min(count, len(nodes))] {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+func (s *survey) where(qualifies func(*surveyed) bool) []*surveyed {
+	var nodes []*surveyed
+	for _, n := range s.members {
+		if qualifies(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+func (s *survey) total(count func(*surveyed) int) int {
+	total := 0
+	for _, n := range s.members {
+		total += count(n)
+	}
+	return total
+}
