@@ -14,7 +14,7 @@ import (
 )
 
 // backgroundCopies is how many of a site's nodes may take a copy that no request waits for.
-func backgroundCopies(nodes int) int { return (nodes + 3) / 4 }
+func backgroundCopies(nodes int) int { return (nodes + 2) / 3 }
 
 // counted is how many instances the planner expects of a node with the image.
 // Rights are brought to it while the image travels, unless the ledger turns out

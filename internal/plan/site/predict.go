@@ -46,7 +46,7 @@ func (s *survey) describeJob() {
 	default:
 		s.job.Connect += tuning.SlowStartRounds * s.importRoundTrip()
 	}
-	s.lookahead = min(s.copyTime+s.job.Connect+tuning.LookaheadMargin, tuning.MaxLookahead)
+	s.lookahead = min(s.copyTime+s.job.Connect, tuning.MaxLookahead)
 }
 
 // importRoundTrip is the distance to the nearest site that serves the function.

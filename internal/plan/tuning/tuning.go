@@ -28,8 +28,6 @@ const (
 	Horizon = 10 * time.Second
 	// MaxLookahead bounds the forecast, which further out is mostly a guess.
 	MaxLookahead = 3 * time.Second
-	// LookaheadMargin is added to a copy's predicted time, for the planners' own delays.
-	LookaheadMargin = 250 * time.Millisecond
 	// TargetFill is the share of its holders' room that a site plans to use. The rest
 	// is for local forks, which need no planner.
 	TargetFill = 0.7
