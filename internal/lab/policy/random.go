@@ -21,4 +21,8 @@ func (blind) Rank(p []heat.Prediction, random *rand.Rand) {
 	random.Shuffle(len(p), func(i, j int) { p[i], p[j] = p[j], p[i] })
 }
 
+func (b blind) SendTime(_ heat.Report, job heat.Job, receiving bool) time.Duration {
+	return b.Default.SendTime(job.Typical, job, receiving)
+}
+
 func (blind) FaultTime(heat.Report, int, float64) time.Duration { return time.Millisecond }

@@ -14,6 +14,8 @@ type Placer interface {
 	Predict(Candidate, Job) Prediction
 	// Rank puts predictions in the order in which to use them.
 	Rank([]Prediction, *rand.Rand)
+	// SendTime predicts how long a node takes to send one image.
+	SendTime(r Report, job Job, receiving bool) time.Duration
 	// FaultTime predicts how long a holder with so many lazy links takes over a page fault.
 	FaultTime(holder Report, links int, bytes float64) time.Duration
 }
@@ -32,6 +34,16 @@ func (Measured) Rank(predictions []Prediction, random *rand.Rand) {
 		shaken[p.Node] = p.Saves * (1 - tuning.Jitter*random.Float64()*min(1, float64(p.Serves)/float64(tuning.Horizon)))
 	}
 	slices.SortStableFunc(predictions, func(a, b Prediction) int { return cmp.Compare(shaken[b.Node], shaken[a.Node]) })
+}
+
+// SendTime takes sending to be half of a copy's work. A node that is still receiving
+// has the other half to do as well.
+func (Measured) SendTime(r Report, job Job, receiving bool) time.Duration {
+	p := Predict(Candidate{Report: r}, job)
+	if receiving {
+		return max(p.Link, p.CPU)
+	}
+	return max(p.Link, p.CPU/2)
 }
 
 // FaultTime has the fault take turns with the holder's streams and other links.

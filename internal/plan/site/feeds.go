@@ -18,24 +18,26 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 	stripes, peers := s.policy.Shape()
 	groups := formGroups(joiners, peers)
 	request := tree.Request{
-		Stripes: stripes, Transfer: s.fn.Transfer(), Machines: true,
+		Stripes: stripes, Transfer: s.copyTime, Machines: true,
 		RoundTrip: func(string, string) time.Duration { return tuning.NodeRoundTrip },
 	}
-	if size := len(joiners); len(sources) == 0 {
+	if size := len(groups[0].relays()); len(sources) == 0 {
 		request.Stripes = len(s.plan.Import)
 	} else if len(groups) == 1 && size > 1 {
 		request.Stripes = size * max(1, request.Stripes/size) // the same share for each
 	}
 	streams := s.streams()
 	for _, n := range sources {
-		request.Sources = append(request.Sources, tree.Member{
-			Name: n.Name, Streams: streams[n.Name], Busy: n.fast() && n.Ready > 0, Cores: n.Heat.Cores, Whole: n.complete(),
-		})
+		from := tree.Member{Name: n.Name, Streams: streams[n.Name], Busy: n.fast() && n.Ready > 0, Send: s.policy.SendTime(n.Heat, s.job, !n.complete())}
+		if !n.complete() {
+			from.WholeIn = s.predict(n).Serves
+		}
+		request.Sources = append(request.Sources, from)
 	}
 	named := map[string]group{}
 	for _, g := range groups {
 		named[g[0].Name] = g
-		request.Joiners = append(request.Joiners, tree.Member{Name: g[0].Name, Cores: g[0].Heat.Cores})
+		request.Joiners = append(request.Joiners, tree.Member{Name: g[0].Name, Send: s.policy.SendTime(g[0].Heat, s.job, true)})
 	}
 	// A tree leaves one image's worth of uplink over. Keep it on the first
 	// joiners, since the lead sends other sites to them.
@@ -88,8 +90,23 @@ func formGroups(joiners []joiner, peers int) (groups []group) {
 }
 
 // Stripes come in at the last nodes and leave from the first, which the lead counts on too.
-func (g group) importer(stripe int) string { return g[len(g)-1-stripe%len(g)].Name }
-func (g group) exporter(stripe int) string { return g[stripe%len(g)].Name }
+func (g group) importer(stripe int) string {
+	relays := g.relays()
+	return relays[len(relays)-1-stripe%len(relays)].Name
+}
+
+func (g group) exporter(stripe int) string {
+	relays := g.relays()
+	return relays[stripe%len(relays)].Name
+}
+
+// relays leaves out the slow nodes, which should only take, unless there are no others.
+func (g group) relays() group {
+	if quick := slices.DeleteFunc(slices.Clone(g), func(j joiner) bool { return j.slow }); len(quick) > 0 {
+		return quick
+	}
+	return g
+}
 
 func (g group) feed(node string, lineages [][]string) source.Feed {
 	feed := source.Feed{Stripes: make([][]string, len(lineages))}

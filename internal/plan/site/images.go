@@ -14,7 +14,7 @@ import (
 )
 
 // backgroundCopies is how many of a site's nodes may take a copy that no request waits for.
-func backgroundCopies(nodes int) int { return (nodes + 2) / 3 }
+func backgroundCopies(nodes int) int { return max(1, (nodes+1)/3) }
 
 // counted is how many instances the planner expects of a node with the image.
 // Rights are brought to it while the image travels, unless the ledger turns out
@@ -65,6 +65,7 @@ func (s *survey) nextDoors() []string {
 type joiner struct {
 	*surveyed
 	need    string
+	slow    bool           // its copy will take more than twice the usual time
 	ratings []event.Rating // its own, then those of the nodes passed over
 }
 
@@ -101,7 +102,7 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []j
 	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.slow(n)) })
 	join := func(ranked []heat.Prediction, need string) {
 		p, n := ranked[0], s.named(ranked[0].Node)
-		joiners = append(joiners, joiner{n, need, s.ratings(ranked)})
+		joiners = append(joiners, joiner{n, need, p.Serves > 2*s.copyTime, s.ratings(ranked)})
 		s.placed[n.Name] = placement{s.fn.Snapshot, s.Now, p.Serves * time.Duration(btoi(!n.Serving))}
 		if receiving += btoi(n.Serving || p.Serves <= 2*s.copyTime); !n.Serving {
 			supply.Add(p)

@@ -247,7 +247,9 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Ready, sum.Lasting, sum.Kept, sum.Unconfirmed = 0, 0, 0, 0 // nobody may be told of instances that have died since
 	}
 	streams := s.streams()
-	idlest := func(n *surveyed) int { return streams[n.Name] }
+	idlest := func(n *surveyed) int {
+		return (1 + streams[n.Name]) * int(s.policy.SendTime(n.Heat, s.job, !n.complete()).Milliseconds())
+	}
 	sum.Holders = s.best(tuning.Few, (*surveyed).complete, idlest)
 	sum.Arriving = s.best(tuning.Few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
 	sum.Short = s.best(2*tuning.Few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {

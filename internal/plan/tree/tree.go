@@ -4,9 +4,8 @@
 // An image is dealt into stripes, and each stripe flows down a tree of its
 // own, chunk by chunk. A member's uplink carries one image at full speed, which
 // is as many streams as there are stripes. Spending all of them on one stripe
-// makes every tree shallow while no link carries more than one image. A small
-// machine runs out of cores before that, above all while it is itself receiving,
-// and is given fewer streams.
+// makes every tree shallow while no link carries more than one image. A member
+// that is slower to send, for its link or for its cores, is given fewer streams.
 package tree
 
 import (
@@ -18,34 +17,12 @@ import (
 // A Member is a site or a node.
 type Member struct {
 	Name    string
-	Streams int     // that it already sends
-	Busy    bool    // with requests, which sending would slow
-	Cores   float64 // 0 if they are no limit
-	Whole   bool    // it has nothing left to receive
-}
-
-// The cores that one image keeps busy at a link's full speed.
-const receiveCores, sendCores = 3, 1.5
-
-// Slowdown is how many times longer than on the link alone an image takes to pass
-// through a machine with so many cores. It is 1 if they are unknown.
-func Slowdown(cores float64) float64 { return Member{Cores: cores}.slowdown(1) }
-
-// slowdown is how many times longer than one image on a free link the member's
-// transfers take, if it sends so many images at once.
-func (m Member) slowdown(images float64) float64 {
-	onLink := max(1, images)
-	if m.Cores == 0 {
-		return onLink
-	}
-	needs, has := sendCores*images, m.Cores
-	if !m.Whole {
-		needs += receiveCores
-	}
-	if m.Busy {
-		has /= 2
-	}
-	return max(onLink, needs/has)
+	Streams int  // that it already sends
+	Busy    bool // with requests, which sending would slow
+	// Send is how long it would take to send one image, if that is not the request's Transfer.
+	Send time.Duration
+	// WholeIn is how long it will still be receiving. No child of it can end sooner.
+	WholeIn time.Duration
 }
 
 // A Request asks for joiners to be attached to sources.
@@ -58,7 +35,7 @@ type Request struct {
 	// Machines says that the members are nodes, and not whole sites.
 	Machines  bool
 	RoundTrip func(from, to string) time.Duration
-	// Transfer is the time that a whole image takes on one link.
+	// Transfer is the time that a whole image usually takes.
 	Transfer time.Duration
 }
 
@@ -130,7 +107,7 @@ func (r Request) delay(parent, child *growing) time.Duration {
 
 // overload is how much longer than Transfer the member would take to send so many streams.
 func (r Request) overload(m *growing, streams int) time.Duration {
-	return time.Duration((m.slowdown(float64(streams)/float64(r.Stripes)) - 1) * float64(r.Transfer))
+	return max(0, cmp.Or(m.Send, r.Transfer)*time.Duration(streams)/time.Duration(r.Stripes)-r.Transfer)
 }
 
 func (r Request) bestParent(attached []*growing, child *growing, stripe int) *growing {
@@ -143,7 +120,7 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		}
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
-		cost := r.delay(p, child) + 2*r.overload(p, streams)
+		cost := r.delay(p, child) + 2*r.overload(p, streams) + max(0, p.WholeIn-r.Transfer)
 		if r.Machines {
 			// One pair of machines may carry less than either's link does.
 			cost += time.Duration(child.takes[p]) * r.Transfer / time.Duration(3*r.Stripes)
