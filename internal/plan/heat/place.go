@@ -37,11 +37,11 @@ func (Measured) Rank(predictions []Prediction, random *rand.Rand) {
 }
 
 // SendTime takes sending to be half of a copy's work. A node that is still receiving
-// has the other half to do as well.
+// has a whole copy's work beside it.
 func (Measured) SendTime(r Report, job Job, receiving bool) time.Duration {
 	p := Predict(Candidate{Report: r}, job)
 	if receiving {
-		return max(p.Link, p.CPU)
+		return max(p.Link, p.CPU+p.CPU/2)
 	}
 	return max(p.Link, p.CPU/2)
 }

@@ -64,13 +64,13 @@ func TestAnOrphanOfOneSourceSparesTheOther(t *testing.T) {
 }
 
 func TestSmallMachinesRelayLast(t *testing.T) {
-	sent := func(holderCores, joinerCores float64, joiners int) (byHolders, byJoiners int) {
+	sent := func(holderSends, joinerSends time.Duration, joiners int) (byHolders, byJoiners int) {
 		r := Request{Stripes: 8, Transfer: time.Second, Machines: true, RoundTrip: func(string, string) time.Duration { return time.Millisecond }}
 		for i := range 4 {
-			r.Sources = append(r.Sources, Member{Name: fmt.Sprint("holder", i), Cores: holderCores, Busy: true, Whole: true})
+			r.Sources = append(r.Sources, Member{Name: fmt.Sprint("holder", i), Send: holderSends, Busy: true})
 		}
 		for i := range joiners {
-			r.Joiners = append(r.Joiners, Member{Name: fmt.Sprint("joiner", i), Cores: joinerCores})
+			r.Joiners = append(r.Joiners, Member{Name: fmt.Sprint("joiner", i), Send: joinerSends})
 		}
 		for _, edge := range slices.Concat(Striped(r)...) {
 			if edge.Parent[0] == 'h' {
@@ -81,13 +81,13 @@ func TestSmallMachinesRelayLast(t *testing.T) {
 		}
 		return byHolders, byJoiners
 	}
-	if byHolders, _ := sent(32, 32, 4); byHolders != 8 {
+	if byHolders, _ := sent(time.Second, time.Second, 4); byHolders != 8 {
 		t.Errorf("among large machines the busy holders send %d streams; want one image, which is 8", byHolders)
 	}
-	if _, byJoiners := sent(4, 2, 4); byJoiners != 0 {
+	if _, byJoiners := sent(time.Second, 3*time.Second, 4); byJoiners != 0 {
 		t.Errorf("small joiners relay %d streams although there is a holder for each", byJoiners)
 	}
-	if byHolders, byJoiners := sent(4, 2, 16); byJoiners < byHolders/2 {
+	if byHolders, byJoiners := sent(time.Second, 3*time.Second, 16); byJoiners < byHolders/2 {
 		t.Errorf("of sixteen images the holders send %d streams and the joiners only %d", byHolders, byJoiners)
 	}
 }
