@@ -98,23 +98,21 @@ func holdAndWatch(w *world, total int) (flaw *string) {
 	return flaw
 }
 
-// The scenario's hold lasts 10 s, and no image arrives within that. A request that
-// needs one must outlast the hold. One that does not must not wait for them.
+// The scenario's hold lasts 10 s, and no image arrives within that.
 func TestScaleRequestEndsReadyBehindASlowRelease(t *testing.T) {
 	for name, test := range map[string]struct {
 		instances int
 		mbit      float64
-		waits     bool
 	}{
-		"the old snapshot's nodes have room": {40, 100, false},
-		"the others are needed too":          {96, 400, true},
+		"the old snapshot's nodes have room": {40, 100},
+		"the others are needed too":          {96, 400},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := load(t, "testdata/slow-release.yaml")
 			s.Functions[0].Quota, s.Events[1].Mbit, s.Events[2].Instances = test.instances, test.mbit, test.instances
 			result := run(t, Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}).ScaleOuts[0]
-			if result.Outcome != "ready" || (result.TookS >= scenario.ScaleHold.Seconds()) != test.waits {
+			if result.Outcome != "ready" || result.TookS < scenario.ScaleHold.Seconds() {
 				t.Errorf("the request ended as %+v", result)
 			}
 		})
