@@ -206,5 +206,5 @@ func checkTree(sh *shell, function string, total int, mode string) {
 		t.Fatalf("no %s fork in %+v", mode, instances)
 	}
 	mustContain(t, sh.run("tree", function), "─ "+forked.Node, mode+" fork")
-	mustContain(t, sh.run("explain", forked.ID), "goes to "+forked.Node, "= score")
+	mustContain(t, sh.run("explain", forked.ID), "goes to "+forked.Node, "requests saved")
 }
