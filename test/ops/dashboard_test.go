@@ -56,7 +56,7 @@ func TestDashboardFollowsARealCluster(t *testing.T) {
 	child := evaluate[string](b, "[...tree.forks.values()].findLast((fork) => fork.parent && !fork.node.stored).name")
 	b.clickFork(child)
 	b.awaitText("why-title", child)
-	for _, part := range []string{"Why one more node", "heat scores by", "free room", "Why this mode", "had all of it"} {
+	for _, part := range []string{"Why one more node", "predictions by", "seconds until it serves", "Why this mode", "had all of it"} {
 		b.awaitText("why-story", part)
 	}
 	b.screenshot("why")
