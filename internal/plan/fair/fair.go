@@ -114,8 +114,8 @@ func (s *Shares) Admits(now time.Duration, client Client, q Queue) bool {
 	}
 	cost := s.expected(now, a)
 	if !s.isLong(cost) {
-		s.sawShort(now, client, a, cost)
-	} else if s.inTheWay(now, client) {
+		s.sawShort(now, client, a, cost, q.Lanes)
+	} else if s.long.short.ofAnother(now, client) {
 		return now >= s.overloadedUntil || s.hasLane(now, client, a, cost, q.Lanes)
 	}
 

@@ -47,11 +47,6 @@ func (s *Shares) isLong(cost time.Duration) bool {
 	return cost > max(s.ofDeadline(longShare), longFactor*s.long.typical)
 }
 
-// inTheWay reports whether the client's long requests could keep another's short ones waiting.
-func (s *Shares) inTheWay(now time.Duration, client Client) bool {
-	return s.long.short.ofAnother(now, client)
-}
-
 // expected is what the client's next request will take.
 func (s *Shares) expected(now time.Duration, a *account) time.Duration {
 	cost := a.cost
@@ -80,8 +75,12 @@ func (s *Shares) learnCost(now time.Duration, a *account, took time.Duration) {
 
 // sawShort counts what is asked for and not what is served, which is least when long
 // requests are most in the way.
-func (s *Shares) sawShort(now time.Duration, client Client, a *account, cost time.Duration) {
-	s.long.short = sighting{client, now + memory}
+func (s *Shares) sawShort(now time.Duration, client Client, a *account, cost time.Duration, lanes int) {
+	// A lane that is kept free is a large part of a small node. So each short request keeps
+	// it only for as long as costs the node one deadline's work.
+	if a.cost > 0 || s.read(now, a.asked) <= insistent {
+		s.long.short = sighting{client, min(max(s.long.short.until, now)+time.Duration(lanes)*s.Deadline, now+memory)}
+	}
 	if s.lanes(now, a.asked)*float64(cost) < modestLanes {
 		s.add(now, &s.long.modest, float64(cost))
 	} else {
@@ -102,7 +101,7 @@ func (s *Shares) markOverdue(now time.Duration) {
 		a := s.accounts.claim(now, r.client)
 		a.overdue = max(a.overdue, now-r.since)
 		s.sawLong(now, a.overdue)
-		if !r.Long && s.inTheWay(now, r.client) {
+		if !r.Long && s.long.short.ofAnother(now, r.client) {
 			s.mark(r, a)
 		}
 	}
@@ -114,7 +113,7 @@ func (s *Shares) mark(r *Request, a *account) {
 
 // classify marks a request as long if that matters now, and reports whether it may go on.
 func (s *Shares) classify(now time.Duration, r *Request, a *account, lanes int) bool {
-	if now >= s.overloadedUntil || !s.inTheWay(now, r.client) {
+	if now >= s.overloadedUntil || !s.long.short.ofAnother(now, r.client) {
 		return true
 	}
 	cost := s.expected(now, a)
