@@ -41,6 +41,10 @@ func (p *Pool) lanes() int {
 func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.Time) (*instance, *fair.Request, error) {
 	p.mu.Lock()
 	lanes := p.possibleLanes()
+	if p.shares.Holds(time.Since(p.born), client, lanes) {
+		p.mu.Unlock()
+		return nil, nil, p.hold(ctx, client, startBy)
+	}
 	r := p.shares.Join(time.Since(p.born), client, lanes)
 	p.mu.Unlock()
 	if r == nil {
@@ -63,4 +67,23 @@ func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.
 	}
 	p.shares.Leave(now, r, 0)
 	return nil, nil, err
+}
+
+// holdStep is how often a held request looks again. It is held for about as long as one request takes.
+const holdStep = time.Millisecond
+
+// hold returns ErrRecheck once the client's requests are no longer held.
+func (p *Pool) hold(ctx context.Context, client fair.Client, startBy time.Time) error {
+	for held := true; held; {
+		switch time.Sleep(holdStep); {
+		case ctx.Err() != nil:
+			return ErrHungUp
+		case time.Now().After(startBy):
+			return ErrBusy
+		}
+		p.mu.Lock()
+		held = p.shares.Holds(time.Since(p.born), client, p.possibleLanes())
+		p.mu.Unlock()
+	}
+	return ErrRecheck
 }

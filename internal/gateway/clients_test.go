@@ -101,7 +101,7 @@ func TestBotsCostBuyersUnderOnePerCentOnAPerfectFleet(t *testing.T) {
 							}
 						})
 					}
-					var offered, lost atomic.Int64
+					var offered, lost, lostAtOnset atomic.Int64
 					for ; time.Since(began) < end; time.Sleep(time.Duration(random.ExpFloat64() * float64(buyersGap))) {
 						buyer, node, counted := random.IntN(addresses), 2+random.IntN(2), time.Since(began) > calm+3*perfectDeadline+2*bots.cost
 						clients.Go(func() {
@@ -109,6 +109,8 @@ func TestBotsCostBuyersUnderOnePerCentOnAPerfectFleet(t *testing.T) {
 								if offered.Add(1); !timely {
 									lost.Add(1)
 								}
+							} else if !timely {
+								lostAtOnset.Add(1)
 							}
 						})
 					}
@@ -120,7 +122,7 @@ func TestBotsCostBuyersUnderOnePerCentOnAPerfectFleet(t *testing.T) {
 					}
 					left := float64(instances[1]+instances[2]) - float64(service)/float64(buyersGap)
 					used, even := float64(total)*bots.cost.Seconds()/(end-calm).Seconds()/left, float64(least)*float64(len(served))/float64(total)
-					t.Logf("on %v, buyers lost %d of %d; %d bots used %.2f of the rest, the least served %.2f of an equal share", instances, lost.Load(), offered.Load(), len(served), used, even)
+					t.Logf("on %v, buyers lost %d of %d, after %d at the onset; %d bots used %.2f of the rest, the least served %.2f of an equal share", instances, lost.Load(), offered.Load(), lostAtOnset.Load(), len(served), used, even)
 					if 100*lost.Load() >= offered.Load() || used < 0.4 || even < 0.4 {
 						t.Error("buyers should lose under 1%, and the bots should still share much of the rest")
 					}

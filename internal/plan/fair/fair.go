@@ -15,6 +15,7 @@
 package fair
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -38,7 +39,7 @@ const (
 )
 
 // Shares is one function's state on one node. For each request call Admits, and
-// if it is to run here Join, Start and Leave.
+// if it is to run here Holds, Join, Start and Leave.
 type Shares struct {
 	Deadline time.Duration // the function's
 
@@ -70,6 +71,7 @@ type account struct {
 	used       gauge         // nanoseconds of instance time
 	asked      gauge         // requests
 	cost       time.Duration // of its recent requests; 0 until one has ended
+	firstAt    time.Duration // when the first began that is running, while there is no cost
 	overdue    time.Duration // how long one has been running, if that is long
 	keepUntil  time.Duration // when a long cost is no longer believed
 	yieldUntil time.Duration // after a long request, others go first until then
@@ -116,7 +118,7 @@ func (s *Shares) Admits(now time.Duration, client Client, q Queue) bool {
 	if !s.isLong(cost) {
 		s.sawShort(now, client, a, cost, q.Lanes)
 	} else if s.long.short.ofAnother(now, client) {
-		return now >= s.overloadedUntil || s.hasLane(now, client, a, cost, q.Lanes)
+		return !s.restrains(now, a) || s.hasLane(now, client, a, cost, q.Lanes)
 	}
 
 	load, top := s.read(now, a.used)+float64(a.open)*float64(cost), s.read(now, s.top)
@@ -157,9 +159,11 @@ func (s *Shares) Join(now time.Duration, client Client, lanes int) *Request {
 // it waited, its client's others may have turned out long.
 func (s *Shares) Start(now time.Duration, r *Request, lanes int) bool {
 	s.noteWait(now, now-r.since)
-	if !r.Long && !s.classify(now, r, s.accounts.claim(now, r.client), lanes) {
+	a := s.accounts.claim(now, r.client)
+	if !r.Long && !s.classify(now, r, a, lanes) {
 		return false
 	}
+	a.firstAt = cmp.Or(a.firstAt, now)
 	r.since, s.long.running = now, append(s.long.running, r)
 	return true
 }
@@ -171,7 +175,9 @@ func (s *Shares) Leave(now time.Duration, r *Request, took time.Duration) {
 	}
 	// The account may have been forgotten and made anew, so its counts may be short.
 	a := s.accounts.claim(now, r.client)
-	a.open, a.overdue = max(a.open-1, 0), 0
+	if a.open, a.overdue = max(a.open-1, 0), 0; a.open == 0 {
+		a.firstAt = 0
+	}
 	if r.Long {
 		a.long, s.long.count = max(a.long-1, 0), s.long.count-1
 		s.long.endedAt, a.yieldUntil = now, now+took/8

@@ -72,9 +72,15 @@ func (n *node) ask(s *source) {
 		n.again(s, &s.overShare)
 	case wait > deadline*2/3:
 		n.again(s, &s.unserved)
+	case n.shares.Holds(n.now, client, n.lanes):
+		s.asked, s.dueAt = s.asked-1, append(s.dueAt, n.now+ms)
 	default:
-		n.queue = append(n.queue, job{n.shares.Join(n.now, client, n.lanes), s, n.now, 0})
-		n.dispatch()
+		if r := n.shares.Join(n.now, client, n.lanes); r == nil {
+			n.again(s, &s.overShare)
+		} else {
+			n.queue = append(n.queue, job{r, s, n.now, 0})
+			n.dispatch()
+		}
 	}
 }
 

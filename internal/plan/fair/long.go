@@ -7,6 +7,8 @@ const (
 	longShare, longFactor = 1.0 / 6, 4
 	// A client with no cost yet that has asked this often within about a deadline is no buyer trying again.
 	insistent = 2.5
+	// A client with no cost yet gets one lane in firstOneIn at once, and one at least.
+	firstOneIn = 8
 	// headroom multiplies the lanes that short requests ask for, to let them grow.
 	headroom = 1.5
 	// A client that asks for fewer than modestLanes is left all of that. The others
@@ -25,6 +27,7 @@ type longRequests struct {
 	typical        time.Duration // of clients' first requests, so that no client counts for much
 	modest, greedy gauge         // the instance time that short requests ask for, by their clients' kind
 	short, refused sighting      // the last short request, and the last long one that found no lane
+	companyUntil   time.Duration // until then, short requests are believed to come from several clients
 
 	lately, latelyUntil time.Duration // what the last long request took, and when that is forgotten
 	endedAt             time.Duration // of the last that was marked
@@ -78,6 +81,9 @@ func (s *Shares) learnCost(now time.Duration, a *account, took time.Duration) {
 func (s *Shares) sawShort(now time.Duration, client Client, a *account, cost time.Duration, lanes int) {
 	// A lane that is kept free is a large part of a small node. So each short request keeps
 	// it only for as long as costs the node one deadline's work.
+	if s.long.short.ofAnother(now, client) {
+		s.long.companyUntil = s.long.short.until
+	}
 	if a.cost > 0 || s.read(now, a.asked) <= insistent {
 		s.long.short = sighting{client, min(max(s.long.short.until, now)+time.Duration(lanes)*s.Deadline, now+memory)}
 	}
@@ -90,6 +96,28 @@ func (s *Shares) sawShort(now time.Duration, client Client, a *account, cost tim
 
 func (s *Shares) sawLong(now, took time.Duration) {
 	s.long.lately, s.long.latelyUntil = took, now+min(lessonLasts*took, memory)
+}
+
+// Holds reports whether a request should wait before it joins, and then be routed again.
+// A client with no cost yet starts slowly: beyond its first few, its requests wait until
+// one has ended or turned out long. That is not worth the delay if typical ones are slow.
+func (s *Shares) Holds(now time.Duration, client Client, lanes int) bool {
+	a := s.accounts.find(client)
+	if a == nil || a.cost > 0 || int(a.open) < max(1, lanes/firstOneIn) ||
+		now >= s.long.companyUntil || longFactor*s.long.typical > s.ofDeadline(longShare) {
+		return false
+	}
+	if a.firstAt == 0 || !s.isLong(now-a.firstAt) {
+		return true
+	}
+	s.markOverdue(now)
+	return false
+}
+
+// restrains reports whether the client's long requests must leave lanes free. Those of a
+// new client that has sent several must do so at once: overload would show too late.
+func (s *Shares) restrains(now time.Duration, a *account) bool {
+	return now < s.overloadedUntil || a.cost == 0 && a.overdue > 0
 }
 
 // markOverdue finds the requests that have turned out long while they run.
@@ -113,7 +141,7 @@ func (s *Shares) mark(r *Request, a *account) {
 
 // classify marks a request as long if that matters now, and reports whether it may go on.
 func (s *Shares) classify(now time.Duration, r *Request, a *account, lanes int) bool {
-	if now >= s.overloadedUntil || !s.long.short.ofAnother(now, r.client) {
+	if !s.restrains(now, a) || !s.long.short.ofAnother(now, r.client) {
 		return true
 	}
 	cost := s.expected(now, a)
