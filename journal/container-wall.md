@@ -21,7 +21,7 @@ The guess was that moving would cost tens of milliseconds, for the kernel's glob
 Groups lie directly beneath the node's. In a common parent, all instances together would weigh as one thread beside the node's.
 
 The warden's own count stays. It sees pages that are shared with the snapshot, it ends the whole instance with a clear reason, and under version 2 a node that shares its group with
-other processes can have no cgroups. A killed node leaves empty groups, which the next one removes.
+other processes can have no cgroups. A killed node leaves empty groups, which the next one removes, as `forktree down` does.
 
 That VM has its controllers in version 1. Version 2 was tried by running the package's tests under QEMU on Debian's Linux 6.1: in the root group, alone in a group, and beside a
 stranger, where it declined as it should. No clone has been run under version 2.

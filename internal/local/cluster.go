@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 )
 
 // A Cluster is a local cluster, made by Up or found by Open.
@@ -103,6 +104,7 @@ func (c *Cluster) Down() error {
 		return err
 	}
 	c.ports.Release()
+	cgroup.Sweep()
 	if token, err := os.ReadFile(c.path(tokenFile)); err == nil && string(token) != c.joinToken {
 		return nil // this cluster was deleted before, and the home holds a new one
 	}

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/opencontainers/cgroups"
@@ -45,7 +46,7 @@ var own = sync.OnceValues(func() (p *parent, err error) {
 	if err != nil {
 		return nil, err
 	}
-	p.sweep()
+	Sweep()
 	trial, err := p.newGroup(1)
 	if err != nil {
 		return nil, err
@@ -60,10 +61,19 @@ func Check() error {
 	return err
 }
 
+// ownFolder returns the group that this process was started in.
+func ownFolder(controller string) (string, error) {
+	if !cgroups.IsCgroup2UnifiedMode() {
+		return cgroups.GetOwnCgroupPath(controller)
+	}
+	groups, err := cgroups.ParseCgroupFile("/proc/self/cgroup")
+	return filepath.Join(fs2.UnifiedMountpoint, strings.TrimSuffix(groups[""], "/"+nodeLeaf)), err
+}
+
 func findLegacy() (*parent, error) {
 	p := &parent{folders: map[string]string{}}
 	for _, controller := range controllers {
-		folder, err := cgroups.GetOwnCgroupPath(controller)
+		folder, err := ownFolder(controller)
 		if err != nil {
 			return nil, err
 		}
@@ -74,13 +84,18 @@ func findLegacy() (*parent, error) {
 	return p, err
 }
 
-// sweep removes what killed nodes have left. The kernel removes no group that has a process.
-func (p *parent) sweep() {
-	for _, folder := range p.folders {
+// Sweep removes what killed nodes have left beneath this process's group. The kernel
+// removes no group that has a process.
+func Sweep() {
+	for _, controller := range controllers {
+		folder, err := ownFolder(controller)
+		if err != nil {
+			continue
+		}
 		entries, _ := os.ReadDir(folder) // making a group there will fail too, and say why
 		for _, entry := range entries {
 			var pid int
-			if _, err := fmt.Sscanf(entry.Name(), nameFormat, &pid, new(string)); err == nil && (pid == os.Getpid() || unix.Kill(pid, 0) == unix.ESRCH) {
+			if _, err := fmt.Sscanf(entry.Name(), nameFormat, &pid, new(string)); err == nil && unix.Kill(pid, 0) == unix.ESRCH {
 				_ = unix.Rmdir(filepath.Join(folder, entry.Name()))
 			}
 		}

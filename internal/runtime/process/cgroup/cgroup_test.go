@@ -82,7 +82,7 @@ func TestGroupsOfKilledNodesAreSwept(t *testing.T) {
 			if err := os.Mkdir(left, 0o755); err != nil {
 				t.Fatal(err)
 			}
-			if g.parent.sweep(); (os.Remove(left) == nil) != stays {
+			if Sweep(); (os.Remove(left) == nil) != stays {
 				t.Errorf("%s should stay: %t", left, stays)
 			}
 		}

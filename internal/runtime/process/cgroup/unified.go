@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"github.com/opencontainers/cgroups"
-	"github.com/opencontainers/cgroups/fs2"
 )
 
 const (
@@ -24,13 +23,9 @@ const (
 )
 
 func findUnified() (*parent, error) {
-	groups, err := cgroups.ParseCgroupFile("/proc/self/cgroup")
+	folder, err := ownFolder("")
 	if err != nil {
 		return nil, err
-	}
-	folder := filepath.Join(fs2.UnifiedMountpoint, groups[""])
-	if filepath.Base(folder) == nodeLeaf { // this process was started by one that had moved
-		folder = filepath.Dir(folder)
 	}
 	offered, err := cgroups.ReadFile(folder, "cgroup.controllers")
 	if err != nil {
