@@ -95,11 +95,17 @@ func Sweep() {
 		entries, _ := os.ReadDir(folder) // making a group there will fail too, and say why
 		for _, entry := range entries {
 			var pid int
-			if _, err := fmt.Sscanf(entry.Name(), nameFormat, &pid, new(string)); err == nil && unix.Kill(pid, 0) == unix.ESRCH {
-				_ = unix.Rmdir(filepath.Join(folder, entry.Name()))
+			if _, err := fmt.Sscanf(entry.Name(), nameFormat, &pid, new(string)); err == nil && hasEnded(pid) {
+				_ = cgroups.RemovePath(filepath.Join(folder, entry.Name())) // it gives processes that are ending a moment
 			}
 		}
 	}
+}
+
+// hasEnded is also true of a process that has not been reaped yet.
+func hasEnded(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	return strings.Contains(string(status), "\nState:\tZ") || unix.Kill(pid, 0) == unix.ESRCH
 }
 
 // A Group is one instance's. A nil one stands for none, and its methods do the least that they can.
