@@ -60,9 +60,13 @@ that it was deployed with.`,
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), published)
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s on the wire, with a patch of %d kB, stored on %s.\n",
+		patch := ""
+		if published.PatchBytes > 0 {
+			patch = fmt.Sprintf(", with a patch of %d kB", published.PatchBytes>>10)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s on the wire%s, stored on %s.\n",
 			published.Name, shortID(published.Snapshot), took.Seconds(),
-			megabytes(published.WireBytes), published.PatchBytes>>10, strings.Join(published.StoredOn, " and "))
+			megabytes(published.WireBytes), patch, strings.Join(published.StoredOn, " and "))
 		printShare(cmd, published)
 		return nil
 	}
