@@ -14,7 +14,8 @@ import (
 // example is the function that every scenario deploys, from the checkout's root.
 const example = "examples/checkout"
 
-// longestWarmup bounds the samples that a server answers before its snapshot.
+// longestWarmup bounds the samples that a server answers before a snapshot that is
+// published during a run, which must not outlast that.
 const longestWarmup = 6 * time.Second
 
 // FindCheckout returns the root of forktree's source: the one that holds the
@@ -37,7 +38,9 @@ func Configure(fn manifest.Function, s *scenario.Scenario, f scenario.Function, 
 	number := func(x float64) string { return strconv.FormatFloat(x, 'f', -1, 64) }
 	fn.Name, fn.Quota, fn.Min = f.Name, f.Quota, 0
 	fn.Concurrency = 0 // in a scenario a request holds its instance
-	fn.WarmupRequests = min(fn.WarmupRequests, int(longestWarmup/max(f.Service, 1)))
+	if fn.Runtime == manifest.RuntimeProcess && dataVersion > 1 {
+		fn.WarmupRequests = int(longestWarmup / max(f.Service, time.Millisecond))
+	}
 	fn.Deadline, fn.Timeout = s.Deadline, max(fn.Timeout, s.Deadline)
 	fn.MaxBodyBytes = max(fn.MaxBodyBytes, int64(f.RequestKB+1)<<10)
 	// The warm-up's garbage needs room beside the heap, up to all that 32 bits address.

@@ -11,6 +11,7 @@ func TestEveryEventWithTheProcessRuntime(t *testing.T) {
 	processtest.Need(t, "checkout-node")
 	o := options(t, "every-event", policy.Default)
 	o.Runtime = policy.RuntimeNode
+	o.spoil = func(r *run) { r.example.WarmupRequests = 300 } // to warm up in full takes a minute
 	result := mustRun(t, o)
 	requireSound(t, result)
 	if f := result.Functions["checkout"]; f.Good == 0 || f.PeakInstances < 2 || result.Host.CPUSeconds["instances"] <= 0 {

@@ -21,9 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
 const (
@@ -76,10 +74,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 
 func (r *run) build(ctx context.Context) (err error) {
 	dir := filepath.Join(r.Checkout, r.Runtime.Folder(example))
-	if r.example, err = manifest.Load(dir); err != nil {
-		return err
-	}
-	if r.artifact, err = artifact.Build(ctx, dir, r.example, r.Extras.BuildTags()...); err != nil {
+	if r.example, r.artifact, err = Build(ctx, dir, r.Extras.BuildTags()...); err != nil {
 		return err
 	}
 	if r.Policy.Knative {

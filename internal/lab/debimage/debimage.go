@@ -64,6 +64,29 @@ func Folder(dir, at string, owner int) (v1.Layer, error) {
 	})
 }
 
+// Moved returns a layer that has the entries of a tar file at a path, as ADD does.
+func Moved(packed io.Reader, at string) (v1.Layer, error) {
+	return Layer(func(out *tar.Writer) error {
+		for in := tar.NewReader(packed); ; {
+			header, err := in.Next()
+			if err == io.EOF {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			if header.Name = path.Join(at, header.Name)[1:]; header.Typeflag == tar.TypeLink {
+				header.Linkname = path.Join(at, header.Linkname)[1:]
+			}
+			if err := out.WriteHeader(header); err != nil {
+				return err
+			}
+			if _, err := io.Copy(out, in); err != nil {
+				return err
+			}
+		}
+	})
+}
+
 func addFile(out *tar.Writer, source, name string, owner int) error {
 	info, err := os.Lstat(source)
 	if err != nil {

@@ -16,8 +16,6 @@ import (
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/scenario"
-	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
 const (
@@ -88,11 +86,7 @@ func (m *machine) pin(ctx context.Context, request *apiv1.ScaleRequest) error {
 
 // deploy publishes the function with data that it has not had before.
 func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*apiv1.Function, error) {
-	example, err := manifest.Load(m.Example)
-	if err != nil {
-		return nil, err
-	}
-	built, err := artifact.Build(ctx, m.Example, example)
+	example, built, err := bench.Build(ctx, m.Example)
 	if err != nil {
 		return nil, err
 	}

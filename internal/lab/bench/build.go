@@ -1,0 +1,50 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/forktree/forktree/internal/lab/debimage"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/artifact"
+)
+
+// languagePackages are the Debian packages that each of the servers' commands needs.
+var languagePackages = map[string]string{"node": "nodejs", "java": "default-jre-headless"}
+
+// Build returns the manifest of the checkout in a folder, and what its deploy sends. A server
+// becomes a container image of its built folder and its language. The tags are Go's.
+func Build(ctx context.Context, dir string, tags ...string) (fn manifest.Function, built []byte, err error) {
+	if fn, err = manifest.Load(dir); err != nil {
+		return fn, nil, err
+	}
+	if built, err = artifact.Build(ctx, dir, fn, tags...); err != nil || fn.Runtime != manifest.RuntimeProcess || fn.Image != "" {
+		return fn, built, err
+	}
+	if built, err = containerize(built, fn.Command); err != nil {
+		return fn, nil, fmt.Errorf("making a container image of %s from this machine's Debian packages: %w", dir, err)
+	}
+	fn.Image, fn.Build, fn.Command = "./"+fn.Name+".tar", "", nil
+	return fn, built, nil
+}
+
+// containerize takes a folder as a tar file, and returns an image as `docker save` does.
+func containerize(folder []byte, command []string) ([]byte, error) {
+	const app = "/app"
+	system, err := debimage.Packages(languagePackages[command[0]])
+	if err != nil {
+		return nil, err
+	}
+	own, err := debimage.Moved(bytes.NewReader(folder), app)
+	if err != nil {
+		return nil, err
+	}
+	img, err := debimage.New(v1.Config{Cmd: command, WorkingDir: app, User: "app"}, system, own)
+	if err != nil {
+		return nil, err
+	}
+	return debimage.Archive(img)
+}
