@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/lab/oracle"
 	"github.com/forktree/forktree/internal/runtime"
@@ -17,10 +19,10 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
-// warmAsShipped warms an example with its own manifest and heap. Its requests do not sleep.
-func warmAsShipped(b *testing.B, name string) (s *subject, artifact []byte) {
+// warmAsShipped warms an example with its own manifest and heap.
+func warmAsShipped(b *testing.B, name string, serviceMillis int) (s *subject, artifact []byte) {
 	fn, artifact := processtest.AsShipped(b, name)
-	fn.Env["SERVICE_MS"], fn.Env["NODE_OPTIONS"] = "0", "--expose-gc"
+	fn.Env["SERVICE_MS"], fn.Env["NODE_OPTIONS"] = fmt.Sprint(serviceMillis), "--expose-gc"
 	began := time.Now()
 	s = warm(b, fn, artifact)
 	s.grow = func(int64) bool { return true }
@@ -48,7 +50,7 @@ func kill(all ...runtime.Instance) {
 func BenchmarkStart(b *testing.B) {
 	for _, name := range append([]string{"checkout-java"}, examples...) {
 		b.Run(name, func(b *testing.B) {
-			s, artifact := warmAsShipped(b, name)
+			s, artifact := warmAsShipped(b, name, 0)
 			img := s.whole()
 			measure := func(name string, atOnce int, before func(), start func(b *testing.B) runtime.Instance) {
 				b.Run(name, func(b *testing.B) {
@@ -86,7 +88,7 @@ func BenchmarkStart(b *testing.B) {
 func BenchmarkCloneAgainstServer(b *testing.B) {
 	for _, name := range checkouts {
 		b.Run(name, func(b *testing.B) {
-			s, artifact := warmAsShipped(b, name)
+			s, artifact := warmAsShipped(b, name, 0)
 			img := s.whole()
 			b.Run("server", func(b *testing.B) {
 				measureServer(b, func() runtime.Instance {
@@ -161,4 +163,31 @@ func buy(b *testing.B, in runtime.Instance) time.Duration {
 		b.Error(err)
 	}
 	return took
+}
+
+// BenchmarkHold sends a clone one 3 ms checkout after another. Whatever more each takes is
+// time that an instance is paid for and cannot sell in.
+func BenchmarkHold(b *testing.B) {
+	for _, name := range checkouts {
+		b.Run(name, func(b *testing.B) {
+			s, _ := warmAsShipped(b, name, 3)
+			in := s.clone(s.whole())
+			defer kill(in)
+			var took []time.Duration
+			began := cpuTime(in.PID())
+			for b.Loop() {
+				took = append(took, buy(b, in))
+			}
+			slices.Sort(took)
+			b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-µs")
+			b.ReportMetric(float64((cpuTime(in.PID())-began).Microseconds())/float64(len(took)), "server-cpu-µs")
+		})
+	}
+}
+
+func cpuTime(pid int) time.Duration {
+	const scheduled = 2 // as clock_getcpuclockid makes a process's clock
+	var t unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduled), &t) // 0 for a process that is gone
+	return time.Duration(t.Nano())
 }
