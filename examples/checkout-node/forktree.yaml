@@ -23,3 +23,7 @@ sample:
   path: /
   header: {Content-Type: application/json}
   body: '{"key": 42, "quantity": 2}'
+samples:  # so that the warm-up compiles what real checkouts need
+  - {method: POST, header: {Content-Type: application/json}, body: '{"key":271828,"quantity":1}'}
+  - {method: POST, header: {Content-Type: application/json, X-Forwarded-For: 192.0.2.7}, body: '{"key":3141592653589793238,"quantity":4}'}
+  - {method: POST, header: {User-Agent: Mozilla/5.0, Accept: "*/*"}, body: '{"key":16180339887498948482,"quantity":12,"padding":"a note"}'}

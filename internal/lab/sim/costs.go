@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"github.com/forktree/forktree/internal/lab/policy"
 )
 
 // Costs are all that the simulator assumes of hardware and of the code that it
@@ -234,4 +236,22 @@ func (c Costs) validate() error {
 		}
 	}
 	return nil
+}
+
+// For returns the costs with those of an ordinary server's clones in place of WebAssembly's.
+// journal/fast-clones.md says where each figure was measured.
+func (c Costs) For(runtime policy.Runtime) Costs {
+	const us, ms = time.Microsecond, time.Millisecond
+	switch runtime {
+	case policy.RuntimeNode:
+		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 45*ms, 90*ms, 1500*us, 800*us
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 70, 240, 1, 450
+	case policy.RuntimeJava:
+		c.Fork, c.ForkCPU, c.FirstRunCPU, c.InstanceCPU = 75*ms, 130*ms, 2500*us, 900*us
+		c.PrivateMB, c.OverheadMB, c.CodeMB, c.HotChunks = 130, 420, 4, 600
+	default:
+		return c
+	}
+	c.HandOver, c.Spawn, c.Waiting, c.Exit = 650*us, 0, 8, 30*ms // restores do not wait for each other
+	return c
 }
