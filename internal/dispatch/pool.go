@@ -68,7 +68,8 @@ type Source struct {
 	// See runtime.Fit.
 	CopyBytes   int64
 	Concurrency float64
-	Missing     float64 // the share of it that is not in memory
+	CostlyForks bool
+	Missing     float64 // the share of the image that is not in memory
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and is called with no lock held.
 	Load func() error
@@ -184,6 +185,7 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 		p.forkedFor = snapshot.ID{}
 	} else {
 		p.sizer.Missing, p.shares.Deadline = p.source.Missing, p.source.Function.Deadline
+		p.sizer.CostlyForks = p.source.CostlyForks
 	}
 	p.reconcile()
 }

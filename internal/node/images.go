@@ -78,7 +78,7 @@ func (l *loop) syncImages() {
 		if l.syncFit(&f.fit, f.name, f.record.Snapshot, f.snapshot); !f.fit.fits() {
 			from = nil
 		} else if from != nil {
-			from.CopyBytes, from.Concurrency = f.fit.CopyBytes, f.fit.Concurrency
+			from.CopyBytes, from.Concurrency, from.CostlyForks = f.fit.CopyBytes, f.fit.Concurrency, f.fit.CostlyForks
 		}
 		l.syncCanary(f, images, stored)
 		l.syncKeep(f)

@@ -10,6 +10,8 @@ type Fit struct {
 	// Concurrency is how many times more a clone gets done with all its lanes busy
 	// than with one. It is 0 if that is not known.
 	Concurrency float64
+	// CostlyForks says that a fork keeps a core busy for as long as it takes.
+	CostlyForks bool
 }
 
 // Known returns the answer of a Runtime.Fit that has nothing to find out.

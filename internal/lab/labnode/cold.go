@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // coldRuntime makes a new instance take as long as a cold start, at no other
@@ -35,4 +36,15 @@ func (r coldRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime
 		<-instance.Gone()
 		return nil, ctx.Err()
 	}
+}
+
+// Fit says that forks are cheap, since a cold start is modelled as a wait and nothing else.
+func (r coldRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
+	answer := make(chan runtime.Fit, 1)
+	go func() {
+		fit := <-r.Runtime.Fit(m)
+		fit.CostlyForks = false
+		answer <- fit
+	}()
+	return answer
 }

@@ -56,6 +56,8 @@ type Costs struct {
 	ForkCPU   time.Duration `yaml:"fork_cpu"` // the blank process included
 	Exit      time.Duration `yaml:"exit"`     // from a kill until the right is free
 	PrivateMB float64       `yaml:"private_mb"`
+	// Servers says that the clones are ordinary servers', which nodes fork more sparingly.
+	Servers bool `yaml:"servers,omitempty"`
 
 	// An image is its heap, OverheadMB of other memory and CodeMB of code. The
 	// heap's compressible part shrinks to HeapPacked of its size, and the other
@@ -252,6 +254,7 @@ func (c Costs) For(runtime policy.Runtime) Costs {
 	default:
 		return c
 	}
+	c.Servers = true
 	c.HandOver, c.Spawn, c.Waiting, c.Exit = 650*us, 0, 8, 30*ms // restores do not wait for each other
 	return c
 }

@@ -81,7 +81,7 @@ func (w *world) start(m *machine, unconfirmed bool) *node {
 	n.agent = agent.New(m.name, w.fleet, w.Policy.Plan, n.random)
 	for _, f := range w.functions {
 		n.deployments = append(n.deployments, &deployment{
-			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic()},
+			node: n, fn: f, lastRequest: -time.Hour, sweepAt: never, sizer: pool.Sizer{Automatic: w.Policy.Plan.Automatic(), CostlyForks: w.Costs.Servers && !w.Policy.Cold},
 			router: route.New(m.name, w.fleet.Rank(m.name), n.random, n.usable),
 		})
 	}

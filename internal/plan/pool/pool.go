@@ -57,9 +57,11 @@ func (s State) Parked() bool {
 // A Sizer is told the planner's target and the timings, and answers the rest.
 type Sizer struct {
 	Target    int
-	Keep      int     // ready instances that a held total needs, though they are beyond Target
-	Automatic bool    // forks for its own queue, beyond Target
-	Missing   float64 // the share of the image that has not arrived
+	Keep      int  // ready instances that a held total needs, though they are beyond Target
+	Automatic bool // forks for its own queue, beyond Target
+	// CostlyForks says that a fork keeps a core busy for as long as it takes, as a server's restore does.
+	CostlyForks bool
+	Missing     float64 // the share of the image that has not arrived
 
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
@@ -187,7 +189,7 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
-		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(tolerance)))
+		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(s.drainTime())))
 		want = max(want, min(state.Long+drain, state.Ready+state.Queued))
 	}
 	if s.Automatic && state.Long > 0 {
@@ -198,6 +200,15 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	}
 	s.wanted = max(min(s.lingering, state.Limit), s.Kept(state))
 	return s.wanted
+}
+
+// drainTime is how soon a queue should be gone. A costly fork is not made for one that
+// will be gone before it ends, since it would slow the instances that are draining it.
+func (s *Sizer) drainTime() time.Duration {
+	if s.CostlyForks {
+		return min(max(s.StartTime(), tolerance), slowStart)
+	}
+	return tolerance
 }
 
 // LinePatience is how long a request waits at one busy instance before it is

@@ -107,3 +107,14 @@ func TestKeepDoesNotGrowAMix(t *testing.T) {
 		t.Errorf("a node that kept 3 instances wants %d", want)
 	}
 }
+
+func TestCostlyForksAreNotMadeForAQueueThatWillBeGoneFirst(t *testing.T) {
+	for costly, want := range map[bool]int{false: 5, true: 1} {
+		s := Sizer{Automatic: true, CostlyForks: costly}
+		s.Started(80*time.Millisecond, 3*time.Millisecond, true)
+		s.Served(3*time.Millisecond, true)
+		if got := s.Want(0, State{Ready: 1, Queued: 20, Limit: 8}); got != want {
+			t.Errorf("with costly forks %v, a queue of 60 ms wants %d instances, not %d", costly, got, want)
+		}
+	}
+}

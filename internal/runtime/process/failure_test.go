@@ -70,7 +70,7 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		state[key] = value
 		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state))})
 	}
-	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Concurrency: got.Concurrency}) {
+	if got := fit("CopyBytes", 123); got.Err != nil || got.CopyBytes != 123 {
 		t.Errorf("on its own machine: %+v", got)
 	}
 	if !strings.Contains(string(s.contents.State), "/usr/bin/python3") {

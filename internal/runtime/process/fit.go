@@ -89,7 +89,7 @@ func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
 	if err == nil { // CRIU's first trial takes longer than a deploy waits
 		_, err = r.criu()
 	}
-	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency}
+	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency, CostlyForks: true}
 }
 
 func (r *processRuntime) compare(want platform) error {
