@@ -85,6 +85,16 @@ func (d *Depot) Acquire(id snapshot.ID) (img *image.Image, release func(), ok bo
 	return e.image, sync.OnceFunc(func() { d.unpin(e, &e.pins) }), true
 }
 
+// Peek returns a snapshot's image, or nil. That is no use of it, and it may be lost at any time.
+func (d *Depot) Peek(id snapshot.ID) *image.Image {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.images[id]; e != nil {
+		return e.image
+	}
+	return nil
+}
+
 // Drop gives up a snapshot's image as soon as it is neither acquired nor feeding
 // another node, unless a fetch asks for it again first. Its memory becomes the
 // blank, if one is wanted. The stored copy stays.

@@ -11,16 +11,18 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A holding is what the node has of one snapshot.
 type holding struct {
 	copy      plan.Copy
-	parents   []string // while the image arrives
-	filling   bool     // a standby copy is on its way, which copy does not show
-	preloaded bool     // the stored copy has been brought into memory once
-	inMemory  float64  // the share of the image; 0 while filling
+	parents   []string     // while the image arrives
+	filling   bool         // a standby copy is on its way, which copy does not show
+	preloaded bool         // the stored copy has been brought into memory once
+	readied   *image.Image // the one that the runtime was last told of
+	inMemory  float64      // the share of the image; 0 while filling
 
 	// What a chunk took when demand last brought an image from other nodes, and from the disk.
 	chunkCopy, chunkLoad time.Duration
@@ -80,6 +82,7 @@ func (l *loop) syncImages() {
 		} else if from != nil {
 			from.CopyBytes, from.Concurrency, from.CostlyForks = f.fit.CopyBytes, f.fit.Concurrency, f.fit.CostlyForks
 		}
+		l.makeReady(f)
 		l.syncCanary(f, images, stored)
 		l.syncKeep(f)
 		f.pool.SetSource(f.snapshot, from)
@@ -90,6 +93,19 @@ func (l *loop) syncImages() {
 		l.dropRetired(f)
 	}
 	l.syncPreferences()
+}
+
+// makeReady tells the runtime once of each image that this node could fork from.
+func (l *loop) makeReady(f *function) {
+	readier, able := l.runtime.(runtime.Readier)
+	if !able || l.Room == 0 || !f.fit.fits() {
+		return
+	}
+	if img := l.depot.Peek(f.snapshot); img != f.readied {
+		if f.readied = img; img != nil {
+			readier.Ready(img)
+		}
+	}
 }
 
 func (l *loop) storedSource(f *function) *dispatch.Source {

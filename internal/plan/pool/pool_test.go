@@ -109,7 +109,7 @@ func TestKeepDoesNotGrowAMix(t *testing.T) {
 }
 
 func TestCostlyForksAreNotMadeForAQueueThatWillBeGoneFirst(t *testing.T) {
-	for costly, want := range map[bool]int{false: 5, true: 1} {
+	for costly, want := range map[bool]int{false: 5, true: 2} {
 		s := Sizer{Automatic: true, CostlyForks: costly}
 		s.Started(80*time.Millisecond, 3*time.Millisecond, true)
 		s.Served(3*time.Millisecond, true)

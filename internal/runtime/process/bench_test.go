@@ -74,9 +74,12 @@ func BenchmarkStart(b *testing.B) {
 				})
 			}
 			clone := func(*testing.B) runtime.Instance { return s.clone(img) }
-			idle := func() { time.Sleep(300 * time.Millisecond) } // as a node is before a spike
+			idle := func() { // as a node is before a spike
+				s.Runtime.(runtime.Readier).Ready(img)
+				time.Sleep(300 * time.Millisecond)
+			}
 			measure("cold", 1, func() {}, func(b *testing.B) runtime.Instance { return s.coldStart(b, artifact) })
-			measure("first", 1, func() { img.Close(); img = s.whole() }, clone)
+			measure("first", 1, func() { img.Close(); img = s.whole(); idle() }, clone)
 			measure("local", 1, idle, clone)
 			measure("eight", 8, idle, clone)
 		})

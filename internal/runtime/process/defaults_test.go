@@ -2,6 +2,11 @@ package process_test
 
 import (
 	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 // describeMapping defines a Python function that returns a line of a mapping's entry in smaps.
@@ -117,4 +123,53 @@ func TestJVMsGarbageStaysOutOfItsSnapshot(t *testing.T) {
 	if got := warm(t, fn, artifact).contents.Memory.Size() >> 20; got > 300 {
 		t.Errorf("a heap of %d MB has a snapshot of %d", processtest.HeapMB, got)
 	}
+}
+
+// wardens returns the numbers of this process's, with whether each holds any image's file.
+func wardens() map[int]bool {
+	found := map[int]bool{}
+	lists, _ := filepath.Glob("/proc/self/task/*/children")
+	for _, list := range lists {
+		children, _ := os.ReadFile(list)
+		for _, pid := range strings.Fields(string(children)) {
+			if name, _ := os.ReadFile("/proc/" + pid + "/cmdline"); string(name) == warden.Name+"\x00" {
+				memory, _ := os.Readlink(fmt.Sprintf("/proc/%s/fd/%d", pid, warden.MemoryFD))
+				found[must(strconv.Atoi(pid))] = strings.Contains(memory, "memfd:")
+			}
+		}
+	}
+	return found
+}
+
+func TestSpareCellsAreBlankAreUsedAndGoWithTheirImage(t *testing.T) {
+	s := warmUnruly(t, "")
+	await := func(count int) map[int]bool {
+		t.Helper()
+		for began := time.Now(); time.Since(began) < time.Minute; time.Sleep(10 * time.Millisecond) {
+			if found := wardens(); len(found) == count {
+				return found
+			}
+		}
+		t.Fatalf("the wardens are %v, and not %d", wardens(), count)
+		return nil
+	}
+	img := s.whole()
+	s.Runtime.(runtime.Readier).Ready(img)
+	spares := await(2)
+	if slices.Contains(slices.Collect(maps.Values(spares)), true) {
+		t.Error("a spare has the snapshot's memory")
+	}
+	// A cell is offered a moment after its warden appears, so a clone may start without.
+	for used, clones := false, 1; !used; clones++ {
+		expect(t, s.clone(img), "answer = look(0, PAGES)", "intact")
+		for pid, hasMemory := range await(2 + clones) {
+			_, wasSpare := spares[pid]
+			used = used || wasSpare && hasMemory
+		}
+		if clones == 10 {
+			t.Fatal("no clone took a spare")
+		}
+	}
+	img.Close()
+	await(0)
 }

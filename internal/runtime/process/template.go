@@ -74,6 +74,23 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 	return get()
 }
 
+// spareCells wait for each image's next clones. Each takes about 5 MB.
+const spareCells = 2
+
+// Ready implements runtime.Readier.
+func (r *processRuntime) Ready(img *image.Image) {
+	r.spawn(func() {
+		select {
+		case <-img.CodeReady():
+			if t, err := r.template(img); err == nil { // Clone would try again, and say why not
+				t.jail.KeepSpares(spareCells)
+			}
+		case <-img.Lost():
+		case <-r.ctx.Done():
+		}
+	})
+}
+
 // unpack reads memory only if the snapshot has a container image.
 func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template, err error) {
 	t := &template{}

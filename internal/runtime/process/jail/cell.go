@@ -28,14 +28,16 @@ var errOutOfMemory = errors.New("the kernel killed a process of the server's for
 // A Cell is a warden and the processes under it. It stays in the node's process
 // group, and dies with the node.
 type Cell struct {
-	cmd     *exec.Cmd
-	group   *cgroup.Group
-	network *os.File
-	sockets sockets
-	orders  *json.Encoder
-	replies chan warden.Reply
-	gone    chan struct{}
-	cause   atomic.Pointer[error]
+	cmd      *exec.Cmd
+	group    *cgroup.Group
+	output   *redirected
+	handOver *os.File // the socket by which the warden gets its files
+	network  *os.File
+	sockets  sockets
+	orders   *json.Encoder
+	replies  chan warden.Reply
+	gone     chan struct{}
+	cause    atomic.Pointer[error]
 }
 
 // Files are what a clone's cell is given. Package warden says what each is for.
@@ -43,14 +45,50 @@ type Files struct{ Anchor, Memory, Mark *os.File }
 
 // Open starts a cell with no network but loopback. Its programs print to output.
 func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
-	null, err := os.Open(os.DevNull) // keeps the warden's own descriptors off the numbers of those that are nil
+	null, err := os.Open(os.DevNull) // stands in for the files that are nil
 	if err != nil {
 		return nil, err
 	}
 	defer null.Close()
+	c, err := j.blankCell()
+	if err != nil {
+		return nil, err
+	}
+	c.output.to.Store(&output)
+	defer c.handOver.Close()
+	if err := warden.HandOver(c.handOver, cmp.Or(files.Anchor, null), cmp.Or(files.Memory, null), cmp.Or(files.Mark, null)); err != nil {
+		c.Close()
+		return nil, fmt.Errorf("giving a warden its files: %w; %v", err, c.Err())
+	}
+	return c, nil
+}
+
+// A redirected writer drops what it is given until it has been told where that goes.
+type redirected struct{ to atomic.Pointer[io.Writer] }
+
+func (r *redirected) Write(p []byte) (int, error) {
+	if to := r.to.Load(); to != nil {
+		return (*to).Write(p)
+	}
+	return len(p), nil
+}
+
+// launch starts a cell whose warden waits for its files.
+func (j *Jail) launch() (_ *Cell, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	near, far := os.NewFile(uintptr(pair[0]), "hand-over"), os.NewFile(uintptr(pair[1]), "hand-over")
+	defer func() {
+		if far.Close(); err != nil {
+			near.Close()
+		}
+	}()
+	output := &redirected{}
 	cmd := &exec.Cmd{
 		Path: "/proc/self/exe", Args: []string{warden.Name}, Env: []string{"GOMAXPROCS=1"},
-		Stderr: output, ExtraFiles: []*os.File{cmp.Or(files.Anchor, null), cmp.Or(files.Memory, null), cmp.Or(files.Mark, null)},
+		Stderr: output, ExtraFiles: []*os.File{far, far, far}, // the socket keeps the three numbers free
 		SysProcAttr: &syscall.SysProcAttr{
 			Cloneflags: unix.CLONE_NEWPID | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWIPC | unix.CLONE_NEWUTS,
 			Pdeathsig:  unix.SIGKILL,
@@ -75,7 +113,7 @@ func (j *Jail) Open(output io.Writer, files Files) (*Cell, error) {
 		group.Remove()
 		return nil, fmt.Errorf("starting a process in new namespaces: %w", err)
 	}
-	c := &Cell{cmd: cmd, group: group, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), gone: make(chan struct{})}
+	c := &Cell{cmd: cmd, group: group, output: output, handOver: near, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), gone: make(chan struct{})}
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
@@ -104,6 +142,7 @@ func (c *Cell) follow(replies io.Reader) {
 	ended := fmt.Errorf("its warden ended: %w", c.cmd.Wait())
 	c.Kill(cmp.Or(c.OutOfMemory(), ended))
 	c.group.Remove()
+	c.handOver.Close()
 	c.network.Close()
 	c.sockets.close()
 	close(c.gone)

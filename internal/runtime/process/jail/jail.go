@@ -66,6 +66,10 @@ type Jail struct {
 	calls  chan func() // run on the thread that lives in the folder
 	closed chan struct{}
 	once   sync.Once
+
+	mu      sync.Mutex // guards spares, and orders additions to keeping before Close's wait
+	spares  chan *Cell
+	keeping sync.WaitGroup
 }
 
 // New returns a jail without /app.
@@ -95,7 +99,10 @@ func New() (*Jail, error) {
 // Close kills the jail's cells, whose parent is its thread, and frees its files.
 func (j *Jail) Close() {
 	j.once.Do(func() {
+		j.mu.Lock()
 		close(j.closed)
+		j.mu.Unlock()
+		j.keeping.Wait()
 		j.Root.Close()
 	})
 }

@@ -100,7 +100,7 @@ func (e exit) String() string {
 func run(replies *json.Encoder) error {
 	orders := json.NewDecoder(os.Stdin)
 	var first Order
-	if err := errors.Join(prepare(), orders.Decode(&first)); err != nil {
+	if err := errors.Join(prepare(), receiveFiles(), orders.Decode(&first)); err != nil {
 		return err
 	}
 	if err := furnish(first); err != nil {
