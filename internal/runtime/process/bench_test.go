@@ -4,31 +4,51 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/oracle"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
 
-// warmAsShipped warms an example with its own manifest and heap.
+// warmAsShipped warms an example with its own manifest and heap, and a checkout from a container image.
 func warmAsShipped(b *testing.B, name string, serviceMillis int) (s *subject, artifact []byte) {
 	fn, artifact := processtest.AsShipped(b, name)
 	fn.Env["SERVICE_MS"], fn.Env["NODE_OPTIONS"] = fmt.Sprint(serviceMillis), "--expose-gc"
+	if slices.Contains(checkouts, name) {
+		fn, artifact = asImage(b, name, fn)
+	}
 	began := time.Now()
 	s = warm(b, fn, artifact)
 	s.grow = func(int64) bool { return true }
 	fmt.Printf("%s: warmed in %.1f s; %d MB of memory, %.1f MB of code, %d hot chunks\n",
 		name, time.Since(began).Seconds(), s.contents.Memory.Size()>>20, float64(s.contents.Code.Size())/(1<<20), len(s.contents.Hot))
 	return s, artifact
+}
+
+func asImage(b *testing.B, name string, fn manifest.Function) (manifest.Function, []byte) {
+	built, saved, err := bench.Build(b.Context(), "../../../examples/"+name)
+	if err != nil {
+		b.Fatal(err)
+	}
+	fn.Image, fn.Build, fn.Command = built.Image, built.Build, built.Command
+	bundle, release, err := oci.Fetch(b.Context(), &fn, saved, func(string, int64, int64) {})
+	if err != nil {
+		b.Fatal(err)
+	}
+	b.Cleanup(release)
+	return fn, bundle
 }
 
 func (s *subject) coldStart(b *testing.B, artifact []byte) runtime.Instance {
@@ -177,20 +197,27 @@ func BenchmarkHold(b *testing.B) {
 			in := s.clone(s.whole())
 			defer kill(in)
 			var took []time.Duration
-			began := cpuTime(in.PID())
+			ran, waited := scheduling(in.PID())
 			for b.Loop() {
 				took = append(took, buy(b, in))
 			}
 			slices.Sort(took)
 			b.ReportMetric(float64(took[len(took)/2].Microseconds()), "p50-µs")
-			b.ReportMetric(float64((cpuTime(in.PID())-began).Microseconds())/float64(len(took)), "server-cpu-µs")
+			ranAfter, waitedAfter := scheduling(in.PID())
+			b.ReportMetric(float64((ranAfter-ran).Microseconds())/float64(len(took)), "server-cpu-µs")
+			b.ReportMetric(float64((waitedAfter-waited).Microseconds())/float64(len(took)), "server-queued-µs")
 		})
 	}
 }
 
-func cpuTime(pid int) time.Duration {
-	const scheduled = 2 // as clock_getcpuclockid makes a process's clock
-	var t unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|scheduled), &t) // 0 for a process that is gone
-	return time.Duration(t.Nano())
+// scheduling returns how long a process's threads have run, and have waited for a core.
+func scheduling(pid int) (ran, waited time.Duration) {
+	files, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", pid))
+	for _, file := range files {
+		var r, w time.Duration
+		text, _ := os.ReadFile(file) // the thread may have ended
+		fmt.Sscan(string(text), &r, &w)
+		ran, waited = ran+r, waited+w
+	}
+	return ran, waited
 }

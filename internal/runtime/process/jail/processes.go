@@ -40,6 +40,19 @@ func read(folder, name string) string {
 	return string(text)
 }
 
+// readLine is read for a file of one line, from an open folder. A new clone waits while
+// each of its threads is looked at several times, so this makes only three system calls.
+func readLine(folder *os.File, name string) string {
+	fd, err := unix.Openat(int(folder.Fd()), name, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return ""
+	}
+	defer unix.Close(fd)
+	var line [1024]byte
+	n, _ := unix.Read(fd, line[:])
+	return string(line[:max(n, 0)])
+}
+
 // PrivateBytes is the anonymous memory of all the cell's processes.
 func (c *Cell) PrivateBytes() (total int64) {
 	for _, process := range c.processes() {
@@ -74,14 +87,19 @@ func (c *Cell) CompiledBytes() (total int64) {
 func (c *Cell) Activity() (busy bool, faults int64) {
 	const state, minorFaults, majorFaults = 0, 7, 9 // fields after the name, which may hold anything
 	for _, process := range c.processes() {
-		for _, thread := range list(process + "/task") {
-			folder := process + "/task/" + thread
-			stat := read(folder, "stat")
+		tasks, err := os.Open(process + "/task")
+		if err != nil {
+			continue // it has ended
+		}
+		defer tasks.Close()
+		threads, _ := tasks.Readdirnames(0)
+		for _, thread := range threads {
+			stat := readLine(tasks, thread+"/stat")
 			fields := strings.Fields(stat[strings.LastIndexByte(stat, ')')+1:])
 			if len(fields) <= majorFaults {
 				continue // it has ended
 			}
-			if fields[state] == "R" || fields[state] == "D" || fields[state] == "S" && mayWaitForPage(folder) {
+			if fields[state] == "R" || fields[state] == "D" || fields[state] == "S" && mayWaitForPage(readLine(tasks, thread+"/wchan")) {
 				return true, 0
 			}
 			for _, field := range []int{minorFaults, majorFaults} {
@@ -113,10 +131,9 @@ func (c *Cell) Naps() (count int64) {
 	return count
 }
 
-// mayWaitForPage is for a thread that sleeps, also on an image's file. The kernel names no place for one that
+// mayWaitForPage takes the place where a thread sleeps, perhaps on an image's file. The kernel names none for one that
 // is still on its core's queue, where it can stay long on a busy machine.
-func mayWaitForPage(thread string) bool {
-	place := read(thread, "wchan")
+func mayWaitForPage(place string) bool {
 	return place == "handle_userfault" || place == "request_wait_answer" || place == "0" && namesPlaces()
 }
 

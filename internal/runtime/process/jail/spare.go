@@ -1,6 +1,13 @@
 package jail
 
-import "github.com/forktree/forktree/internal/poll"
+import (
+	"time"
+
+	"github.com/forktree/forktree/internal/poll"
+)
+
+// refillDelay keeps the making of a spare out of the way of the clone that took the last.
+const refillDelay = 100 * time.Millisecond
 
 // KeepSpares has the jail keep so many cells ready for Open, each with its namespaces,
 // its cgroup and a running warden, but nothing of any snapshot's memory. Only the first
@@ -27,6 +34,10 @@ func (j *Jail) offerSpares(to chan<- *Cell) {
 		}
 		select {
 		case to <- c:
+			select {
+			case <-time.After(refillDelay):
+			case <-j.closed:
+			}
 		case <-j.closed:
 			c.Close()
 			return
