@@ -12,9 +12,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/artifact"
 )
 
-// languagePackages are the Debian packages that each of the servers' commands needs.
-var languagePackages = map[string]string{"node": "nodejs", "java": "default-jre-headless"}
-
 // Build returns the manifest of the checkout in a folder, and what its deploy sends. A server
 // becomes a container image of its built folder and its language. The tags are Go's.
 func Build(ctx context.Context, dir string, tags ...string) (fn manifest.Function, built []byte, err error) {
@@ -34,7 +31,11 @@ func Build(ctx context.Context, dir string, tags ...string) (fn manifest.Functio
 // containerize takes a folder as a tar file, and returns an image as `docker save` does.
 func containerize(folder []byte, command []string) ([]byte, error) {
 	const app = "/app"
-	system, err := debimage.Packages(languagePackages[command[0]])
+	language, err := debimage.PackageOf(command[0])
+	if err != nil {
+		return nil, err
+	}
+	system, err := debimage.Packages(language)
 	if err != nil {
 		return nil, err
 	}

@@ -74,6 +74,22 @@ func addAlternatives(files map[string]bool) {
 	}
 }
 
+// PackageOf returns the name of the package that has a program of $PATH.
+func PackageOf(program string) (string, error) {
+	file, err := exec.LookPath(program)
+	if err == nil {
+		file, err = filepath.EvalSymlinks(file)
+	}
+	if err != nil {
+		return "", err
+	}
+	found, err := exec.Command("dpkg-query", "--search", file).Output()
+	if err != nil {
+		return "", fmt.Errorf("no package has %s: %w", file, err)
+	}
+	return packageName.FindString(string(found)), nil
+}
+
 // Installed reports whether this machine has the packages.
 func Installed(names ...string) bool {
 	_, err := withDependencies(names)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 const DoubtAfter = doubtAfter
@@ -21,6 +22,12 @@ func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, ar
 		return nil, err
 	}
 	context.AfterFunc(ctx, j.Close)
+	if fn.Image != "" {
+		if w.container, err = openContainer(artifact, warden.AccountOf(fn.Name)); err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, w.container.close)
+	}
 	parent, pid, err := w.startParent(ctx, j, artifact)
 	if err == nil {
 		parent.pid, err = parent.cell.OuterPID(pid)
