@@ -7,11 +7,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
@@ -30,7 +32,7 @@ func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) { remapInClones(t, "fuzz",
 
 // remapInClones has each of many new clones of the remapper do its work once.
 func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
-	for _, mode := range []string{"lazy", "full", "lazy-shared", "full-shared"} {
+	for _, mode := range []string{"lazy", "arriving", "full", "lazy-shared", "arriving-shared", "full-shared"} {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			fn, artifact := processtest.Remapper(t)
@@ -46,7 +48,7 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			clones, unsure := 0, 0
 			for began := time.Now(); clones < *remapClones || time.Since(began) < *remapFor; clones++ {
 				uri := fmt.Sprintf("/%s/%d", work, rand.Uint32())
-				raw, err := s.askNewClone(t, whole, strings.HasPrefix(mode, "lazy"), uri)
+				raw, err := s.askNewClone(t, whole, strings.TrimSuffix(mode, "-shared"), uri)
 				if err != nil && strings.Contains(err.Error(), pager.ErrUnsure.Error()) {
 					unsure++
 				} else if answer, _ := abi.ParseResponse(raw); string(answer.Body) != "ok" {
@@ -63,15 +65,31 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 }
 
 // askNewClone keeps nothing of the clone or its image, so that a long run stays small.
-func (s subject) askNewClone(t *testing.T, img *image.Image, lazy bool, uri string) ([]byte, error) {
+func (s subject) askNewClone(t *testing.T, img *image.Image, mode, uri string) ([]byte, error) {
 	scope := &shortLived{TB: t}
 	defer scope.end()
-	if s.t = scope; lazy {
-		feeder, _ := s.lazy()
+	var feeder *imagetest.Feeder
+	if s.t = scope; mode != "full" {
+		feeder, _ = s.lazy()
 		img = feeder.Image
 	}
 	in := s.clone(img)
 	defer func() { in.Kill(); <-in.Gone() }()
+	if mode == "arriving" { // the pager then finishes in the middle of the work
+		last := img.Manifest().Chunks() - 1
+		for last > 0 && img.Has(last) {
+			last--
+		}
+		for i := range last {
+			feeder.Feed(i)
+		}
+		var feeding sync.WaitGroup
+		defer feeding.Wait()
+		feeding.Go(func() {
+			time.Sleep(rand.N(5 * time.Millisecond))
+			feeder.Feed(last)
+		})
+	}
 	return in.Invoke(t.Context(), nil, request("GET", uri, ""))
 }
 
