@@ -36,6 +36,10 @@ type platform struct {
 	Concurrency float64 `json:",omitempty"`
 }
 
+// laterFormat follows a snapshot's Arch, so that a node of 0.1 finds itself unfit and
+// says why. It would guard the shared memory of a server's first process alone.
+const laterFormat = " by a forktree later than 0.1"
+
 var (
 	kernelSeries = regexp.MustCompile(`^\d+\.\d+`)
 	cpuFeatures  = regexp.MustCompile(`(?m)^(flags|Features)\s*:(.*)$`)
@@ -71,6 +75,7 @@ func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bo
 		}
 	}
 	p.Image = hasImage
+	p.Arch += laterFormat
 	return json.Marshal(p)
 }
 
@@ -96,7 +101,7 @@ func (r *processRuntime) compare(want platform) error {
 	have := thisMachine()
 	lacking := slices.DeleteFunc(want.CPU, func(flag string) bool { return slices.Contains(have.CPU, flag) })
 	switch {
-	case want.Arch != have.Arch:
+	case strings.TrimSuffix(want.Arch, laterFormat) != have.Arch:
 		return fmt.Errorf("the snapshot was taken on %s, and this node is %s", want.Arch, have.Arch)
 	case len(lacking) > 0:
 		return fmt.Errorf("this node's CPU lacks %s; deploy through a node with the fleet's oldest CPU", strings.Join(lacking, ", "))
