@@ -3,6 +3,7 @@ package process_test
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -172,4 +173,25 @@ func TestSpareCellsAreBlankAreUsedAndGoWithTheirImage(t *testing.T) {
 	}
 	img.Close()
 	await(0)
+}
+
+// The server opens a connection after the node has first closed its others, as a timer may.
+func TestConnectionFromJustBeforeTheCheckpointIsClosedToo(t *testing.T) {
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	go http.Serve(listener, http.NotFoundHandler())
+	fn, artifact := processtest.Unruly(t)
+	fn.AllowHosts, fn.BackgroundHosts = []string{host}, []string{host}
+	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
+closed = []
+def hold():
+    for _ in range(2):
+        with socket.create_connection(("127.0.0.1", %v)) as conn:
+            opened.set()
+            try: conn.recv(1)
+            except OSError: pass
+        closed.append(os.path.exists(os.environ["FORKTREE_WARMUP"]))
+opened = threading.Event(); threading.Thread(target=hold).start(); opened.wait()`, port)
+	s := warm(t, fn, artifact)
+	expect(t, s.clone(s.whole()), "answer = closed", "[True, True]")
 }

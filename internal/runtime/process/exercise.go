@@ -16,6 +16,8 @@ const (
 	firstRound = 2000
 	// settledGrowth is the share by which compiled code may grow in the last round.
 	settledGrowth = 0.02
+	// mostCalls to other hosts end a warm-up with its round. Timers alone make fewer.
+	mostCalls = 500
 	// timedRequests are sent for each lane to find a server's concurrency, within timingLimit.
 	timedRequests, timingLimit = 16, time.Second
 )
@@ -52,7 +54,7 @@ func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
 		if _, err := w.sendSamples(parent, w.fn.Lanes(), max(w.answered, firstRound), time.Until(until)); err != nil {
 			return err
 		}
-		if w.sent.added.Load() > callsBefore {
+		if w.sent.added.Load()-callsBefore > mostCalls {
 			break
 		}
 		parent.awaitRest(ctx, time.Second) // compilers work in the background

@@ -36,11 +36,16 @@ const (
 	readyPeriod = 10 * time.Millisecond
 	// settleTime lets the server notice that its connections have closed.
 	settleTime = 100 * time.Millisecond
+	severTries = 3
 	// parentRestLimit is how long the parent may go on working after its last request.
 	parentRestLimit = 10 * time.Second
 	// warmupPath is a file that only the parent has.
 	warmupPath = "etc/forktree-warmup"
 )
+
+// errCalledTooLate is chance. That call, or its connection, would be dead in every clone.
+var errCalledTooLate = errors.New("the server called a host in the moment between coming to rest and its checkpoint; deploy again, " +
+	"or have its timers wait for the file $FORKTREE_WARMUP to go")
 
 // A warmup turns a function into a snapshot's contents.
 type warmup struct {
@@ -89,7 +94,7 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	if err = w.readSecrets(); err == nil {
 		err = w.capture(ctx, artifact)
 	}
-	for tries := 1; tries < criu.Tries && errors.Is(err, criu.ErrNothingLazy); tries++ {
+	for tries := 1; tries < criu.Tries && (errors.Is(err, criu.ErrNothingLazy) || err == errCalledTooLate); tries++ {
 		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)
 		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
 			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
@@ -159,6 +164,9 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, !w.fn.CopyMemory)
 	if err != nil {
 		return err
+	}
+	if w.rested && len(w.connections) == 0 && len(heldConnections(parent.cell, parent.calls.Routes())) > 0 {
+		return errCalledTooLate
 	}
 	checkpoint.Account = w.account()
 	if w.container != nil {
@@ -298,17 +306,22 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		return err
 	}
 	w.warnOfFloods(parent.calls.Open())
-	parent.calls.Sever()
-	time.Sleep(settleTime)
-	w.rested = parent.awaitRest(ctx, parentRestLimit)
-	if err := parent.cell.Err(); err != nil {
-		return fmt.Errorf("while it came to rest and its connections were closed: %w", err)
+	// A timer may happen to make a new connection meanwhile. A pool does so every time.
+	for range severTries {
+		parent.calls.Sever()
+		time.Sleep(settleTime)
+		w.rested = parent.awaitRest(ctx, parentRestLimit)
+		if err := parent.cell.Err(); err != nil {
+			return fmt.Errorf("while it came to rest and its connections were closed: %w", err)
+		}
+		if w.connections = heldConnections(parent.cell, parent.calls.Routes()); len(w.connections) == 0 || !w.rested {
+			break
+		}
 	}
 	if !w.rested {
 		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
 			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
 	}
-	w.connections = heldConnections(parent.cell, parent.calls.Routes())
 	hosts := map[string]bool{}
 	for _, c := range w.connections {
 		hosts[c.route.Target()] = true
