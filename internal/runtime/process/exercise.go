@@ -14,8 +14,9 @@ const (
 	// firstRound is in requests. Each later round is as long as all before it. A shorter one
 	// could fall between two tiers of a compiler, and look like the end.
 	firstRound = 2000
-	// settledGrowth is the share by which compiled code may grow in the last round.
-	settledGrowth = 0.02
+	// settledBytes is how much compiled code each request of the last round may add. Some
+	// compilers never quite stop, and one that is at work adds hundreds.
+	settledBytes = 16
 	// mostCalls to other hosts end a warm-up with its round. Timers alone make fewer.
 	mostCalls = 500
 	// timedRequests are sent for each lane to find a server's concurrency, within timingLimit.
@@ -38,19 +39,20 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) (err error) {
 	return w.measureConcurrency(parent)
 }
 
-// awaitCompiler sends samples until they lead to no more compiled code, since every
+// awaitCompiler sends samples until they lead to hardly any more compiled code, since every
 // clone would compile the rest at the height of a spike. A server that has no such
-// code gets each sample once, and one whose samples call other hosts a single round.
+// code gets each sample once.
 func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
 	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/2), w.sent.added.Load()
 	if _, err := w.sendSamples(parent, 1, len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
 		return err
 	}
-	for before, code := int64(0), parent.cell.CompiledBytes(); float64(code) > float64(before)*(1+settledGrowth); {
+	for code := parent.cell.CompiledBytes(); code > 0; {
 		if time.Until(until) <= 0 {
 			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; a longer warmup_timeout would let it finish", w.answered))
 			break
 		}
+		codeBefore, answeredBefore := code, w.answered
 		if _, err := w.sendSamples(parent, w.fn.Lanes(), max(w.answered, firstRound), time.Until(until)); err != nil {
 			return err
 		}
@@ -58,7 +60,9 @@ func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
 			break
 		}
 		parent.awaitRest(ctx, time.Second) // compilers work in the background
-		before, code = code, parent.cell.CompiledBytes()
+		if code = parent.cell.CompiledBytes(); code-codeBefore <= settledBytes*int64(w.answered-answeredBefore) {
+			break
+		}
 	}
 	return nil
 }
