@@ -9,8 +9,6 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 // ticksPerSecond is USER_HZ, which Linux fixes for all of /proc.
@@ -100,16 +98,19 @@ func CPUSeconds(pid int) float64 {
 	return float64(stat.own) / ticksPerSecond
 }
 
-// GroupOf returns a process's group, or -1. A server of the process runtime has
-// a session of its own, and counts with its warden.
+// GroupOf returns a process's group, or -1. A server of the process runtime has a session
+// of its own, and counts with its warden, which is the first process of its namespace.
 func GroupOf(pid int) int {
-	group, _ := unix.Getpgid(pid)
-	var owner unix.Stat_t
-	if group == pid && unix.Stat(fmt.Sprint("/proc/", pid), &owner) == nil && warden.IsFunctionUser(owner.Uid) {
-		if stat, ok := readProcess(pid); ok {
-			group, _ = unix.Getpgid(stat.parent)
+	namespace := func(pid int) string {
+		name, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", pid)) // "" if it has ended, or is another user's
+		return name
+	}
+	if inner := namespace(pid); inner != "" && inner != namespace(os.Getpid()) {
+		for stat, ok := readProcess(pid); ok && namespace(stat.parent) == inner; stat, ok = readProcess(pid) {
+			pid = stat.parent
 		}
 	}
+	group, _ := unix.Getpgid(pid)
 	return group
 }
 

@@ -45,6 +45,8 @@ const (
 	doubtAfter = 8
 	// probeLimit fits in the second that a request's answer may take beyond its timeout.
 	probeLimit = 500 * time.Millisecond
+	// lastWordsLimit does too, with that.
+	lastWordsLimit = 200 * time.Millisecond
 )
 
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
@@ -89,6 +91,12 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 	defer in.finish()
 	response, err := in.exchange(ctx, dst, request)
 	if err != nil && !errors.Is(err, runtime.ErrBadResponse) {
+		if errors.Is(err, runtime.ErrCrashed) && in.cell.Err() == nil {
+			select { // the connection can close before the warden's word of why is read
+			case <-in.cell.Gone():
+			case <-time.After(lastWordsLimit):
+			}
+		}
 		if cause := cmp.Or(in.cell.OutOfMemory(), in.cell.Err()); cause != nil {
 			err = fmt.Errorf("%w; %v", err, cause)
 		}
