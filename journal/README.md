@@ -62,6 +62,7 @@ Read these first, in this order.
 - [refresh](refresh.md): changing prices without moving the heap
 - [process-runtime](process-runtime.md): cloning unmodified servers with CRIU
 - [memory-order](memory-order.md): a clone's memory, whatever order the kernel reports in
+- [fast-clones](fast-clones.md): a server's clones share memory, and are warm, with no tuning
 - [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
 - [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
 - [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends

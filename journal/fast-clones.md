@@ -1,0 +1,69 @@
+# A server's clones, with no tuning
+
+Test bed: one 32-core VM, shared with other work at a load average of 50 to 300, so only figures taken in turn can be compared. Linux 7.3, CRIU 3.17,
+OpenJDK 17, Node.js 20.
+
+At 0.1's defaults a new clone of the Java checkout took 1,580 µs a request against the warm server's 357, and had 402 MB of its own after 1,000 requests. The Node.js
+checkout did better only by four flags, a library of its own and three lines of manifest.
+
+## Who takes the faults
+
+Sharing was not the default because every mapping stayed with the pager for good, and because `mremap` could end in `SIGBUS`. Mapping 600 MB, in ms of one core:
+
+| | Small pages | Huge pages |
+|---|---|---|
+| `UFFDIO_CONTINUE`, all at once | 44 | 38 |
+| the kernel's own faults | 71 | 50, or 2.4 if address and offset are aligned alike |
+
+The last is tempting, though a write splits its huge page, and the checkout writes all over. But without minor faults, `MADV_DONTNEED` brings the file's old bytes back. Its event
+comes too late to start catching them, since the thread runs on once the event has been read. Holding the call with seccomp would let a signal fail it with `EINTR`, in programs
+that never look. Turning the range into anonymous memory takes ptrace, and a mapping for each freed page.
+
+So shared mappings stay registered, and **the pager maps all their pages as soon as the image is whole.** It copies the other pages, and unregisters the anonymous mappings, where a JVM's
+young generation lies. It does not if a shared mapping has ever been free to move, since that may then lie anywhere. A growth past the file's end now fails with `ENOMEM`.
+
+At first all that ran in the background, and a Node.js clone took 35 ms from its first instruction to its first answer, one fault for each hot chunk. Mapping those beforehand takes 5 ms, and left 13.
+
+The fuzzer now also runs while the image becomes whole. In 150 s at a load of 300, no clone was wrong. Killed as unsure:
+
+| | lazy | becoming whole | whole |
+|---|---|---|---|
+| copied, then shared, of 719 in all | 24 to 27% | 2% | 6 to 8% |
+
+## Warming up
+
+The parent's CPU for each request, and its compiled code, by the requests so far:
+
+| | 250 | 2,000 | 4,000 | 8,000 | 16,000 | 32,000 | 64,000 |
+|---|---|---|---|---|---|---|---|
+| Java, µs | 1,960 | 1,205 | 1,000 | 580 | 664 | 318 | 255 |
+| its code, KB | 3,484 | 6,984 | 7,624 | 8,228 | 8,920 | 9,200 | 9,260 |
+| Node.js, µs | 640 | 398 | 164 | 149 | 161 | 161 | 152 |
+| its code, KB | 736 | 940 | 976 | 984 | 988 | 988 | 992 |
+
+Time is too noisy to stop by. Executable memory that is no file's is not, and it also tells which servers have a compiler at all. **Our first rule, under 2% of growth in a round, was wrong:** a small
+Node.js server gains 2 bytes a request for ever, and warmed for 512,000. The rule is now in bytes for each request.
+
+With one sample, of key 42, a Java clone threw away 17 compiled methods at its first real requests, mostly for numbers with more digits, and spent 30% of its first seconds' CPU compiling. Hence `samples`.
+
+A longer warm-up also let timers fire near the checkpoint. One that opened a connection after the node had closed the others left it dead in every clone, and 15 of 15 served an old price, with only a warning.
+The node now closes them up to three times, looks again after the checkpoint, and starts over if it finds a new one.
+
+A JVM's snapshot had 785 to 841 MB after a single sample. With a collection that shrinks the heap, and another that grows it back untouched, it has 730 after 64,000. One collection would leave G1 no room for a
+young generation. `-Xshare:off` took 10 of the 13.6 MB that CRIU reads into each clone.
+
+## Forks that feed on themselves
+
+A node forked for any queue of over 12 ms, which is what a WebAssembly fork takes. A server's takes 60 to 150 ms of a core, so queues grew meanwhile: a real run went from 10 instances to its quota of 48 at
+1,800 requests a second. `onsale-32`, simulated on four cores, one seed:
+
+| Java | `--standby on`: lost, % | cost | `evicted`: lost, % | cost |
+|---|---|---|---|---|
+| as it was | 0.127 | 1.63 | 0.57 | 1.64 |
+| **forks only for a queue that outlasts a fork** | 0.006 | 1.54 | 0.79 | 1.63 |
+| and a first fork is known to be slow | 0.002 | 1.54 | 0.68 | 1.62 |
+| and room counts as capacity only under 30 ms | 0.002 | 1.54 | 0.57 | 1.62 |
+
+The last two add constants for little. The rule made the rival `cold` lose 24% and not 15, so cold starts do not follow it.
+
+The simulator's costs for servers are rounded from the benchmarks below. They have not been checked against a run on separate machines.
