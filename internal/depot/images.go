@@ -41,7 +41,6 @@ type entry struct {
 	took   time.Duration // to become whole, unless it was slowed
 
 	feed       source.Feed // its lazy parents are from the latest that named any
-	startable  bool        // before it was whole
 	lazy       bool        // faults have, or had, a fast way to be resolved
 	lazyParent string      // the latest that granted a link
 	orphans    int         // streams and links that are looking for a parent

@@ -6,14 +6,19 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/poll"
 )
+
+func forecast(s ImageStatus) workset.Forecast {
+	return workset.Predict(s.Arrival, 250*time.Millisecond, workset.Forecast{})
+}
 
 // A modelled latency is a floor, so a busy machine cannot change the outcome.
 func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	t.Parallel()
 	needLazy(t)
-	const latency = 20 * time.Millisecond // 8 ms is the most that is worth it
+	const latency = 20 * time.Millisecond
 	f := newFleet(t, "a1", "a2", "a3")
 	hold, let := holdBulk()
 	f.publisher("a1", hold)
@@ -25,7 +30,7 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	img := choosy.fetch(feed)
 
 	eventually(t, "the code", func() bool { return poll.Closed(img.CodeReady()) && choosy.status().Lazy && forced.status().Startable })
-	if s := choosy.status(); s.Startable {
+	if s := choosy.status(); forecast(s).Start || !forecast(forced.status()).Start {
 		t.Errorf("a clone could start on a slow link: %+v", s)
 	}
 
@@ -36,7 +41,7 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	}
 }
 
-// With one chunk missing, even a fault that takes seconds is worth the wait.
+// With one chunk missing, even a slow fault is worth the wait.
 func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
 	t.Parallel()
 	needLazy(t)
@@ -53,7 +58,7 @@ func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
 	for i := range f.manifest.Chunks() - 1 {
 		check(t, whole.WithChunk(i, func(seal, payload []byte) error { return img.Put(slices.Concat(seal, payload)) }))
 	}
-	if s := child.status(); !s.Startable || s.Whole {
+	if s := child.status(); !s.Startable || !forecast(s).InTime || s.Whole {
 		t.Errorf("want a lazy start, got %+v", s)
 	}
 }

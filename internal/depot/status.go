@@ -6,6 +6,7 @@ import (
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
+	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -21,7 +22,7 @@ type ImageStatus struct {
 	Held        snapshot.Bitmap // which ones
 	Faults      int             // chunks that a clone or a lazy child had to wait for
 
-	Startable   bool // it is whole, or it is Lazy, the code is here and faults are quick enough for now
+	Startable   bool // it is whole, or it is Lazy and the code is here
 	Whole       bool
 	Lazy        bool // a lazy link was granted, or asked for while the stored copy loads; it stays set
 	LazyPending bool // the answer to a first request for a lazy link is still out
@@ -31,6 +32,12 @@ type ImageStatus struct {
 	Preload     bool // the same, but by Preload
 	Ahead       bool // it became whole as a standby copy
 
+	Feeding  bool // other nodes are copying it from this one
+	Measured bool // its working set is of the present
+	Stored   bool // the node has a stored copy too
+
+	Arrival workset.Arrival // while it is Startable and not Whole
+
 	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
 
 	Parents    []string // see source.Machine.Parents
@@ -39,6 +46,7 @@ type ImageStatus struct {
 
 // Images describes the images in memory, sorted by ID. It is cheap.
 func (d *Depot) Images() []ImageStatus {
+	children := d.server.Children()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	all := make([]ImageStatus, 0, len(d.images))
@@ -54,14 +62,33 @@ func (d *Depot) Images() []ImageStatus {
 		}
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
-		if e.lazy && poll.Closed(img.CodeReady()) {
-			e.startable = e.fetch == nil || e.feed.WorthStarting(e.fetch.FaultTime(), 1-float64(s.Have)/float64(s.Total), e.startable)
+		s.Measured, s.Stored = img.Reads() != image.Reads{}, d.copies[id] != nil
+		s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
+		if s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady()); s.Startable && !s.Whole {
+			s.Arrival = e.arrival(s)
 		}
-		s.Startable = s.Whole || e.startable
 		all = append(all, s)
 	}
 	slices.SortFunc(all, func(a, b ImageStatus) int { return compareIDs(a.ID, b.ID) })
 	return all
+}
+
+// arrival gathers what a lazy clone's speed depends on.
+func (e *entry) arrival(s ImageStatus) workset.Arrival {
+	set, _ := e.image.WorkingSet()
+	reads, inside := e.image.Reads(), set.Count()
+	set.Add(s.Held, s.Total)
+	missingInside := set.Count() - s.Have
+	a := workset.Arrival{
+		Inside: float64(reads.Inside), Outside: float64(reads.Outside),
+		MissingInside:  float64(missingInside) / float64(max(inside, 1)),
+		MissingOutside: float64(s.Total-s.Have-missingInside) / float64(max(s.Total-inside, 1)),
+		Eager:          e.feed.Eager || e.fromDisk, // a node loads its stored copy when it has no other way to serve
+	}
+	if e.fetch != nil {
+		a.Fault = e.fetch.FaultTime()
+	}
+	return a
 }
 
 // Orphans counts the times that an image lost a parent, and how each ended.

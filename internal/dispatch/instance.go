@@ -52,6 +52,8 @@ type instance struct {
 	slow         bool    // nothing is lined up behind what it is doing now
 	held         bool    // ready, but waiting for the rest of its revision
 	retired      string  // why; it takes no further request
+	traced       bool    // it shows, or will, what requests read
+	unseen       int     // requests that it has served since its trace was looked at
 }
 
 // Instances describes everything that counts against the quota.
@@ -72,6 +74,8 @@ func (p *Pool) fork(source Source) {
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
 	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
+	traced := p.wantsTrace(source)
+	in.traced = traced
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = event.ModeLocal, p.node.Name
@@ -80,11 +84,11 @@ func (p *Pool) fork(source Source) {
 	if p.starting++; p.ready+p.starting == 1 {
 		p.firstAt = in.Started
 	}
-	p.lives.Go(func() { p.live(in, source.Function) })
+	p.lives.Go(func() { p.live(in, source.Function, traced) })
 }
 
 // live is an instance's whole life.
-func (p *Pool) live(in *instance, fn manifest.Function) {
+func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	p.log(in, event.Event{Kind: event.InstanceStarted, Mode: in.Mode, Parent: in.Parent})
 	img, unpin, ok := p.node.Acquire(in.snapshot)
 	if !ok {
@@ -96,7 +100,7 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 
 	ctx, cancel := context.WithTimeout(p.ctx, startLimit)
 	defer cancel()
-	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
+	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
 	if err != nil {
 		p.end(in, err)
 		return
@@ -110,10 +114,14 @@ func (p *Pool) live(in *instance, fn manifest.Function) {
 	if settler, ok := process.(runtime.Settler); ok && err == nil {
 		err = settler.Settle(ctx)
 	}
+	if err == nil {
+		err = p.awaitPages(ctx, in)
+	}
 	if err != nil {
 		process.Kill()
 	} else {
 		p.admit(in, sample, wholeAtBirth)
+		p.follow(in, img)
 		select {
 		case <-process.Retiring():
 			p.replace(in)
@@ -178,6 +186,24 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 			return 0, fmt.Errorf("the sample request takes %v; raise the manifest's deadline above %v", took.Round(time.Millisecond), fn.Deadline)
 		}
 	}
+}
+
+// awaitPages holds back a clone that was started early. It has answered the sample,
+// but other requests read other pages.
+func (p *Pool) awaitPages(ctx context.Context, in *instance) error {
+	p.mu.Lock()
+	early := p.early
+	p.mu.Unlock()
+	if early != nil {
+		select {
+		case <-early:
+		case <-in.whole:
+		case <-ctx.Done():
+		case <-in.process.Gone():
+			return errors.New("its process died while its pages were on their way")
+		}
+	}
+	return nil
 }
 
 func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {

@@ -69,7 +69,12 @@ type Source struct {
 	CopyBytes   int64
 	Concurrency float64
 	CostlyForks bool
-	Missing     float64 // the share of the image that is not in memory
+	// Stall is how long a request is expected to wait for pages. It is 0 only for a
+	// whole image, and pool.Never while clones may start but are not to be ready.
+	Stall time.Duration
+	// These say that the node has a stored copy too, that others are copying the image
+	// from it, and that it knows the working set.
+	Stored, Feeding, Measured bool
 	// Load is set while the snapshot is only on the node's disk. It starts
 	// loading it, and is called with no lock held.
 	Load func() error
@@ -111,6 +116,10 @@ type Pool struct {
 	forkAt    time.Time
 	canaryAt  time.Time // a canary that fails to start holds back only itself
 
+	early      chan struct{} // while the source's Stall is pool.Never; closed after
+	learning   bool          // the working set
+	replacedAt time.Time     // when an instance last made room for a traced one
+
 	remixer  pool.Remixer
 	wasAlone bool // canaryAlone, when it was last looked at
 }
@@ -148,6 +157,7 @@ func (p *Pool) Dismiss(why string) {
 }
 
 func (p *Pool) retireAll(why string) {
+	p.setEarly(false)
 	for _, in := range p.instances {
 		if in.Ready {
 			p.retire(in, why)
@@ -184,9 +194,11 @@ func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	if p.source == nil {
 		p.forkedFor = snapshot.ID{}
 	} else {
-		p.sizer.Missing, p.shares.Deadline = p.source.Missing, p.source.Function.Deadline
+		p.sizer.Stall, p.shares.Deadline = p.source.Stall, p.source.Function.Deadline
 		p.sizer.CostlyForks = p.source.CostlyForks
 	}
+	p.setEarly(p.source != nil && p.source.Stall >= pool.Never && !p.stopping)
+	p.makeRoomToTrace()
 	p.reconcile()
 }
 
@@ -195,6 +207,15 @@ func (p *Pool) ForksFrom(id snapshot.ID) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.source != nil && p.source.Snapshot == id
+}
+
+func (p *Pool) setEarly(early bool) {
+	if early && p.early == nil {
+		p.early = make(chan struct{})
+	} else if !early && p.early != nil {
+		close(p.early)
+		p.early = nil
+	}
 }
 
 // Status is a pool's state at one moment.

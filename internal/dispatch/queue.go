@@ -86,6 +86,7 @@ func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte,
 		} else {
 			p.sizer.Served(took, whole)
 		}
+		in.unseen++
 	}
 	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err
@@ -236,5 +237,5 @@ func (p *Pool) offer(in *instance) {
 func (p *Pool) mayLineUp(in *instance) bool {
 	_, able := in.process.(runtime.Liner)
 	return able && !in.slow && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
-		p.ready <= p.purse.Usable() && poll.Closed(in.whole) && !p.mixed()
+		p.ready <= p.purse.Usable() && !p.mixed()
 }

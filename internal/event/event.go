@@ -14,7 +14,7 @@ const (
 	FetchStarted Kind = "fetch-started" // Mode, Parent
 	Connected    Kind = "connected"     // a copy's first parent accepted it: Parent
 	FirstByte    Kind = "first-byte"    // its first chunk came: Parent
-	Startable    Kind = "startable"     // its working set is here, so far that lazy clones would answer in time: Reason
+	WorkingSet   Kind = "working-set"   // so much of it is here that a lazy clone would answer in time: Reason
 	FetchDone    Kind = "fetch-done"    // Mode, Parent (which sent the most), Took
 	Orphaned     Kind = "orphaned"      // Parent died, froze or crawled
 	Rescued      Kind = "rescued"       // Parent is the new source; Took counts from the old one's last sign of life

@@ -72,6 +72,22 @@ func MapPrivate(memory *os.File, addr uintptr, size int64, guard Guard) (faults 
 	return os.NewFile(uintptr(fd), "userfaultfd"), nil
 }
 
+// MapPageByPage runs in a clone, on a mapping that needs no guard. Until the result
+// is closed, a touch maps only its own page, so the page table shows what was
+// touched. Otherwise one touch may map 2 MiB. The result is nil if the kernel cannot
+// do that (before Linux 5.19), which only makes the table coarser.
+func MapPageByPage(addr uintptr, size int64) *os.File {
+	size = roundToPages(size)
+	unix.Syscall(unix.SYS_MADVISE, addr, uintptr(size), unix.MADV_NOHUGEPAGE)
+	// The kernel maps no neighbours where pages may be write-protected. None ever
+	// is, so no fault is reported.
+	fd, err := uffd.Open(uint64(addr), uint64(size), uffd.Protected)
+	if err != nil {
+		return nil
+	}
+	return os.NewFile(uintptr(fd), "userfaultfd")
+}
+
 // A watch serves the faults of one mapping in one clone.
 type watch struct {
 	img    *Image

@@ -93,7 +93,6 @@ func newImage(m snapshot.Manifest, blank *Blank) (*Image, error) {
 		seals: make([]byte, n*m.SealSize()), payloads: payloads{spans: make([]span, n)}, sleepers: make(map[int][]*watch),
 	}
 	img.released.L = &img.mu
-	img.ResetWorkingSet()
 	if err := img.allocate(blank); err != nil {
 		return nil, err
 	}

@@ -3,9 +3,15 @@ package image
 import (
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
+
+// workingSetLasts is how long a whole image's set is believed if nobody adds to it.
+// The next spike's children must not begin with the last one's chunks.
+const workingSetLasts = 3 * time.Second
 
 // Reads says how many different chunks a request touches, on average. The zero
 // value means that nobody has measured it.
@@ -21,53 +27,53 @@ type workingSet struct {
 	chunks  snapshot.Bitmap
 	reads   Reads
 	version int
+	heardAt time.Time // when it was last added to or confirmed; zero if not since it was forgotten
 }
 
 // WorkingSet returns the chunks that instances are believed to read now. They
 // always include those that the deploy found hot. The version is never 0, and
 // changes whenever the set or Reads does.
 func (img *Image) WorkingSet() (chunks snapshot.Bitmap, version int) {
-	w := &img.workingSet
-	w.mu.Lock()
+	w := img.lockWorkingSet()
 	defer w.mu.Unlock()
 	return slices.Clone(w.chunks), w.version
 }
 
 // AddToWorkingSet adds chunks to the set. Those past the image's end are ignored.
 func (img *Image) AddToWorkingSet(chunks snapshot.Bitmap) {
-	w := &img.workingSet
-	w.mu.Lock()
+	w := img.lockWorkingSet()
 	defer w.mu.Unlock()
-	if w.chunks.Add(chunks, img.manifest.Chunks()) {
+	if w.heardAt = time.Now(); w.chunks.Add(chunks, img.manifest.Chunks()) {
 		w.version++
 	}
 }
 
 // Reads returns the latest measure of how requests use the working set.
 func (img *Image) Reads() Reads {
-	w := &img.workingSet
-	w.mu.Lock()
+	w := img.lockWorkingSet()
 	defer w.mu.Unlock()
 	return w.reads
 }
 
 // SetReads replaces that measure, unless r is the zero value or makes no sense.
 func (img *Image) SetReads(r Reads) {
-	w := &img.workingSet
-	w.mu.Lock()
+	w := img.lockWorkingSet()
 	defer w.mu.Unlock()
 	if r.Inside >= 0 && r.Outside >= 0 && r != (Reads{}) && r != w.reads {
-		w.reads = r
+		w.reads, w.heardAt = r, time.Now()
 		w.version++
 	}
 }
 
-// ResetWorkingSet forgets all but what the deploy found hot.
-func (img *Image) ResetWorkingSet() {
+// lockWorkingSet first forgets a belief that is out of date. One that came for an
+// image that is still arriving is all that there is to go by.
+func (img *Image) lockWorkingSet() *workingSet {
 	w := &img.workingSet
 	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.chunks, w.reads = snapshot.NewBitmap(img.manifest.Chunks()), Reads{}
-	w.chunks.Add(img.manifest.Hot, img.manifest.Chunks())
-	w.version++
+	if w.chunks == nil || !w.heardAt.IsZero() && time.Since(w.heardAt) > workingSetLasts && poll.Closed(img.whole) {
+		w.chunks, w.reads, w.heardAt = snapshot.NewBitmap(img.manifest.Chunks()), Reads{}, time.Time{}
+		w.chunks.Add(img.manifest.Hot, img.manifest.Chunks())
+		w.version++
+	}
+	return w
 }

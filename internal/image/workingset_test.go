@@ -1,16 +1,27 @@
 package image_test
 
 import (
+	"bytes"
+	"io"
 	"math"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-func TestWorkingSetKeepsWhatTheDeployFoundHot(t *testing.T) {
-	img, err := image.New(snapshot.Manifest{MemoryBytes: 10 * snapshot.ChunkSize, Hot: snapshot.Bitmap{0b101}})
+func TestWorkingSetKeepsWhatTheDeployFoundHot(t *testing.T) { synctest.Test(t, testWorkingSet) }
+
+func testWorkingSet(t *testing.T) {
+	memory := bytes.NewReader(make([]byte, 10*snapshot.ChunkSize))
+	sealed, err := snapshot.Seal(t.Context(), snapshot.Contents{Memory: io.NewSectionReader(memory, 0, memory.Size()), Hot: []int64{2 * snapshot.ChunkSize, 7}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	img, err := image.New(sealed.Manifest())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,6 +44,10 @@ func TestWorkingSetKeepsWhatTheDeployFoundHot(t *testing.T) {
 	expect("nonsense", snapshot.Bitmap{0b101, 0b10}, false)
 	img.SetReads(image.Reads{Inside: 20})
 	expect("a measure", snapshot.Bitmap{0b101, 0b10}, true)
-	img.ResetWorkingSet()
-	expect("reset", snapshot.Bitmap{0b101, 0}, true)
+	time.Sleep(time.Minute)
+	expect("later, while it is arriving", snapshot.Bitmap{0b101, 0b10}, false)
+	if err := sealed.Each(t.Context(), img.Put); err != nil {
+		t.Fatal(err)
+	}
+	expect("once it is whole", snapshot.Bitmap{0b101, 0}, true)
 }

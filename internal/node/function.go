@@ -32,6 +32,7 @@ type function struct {
 	record   catalog.Function
 	snapshot snapshot.ID
 	holding
+	lazy      lazyState
 	use       standby.Use
 	fit       fitness
 	outlook   plan.Outlook

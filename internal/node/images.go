@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -72,8 +73,9 @@ func (l *loop) syncImages() {
 		} else if status.Total > 0 && !status.Whole {
 			f.use.Arriving(l.now(), !f.filling)
 		}
-		if status.Startable {
+		if l.syncLazy(f, status); status.Whole || f.lazy.forecast.Start {
 			from = memorySource(f.record.Spec, status)
+			from.Stall = f.lazy.forecast.Stall
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}
@@ -110,13 +112,13 @@ func (l *loop) makeReady(f *function) {
 
 func (l *loop) storedSource(f *function) *dispatch.Source {
 	manifest := f.record.Snapshot
-	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Missing: 1, Load: func() error {
+	return &dispatch.Source{Function: f.record.Spec, Snapshot: f.snapshot, Stall: workset.FromDisk, Load: func() error {
 		return l.depot.Fetch(manifest, source.Feed{Lazy: []string{l.Name}})
 	}}
 }
 
 func memorySource(spec manifest.Function, status depot.ImageStatus) *dispatch.Source {
-	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Missing: 1 - float64(status.Have)/float64(status.Total)}
+	from := &dispatch.Source{Function: spec, Snapshot: status.ID, Whole: status.Whole, Stored: status.Stored, Feeding: status.Feeding, Measured: status.Measured}
 	switch {
 	case status.FromDisk, status.Ahead:
 	case status.Lazy:

@@ -134,10 +134,13 @@ func (l *loop) start(shared *dispatch.Node) {
 }
 
 func (l *loop) run() {
-	timer := time.NewTimer(0)
+	timer, forecast, forecasts := time.NewTimer(0), time.NewTimer(0), true
 	for {
 		select {
 		case <-timer.C:
+		case <-forecast.C:
+			forecasts = false
+			l.syncImages()
 		case letter := <-l.inbox:
 			l.agent.Receive(l.now(), letter.from, letter.message)
 		case <-l.urgent:
@@ -169,6 +172,10 @@ func (l *loop) run() {
 		l.publishHolds()
 		l.scaleOuts.check()
 		timer.Reset(l.agent.Due() - l.now())
+		if !forecasts && l.forecasting() {
+			forecasts = true
+			forecast.Reset(forecastEvery)
+		}
 	}
 }
 

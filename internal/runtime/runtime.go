@@ -35,6 +35,8 @@ type CloneSpec struct {
 	ID       string // unique across the fleet and across restarts
 	Function manifest.Function
 	Image    *image.Image
+	// Trace asks for a clone that can serve as a Tracer, though its first touches cost more.
+	Trace bool
 	// Grow asks the node to set aside more memory for the clone than it has so far.
 	// If it is nil, there is no more.
 	Grow func(bytes int64) bool

@@ -43,6 +43,7 @@ func (p *Pager) Guard(hot func(chunk int) bool) error {
 	p.running.Go(func() {
 		select {
 		case <-p.source.Whole():
+			p.awaitTrace()
 			if err := p.finish(); err != nil {
 				p.stopped(err)
 			}

@@ -67,6 +67,7 @@ type Pager struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 	guarded atomic.Bool
+	trace   trace
 
 	everShared  []Extent   // those of all processes, in no order; fixed once guarded is set
 	releasing   sync.Mutex // guards sharedMoved, and is held while mappings are unregistered

@@ -137,9 +137,12 @@ func (s *space) ended(fd uffd.FD) bool { return fd.Probe(probePage, pageSize) ==
 // resolve fills a page, and those around it that are worth it.
 func (s *space) resolve(fd uffd.FD, page uint64) error {
 	run, gap := s.ledger.extents.around(page, chunkSize)
-	switch chunk := int(run.Offset / chunkSize); {
-	case gap:
+	if gap {
 		return place(fd, page, run, withZeros)
+	}
+	chunk := int(run.Offset / chunkSize)
+	s.pager.trace.note(chunk)
+	switch {
 	case chunk != s.lastChunk:
 		s.lastChunk, s.streak = chunk, 1
 	default:

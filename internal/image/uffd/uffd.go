@@ -38,8 +38,9 @@ type FD uintptr
 type Catch uint64
 
 const (
-	Missing Catch = 1 // of a page that does not exist
-	Minor   Catch = 4 // of one that exists in shared memory, but is not yet mapped here
+	Missing   Catch = 1 // of a page that does not exist
+	Protected Catch = 2 // by a write, of one that has been write-protected
+	Minor     Catch = 4 // of one that exists in shared memory, but is not yet mapped here
 )
 
 // Waking says whether filling pages also wakes the threads that wait for them.

@@ -79,12 +79,14 @@ func (r *run) observeFunction(name string, s *samples, census check.Census) repo
 // one before the load are its roots.
 func (r *run) tree(roots map[string]*apiv1.Image, events []report.LoggedEvent, census check.Census) []report.Holder {
 	var tree []report.Holder
+	orders := report.Orders(events, r.zero)
 	for _, n := range r.cluster.Nodes {
 		holder := &report.Holder{Node: n.Name, Site: n.Site}
 		if roots[n.Name] == nil {
 			holder = report.FirstCopy(n.Name, n.Site, events, r.zero, r.Scenario.Score.To)
 		}
 		if holder != nil {
+			holder.OrderedS = orders[n.Name]
 			own := slices.DeleteFunc(slices.Clone(census), func(p check.Process) bool { return p.Node != n.Name })
 			holder.Instances = own.Peak(r.zero, r.zero.Add(r.Scenario.Duration()))
 			tree = append(tree, *holder)

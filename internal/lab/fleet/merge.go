@@ -302,6 +302,12 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 	for _, p := range census {
 		byNode[p.Node] = append(byNode[p.Node], p)
 	}
+	orders := map[string]float64{}
+	for _, one := range m.summaries {
+		for node, at := range one.Functions[name].Orders {
+			orders[node] = min(at, cmp.Or(orders[node], at))
+		}
+	}
 	for _, one := range m.summaries {
 		f := one.Functions[name]
 		o.Executions += one.Executions[name]
@@ -313,6 +319,7 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 		}
 		if f.Holder != nil {
 			holder := *f.Holder
+			holder.OrderedS = orders[one.Node]
 			holder.Instances = byNode[one.Node].Peak(start, start.Add(m.scenario.Duration()))
 			o.Tree = append(o.Tree, holder)
 		}

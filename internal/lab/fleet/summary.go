@@ -93,6 +93,7 @@ type NodeFunction struct {
 	Orphans report.Orphans `json:"orphans"`
 
 	Placements []report.Placement `json:"placements,omitempty"` // that the node made as a planner
+	Orders     map[string]float64 `json:"orders,omitempty"`     // the same; see report.Orders
 	Holder     *report.Holder     `json:"holder,omitempty"`
 }
 
@@ -185,6 +186,7 @@ func (m *machine) observe(function string, events []event.Event) (f NodeFunction
 			own = append(own, report.LoggedEvent{LoggedBy: self.Name, Event: e})
 		}
 	}
+	f.Orders = report.Orders(own, m.summary.Start)
 	f.Holder = &report.Holder{Node: self.Name, Site: self.Site}
 	if !slices.Contains(m.summary.Roots, function) {
 		f.Holder = report.FirstCopy(self.Name, self.Site, own, m.summary.Start, m.Scenario.Score.To)

@@ -20,11 +20,14 @@ func FirstCopy(node, site string, events []LoggedEvent, zero time.Time, end time
 		if e.LoggedBy != node || at >= end {
 			continue
 		}
-		if e.Kind == event.FetchStarted {
+		switch {
+		case e.Kind == event.FetchStarted && (h == nil || h.WholeS == 0):
 			h = &Holder{Node: node, Site: site, Parent: e.Parent, Mode: e.Mode, StartS: Seconds(at)}
-		} else if e.Kind == event.FetchDone && h != nil {
+		case h == nil, h.WholeS != 0 && e.Kind != event.InstanceReady:
+		case e.Kind == event.FetchDone:
 			h.Parent, h.Mode, h.WholeS = e.Parent, e.Mode, Seconds(at)
-			break
+		case e.Kind != event.Placed: // those are about other nodes
+			h.Note(e.Kind, at)
 		}
 	}
 	if h != nil && (h.Parent == node || h.Parent == "") { // loaded from its own disk

@@ -41,6 +41,7 @@ type section struct {
 	Name                                    string
 	Capacity, Cost                          string
 	Figures                                 [][]figure // in columns
+	Copies                                  [][]string
 	Load, Instances, Latency, Tree, AllRows template.HTML
 }
 
@@ -79,6 +80,7 @@ func (r *Report) section(name string) section {
 	s := section{
 		Function: f, Name: name, Capacity: f.capacityText(), Cost: f.costText(),
 		Figures:   slices.Collect(slices.Chunk(figures, (len(figures)+1)/2)),
+		Copies:    f.copyTable(),
 		Load:      template.HTML(r.loadChart(f).svg()),
 		Instances: template.HTML(r.instanceChart(f).svg()),
 		Latency:   template.HTML(r.latencyChart(f).svg()),

@@ -142,6 +142,13 @@ type Holder struct {
 	StartS    float64 `json:"start_s"`          // when its image began to arrive; 0 or less if before the run
 	WholeS    float64 `json:"whole_s"`          // when its image was whole; at most StartS if unknown
 	Instances int     `json:"instances"`        // the most it ran
+
+	// The other steps of its copy. Each is 0 if it did not happen or is unknown.
+	OrderedS     float64 `json:"ordered_s,omitempty"` // a planner chose it
+	ConnectedS   float64 `json:"connected_s,omitempty"`
+	FirstByteS   float64 `json:"first_byte_s,omitempty"`
+	WorkingSetS  float64 `json:"working_set_s,omitempty"`  // a lazy clone would have answered in time
+	FirstAnswerS float64 `json:"first_answer_s,omitempty"` // its first instance was ready
 }
 
 // A ScaleOut is the result of one explicit request.

@@ -16,7 +16,7 @@ import (
 type figure struct{ Name, Value string }
 
 func (f *Function) figures() []figure {
-	return []figure{
+	return append([]figure{
 		{"lost checkouts", percent(f.LostPct)},
 		{"offered", grouped(f.Offered)},
 		{"good", grouped(f.Good)},
@@ -38,7 +38,7 @@ func (f *Function) figures() []figure {
 		{"error of predicted copy times", f.predictionText()},
 		{"tree depth", strconv.Itoa(f.TreeDepth)},
 		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},
-	}
+	}, f.copyFigures()...)
 }
 
 func (f *Function) capacityText() string {

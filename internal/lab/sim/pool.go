@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
+	"github.com/forktree/forktree/internal/plan/workset"
 )
 
 // These, and the behaviour in this file and instance.go, mirror package dispatch.
@@ -69,7 +70,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
-	d.sizer.Missing = d.source.missing
+	d.sizer.Stall = time.Duration(d.source.missing * float64(workset.FromDisk))
 	d.reconcile()
 }
 

@@ -19,8 +19,6 @@ const (
 	slowStart = 100 * time.Millisecond
 	// firstGuess stands in for the service time until a request has been timed.
 	firstGuess = 5 * time.Millisecond
-	// firstStall stands in for a request's page faults until one has been timed.
-	firstStall = 50 * time.Millisecond
 )
 
 // Never is the wait on a node that has no instance and cannot start one.
@@ -61,11 +59,12 @@ type Sizer struct {
 	Automatic bool // forks for its own queue, beyond Target
 	// CostlyForks says that a fork keeps a core busy for as long as it takes, as a server's restore does.
 	CostlyForks bool
-	Missing     float64 // the share of the image that has not arrived
+	// Stall is how long a request is expected to wait for pages: 0 on a whole image,
+	// and Never while clones may be started but would not answer in time.
+	Stall time.Duration
 
 	service time.Duration // of requests on a whole image
 	pace    time.Duration // the same, of the last few
-	stall   time.Duration // what page faults would add with all of the image missing
 	sample  time.Duration // what the newest instance's sample request took
 	start   time.Duration
 	served  int
@@ -82,9 +81,8 @@ type Sizer struct {
 // Served records how long a request held its instance.
 func (s *Sizer) Served(took time.Duration, wholeImage bool) {
 	if !wholeImage {
-		if s.Missing > 0 {
-			stall := float64(max(0, took-s.Pace())) / max(s.Missing, 0.1)
-			s.stall = (2*cmp.Or(s.stall, firstStall) + time.Duration(stall)) / 3
+		if s.Stall <= s.Pace() { // what the forecast misses then shows in the pace
+			s.pace = s.Pace() + (min(took, 4*s.Pace())-s.Pace())/16
 		}
 		return
 	}
@@ -118,8 +116,6 @@ func (s *Sizer) Started(took, sample time.Duration, wholeImage bool) {
 	s.awaiting, s.waited, s.sample = false, 0, sample
 	if wholeImage {
 		s.start += (took - s.start) / 2
-	} else {
-		s.stall = max(s.stall, firstStall, sample)
 	}
 }
 
@@ -131,13 +127,8 @@ func (s *Sizer) Service() time.Duration {
 	return s.service
 }
 
-// faults is how long the next request is expected to wait for pages.
-func (s *Sizer) faults() time.Duration {
-	return time.Duration(s.Missing * float64(cmp.Or(s.stall, firstStall)))
-}
-
 // Speed is what an instance here gets done, as a share of one that has all its pages.
-func (s *Sizer) Speed() float64 { return float64(s.Pace()) / float64(s.Pace()+s.faults()) }
+func (s *Sizer) Speed() float64 { return float64(s.Pace()) / float64(s.Pace()+s.Stall) }
 
 // Pace is the time that the next request is expected to take, page faults aside.
 func (s *Sizer) Pace() time.Duration {
@@ -152,7 +143,7 @@ func (s *Sizer) Pace() time.Duration {
 func (s *Sizer) StartTime() time.Duration { return max(s.start, s.waited) }
 
 func (s *Sizer) timeStarting(now time.Duration, state State) {
-	awaiting := state.Starting > 0 && s.Missing == 0
+	awaiting := state.Starting > 0 && s.Stall == 0
 	if !awaiting || !s.awaiting {
 		s.awaitedSince = now
 	}
@@ -169,9 +160,11 @@ func (s *Sizer) Kept(state State) int {
 	return kept
 }
 
-// lastResort says that the node's clones would have been given up, as too slow,
-// but for a held total. They get only requests that have nowhere else to go.
-func (s *Sizer) lastResort(state State) bool { return state.Limit == 0 && s.Kept(state) > 0 }
+// lastResort says that the node's clones are too slow, and are there only for a held
+// total or for what is about to come. They get only requests that have nowhere else to go.
+func (s *Sizer) lastResort(state State) bool {
+	return s.Stall >= Never || state.Limit == 0 && s.Kept(state) > 0
+}
 
 // Capacity is the instances that the node has, or can have before anyone minds.
 func (s *Sizer) Capacity(state State) int {
@@ -189,7 +182,7 @@ func (s *Sizer) Want(now time.Duration, state State) int {
 	s.timeStarting(now, state)
 	want := s.Target
 	if s.Automatic && state.Queued > 0 {
-		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+s.faults()) / float64(s.drainTime())))
+		drain := int(math.Ceil(float64(state.Queued) * float64(s.Pace()+min(s.Stall, tolerance)) / float64(s.drainTime())))
 		want = max(want, min(state.Long+drain, state.Ready+state.Queued))
 	}
 	if s.Automatic && state.Long > 0 {
@@ -220,7 +213,7 @@ const LinePatience = 40 * time.Millisecond
 // when there is one waiting for each, and a late hand-over would cost a short
 // request much of its time.
 func (s *Sizer) LinesUp(ready, queued int) bool {
-	return queued >= ready && s.Pace() <= LinePatience/2
+	return queued >= ready && s.Pace() <= LinePatience/2 && s.Stall <= s.Pace()
 }
 
 // Wait is how long a request that came now would wait, for an instance and then
@@ -230,21 +223,21 @@ func (s *Sizer) Wait(state State) time.Duration {
 		return Never
 	}
 	if state.Idle > 0 {
-		return s.faults()
+		return s.Stall
 	}
-	work := time.Duration(state.Queued+1) * (s.Pace() + s.faults())
+	work := time.Duration(state.Queued+1) * (s.Pace() + s.Stall)
 	wait := Never
 	if state.Ready > state.Long {
 		wait = work / time.Duration(state.Ready-state.Long)
 	}
 	// However slow forks are, those that have begun will share the queue.
 	capacity := s.Capacity(state)
-	if s.Missing == 0 {
+	if s.Stall == 0 {
 		capacity = max(capacity, min(state.Ready+state.Starting, state.Limit))
 	}
 	if capacity > max(state.Ready, state.Long) {
 		wait = min(wait, tolerance+s.StartTime()+max(0, work/time.Duration(capacity-state.Long)-s.Pace()))
 	}
 	// Whatever the estimate misses shows in how long the queue has really stood.
-	return max(wait, state.Oldest) + s.faults()
+	return max(wait, state.Oldest) + s.Stall
 }

@@ -28,7 +28,7 @@ func TestRoomIsNoCapacityWhileAForkIsOverdue(t *testing.T) {
 // A lazy clone may be starting for as long as its pages take, which nothing here can foresee.
 func TestAForkOnAnImageThatIsStillArrivingIsNotTimedOrWaitedFor(t *testing.T) {
 	state := State{Starting: 1, Queued: 1, Limit: 8}
-	lazy := Sizer{Automatic: true, Missing: 0.5}
+	lazy := Sizer{Automatic: true, Stall: 25 * time.Millisecond}
 	lazy.Want(0, state)
 	lazy.Want(time.Second, state)
 	if start, capacity := lazy.StartTime(), lazy.Capacity(state); start != 0 || capacity != 8 {
@@ -40,7 +40,7 @@ func TestAForkOnAnImageThatIsStillArrivingIsNotTimedOrWaitedFor(t *testing.T) {
 	if wait := slow.Wait(state); wait >= Never {
 		t.Errorf("a slow fork on a whole image is not waited for: %v", wait)
 	}
-	slow.Missing = 0.5
+	slow.Stall = 25 * time.Millisecond
 	if wait := slow.Wait(state); wait < Never {
 		t.Errorf("a slow fork on half an image promises a wait of %v", wait)
 	}

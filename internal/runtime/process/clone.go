@@ -39,7 +39,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 		return nil, err
 	}
 	in := r.newInstance(spec.ID, spec.Function)
-	if err := in.start(ctx, t, birth{memory: img, hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()}}); err != nil {
+	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.MemoryFile(), Mark: img.CodeFile()}}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
 	go in.watch(spec, t.cloneBytes)
@@ -52,12 +52,23 @@ func hotChunks(m snapshot.Manifest) func(chunk int) bool {
 	return func(chunk int) bool { return m.Hot.Has(m.CodeChunks() + chunk) }
 }
 
+func traceOf(spec runtime.CloneSpec) *snapshot.Manifest {
+	if !spec.Trace {
+		return nil
+	}
+	return new(spec.Image.Manifest())
+}
+
+// Touched implements runtime.Tracer.
+func (in *instance) Touched() snapshot.Bitmap { return in.pages.Touched() }
+
 // A birth says what a clone is restored from. One without a mark is a trial, and
 // only a trial has the rest.
 type birth struct {
 	memory pager.Source
 	hot    func(chunk int) bool
 	files  jail.Files
+	trace  *snapshot.Manifest // if the clone is to show what it touches
 
 	tap          egress.Tap
 	ahead        time.Duration
@@ -110,6 +121,9 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	pages, err := pager.New(b.memory, func(err error) { in.cell.Kill(fmt.Errorf("its pages cannot be had: %w", err)) })
 	if err != nil {
 		return err
+	}
+	if in.pages = pages; b.trace != nil {
+		pages.Trace(*b.trace)
 	}
 	leave, err := t.secrets.admit(in.runtime.secrets, in.fn.Secrets, in.output)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 var examples = []string{"checkout-node", "seats-python", "seats-java", "seats-go"}
@@ -95,5 +96,23 @@ func judgeCheckout(t *testing.T, name string) {
 		if _, err := judge.Check(asked, []byte(ask(t, clone, request("POST", "/", string(asked.AppendBody(nil, 1024)))))); err != nil {
 			t.Errorf("key %d: %v", key, err)
 		}
+	}
+}
+
+func TestATracedCloneShowsWhatItsRequestsRead(t *testing.T) {
+	fn, artifact := processtest.Example(t, "checkout-node")
+	s := warm(t, fn, artifact)
+	clone, err := s.Clone(t.Context(), runtime.CloneSpec{ID: "traced", Function: fn, Image: s.whole(), Trace: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	before := clone.(runtime.Tracer).Touched()
+	ask(t, clone, request("GET", "/checksum", ""))
+	after := clone.(runtime.Tracer).Touched()
+	if after == nil {
+		return // this machine took longer than a trace lasts
+	}
+	if offers := processtest.HeapMB << 20 / snapshot.ChunkSize; after.Count()-before.Count() < offers/4 {
+		t.Errorf("a birth touched %d chunks, and reading all %d chunks of offers made that %d", before.Count(), offers, after.Count())
 	}
 }

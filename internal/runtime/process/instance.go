@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
@@ -25,6 +26,7 @@ type instance struct {
 	fn      manifest.Function
 	output  *output.Writer
 	cell    *jail.Cell
+	pages   *pager.Pager // nil unless it is a clone
 	pid     int
 	client  client
 	calls   *egress.Session

@@ -27,7 +27,7 @@ func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtim
 	if err != nil {
 		return nil, err
 	}
-	in.serves = true
+	in.serves, in.traced = true, spec.Trace
 	state.Release = cmp.Or(state.Release, img.ID().String()) // older snapshots name none
 	if r.services.Databases != nil {
 		r.services.Databases.Prepare(ctx, &in.fn, state.Release)
@@ -71,7 +71,8 @@ func (in *instance) beginLife() error {
 	if in.image != nil {
 		guard = in.image.Guard()
 	}
-	order := wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard}
+	order := wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard, Trace: in.traced && in.lives == 1}
+	in.tracedBase.Store(0)
 	if in.holdsCalls() {
 		order.Skip = trialSkip
 	}
@@ -89,6 +90,9 @@ func (in *instance) beginLife() error {
 	base, _, err := in.exchange(time.Now().Add(limit), in.fn.MaxMessageBytes(), wire.Restore, encoded)
 	if len(base) == 8 {
 		in.base = uintptr(binary.LittleEndian.Uint64(base))
+	}
+	if order.Trace {
+		in.tracedBase.Store(in.base)
 	}
 	if errors.Is(err, runtime.ErrTimeout) {
 		return fmt.Errorf("it had not run its AfterClone hooks and overdue timers, and come to rest, after %v: %w", limit, err)

@@ -9,32 +9,57 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// noteTouched adds to w.hot the chunks that the clone has newly touched, read
-// from its page table. The list only orders a transfer, so it may stay empty.
-func (w *warmup) noteTouched(in *instance) {
+// eachTouched reads the clone's page table, and calls visit with the offset of each
+// chunk of the memory at base in which it has a page.
+func (in *instance) eachTouched(base uintptr, visit func(offset int64)) error {
 	const entryBytes, present = 8, 1 << 63
-	pageBytes := int64(os.Getpagesize())
-	entries := make([]byte, w.state.MemoryBytes/pageBytes*entryBytes)
+	const step = 512 * snapshot.ChunkSize // the clone's own faults may wait for one read
 	pagemap, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", in.pid))
-	if err == nil {
-		defer pagemap.Close()
-		_, err = pagemap.ReadAt(entries, int64(in.base)/pageBytes*entryBytes)
+	if err != nil {
+		return err
 	}
+	defer pagemap.Close()
+	pageBytes := int64(os.Getpagesize())
+	buffer := make([]byte, step/pageBytes*entryBytes)
+	for from := int64(0); from < in.state.MemoryBytes; from += step {
+		entries := buffer[:min(step, in.state.MemoryBytes-from)/pageBytes*entryBytes]
+		if _, err := pagemap.ReadAt(entries, (int64(base)+from)/pageBytes*entryBytes); err != nil {
+			return err
+		}
+		offset := from
+		for chunk := range slices.Chunk(entries, int(snapshot.ChunkSize/pageBytes*entryBytes)) {
+			for at := 0; at < len(chunk); at += entryBytes {
+				if binary.NativeEndian.Uint64(chunk[at:])&present != 0 {
+					visit(offset)
+					break
+				}
+			}
+			offset += snapshot.ChunkSize
+		}
+	}
+	return nil
+}
+
+// noteTouched adds to w.hot the chunks that the clone has newly touched. The list
+// only orders a transfer, so it may stay empty.
+func (w *warmup) noteTouched(in *instance) {
+	err := in.eachTouched(in.base, func(offset int64) {
+		if !slices.Contains(w.hot, offset) {
+			w.hot = append(w.hot, offset)
+		}
+	})
 	if err != nil {
 		w.runtime.log.Warn("cannot see which memory is hot, so lazy clones will start more slowly", "function", w.fn.Name, "error", err)
-		return
 	}
-	known := map[int64]bool{}
-	for _, offset := range w.hot {
-		known[offset] = true
+}
+
+// Touched implements runtime.Tracer, for the clone's first life.
+func (in *instance) Touched() snapshot.Bitmap {
+	m, base := in.image.Manifest(), in.tracedBase.Load()
+	touched := snapshot.NewBitmap(m.Chunks())
+	note := func(offset int64) { touched.Set(m.CodeChunks() + int(offset/snapshot.ChunkSize)) }
+	if base == 0 || in.eachTouched(base, note) != nil || in.tracedBase.Load() == 0 {
+		return nil
 	}
-	var offset int64
-	for entry := range slices.Chunk(entries, entryBytes) {
-		chunk := offset - offset%snapshot.ChunkSize
-		if binary.NativeEndian.Uint64(entry)&present != 0 && !known[chunk] {
-			known[chunk] = true
-			w.hot = append(w.hot, chunk)
-		}
-		offset += pageBytes
-	}
+	return touched
 }

@@ -38,14 +38,16 @@ type instance struct {
 	outbound *outbound.Pool
 	services *Services
 	serves   bool             // its memory will never be captured, so it may know secrets
+	traced   bool             // its first life is to show what it touches
 	trial    *preflight.Trial // nil unless it is a deploy's trial clone
 	state    wire.State       // of its snapshot; set before its first order
 
 	life       atomic.Pointer[life]
 	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life
 	retiring   chan struct{}
-	retire     func()      // closes retiring
-	laterTicks atomic.Bool // a trial clone is past its first round of timers
+	retire     func()         // closes retiring
+	laterTicks atomic.Bool    // a trial clone is past its first round of timers
+	tracedBase atomic.Uintptr // base, during that life
 	cutOff     atomic.Pointer[string]
 
 	// turn is held for a whole exchange with the process. It guards the

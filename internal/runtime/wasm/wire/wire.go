@@ -124,5 +124,6 @@ type State struct {
 type Life struct {
 	Identity string        // as the guest is told it
 	Guard    image.Guard   // what to map the memory file with
+	Trace    bool          // map page by page, so that the page table shows what was touched
 	Skip     time.Duration // moves the guest's clocks ahead, for a trial
 }

@@ -49,7 +49,7 @@ type guest struct {
 	serve    *wasmtime.Func
 	view     []byte // the memory, at the size it had when last asked
 
-	// faults is the userfaultfd of a lazy clone. It must outlive the mapping:
+	// faults is the userfaultfd of a lazy or traced clone. It must outlive the mapping:
 	// once no process holds it, missing pages read as zeros.
 	faults *os.File
 }

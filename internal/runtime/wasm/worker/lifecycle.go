@@ -124,6 +124,8 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		if err := w.conn.Send(wire.Faults, base, g.faults); err != nil {
 			return nil, err
 		}
+	} else if life.Trace {
+		g.faults = image.MapPageByPage(address, state.MemoryBytes)
 	}
 	if err := g.restoreGlobals(state.Globals); err != nil {
 		return nil, err
