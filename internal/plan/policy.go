@@ -56,7 +56,7 @@ type Default struct{ heat.Measured }
 // Automatic implements Policy.
 func (Default) Automatic() bool { return true }
 
-// Mode takes a lazy link wherever one can be had nearby. The link costs only a slot,
+// Mode takes a lazy link wherever one can be had. The link costs only a slot,
 // and the node predicts for itself when its clones are worth starting.
 func (Default) Mode(f ModeFacts) Mode {
 	switch {
@@ -65,10 +65,10 @@ func (Default) Mode(f ModeFacts) Mode {
 		return Mode{Lazy: lazy, Eager: lazy, Why: "the scale request asked for it"}
 	case f.Serving:
 		return Mode{Why: "the node serves from the older snapshot meanwhile"}
-	case !f.NearParent:
-		return Mode{Why: "no node of the site has the whole image, and faults between sites are too slow"}
 	case !f.FreeSlots:
 		return Mode{Why: "no link slot is free"}
+	case !f.NearParent:
+		return Mode{Lazy: true, Why: "faults go to another site, so clones will start only once they would make few"}
 	}
 	return Mode{Lazy: true, Why: "a node of the site has the whole image and a free slot"}
 }

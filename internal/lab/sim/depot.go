@@ -9,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/workset"
 )
 
 // The behaviour in this file mirrors package depot.
@@ -27,8 +28,8 @@ type image struct {
 	snapshot         *snapshot
 	have             source.Set // runs of chunks
 	count, codeCount int        // of those
-	workingSet       source.Set
-	version          int // changes with have and workingSet
+	belief           belief
+	version          int // changes with have and belief
 	began            time.Duration
 
 	whole, lost, dropped bool
@@ -39,8 +40,7 @@ type image struct {
 	standby          bool     // nothing waits for it
 	pace             resource // of a standby copy
 	lazy             bool     // faults have, or had, a fast way to be resolved
-	announced        bool     // as startable
-	worthStarting    bool
+	forecast         workset.Forecast
 	faultTime        time.Duration
 	hotFetched       int
 	threads          resource
@@ -75,20 +75,6 @@ func (img *image) add(run int) {
 }
 
 func (img *image) hasCode() bool { return img.whole || img.codeCount == img.snapshot.codeRuns }
-
-func (img *image) missing() float64 {
-	if img.whole {
-		return 0
-	}
-	return 1 - float64(img.count)/float64(img.snapshot.runs)
-}
-
-func (img *image) startable() bool {
-	if img.lazy && img.hasCode() {
-		img.worthStarting = img.feed.WorthStarting(img.faultTime, img.missing(), img.worthStarting)
-	}
-	return img.whole || img.worthStarting
-}
 
 func (img *image) mode() string {
 	if img.lazy {
@@ -133,10 +119,7 @@ func (n *node) begin(s *snapshot, feed source.Feed, standby bool) error {
 	}
 	n.evict(s.memoryBytes)
 	img := &image{node: n, snapshot: s, began: n.now, fromDisk: n.stores(s), threads: resource{perSecond: n.Costs.FetchThreads}}
-	img.have, img.workingSet = source.NewSet(s.runs), source.NewSet(s.runs)
-	for hot := range n.Costs.HotChunks {
-		img.workingSet.Add(s.hotRun(hot))
-	}
+	img.have = source.NewSet(s.runs)
 	img.standby, img.pace.perSecond = standby, standbyPace*s.wireBytes/s.memoryBytes
 	n.images = append(n.images, img)
 	started := event.Event{Kind: event.FetchStarted, Mode: (&image{lazy: len(feed.Lazy) > 0}).mode()}
@@ -165,9 +148,8 @@ func (n *node) stage(s *snapshot) {
 // progressed tells the node when the image has become startable, or whole.
 func (img *image) progressed() {
 	n := img.node
-	if !img.announced && img.startable() {
-		img.announced = true
-		n.wake()
+	if img.fromDisk { // otherwise its ticks do
+		img.renewForecast()
 	}
 	if img.whole || img.count < img.snapshot.runs {
 		return
@@ -253,14 +235,14 @@ type spot struct {
 // hotRun places the chunks that every request touches, which lie after the code.
 func (s imageSize) hotRun(rank int) int { return min(s.codeRuns+rank/runChunks, s.runs-1) }
 
-// drawSpot picks the chunk that a run touches next. Lookups are scattered.
+// drawSpot picks the chunk that a run touches next.
 func (img *image) drawSpot(hotLeft int) *spot {
 	n, s := img.node, img.snapshot
 	if hotLeft > 0 {
 		rank := n.Costs.HotChunks - hotLeft
 		return &spot{run: s.hotRun(rank), hot: rank + 1}
 	}
-	return &spot{run: n.random.IntN(s.runs)}
+	return &spot{run: n.drawChunk(s, n.random) / runChunks}
 }
 
 // maxFaultHops bounds a fault's way up a chain of lazy links, which may be a ring.

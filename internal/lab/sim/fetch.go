@@ -50,7 +50,7 @@ func (img *image) download(feed source.Feed) {
 		Self: n.name, Feed: feed, Chunks: s.runs, ChunkBytes: int(s.memoryBytes) / s.runs, Run: 1, First: s.codeRuns,
 		Patient: n.Policy.Doubling, Holders: func() []string { return n.possibleHolders(s) },
 	}, n.now)
-	img.steering.Prefer(source.NewSet(s.runs).CatchUp(img.workingSet))
+	img.steering.Prefer(source.NewSet(s.runs).CatchUp(img.believe().workingSet))
 	img.act()
 	n.every(source.TickEvery, n, func() bool {
 		if img.steering != nil {
@@ -86,6 +86,7 @@ func (img *image) tick() {
 	if !img.hasCode() {
 		img.timeCode()
 	}
+	img.renewForecast()
 	img.steering.Tick(now)
 	img.act()
 }
@@ -230,7 +231,7 @@ func (n *node) awaitStock(s *stream, until time.Duration) {
 			img := s.image
 			s.accepted, img.lazy = true, img.lazy || s.role == source.Lazy
 			img.timeCode()
-			img.prefer(first.workingSet)
+			img.hear(first, !s.peer)
 			img.steering.Accepted(n.now, s.id, first.Offer)
 			img.act()
 			img.node.wake()

@@ -27,6 +27,7 @@ type landing struct {
 	run int // -1 for news
 	source.Offer
 	workingSet []source.Word
+	outside    float64 // see belief; 0 if it has not changed
 }
 
 // told is what a parent has told a child.
@@ -34,6 +35,7 @@ type told struct {
 	has, claimed, workingSet source.Set
 	version                  int // of the parent's image then
 	at                       time.Duration
+	outside                  float64
 }
 
 // load fills the image from the node's own stored copy.
@@ -195,7 +197,7 @@ func (s *stream) report() {
 	if s.told.at = n.now; !s.flowing() || n.Policy.Doubling && !s.takeTurn() {
 		return
 	}
-	if news := s.news(); len(news.Has)+len(news.Claimed)+len(news.workingSet) > 0 {
+	if news := s.news(); len(news.Has)+len(news.Claimed)+len(news.workingSet) > 0 || news.outside > 0 {
 		s.inFlight = append(s.inFlight, news)
 	}
 }
@@ -213,7 +215,11 @@ func (s *stream) news() landing {
 		return news
 	}
 	if t.version != stock.version {
-		news.Has, news.workingSet = append(news.Has, t.has.CatchUp(stock.have)...), t.workingSet.CatchUp(stock.workingSet)
+		b := stock.believe()
+		if b.outside != t.outside {
+			news.outside, t.outside = b.outside, b.outside
+		}
+		news.Has, news.workingSet = append(news.Has, t.has.CatchUp(stock.have)...), t.workingSet.CatchUp(b.workingSet)
 		t.version = stock.version
 	}
 	if s.peer && stock.steering != nil {
@@ -222,24 +228,13 @@ func (s *stream) news() landing {
 	return news
 }
 
-// prefer adds to the image's working set.
-func (img *image) prefer(words []source.Word) {
-	for _, w := range words {
-		img.workingSet[w.Index] |= w.Bits
-		img.version++
-	}
-	if img.steering != nil {
-		img.steering.Prefer(words)
-	}
-}
-
 func (s *stream) land() {
 	img, n := s.image, s.image.node
 	for len(s.inFlight) > 0 && s.inFlight[0].at <= n.now && s.accepted && !s.closed && !n.paused {
 		l := s.inFlight[0]
 		s.inFlight = s.inFlight[1:]
 		if l.run < 0 {
-			img.prefer(l.workingSet)
+			img.hear(l, !s.peer)
 			img.steering.Offered(n.now, s.id, l.Offer)
 		} else if img.add(l.run); img.steering != nil {
 			img.steering.Received(n.now, s.id, l.run)

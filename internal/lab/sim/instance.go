@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/pool"
 )
 
 // functionTimeout is the example's: an instance that holds a request for longer is killed.
@@ -165,6 +166,9 @@ func (in *instance) finish() {
 	}
 	if v != nil {
 		d.sizer.Served(took, in.beganWhole)
+		if in.image.whole && in.image.feeding > 0 {
+			in.image.learn()
+		}
 		d.release(in)
 		v.end(answered)
 		return
@@ -184,6 +188,14 @@ func (in *instance) finish() {
 
 func (in *instance) admit(sample time.Duration) {
 	d := in.pool
+	if d.source.stall >= pool.Never && !in.image.whole && d.now < in.started+startLimit { // it was started ahead
+		d.after(flowStep, func() {
+			if !in.killed {
+				in.admit(sample)
+			}
+		})
+		return
+	}
 	took := d.now - in.started
 	d.logAbout(in.snapshot, event.Event{Kind: event.InstanceReady, Instance: in.id, Mode: in.mode, Took: took})
 	in.ready = true

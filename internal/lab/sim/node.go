@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/workset"
 )
 
 // These, and the behaviour in this file, mirror package node.
@@ -197,7 +198,7 @@ func (n *node) syncImages() {
 		var from forkSource
 		d.copy = plan.None
 		if n.stores(d.newest) {
-			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, missing: 1}
+			d.copy, from = plan.Stored, forkSource{snapshot: d.newest, onDisk: true, stall: workset.FromDisk}
 		}
 		img := n.image(d.newest)
 		if img != nil && !img.whole {
@@ -207,8 +208,10 @@ func (n *node) syncImages() {
 			if d.copy = max(d.copy, plan.Arriving); img.whole {
 				d.copy = plan.Whole
 			}
-			if img.startable() {
-				from = forkSource{snapshot: d.newest, whole: img.whole, missing: img.missing(), mode: img.forkMode()}
+			if img.whole {
+				from = forkSource{snapshot: d.newest, whole: true, mode: img.forkMode()}
+			} else if img.forecast.Start {
+				from = forkSource{snapshot: d.newest, stall: img.forecast.Stall, mode: img.forkMode()}
 			}
 		}
 		d.syncKeep()

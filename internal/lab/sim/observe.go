@@ -179,7 +179,11 @@ func (w *world) tree(f *function) []report.Holder {
 			h.Instances = min(max(h.Instances, live[i]), w.Scenario.Fleet.InstancesPerNode)
 		case e.Kind == event.InstanceGone:
 			live[i]--
+		case e.Kind == event.InstanceReady && at > 0:
+			h.Note(e.Kind, at)
 		case settled[i]:
+		case e.Kind == event.WorkingSet:
+			h.Note(e.Kind, at)
 		case e.Kind == event.FetchStarted:
 			h.Parent, h.Mode, h.StartS, holds[i] = e.Parent, e.Mode, report.Seconds(at), true
 		case e.Kind == event.FetchDone:

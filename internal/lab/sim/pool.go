@@ -9,7 +9,6 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
-	"github.com/forktree/forktree/internal/plan/workset"
 )
 
 // These, and the behaviour in this file and instance.go, mirror package dispatch.
@@ -57,7 +56,7 @@ type deployment struct {
 type forkSource struct {
 	snapshot      *snapshot
 	whole, onDisk bool
-	missing       float64
+	stall         time.Duration
 	mode          string
 }
 
@@ -70,7 +69,7 @@ func (d *deployment) setSource(from forkSource) {
 	if d.source.snapshot == nil {
 		d.forkedFor = nil
 	}
-	d.sizer.Stall = time.Duration(d.source.missing * float64(workset.FromDisk))
+	d.sizer.Stall = d.source.stall
 	d.reconcile()
 }
 

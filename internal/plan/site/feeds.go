@@ -163,7 +163,7 @@ func (s *survey) lazyParents(n *surveyed, holders []*surveyed, feed source.Feed,
 	}
 	mode := s.policy.Mode(plan.ModeFacts{
 		Asked: s.hold.Mode, Serving: n.Serving,
-		NearParent: len(holders) > 0, FreeSlots: len(near) > 0 && n.Heat.FreeSlots > 0,
+		NearParent: len(holders) > 0, FreeSlots: (len(near) > 0 || len(holders) == 0) && n.Heat.FreeSlots > 0,
 	})
 	if !mode.Lazy {
 		return nil, mode

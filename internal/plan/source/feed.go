@@ -10,8 +10,6 @@
 // for, so each chunk reaches a group of peers once.
 package source
 
-import "time"
-
 // MaxStripes and MaxPeers bound a feed.
 const MaxStripes, MaxPeers = 64, 16
 
@@ -41,23 +39,4 @@ func (f Feed) Parents() (parents []string) {
 		return f.Peers[:min(len(f.Peers), 1)]
 	}
 	return parents
-}
-
-// maxFaultCost is the most that a touch of memory may be expected to wait. A
-// request makes tens of touches, each after the last, within a deadline of
-// hundreds of milliseconds.
-const maxFaultCost = 8 * time.Millisecond
-
-// WorthStarting reports whether a lazy clone would answer in time, given what a
-// fault takes and the share of the image that is missing. Where faults queue
-// behind bulk data it would not, and would keep each request that it took from
-// an instance that could.
-//
-// It is asked again and again, since the queues build up only after the first
-// faults. Clones that have started are given twice the time before they are given up.
-func (f Feed) WorthStarting(fault time.Duration, missing float64, started bool) bool {
-	if started {
-		fault /= 2
-	}
-	return f.Eager || time.Duration(missing*float64(fault)) <= maxFaultCost
 }

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/workset"
+)
+
+// The behaviour in this file mirrors dispatch's tracing, image's working set and node's forecasts.
+const (
+	workingSetLasts = 3 * time.Second
+	// traceRequests is how many requests are served between two looks at the traced clones.
+	traceRequests = 16
+)
+
+// A belief is what a node has learnt or heard of how requests read an image.
+type belief struct {
+	workingSet source.Set // runs
+	outside    float64    // see workset.Arrival; 0 if unmeasured
+	heardAt    time.Duration
+
+	learner *workset.Learner // nil unless the node finds out for itself
+	touched source.Set       // chunks
+	unseen  int              // requests
+}
+
+// drawChunk picks a chunk for a lookup: anywhere in the show that sells now.
+func (n *node) drawChunk(s *snapshot, random *rand.Rand) int {
+	f, show := s.fn, 0
+	for _, at := range f.Traffic.HotSetMovesAt {
+		if n.now-n.zero >= at {
+			show++
+		}
+	}
+	size := max(1, int(f.ShowShare()*float64(s.chunks)))
+	return s.chunks - 1 - show%(s.chunks/size)*size - random.IntN(size) // the code is at the other end
+}
+
+// believe returns the image's belief, having forgotten one that is out of date.
+func (img *image) believe() *belief {
+	b, s := &img.belief, img.snapshot
+	if b.workingSet == nil || img.whole && b.outside > 0 && img.node.now > b.heardAt+workingSetLasts {
+		*b = belief{workingSet: source.NewSet(s.runs)}
+		for rank := range img.node.Costs.HotChunks {
+			b.workingSet.Add(s.hotRun(rank))
+		}
+	}
+	return b
+}
+
+// hear takes in what a parent says of the working set.
+func (img *image) hear(l landing, fromSource bool) {
+	b := img.believe()
+	for _, w := range l.workingSet {
+		b.workingSet[w.Index] |= w.Bits
+		img.version++
+	}
+	if l.outside > 0 && (fromSource || b.outside == 0) && l.outside != b.outside {
+		b.outside, b.heardAt = l.outside, img.node.now
+		img.version++
+	}
+	if img.steering != nil {
+		img.steering.Prefer(l.workingSet)
+	}
+}
+
+// learn follows a request that was served from a whole image which has children.
+func (img *image) learn() {
+	b, n, s := img.believe(), img.node, img.snapshot
+	if b.learner == nil {
+		if b.outside > 0 {
+			return
+		}
+		hot := func(chunk int) bool { return b.workingSet.Has(chunk / runChunks) }
+		b.learner, b.touched = workset.NewLearner(s.chunks, hot, hot), source.NewSet(s.chunks)
+	}
+	for range s.fn.Lookups {
+		b.touched.Add(n.drawChunk(s, n.random))
+	}
+	if b.unseen++; b.unseen == traceRequests {
+		b.learner.Observe(b.touched.Has, b.unseen, func(chunk int) { b.workingSet.Add(chunk / runChunks) })
+		b.outside, b.heardAt, b.unseen = b.learner.Outside(), n.now, 0
+		img.version++
+	}
+}
+
+// renewForecast decides whether lazy clones may start or serve, and tells the node of a change.
+func (img *image) renewForecast() {
+	if img.whole || !img.lazy || !img.hasCode() {
+		return
+	}
+	b, n, s := img.believe(), img.node, img.snapshot
+	inside, missingInside := b.workingSet.Count(), 0
+	for i, w := range b.workingSet {
+		missingInside += source.Set{w &^ img.have[i]}.Count()
+	}
+	a := workset.Arrival{
+		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk,
+		MissingInside:  float64(missingInside) / float64(max(inside, 1)),
+		MissingOutside: float64(s.runs-img.count-missingInside) / float64(max(s.runs-inside, 1)),
+	}
+	if b.outside > 0 {
+		a.Inside = float64(n.Costs.HotChunks + s.fn.Lookups)
+	}
+	last := img.forecast
+	img.forecast = workset.Predict(a, n.Scenario.Deadline, last)
+	if img.forecast.InTime && !last.InTime {
+		n.logAbout(s, event.Event{Kind: event.WorkingSet})
+	}
+	if img.forecast.Start != last.Start || img.forecast.InTime != last.InTime {
+		n.wake()
+	}
+}
