@@ -130,7 +130,7 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 		img.ExpectLazyClone()
 	}
 	stored := d.copies[id]
-	e := &entry{image: img, filling: true, standby: o.standby, preload: o.preload, feed: o.feed, fromDisk: stored != nil}
+	e := &entry{image: img, began: time.Now(), filling: true, standby: o.standby, preload: o.preload, feed: o.feed, fromDisk: stored != nil}
 	e.lazy = e.fromDisk && lazy // the disk resolves faults, and takes no slot
 	e.status.LazyPending = !e.fromDisk && lazy
 	var ctx context.Context
@@ -150,7 +150,7 @@ func (d *Depot) startLocked(o order) (evicted []eviction, err error) {
 func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy, base *entry) {
 	defer e.stop()
 	defer cores.Hold()()
-	img, feed, began := e.image, o.feed, time.Now()
+	img, feed := e.image, o.feed
 	before := d.client.Received.Totals()[img.ID()]
 	started := event.Event{Kind: event.FetchStarted, Snapshot: img.ID().String(), Mode: mode(len(feed.Lazy) > 0)}
 	if stored != nil {
@@ -190,7 +190,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		return
 	}
 
-	done := event.Event{Kind: event.FetchDone, Snapshot: started.Snapshot, Took: time.Since(began)}
+	done := event.Event{Kind: event.FetchDone, Snapshot: started.Snapshot, Took: time.Since(e.began)}
 	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()], feed.Peers)
 	d.mu.Lock()
 	done.Mode = mode(e.lazy)

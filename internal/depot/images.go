@@ -36,6 +36,7 @@ type entry struct {
 	fromDisk bool
 	status   link.Status
 
+	began  time.Time     // to fill; it never changes
 	ahead  bool          // it became whole as a standby copy
 	slowed bool          // it was held back for a while, or patched, so its time says nothing of a spike's
 	took   time.Duration // to become whole, unless it was slowed

@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 func forecast(s ImageStatus) workset.Forecast {
@@ -41,8 +42,7 @@ func TestSlowFaultsStartACloneOnlyIfAskedTo(t *testing.T) {
 	}
 }
 
-// With one chunk missing, even a slow fault is worth the wait.
-func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
+func TestStatusSaysHowMuchOfTheWorkingSetIsMissing(t *testing.T) {
 	t.Parallel()
 	needLazy(t)
 	f := newFleet(t, "a1", "a2")
@@ -58,8 +58,14 @@ func TestCloneStartsUnaskedOnceLittleIsMissing(t *testing.T) {
 	for i := range f.manifest.Chunks() - 1 {
 		check(t, whole.WithChunk(i, func(seal, payload []byte) error { return img.Put(slices.Concat(seal, payload)) }))
 	}
-	if s := child.status(); !s.Startable || !forecast(s).InTime || s.Whole {
-		t.Errorf("want a lazy start, got %+v", s)
+	set := snapshot.NewBitmap(f.manifest.Chunks())
+	for _, i := range []int{f.manifest.Chunks() - 2, f.manifest.Chunks() - 1} {
+		before := child.status().Arrival.SetChunks
+		set.Set(i)
+		img.AddToWorkingSet(set)
+		if s := child.status(); !s.Startable || s.Whole || s.Arrival.Missing != 1 || s.Arrival.SetChunks != before+1 || (s.Arrival.SetMissing == 1) == img.Has(i) {
+			t.Errorf("with chunk %d in the set: %+v", i, s)
+		}
 	}
 }
 

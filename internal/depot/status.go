@@ -36,7 +36,7 @@ type ImageStatus struct {
 	Measured bool // its working set is of the present
 	Stored   bool // the node has a stored copy too
 
-	Arrival workset.Arrival // while it is Startable and not Whole
+	Arrival workset.Arrival // while it is Startable and not Whole; else it has only Eager
 
 	Took time.Duration // to become whole, if it came at full speed and not by a patch; else 0
 
@@ -63,6 +63,7 @@ func (d *Depot) Images() []ImageStatus {
 		s.Have = s.Held.Count()
 		s.Whole = s.Have == s.Total
 		s.Measured, s.Stored = img.Reads() != image.Reads{}, d.copies[id] != nil
+		s.Arrival.Eager = e.feed.Eager
 		s.Feeding = slices.ContainsFunc(children, func(c link.Child) bool { return c.Snapshot == id })
 		if s.Startable = s.Whole || e.lazy && poll.Closed(img.CodeReady()); s.Startable && !s.Whole {
 			s.Arrival = e.arrival(s)
@@ -76,17 +77,17 @@ func (d *Depot) Images() []ImageStatus {
 // arrival gathers what a lazy clone's speed depends on.
 func (e *entry) arrival(s ImageStatus) workset.Arrival {
 	set, _ := e.image.WorkingSet()
-	reads, inside := e.image.Reads(), set.Count()
+	reads, inSet := e.image.Reads(), set.Count()
 	set.Add(s.Held, s.Total)
-	missingInside := set.Count() - s.Have
 	a := workset.Arrival{
-		Inside: float64(reads.Inside), Outside: float64(reads.Outside),
-		MissingInside:  float64(missingInside) / float64(max(inside, 1)),
-		MissingOutside: float64(s.Total-s.Have-missingInside) / float64(max(s.Total-inside, 1)),
-		Eager:          e.feed.Eager || e.fromDisk, // a node loads its stored copy when it has no other way to serve
+		Inside: float64(reads.Inside), Outside: float64(reads.Outside), Elapsed: time.Since(e.began),
+		Chunks: s.Total, Missing: s.Total - s.Have, SetChunks: inSet, SetMissing: set.Count() - s.Have,
+		Eager: e.feed.Eager || e.fromDisk, // a node loads its stored copy when it has no other way to serve
 	}
 	if e.fetch != nil {
 		a.Fault = e.fetch.FaultTime()
+	} else {
+		a.Fault = workset.DiskFault
 	}
 	return a
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,11 +73,13 @@ func TestAChildWithTheLearntSetHardlyFaults(t *testing.T) {
 
 	source.Feeding = true
 	var buyers sync.WaitGroup
+	var set snapshot.Bitmap
+	var closed atomic.Bool
 	for buyer := range 4 * replaceAmong {
 		buyers.Go(func() {
-			for n := 0; !t.Failed(); n++ {
-				if reads := held.Image.Reads(); reads.Outside > 0 && reads.Outside < 0.1 {
-					return
+			for n := 0; !t.Failed() && !closed.Load(); n++ {
+				if reads := held.Image.Reads(); reads.Outside > 0 && reads.Outside < 0.1 && !closed.Swap(true) {
+					set, _ = held.Image.WorkingSet()
 				} else if n == 5000 {
 					t.Errorf("the set does not close: %+v", reads)
 				}
@@ -89,7 +92,6 @@ func TestAChildWithTheLearntSetHardlyFaults(t *testing.T) {
 		})
 	}
 	buyers.Wait()
-	set, _ := held.Image.WorkingSet()
 	m := held.Image.Manifest()
 	if set.Count() > m.Chunks()/2 {
 		t.Errorf("a tenth of the offers gave a set of %d chunks of %d", set.Count(), m.Chunks())

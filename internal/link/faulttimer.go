@@ -36,8 +36,15 @@ func (t *faultTimer) answered(chunk int) {
 	}
 }
 
-func (t *faultTimer) recent() time.Duration {
+// recent counts a fault that is still waiting as soon as it has taken longer than the mean.
+func (t *faultTimer) recent(isHere func(chunk int) bool) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.mean
+	longest := t.mean
+	for chunk, since := range t.askedAt {
+		if took := time.Since(since); took > longest && !isHere(chunk) {
+			longest = took
+		}
+	}
+	return longest
 }

@@ -130,7 +130,7 @@ func (f *Fetch) AddLazy(parents []string) {
 
 // FaultTime is how long the lazy link has lately taken to bring a chunk, or 0 if
 // it has brought none. The code is timed too, so it is known before a clone starts.
-func (f *Fetch) FaultTime() time.Duration { return f.faults.recent() }
+func (f *Fetch) FaultTime() time.Duration { return f.faults.recent(f.image.Has) }
 
 // Run returns when the sink is whole, or cannot become so. By then every
 // connection is closed and the slot is free.

@@ -74,8 +74,10 @@ func (l *loop) syncImages() {
 			f.use.Arriving(l.now(), !f.filling)
 		}
 		if l.syncLazy(f, status); status.Whole || f.lazy.forecast.Start {
-			from = memorySource(f.record.Spec, status)
-			from.Stall = f.lazy.forecast.Stall
+			status.Lazy = status.Lazy && (f.lazy.forecast.Start || status.Arrival.Eager) // a link that no clone used makes no lazy fork
+			if from = memorySource(f.record.Spec, status); !status.Whole {
+				from.Stall = f.lazy.forecast.Stall
+			}
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}

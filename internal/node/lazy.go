@@ -22,7 +22,11 @@ type lazyState struct {
 
 // syncLazy renews the forecast, and has the planner told when clones may start or serve.
 func (l *loop) syncLazy(f *function, status depot.ImageStatus) {
-	if status.Whole || !status.Startable {
+	if status.Whole {
+		f.lazy.arriving = false // the last forecast still says how the first clones started
+		return
+	}
+	if !status.Startable {
 		f.lazy = lazyState{}
 		return
 	}

@@ -88,6 +88,9 @@ func (img *image) forkMode() string {
 	if img.fromDisk || img.staged {
 		return ""
 	}
+	if !img.feed.Eager && !img.forecast.Start {
+		return "full"
+	}
 	return img.mode()
 }
 
@@ -242,7 +245,7 @@ func (img *image) drawSpot(hotLeft int) *spot {
 		rank := n.Costs.HotChunks - hotLeft
 		return &spot{run: s.hotRun(rank), hot: rank + 1}
 	}
-	return &spot{run: n.drawChunk(s, n.random) / runChunks}
+	return &spot{run: n.drawChunk(s) / runChunks}
 }
 
 // maxFaultHops bounds a fault's way up a chain of lazy links, which may be a ring.

@@ -34,8 +34,9 @@ type instance struct {
 	job          *visit
 	began        time.Duration
 	beganWhole   bool
-	hot, lookups int   // chunks still to touch
-	touching     *spot // the one that it is waiting for
+	hot, lookups int           // chunks still to touch
+	touching     *spot         // the one that it is waiting for
+	faultEnds    time.Duration // when the lazy link will have brought that, if it has been asked
 	finishing    bool
 }
 
@@ -131,17 +132,21 @@ func (in *instance) nextFault() time.Duration {
 		if in.touching == nil {
 			in.touching = img.drawSpot(in.hot)
 		}
-		wait, resolved := img.fault(*in.touching)
-		if !resolved {
-			return flowStep
+		now := in.pool.now
+		if in.faultEnds == 0 {
+			wait, resolved := img.fault(*in.touching)
+			if !resolved {
+				return flowStep
+			}
+			in.faultEnds = now + wait
 		}
-		if in.touching = nil; in.hot > 0 {
+		if now < in.faultEnds && !img.has(in.touching.run) { // a bulk stream may be first
+			return min(in.faultEnds-now, 4*flowStep)
+		}
+		if in.touching, in.faultEnds = nil, 0; in.hot > 0 {
 			in.hot--
 		} else {
 			in.lookups--
-		}
-		if wait > 0 {
-			return wait
 		}
 	}
 	return 0

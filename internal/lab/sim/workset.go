@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"math/rand/v2"
+	"math/bits"
 	"time"
 
 	"github.com/forktree/forktree/internal/event"
@@ -28,7 +28,7 @@ type belief struct {
 }
 
 // drawChunk picks a chunk for a lookup: anywhere in the show that sells now.
-func (n *node) drawChunk(s *snapshot, random *rand.Rand) int {
+func (n *node) drawChunk(s *snapshot) int {
 	f, show := s.fn, 0
 	for _, at := range f.Traffic.HotSetMovesAt {
 		if n.now-n.zero >= at {
@@ -36,7 +36,7 @@ func (n *node) drawChunk(s *snapshot, random *rand.Rand) int {
 		}
 	}
 	size := max(1, int(f.ShowShare()*float64(s.chunks)))
-	return s.chunks - 1 - show%(s.chunks/size)*size - random.IntN(size) // the code is at the other end
+	return s.chunks - 1 - show%(s.chunks/size)*size - n.random.IntN(size) // the code is at the other end
 }
 
 // believe returns the image's belief, having forgotten one that is out of date.
@@ -78,7 +78,7 @@ func (img *image) learn() {
 		b.learner, b.touched = workset.NewLearner(s.chunks, hot, hot), source.NewSet(s.chunks)
 	}
 	for range s.fn.Lookups {
-		b.touched.Add(n.drawChunk(s, n.random))
+		b.touched.Add(n.drawChunk(s))
 	}
 	if b.unseen++; b.unseen == traceRequests {
 		b.learner.Observe(b.touched.Has, b.unseen, func(chunk int) { b.workingSet.Add(chunk / runChunks) })
@@ -93,17 +93,18 @@ func (img *image) renewForecast() {
 		return
 	}
 	b, n, s := img.believe(), img.node, img.snapshot
-	inside, missingInside := b.workingSet.Count(), 0
-	for i, w := range b.workingSet {
-		missingInside += source.Set{w &^ img.have[i]}.Count()
-	}
 	a := workset.Arrival{
-		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk,
-		MissingInside:  float64(missingInside) / float64(max(inside, 1)),
-		MissingOutside: float64(s.runs-img.count-missingInside) / float64(max(s.runs-inside, 1)),
+		Outside: b.outside, Fault: img.faultTime, Eager: img.feed.Eager || img.fromDisk, Elapsed: n.now - img.began,
+		Chunks: s.runs, Missing: s.runs - img.count, SetChunks: b.workingSet.Count(),
+	}
+	for i, w := range b.workingSet {
+		a.SetMissing += bits.OnesCount64(w &^ img.have[i])
 	}
 	if b.outside > 0 {
 		a.Inside = float64(n.Costs.HotChunks + s.fn.Lookups)
+	}
+	if img.fromDisk {
+		a.Fault = workset.DiskFault
 	}
 	last := img.forecast
 	img.forecast = workset.Predict(a, n.Scenario.Deadline, last)

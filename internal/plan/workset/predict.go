@@ -9,27 +9,35 @@ import (
 )
 
 const (
-	// unmeasuredReads stands in for the chunks that a request touches outside the
-	// set until some holder has measured them, and untimedFault for a fault's time.
-	unmeasuredReads = 30
+	// unmeasuredReads stands in for the chunks that a request touches, in the set and
+	// out of it, until some holder has measured them, and untimedFault for a fault's time.
+	unmeasuredReads = 60
 	untimedFault    = 1500 * time.Microsecond
 	// leastStall is what a request pays for having pages mapped that are already here.
 	leastStall = 50 * time.Microsecond
-	// nearlyHere is the missing share of the set at which clones are started, so
-	// that they are ready when the rest has come.
-	nearlyHere = 0.25
+	// Clones are started startAhead before the set is expected, to be ready when it is here.
+	startAhead = 100 * time.Millisecond
+	// leastLead is how long before the whole image the set must come. Otherwise lazy
+	// clones would take more from the copy, in CPU and in faults, than they served.
+	leastLead = 200 * time.Millisecond
 )
 
-// FromDisk is the stall that is expected on a node that has yet to load its stored copy.
-const FromDisk = unmeasuredReads * untimedFault
+const (
+	// DiskFault stands in for a fault's time on a node that loads its stored copy.
+	DiskFault = 400 * time.Microsecond
+	// FromDisk is the stall that is expected before it has begun to.
+	FromDisk = 2 * unmeasuredReads * DiskFault
+)
 
 // An Arrival describes an image that is on its way, has its code, and has a link for faults.
 type Arrival struct {
 	// Inside and Outside are the chunks that a request touches in the working set
 	// and out of it. Both are 0 if nobody has measured them.
 	Inside, Outside float64
-	// MissingInside and MissingOutside are the shares of those two that have not come.
-	MissingInside, MissingOutside float64
+
+	// The chunks of the image and of the set, and those of each that have not come.
+	Chunks, Missing, SetChunks, SetMissing int
+	Elapsed                                time.Duration // since the copy began
 
 	Fault time.Duration // what one takes; 0 if unknown
 	Eager bool          // clones are to start and be ready however slow they are
@@ -38,7 +46,7 @@ type Arrival struct {
 // A Forecast says what to do about lazy clones of an arriving image.
 type Forecast struct {
 	Start  bool // they may be started
-	InTime bool // even an unlucky request would meet its deadline
+	InTime bool // even an unlucky request of theirs would meet its deadline
 	// Stall is how long a request is expected to wait for pages, and is above 0. It is
 	// pool.Never for clones that are started ahead, and are not to be ready yet.
 	Stall time.Duration
@@ -53,17 +61,25 @@ func Predict(a Arrival, deadline time.Duration, last Forecast) Forecast {
 		a.Inside, a.Outside = unmeasuredReads, unmeasuredReads
 	}
 	fault := cmp.Or(a.Fault, untimedFault)
-	whenSetIsHere := a.Outside * a.MissingOutside
-	misses := a.Inside*a.MissingInside + whenSetIsHere
+	restMissing := a.Missing - a.SetMissing
+	whenSetIsHere := a.Outside * share(restMissing, a.Chunks-a.SetChunks)
+	misses := a.Inside*share(a.SetMissing, a.SetChunks) + whenSetIsHere
+	timeFor := func(chunks int) time.Duration {
+		return time.Duration(float64(a.Elapsed) * share(chunks, a.Chunks-a.Missing))
+	}
 
-	f := Forecast{Stall: leastStall + time.Duration(misses*float64(fault)), InTime: inTime(misses, fault, deadline)}
-	soon := (a.MissingInside <= nearlyHere || last.Start) && inTime(whenSetIsHere, fault, deadline)
-	f.Start = f.InTime || soon || a.Eager
+	now := inTime(misses, fault, deadline)
+	soon := (last.Start || timeFor(a.SetMissing) <= startAhead) && inTime(whenSetIsHere, fault, deadline)
+	pays := last.Start || timeFor(restMissing) >= leastLead
+	f := Forecast{Start: a.Eager || pays && (now || soon), Stall: leastStall + time.Duration(misses*float64(fault))}
+	f.InTime = f.Start && now
 	if !f.InTime && !a.Eager {
 		f.Stall = pool.Never
 	}
 	return f
 }
+
+func share(part, whole int) float64 { return float64(part) / float64(max(whole, 1)) }
 
 // inTime allows for two kinds of bad luck. Faults get several times slower once
 // clones make many, so the mean may take an eighth of the deadline. And misses come

@@ -71,28 +71,37 @@ func TestWhatTheSampleReadsSaysNothingOfItsNeighbours(t *testing.T) {
 
 func TestForecasts(t *testing.T) {
 	const ms, deadline = time.Millisecond, 250 * time.Millisecond
-	closed := func(missing float64, fault time.Duration) Arrival {
-		return Arrival{Inside: 100, Outside: 0.03, MissingInside: missing, MissingOutside: 1, Fault: fault}
+	// A chunk comes every quarter of a millisecond, and the set has 1,000.
+	arrival := func(setMissing, restMissing int, outside float64, fault time.Duration) Arrival {
+		a := Arrival{Outside: outside, Chunks: chunks, Missing: setMissing + restMissing, SetChunks: 1000, SetMissing: setMissing, Fault: fault}
+		if a.Elapsed = time.Duration(chunks-a.Missing) * ms / 4; outside > 0 {
+			a.Inside = 100
+		}
+		return a
 	}
+	closed := func(setMissing int, fault time.Duration) Arrival { return arrival(setMissing, 8000, 0.03, fault) }
+	eager := arrival(1000, 8000, 0, 20*ms)
+	eager.Eager = true
 	const wait, ahead, serve, slowly = "wait", "start ahead", "serve", "serve slowly"
 	for name, c := range map[string]struct {
 		Arrival
 		last Forecast
 		want string
 	}{
-		"the set has only begun to come":             {Arrival: closed(0.9, 2*ms), want: wait},
-		"most of it is here":                         {Arrival: closed(0.2, 2*ms), want: ahead},
-		"nearly all, with a near parent":             {Arrival: closed(0.05, 2*ms), want: serve},
-		"nearly all, with a far one":                 {Arrival: closed(0.05, 60*ms), want: ahead},
+		"the set has only begun to come":             {Arrival: closed(900, 2*ms), want: wait},
+		"most of it is here":                         {Arrival: closed(200, 2*ms), want: ahead},
+		"nearly all, with a near parent":             {Arrival: closed(50, 2*ms), want: serve},
+		"nearly all, with a far one":                 {Arrival: closed(50, 60*ms), want: ahead},
 		"all, with a far one":                        {Arrival: closed(0, 60*ms), want: serve},
 		"one miss would be too late":                 {Arrival: closed(0, 400*ms), want: wait},
-		"faults got a little slower":                 {closed(0.2, 2*ms), Forecast{Start: true, InTime: true}, serve},
-		"the set grew":                               {closed(0.5, 2*ms), Forecast{Start: true, InTime: true}, ahead},
-		"requests keep leaving the set":              {Arrival: Arrival{Inside: 100, Outside: 8, MissingOutside: 1, Fault: 10 * ms}, want: wait},
-		"nothing is measured, and faults are quick":  {Arrival: Arrival{MissingInside: 1, MissingOutside: 1, Fault: ms / 4}, want: serve},
-		"nothing is measured, and faults are slow":   {Arrival: Arrival{MissingOutside: 0.9, Fault: 20 * ms}, want: wait},
-		"the same, with little missing":              {Arrival: Arrival{MissingOutside: 0.01, Fault: 20 * ms}, want: serve},
-		"lazy clones were asked for, whatever comes": {Arrival: Arrival{MissingOutside: 1, Fault: 20 * ms, Eager: true}, want: slowly},
+		"faults got a little slower":                 {closed(200, 2*ms), Forecast{Start: true, InTime: true}, serve},
+		"the set grew":                               {closed(500, 2*ms), Forecast{Start: true, InTime: true}, ahead},
+		"the rest will be here at once":              {Arrival: arrival(0, 400, 0.03, 2*ms), want: wait},
+		"but clones that serve go on":                {arrival(0, 400, 0.03, 2*ms), Forecast{Start: true, InTime: true}, serve},
+		"requests keep leaving the set":              {Arrival: arrival(0, 8000, 8, 10*ms), want: wait},
+		"nothing is measured, and faults are quick":  {Arrival: arrival(1000, 8000, 0, ms/5), want: serve},
+		"nothing is measured, and faults are slow":   {Arrival: arrival(0, 8000, 0, 20*ms), want: wait},
+		"lazy clones were asked for, whatever comes": {Arrival: eager, want: slowly},
 	} {
 		got := slowly
 		switch f := Predict(c.Arrival, deadline, c.last); {
