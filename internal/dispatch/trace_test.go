@@ -44,7 +44,7 @@ func poolOn(t *testing.T, img *image.Image, source Source, instances int) *Pool 
 func buyInShow(t *testing.T, p *Pool, show, n int) {
 	size := showOracle.Offers() / shows
 	asked := oracle.Request{Key: uint64(show)*size + uint64(n)%size, Quantity: 1}
-	answer, err := p.Run(t.Context(), nil, abi.AppendRequest(nil, "POST", "/", "test", nil, asked.AppendBody(nil, 0)), time.Now().Add(time.Minute))
+	answer, err := p.Run(t.Context(), 0, nil, abi.AppendRequest(nil, "POST", "/", "test", nil, asked.AppendBody(nil, 0)), time.Now().Add(time.Minute))
 	if err == ErrRecheck {
 		return
 	}
@@ -135,7 +135,7 @@ func TestACloneThatStartedAheadIsReadyOnlyOnceItsPagesAreHere(t *testing.T) {
 	source.Stall = time.Millisecond
 	p.SetSource(source.Snapshot, &source)
 	arriving.FeedFaults()
-	if _, err := p.Run(t.Context(), nil, fn.SampleRequest(), time.Now().Add(startLimit/2)); err != nil {
+	if _, err := p.Run(t.Context(), 0, nil, fn.SampleRequest(), time.Now().Add(startLimit/2)); err != nil {
 		t.Error(err)
 	}
 }
