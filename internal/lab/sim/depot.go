@@ -76,6 +76,13 @@ func (img *image) add(run int) {
 
 func (img *image) hasCode() bool { return img.whole || img.codeCount == img.snapshot.codeRuns }
 
+func (img *image) missing() float64 {
+	if img.whole {
+		return 0
+	}
+	return 1 - float64(img.count)/float64(img.snapshot.runs)
+}
+
 func (img *image) mode() string {
 	if img.lazy {
 		return "lazy"
