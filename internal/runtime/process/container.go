@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
@@ -191,7 +192,7 @@ func ignoreMissing(err error) error {
 }
 
 // keepChanges makes what the stopped parent has written part of the files.
-func (c *container) keepChanges(parent *jail.Cell) error {
+func (c *container) keepChanges(j *jail.Jail, parent *jail.Cell) error {
 	changes, err := os.OpenRoot(parent.Path(warden.ImageChanges))
 	if err != nil {
 		return err
@@ -205,8 +206,20 @@ func (c *container) keepChanges(parent *jail.Cell) error {
 			tree.MountPoint(folder)
 		}
 		tree.Remove(warmupPath)
-		return nil
+		return criu.RenameSockets(j.Root, func(name string) string { return jailsName(tree, name) })
 	})
+}
+
+// jailsName turns the server's name for a socket into the jail's. A link on the way, such
+// as /var/run, would lead elsewhere from there.
+func jailsName(tree *rootfs.Tree, name string) string {
+	if slices.ContainsFunc(warden.ImageMounts, func(folder string) bool { return strings.HasPrefix(name, folder+"/") }) {
+		return name
+	}
+	if dir, err := tree.RealPath(path.Dir(name)); err == nil {
+		name = path.Join(dir, path.Base(name))
+	}
+	return warden.ImageRoot + path.Clean(name)
 }
 
 // newOpenFiles returns the files that the server has made in its root and holds open, by

@@ -2,6 +2,7 @@ package process_test
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -40,7 +41,7 @@ func texts(pairs ...string) v1.Layer {
 func unrulyImage(t testing.TB, config v1.Config, before string, layers ...v1.Layer) (manifest.Function, []byte) {
 	fn, _ := processtest.Unruly(t)
 	fn.Image, fn.Command, fn.Env["BEFORE"] = "./unruly.tar", nil, before
-	config.Entrypoint, config.Cmd, config.WorkingDir = []string{"python3"}, []string{"server.py"}, "/app"
+	config.Entrypoint, config.Cmd, config.WorkingDir = []string{"python3"}, []string{"server.py"}, cmp.Or(config.WorkingDir, "/app")
 	app := must(debimage.Folder("processtest/unruly", "/app", debimage.AppUser))
 	packed := must(debimage.Archive(must(debimage.New(config, append([]v1.Layer{must(pythonLayer()), app}, layers...)...))))
 	bundle, release, err := oci.Fetch(t.Context(), &fn, packed, func(string, int64, int64) {})
@@ -93,7 +94,7 @@ os.remove("/var/data/gone"); shutil.rmtree("/var/data/old"); os.mkdir("/var/data
 log = open("/var/data/log", "a", buffering=1); log.write("parent\n"); os.link("/var/data/log", "/var/data/same")
 nameless = tempfile.TemporaryFile(dir="/var/data"); nameless.write(b"kept")
 shared = mmap.mmap(os.open("/var/data/mapped", os.O_RDWR), 4); shared[:2] = b"ne"
-door = socket.socket(socket.AF_UNIX); door.bind("/var/data/door"); door.listen()
+door = socket.socket(socket.AF_UNIX); os.symlink("/var/data", "/way"); door.bind("/way/door"); door.listen()
 db = sqlite3.connect("/var/data/db", check_same_thread=False, isolation_level=None); db.execute("create table t(x)")
 came = sqlite3.connect("/var/data/came", check_same_thread=False, isolation_level=None); came.execute("create table t(x)")
 watch = libc.inotify_init1(0); libc.inotify_add_watch(watch, b"/var/data/old", 0x100); libc.inotify_add_watch(watch, b"/app", 0x100)`,
@@ -134,6 +135,14 @@ func TestDaemonOfAFolderIsWarnedOf(t *testing.T) {
 	}
 	if !strings.Contains(steps, "have left the server's (sleep)") {
 		t.Errorf("the deploy said %q, %v", steps, err)
+	}
+}
+
+func TestWorkingFolderCannotLieOutsideTheImage(t *testing.T) {
+	t.Parallel()
+	fn, bundle := unrulyImage(t, v1.Config{WorkingDir: "/proc/1/root"}, "pass")
+	if _, _, err := newRuntime(t).Warm(t.Context(), fn, bundle, nil); err == nil || !strings.Contains(err.Error(), "chdir /proc/1/root") {
+		t.Errorf("got %v", err)
 	}
 }
 

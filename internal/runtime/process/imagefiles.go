@@ -41,7 +41,7 @@ type savedImage struct {
 // the jail what the snapshot's code needs to find them.
 func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error {
 	size, err := pages.Seek(0, io.SeekEnd)
-	if err := errors.Join(err, c.keepChanges(parent)); err != nil {
+	if err := errors.Join(err, c.keepChanges(j, parent)); err != nil {
 		return err
 	}
 	c.start = size + -size&(snapshot.ChunkSize-1)

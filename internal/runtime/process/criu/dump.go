@@ -122,9 +122,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Timed, err = s.prepareTimers(); err != nil {
 		return c, err
 	}
-	if c.Files, err = s.files(); err == nil && j.HasImage() {
-		err = s.rootSockets()
-	}
+	c.Files, err = s.files()
 	return c, err
 }
 

@@ -80,7 +80,31 @@ func (t *Tree) newFolder() *node {
 // walk returns the node at a name, through every link. With create it makes missing
 // folders, and marks those on the way as part of the present layer.
 func (t *Tree) walk(name string, create bool) (*node, error) {
-	trail := []*node{t.root}
+	trail, err := t.trail(name, create)
+	if err != nil {
+		return nil, err
+	}
+	return trail[len(trail)-1].node, nil
+}
+
+// RealPath returns the absolute path without links that a name leads to.
+func (t *Tree) RealPath(name string) (string, error) {
+	trail, err := t.trail(name, false)
+	real := "/"
+	for _, step := range trail {
+		real = path.Join(real, step.name)
+	}
+	return real, err
+}
+
+type namedNode struct {
+	*node
+	name string
+}
+
+// trail is walk, and also returns the folders from the root down.
+func (t *Tree) trail(name string, create bool) ([]namedNode, error) {
+	trail := []namedNode{{node: t.root}}
 	links, linked := 0, 0 // linked counts the steps ahead that come from links
 	for steps := strings.Split(name, "/"); len(steps) > 0; {
 		step, here, viaLink := steps[0], trail[len(trail)-1], linked > 0
@@ -116,11 +140,11 @@ func (t *Tree) walk(name string, create bool) (*node, error) {
 			steps, linked = append(ahead, steps...), linked+len(ahead)
 			continue
 		}
-		if trail = append(trail, next); create {
+		if trail = append(trail, namedNode{next, step}); create {
 			next.layer = t.layer
 		}
 	}
-	return trail[len(trail)-1], nil
+	return trail, nil
 }
 
 // parent returns the folder that a clean name lies in, made if need be.

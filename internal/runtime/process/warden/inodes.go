@@ -30,7 +30,7 @@ func keepInodes(names map[uint64]string) error {
 		files[names[number]] = file
 	}
 	for name, file := range files {
-		original, err := os.Open(ImageFiles + name)
+		original, err := os.OpenInRoot(ImageFiles, "."+name)
 		if err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package warden
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -68,41 +69,40 @@ func launch(order Order, files []uintptr) (int, error) {
 // become returns only if the server cannot be started.
 func become(order Order) error {
 	var rules []seccomp.Rule
-	if hasImage() {
+	inImage := hasImage()
+	if inImage {
 		if IsFunctionUser(order.Account.UID) {
 			rules = standInRules(order.Account)
 		}
 		// In a container the first process adopts daemons, and CRIU saves only its descendants.
-		if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		if err := errors.Join(unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), unix.Chroot(ImageRoot), unix.Chdir("/")); err != nil {
 			return err
 		}
-	}
-	program, err := findProgram(order)
-	if err != nil {
-		return err
 	}
 	account := order.Account.Credential()
 	var groups []int
 	for _, group := range account.Groups {
 		groups = append(groups, int(group))
 	}
-	err = errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.Gid)), syscall.Setuid(int(account.Uid)), installFilter(rules))
-	if err == nil {
-		err = syscall.Exec(program, order.Argv, order.Env)
+	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.Gid)), syscall.Setuid(int(account.Uid)), installFilter(rules)); err != nil {
+		return err
 	}
-	return fmt.Errorf("starting %s: %w", program, err)
+	// As root this could leave an image, by way of /proc.
+	if err := os.Chdir(cmp.Or(order.Dir, "/app")); err != nil {
+		return err
+	}
+	program, err := findProgram(order, inImage)
+	if err != nil {
+		return err
+	}
+	return fmt.Errorf("starting %s: %w", program, syscall.Exec(program, order.Argv, order.Env))
 }
 
-// findProgram leaves the process where the server starts.
-func findProgram(order Order) (string, error) {
+func findProgram(order Order, inImage bool) (string, error) {
 	for _, pair := range order.Env {
 		if path, ok := strings.CutPrefix(pair, "PATH="); ok {
 			os.Setenv("PATH", path)
 		}
-	}
-	inImage := hasImage()
-	if err := enterServersRoot(order); err != nil {
-		return "", err
 	}
 	program, err := exec.LookPath(order.Argv[0])
 	if err != nil && inImage {

@@ -1,7 +1,6 @@
 package warden
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -88,14 +87,4 @@ func unpackInto(folder string, packed io.Reader, owner Account) error {
 	}
 	defer root.Close()
 	return archive.UnpackFor(packed, root, int(owner.Credential().Uid), int(owner.Credential().Gid))
-}
-
-// enterServersRoot moves the process to the root and folder that the server starts in.
-func enterServersRoot(order Order) error {
-	if hasImage() {
-		if err := unix.Chroot(ImageRoot); err != nil {
-			return err
-		}
-	}
-	return os.Chdir(cmp.Or(order.Dir, "/app"))
 }
