@@ -21,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/lab/database"
 	"github.com/forktree/forktree/internal/lab/debimage"
+	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
@@ -104,9 +105,10 @@ func nginxImage(t *testing.T) v1.Image {
 		packages(t, append(debimage.Shell, "nginx", "php-fpm", "base-files")...), folder(t, "testdata/nginx", "/site", 0))
 }
 
-// muslImage has no glibc, no shell and no /etc.
+// muslImage has no glibc, no shell and no /etc. Without its ballast it would be whole before a fork could be lazy.
 func muslImage(t *testing.T) v1.Image {
 	dir := built(t, "musl", "musl-gcc -O2 -o server server.c && mkdir lib && cp -L /lib/ld-musl-* lib")
+	writeFile(t, dir+"/ballast", noise(64<<20))
 	return newImage(t, v1.Config{Entrypoint: []string{"/server"}, ExposedPorts: exposing(80)}, folder(t, dir, "/", 0))
 }
 
@@ -116,7 +118,8 @@ func TestUnmodifiedServersAreClonedFromImages(t *testing.T) {
 	t.Parallel()
 	testenv.Need(t, database.Installed(), database.Needs)
 	r := startRegistry(t)
-	u := newUser(t, local.Config{Sites: []int{4}, Args: []string{fmt.Sprint("--room=", clones*len(servers))}}).loggedIn(r)
+	links := &linkmodel.Spec{NodeMbit: 800} // so that a lazy clone starts well before its image is whole
+	u := newUser(t, local.Config{Sites: []int{4}, Links: links, Args: []string{fmt.Sprint("--room=", clones*len(servers))}}).loggedIn(r)
 
 	const password = "only the secret has this"
 	port := freePort(t)
