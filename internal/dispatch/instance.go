@@ -74,8 +74,7 @@ func (p *Pool) fork(source Source) {
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
 	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
-	traced := p.wantsTrace(source)
-	in.traced = traced
+	traced := p.beginTrace(in, source)
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
 	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = event.ModeLocal, p.node.Name

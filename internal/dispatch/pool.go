@@ -117,7 +117,7 @@ type Pool struct {
 	canaryAt  time.Time // a canary that fails to start holds back only itself
 
 	early      chan struct{} // while the source's Stall is pool.Never; closed after
-	learning   bool          // the working set
+	learnUntil time.Time     // zero unless the working set is being learnt
 	replacedAt time.Time     // when an instance last made room for a traced one
 
 	remixer  pool.Remixer

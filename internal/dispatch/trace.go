@@ -19,6 +19,8 @@ const (
 	// traceLasts is how long a traced clone says something of the present, if no
 	// child has come to ask.
 	traceLasts = time.Second
+	// burstLasts is how far apart the forks of one spike begin.
+	burstLasts = 100 * time.Millisecond
 	// traceEvery is the least time between two looks. They take a tenth of a core at most.
 	traceEvery = 5 * time.Millisecond
 	// A node with no room for a new clone replaces one. That is done at most so often, and
@@ -26,12 +28,25 @@ const (
 	replaceEvery, replaceAmong, replaceWithin = 5 * time.Second, 4, 100 * time.Millisecond
 )
 
-// wantsTrace says whether the next fork should be traced, with mu held. A queue is
-// the first sign of a spike, and has filled the room with clones before any child
+// wantsTrace says whether a fork should be traced, with mu held. A queue is the
+// first sign of a spike, and has filled the room with clones before any child
 // comes. Tracing slows them a little, so only the likeliest parents act on that sign.
 func (p *Pool) wantsTrace(source Source) bool {
 	return source.Whole && !source.Measured && p.source != nil && source.Snapshot == p.source.Snapshot &&
-		(source.Feeding || source.Stored && p.ready > 0 && p.queue.Len() > 0) && len(p.traced()) < maxTraced
+		(source.Feeding || source.Stored && p.ready > 0 && p.queue.Len() > 0)
+}
+
+// beginTrace says whether a new instance is traced, with mu held. It gives up those
+// of an earlier burst of forks, since what requests read often changes as a spike begins.
+func (p *Pool) beginTrace(in *instance, source Source) bool {
+	if !p.wantsTrace(source) {
+		return false
+	}
+	for _, other := range p.traced() {
+		other.traced = source.Feeding || in.Started.Sub(other.Started) < burstLasts
+	}
+	in.traced = len(p.traced()) < maxTraced
+	return in.traced
 }
 
 func (p *Pool) traced() []*instance {
@@ -45,7 +60,7 @@ func (p *Pool) makeRoomToTrace() {
 		return
 	}
 	full := p.ready >= replaceAmong && p.ready == p.allowed() && p.queue.Len() >= p.ready
-	if full && p.sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
+	if full && !p.source.CostlyForks && p.sizer.StartTime() < replaceWithin && time.Since(p.replacedAt) > replaceEvery {
 		p.replacedAt = time.Now()
 		oldest := slices.IndexFunc(p.instances, func(in *instance) bool { return in.Ready })
 		p.retire(p.instances[oldest], "a new clone is to show what requests read now")
@@ -56,10 +71,13 @@ func (p *Pool) makeRoomToTrace() {
 func (p *Pool) follow(in *instance, img *image.Image) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if in.traced && !p.learning {
-		p.learning = true
+	if !in.traced {
+		return
+	}
+	if p.learnUntil.IsZero() {
 		go p.learn(in.snapshot, img)
 	}
+	p.learnUntil = time.Now().Add(traceLasts)
 }
 
 // learn keeps the image's working set current for as long as the node has children.
@@ -67,8 +85,7 @@ func (p *Pool) learn(id snapshot.ID, img *image.Image) {
 	m := img.Manifest()
 	known, _ := img.WorkingSet()
 	learner := workset.NewLearner(m.Chunks(), m.Hot.Has, known.Has)
-	until := time.Now().Add(traceLasts)
-	for pause := traceEvery; time.Now().Before(until); {
+	for pause := traceEvery; p.goesOnLearning(); {
 		time.Sleep(pause)
 		pause = traceEvery
 		tracer, requests := p.nextTraced(id)
@@ -82,15 +99,25 @@ func (p *Pool) learn(id snapshot.ID, img *image.Image) {
 			img.AddToWorkingSet(added)
 			// A birth and a sample together touch no fewer chunks than one request does.
 			img.SetReads(image.Reads{Inside: float32(m.Hot.Count()), Outside: float32(learner.Outside())})
-			until, pause = began.Add(traceLasts), max(traceEvery, 9*time.Since(began))
+			pause = max(traceEvery, 9*time.Since(began))
+			p.mu.Lock()
+			p.learnUntil = time.Now().Add(traceLasts)
+			p.mu.Unlock()
 		}
 	}
+}
+
+func (p *Pool) goesOnLearning() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.learning = false
+	if time.Now().Before(p.learnUntil) {
+		return true
+	}
+	p.learnUntil = time.Time{}
 	for _, in := range p.instances {
 		in.traced = in.traced && !in.Ready
 	}
+	return false
 }
 
 // nextTraced returns the traced clone that has served the most requests since it

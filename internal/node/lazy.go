@@ -38,8 +38,8 @@ func (l *loop) syncLazy(f *function, status depot.ImageStatus) {
 	if now.InTime && !f.lazy.announced {
 		f.lazy.announced = true
 		l.events.Add(event.Event{Kind: event.WorkingSet, Function: f.name, Snapshot: f.snapshot.String(), Reason: fmt.Sprintf(
-			"with %d of %d chunks here and a fault taking %v, a request would wait %v for pages",
-			status.Have, status.Total, status.Arrival.Fault.Round(time.Millisecond/10), now.Stall.Round(time.Millisecond/10))})
+			"with %d of %d chunks here, %d in the set, and a fault taking %v, a request would wait %v for pages",
+			status.Have, status.Total, status.Arrival.SetChunks, status.Arrival.Fault.Round(time.Millisecond/10), now.Stall.Round(time.Millisecond/10))})
 	}
 }
 
