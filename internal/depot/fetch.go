@@ -25,7 +25,7 @@ const diskLoaders = 8
 
 // Fetch starts to bring a snapshot's image into memory, from the node's stored
 // copy if it has one and otherwise along the feed, and returns at once. If the
-// image is already on its way, all that the feed can do is add a lazy link.
+// image is already on its way, it follows the new feed from now on.
 //
 // The image takes the blank, or else overwrites the least wanted suitable image
 // that is not in use, and only otherwise gets fresh memory.
@@ -96,17 +96,29 @@ func (d *Depot) demandLocked(e *entry, feed source.Feed) (changed bool) {
 		e.image.SetStandby(false)
 		e.image.SetUnhurried(false)
 	}
-	if !e.filling || len(feed.Lazy) == 0 {
-		return changed
+	if e.filling && len(feed.Lazy) > 0 {
+		e.image.ExpectLazyClone()
+		if e.fromDisk && !e.lazy {
+			e.lazy, changed = true, true
+		}
 	}
-	e.image.ExpectLazyClone()
-	e.feed.Lazy, e.feed.Eager = feed.Lazy, feed.Eager
-	if e.fetch != nil {
-		e.fetch.AddLazy(feed.Lazy)
-	} else if e.fromDisk && !e.lazy {
-		e.lazy, changed = true, true
-	}
+	e.follow(feed)
 	return changed
+}
+
+// Follow gives an image that is on its way other peers and sources. It starts nothing.
+func (d *Depot) Follow(id snapshot.ID, feed source.Feed) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if e := d.images[id]; e != nil {
+		e.follow(source.Feed{Stripes: feed.Stripes, Peers: feed.Peers})
+	}
+}
+
+func (e *entry) follow(feed source.Feed) {
+	if e.feed = e.feed.Updated(feed); e.fetch != nil {
+		e.fetch.Follow(feed)
+	}
 }
 
 // startLocked finds memory for a new image, and starts to fill it.
@@ -183,7 +195,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 		}
 	}
 	if err != nil && ctx.Err() == nil && img.Err() == nil {
-		err = d.download(ctx, e, feed)
+		err = d.download(ctx, e)
 	}
 	if err != nil {
 		d.lose(e, err, ctx.Err() != nil)
@@ -191,8 +203,9 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	}
 
 	done := event.Event{Kind: event.FetchDone, Snapshot: started.Snapshot, Took: time.Since(e.began)}
-	done.Parent = topSender(before, d.client.Received.Totals()[img.ID()], feed.Peers)
+	after := d.client.Received.Totals()[img.ID()]
 	d.mu.Lock()
+	done.Parent = topSender(before, after, e.feed.Peers)
 	done.Mode = mode(e.lazy)
 	if e.lazy && e.fetch != nil {
 		done.Reason = fmt.Sprint("a fault took ", e.fetch.FaultTime().Round(time.Millisecond/10))
@@ -252,10 +265,9 @@ func (d *Depot) load(ctx context.Context, img *image.Image, stored *storedCopy) 
 }
 
 // download fills the rest of an image from other nodes.
-func (d *Depot) download(ctx context.Context, e *entry, feed source.Feed) error {
+func (d *Depot) download(ctx context.Context, e *entry) error {
 	d.mu.Lock()
-	feed.Lazy = e.feed.Lazy
-	f := d.client.NewFetch(e.image.Manifest(), feed, e.image)
+	f := d.client.NewFetch(e.image.Manifest(), e.feed, e.image)
 	e.fetch, e.fromDisk = f, false
 	d.mu.Unlock()
 

@@ -41,7 +41,7 @@ type entry struct {
 	slowed bool          // it was held back for a while, or patched, so its time says nothing of a spike's
 	took   time.Duration // to become whole, unless it was slowed
 
-	feed       source.Feed // its lazy parents are from the latest that named any
+	feed       source.Feed // the latest advice
 	lazy       bool        // faults have, or had, a fast way to be resolved
 	lazyParent string      // the latest that granted a link
 	orphans    int         // streams and links that are looking for a parent

@@ -93,6 +93,9 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 	return m, nil
 }
 
+// replicaStreams keep a long link full, where one connection would not.
+const replicaStreams = 4
+
 // Replicate returns once the node has a verified stored copy, synced to disk.
 // The chunks come from its own image as far as that goes, then from the given
 // nodes, and then from any holder.
@@ -112,7 +115,7 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 		if w.Bitmap().Count() == m.Chunks() {
 			return nil
 		}
-		if err := d.client.NewFetch(m, source.Feed{Stripes: [][]string{from}}, w).Run(ctx); err != nil {
+		if err := d.client.NewFetch(m, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}, w).Run(ctx); err != nil {
 			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
 		}
 		return nil

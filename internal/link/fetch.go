@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/image"
@@ -35,13 +36,13 @@ type Client struct {
 
 	Received Meter
 
-	withPeers sync.Map // the running fetches that have peers, by snapshot.ID
+	images sync.Map // the running fetches of images, by snapshot.ID
 }
 
 // newClaims returns the chunks of a snapshot that sources have been asked for, beyond
 // those in told, and adds them to it.
 func (c *Client) newClaims(id snapshot.ID, told source.Set) []source.Word {
-	running, ok := c.withPeers.Load(id)
+	running, ok := c.images.Load(id)
 	if !ok {
 		return nil
 	}
@@ -73,21 +74,21 @@ const (
 
 // A Fetch fills one sink. It only carries out what a source.Machine decides.
 type Fetch struct {
-	client    *Client
-	manifest  snapshot.Manifest
-	id        snapshot.ID
-	feed      source.Feed
-	sink      Sink
-	image     *image.Image // the sink, if it is one
-	parents   int          // that the feed has it connect to
-	hasSource bool
+	client   *Client
+	manifest snapshot.Manifest
+	id       snapshot.ID
+	feed     source.Feed
+	sink     Sink
+	image    *image.Image // the sink, if it is one
+
+	sources, peers atomic.Int32 // that the latest feed has it connect to
 
 	// OnNews gets the Orphaned, Rescued, Refused, Connected and FirstChunk actions, and
 	// OnStatus each change of status. Set them before Run, which calls them.
 	OnNews   func(source.Action)
 	OnStatus func(Status)
 
-	addLazy chan []string
+	feeds   chan source.Feed
 	wake    chan struct{} // receives a value when there is news
 	running sync.WaitGroup
 	faults  faultTimer
@@ -108,24 +109,38 @@ func (c *Client) NewFetch(m snapshot.Manifest, feed source.Feed, sink Sink) *Fet
 	f := &Fetch{
 		client: c, manifest: m, id: m.ID(), feed: feed, sink: sink,
 		OnNews: func(source.Action) {}, OnStatus: func(Status) {},
-		addLazy: make(chan []string, 1), wake: make(chan struct{}, 1), streams: map[source.ConnID]*stream{},
+		feeds: make(chan source.Feed, 1), wake: make(chan struct{}, 1), streams: map[source.ConnID]*stream{},
 	}
-	if f.image, _ = sink.(*image.Image); f.image == nil {
-		f.feed.Lazy = nil
-	}
-	for _, sources := range feed.Stripes {
-		f.parents += min(len(sources), 1)
-	}
-	f.hasSource, f.parents = f.parents > 0, max(f.parents+len(feed.Peers), 1)
+	f.image, _ = sink.(*image.Image)
+	f.adopt(&f.feed)
 	return f
 }
 
-// AddLazy asks for a lazy link, if the fetch has none. It never blocks.
-func (f *Fetch) AddLazy(parents []string) {
-	select {
-	case f.addLazy <- parents:
-	default: // an equally fresh request is waiting
+// adopt notes what the streams need to know of a feed, and drops what the sink cannot have.
+func (f *Fetch) adopt(feed *source.Feed) {
+	if f.image == nil {
+		feed.Lazy = nil
 	}
+	if len(feed.Parents()) == 0 {
+		return
+	}
+	sources := 0
+	for _, list := range feed.Stripes {
+		sources += min(len(list), 1)
+	}
+	f.sources.Store(int32(sources))
+	f.peers.Store(int32(len(feed.Peers)))
+}
+
+// Follow passes on newer advice: see source.Machine.Follow. It never blocks, and is
+// for one goroutine at a time.
+func (f *Fetch) Follow(feed source.Feed) {
+	select {
+	case older := <-f.feeds:
+		feed = older.Updated(feed)
+	default:
+	}
+	f.feeds <- feed
 }
 
 // FaultTime is how long the lazy link has lately taken to bring a chunk, or 0 if
@@ -154,9 +169,9 @@ func (f *Fetch) Run(ctx context.Context) error {
 		workingSet.AddBitmap(bitmap)
 		f.machine.Prefer(source.NewSet(config.Chunks).CatchUp(workingSet))
 	}
-	if len(f.feed.Peers) > 0 {
-		f.client.withPeers.Store(f.id, f)
-		defer f.client.withPeers.CompareAndDelete(f.id, f)
+	if f.image != nil {
+		f.client.images.Store(f.id, f)
+		defer f.client.images.CompareAndDelete(f.id, f)
 	}
 	f.tick(faults)
 	ticker := time.NewTicker(source.TickEvery)
@@ -169,10 +184,9 @@ func (f *Fetch) Run(ctx context.Context) error {
 		case <-ticker.C:
 			f.tick(faults)
 		case <-f.wake:
-		case parents := <-f.addLazy:
-			if f.image != nil {
-				f.tell(func(m *source.Machine, now time.Duration) { m.AddLazy(now, parents) })
-			}
+		case feed := <-f.feeds:
+			f.adopt(&feed)
+			f.tell(func(m *source.Machine, now time.Duration) { m.Follow(now, feed) })
 		case <-f.ctx.Done():
 			return context.Cause(f.ctx)
 		}

@@ -88,7 +88,7 @@ func (s *stream) run() {
 	f.running.Go(s.writeAsks)
 	// The receivers take turns to read a frame, and each verifies and fills its
 	// own while the next one reads. So a chunk stays in one core's cache.
-	for range min(receiversPerFetch/f.parents, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(receiversPerFetch/int(max(1, f.sources.Load()+f.peers.Load())), runtime.GOMAXPROCS(0)) - 1 {
 		f.running.Go(func() { s.receive(nil) })
 	}
 	s.receive(nil)
@@ -152,7 +152,7 @@ func (s *stream) takeNews(t frameType, body []byte, offer *source.Offer) bool {
 	case frameReads:
 		// Peers only repeat what a source has said, and would keep an old figure going round.
 		var reads image.Reads
-		if _, err := binary.Decode(body, binary.BigEndian, &reads); err == nil && f.image != nil && (!s.hello.peer || !f.hasSource) {
+		if _, err := binary.Decode(body, binary.BigEndian, &reads); err == nil && f.image != nil && (!s.hello.peer || f.sources.Load() == 0) {
 			f.image.SetReads(reads)
 		}
 	default:
@@ -167,13 +167,9 @@ func (s *stream) receive(added func(i int)) {
 	buf := frameBuffers.Get().(*[snapshot.MaxSealedSize]byte)
 	defer frameBuffers.Put(buf)
 	var runner bulkRunner
-	add := f.sink.Add
 	if s.hello.role == source.Bulk {
 		runner = startBulkRunner()
 		defer runner.stop()
-		if f.image != nil && !s.hello.peer && len(f.feed.Peers) > 0 {
-			add = f.image.AddRelayed
-		}
 	}
 	for {
 		sealed, ok := s.nextChunk(buf[:])
@@ -182,8 +178,10 @@ func (s *stream) receive(added func(i int)) {
 		}
 		s.received.Add(int64(len(sealed)))
 		c, err := f.manifest.Open(sealed)
-		if err == nil {
-			err = add(c)
+		if err == nil && f.image != nil && !s.hello.peer && f.peers.Load() > 0 {
+			err = f.image.AddRelayed(c)
+		} else if err == nil {
+			err = f.sink.Add(c)
 		}
 		if errors.Is(err, snapshot.ErrBadChunk) {
 			s.fail(source.BadChunk)

@@ -110,9 +110,8 @@ func (n *node) fetch(s *snapshot, feed source.Feed) error {
 	if img := n.image(s); img != nil {
 		img.dropped, img.lastUse = false, n.now
 		img.standby, img.pace.perSecond = img.standby && img.whole, math.MaxFloat32
-		if img.steering != nil && len(feed.Lazy) > 0 {
-			img.steering.AddLazy(n.now, feed.Lazy)
-			img.act()
+		if img.steering != nil {
+			img.follow(feed)
 		} else if len(feed.Lazy) > 0 && !img.whole && !img.lazy {
 			img.lazy = true
 			img.progressed()

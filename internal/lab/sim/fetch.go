@@ -60,6 +60,12 @@ func (img *image) download(feed source.Feed) {
 	})
 }
 
+func (img *image) follow(feed source.Feed) {
+	img.feed = img.feed.Updated(feed)
+	img.steering.Follow(img.node.now, feed)
+	img.act()
+}
+
 // possibleHolders lists this site's nodes, then those with a stored copy, then the rest.
 func (n *node) possibleHolders(s *snapshot) []string {
 	var near, publishers, far []string

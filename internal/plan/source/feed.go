@@ -30,6 +30,17 @@ type Feed struct {
 	Eager bool `cbor:",omitempty"`
 }
 
+// Updated returns the feed with whatever a newer one has to say in place of its own.
+func (f Feed) Updated(newer Feed) Feed {
+	if len(newer.Parents()) > 0 {
+		f.Stripes, f.Peers = newer.Stripes, newer.Peers
+	}
+	if len(newer.Lazy) > 0 {
+		f.Lazy, f.Eager = newer.Lazy, newer.Eager
+	}
+	return f
+}
+
 // Parents returns the first source of each of the node's stripes, or failing that one of its peers.
 func (f Feed) Parents() (parents []string) {
 	for _, sources := range f.Stripes {

@@ -25,10 +25,9 @@ type lazyLink struct {
 	freezes int
 }
 
-// AddLazy asks for a lazy link from the first of the parents that has a slot,
+// addLazy asks for a lazy link from the first of the parents that has a slot,
 // unless there is a link already.
-func (m *Machine) AddLazy(now time.Duration, parents []string) {
-	m.setClock(now)
+func (m *Machine) addLazy(parents []string) {
 	if l := &m.lazy; len(parents) > 0 {
 		l.parents = parents
 		l.queue = m.candidates(parents)
@@ -36,7 +35,6 @@ func (m *Machine) AddLazy(now time.Duration, parents []string) {
 			l.queue = slices.DeleteFunc(l.queue, func(node string) bool { return node == l.conn.node })
 		}
 	}
-	m.advance()
 }
 
 // LazyParent returns the node at the other end of the lazy link, or "".

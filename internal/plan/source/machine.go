@@ -2,6 +2,7 @@ package source
 
 import (
 	"hash/crc32"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -13,7 +14,7 @@ const TickEvery = 10 * time.Millisecond
 const BeatEvery = 40 * time.Millisecond
 
 // OfferEvery is how often a parent tells a child of the chunks that it has gained.
-var OfferEvery = 8 * time.Millisecond
+var OfferEvery = 15 * time.Millisecond
 
 // A Config describes one fetch.
 type Config struct {
@@ -35,6 +36,7 @@ type Config struct {
 // its Actions in order. Times count from any fixed moment.
 type Machine struct {
 	config Config
+	random *rand.Rand // seeded by the node's name
 
 	// now is the caller's clock. Timeouts run on awake, which stands still
 	// while ticks are overdue: a node that was paused or starved of CPU heard
@@ -62,19 +64,25 @@ type Machine struct {
 
 // New starts a fetch. Its first Actions open the connections.
 func New(config Config, now time.Duration) *Machine {
-	feed := config.Feed
 	m := &Machine{
-		config: config, now: now, lastTick: now, chunks: newChunks(config), stripeCount: min(max(len(feed.Stripes), 1), MaxStripes),
+		config: config, random: rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(config.Self))), 0)),
+		now: now, lastTick: now, chunks: newChunks(config),
 		suspectUntil: map[string]time.Duration{}, strikes: map[string]int{},
 	}
-	m.peers = m.candidates(feed.Peers[:min(len(feed.Peers), MaxPeers)])
-	for i, sources := range feed.Stripes[:min(len(feed.Stripes), MaxStripes)] {
-		if len(sources) > 0 {
-			m.stripes = append(m.stripes, m.newStripe(i, sources))
-		}
-	}
-	m.AddLazy(now, feed.Lazy)
+	m.Follow(now, config.Feed)
 	return m
+}
+
+// Follow takes newer advice. A feed that names no parent can only add a lazy link.
+func (m *Machine) Follow(now time.Duration, feed Feed) {
+	if m.setClock(now); m.ended {
+		return
+	}
+	if m.stripeCount == 0 || len(feed.Parents()) > 0 {
+		m.regroup(feed)
+	}
+	m.addLazy(feed.Lazy)
+	m.advance()
 }
 
 // Actions returns what is to be done, and forgets it.
@@ -105,7 +113,7 @@ func (m *Machine) Accepted(now time.Duration, id ConnID, offer Offer) {
 	}
 	c.window = newWindow(c.firstAnswer/3, m.config.ChunkBytes)
 	if c.has = NewSet(m.config.Chunks); c.peer {
-		c.claimed, c.start = NewSet(m.config.Chunks), int(spread(m.config.Self+c.node)%uint32(max(len(c.has), 1)))
+		c.claimed, c.start = NewSet(m.config.Chunks), m.random.IntN(max(len(c.has), 1))
 	}
 	if m.takeOffer(c, offer); !c.planned {
 		m.judgeFind(c)
@@ -271,6 +279,3 @@ func (m *Machine) find(id ConnID) *conn {
 }
 
 func (m *Machine) emit(a Action) { m.actions = append(m.actions, a) }
-
-// spread gives each name a number of its own, in place of a random one.
-func spread(name string) uint32 { return crc32.ChecksumIEEE([]byte(name)) * 0x9e3779b1 >> 8 }

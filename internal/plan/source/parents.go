@@ -65,6 +65,43 @@ func (m *Machine) newStripe(index int, sources []string) *stripe {
 	return s
 }
 
+// regroup takes the peers and stripes of a feed. A connection that is still planned is
+// kept. Any other source is treated as a find of the search, so it goes on helping, by
+// stealing, for as long as it does better than the planned ones.
+func (m *Machine) regroup(feed Feed) {
+	stripes := feed.Stripes[:min(len(feed.Stripes), MaxStripes)]
+	m.config.Feed, m.stripeCount, m.stripes = feed, max(len(stripes), 1), nil
+	m.peers = m.candidates(feed.Peers[:min(len(feed.Peers), MaxPeers)])
+	m.endRound()
+	for _, c := range slices.Clone(m.conns) {
+		if c.peer && !slices.Contains(m.peers, c.node) {
+			m.close(c)
+		}
+	}
+	spare := slices.DeleteFunc(slices.Clone(m.conns), func(c *conn) bool { return c.role != Bulk || c.peer })
+	for i, sources := range stripes {
+		if len(sources) == 0 {
+			continue
+		}
+		s := m.newStripe(i, sources)
+		m.stripes = append(m.stripes, s)
+		for _, node := range s.sources {
+			if at := slices.IndexFunc(spare, func(c *conn) bool { return c.node == node }); at >= 0 {
+				spare[at].stripe, spare[at].planned = s, true
+				spare = slices.Delete(spare, at, at+1)
+				break
+			}
+		}
+	}
+	for _, c := range spare {
+		if c.planned = false; !c.accepted || slices.Contains(m.peers, c.node) {
+			m.close(c)
+		} else {
+			c.stripe = &stripe{index: c.stripe.index % m.stripeCount, chunks: NewSet(m.config.Chunks)}
+		}
+	}
+}
+
 // Parents returns the sources that the node is drawing on or dialling, once for each
 // connection, or failing that one of its peers. They stay as they are once the fetch has ended.
 func (m *Machine) Parents() []string {

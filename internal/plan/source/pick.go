@@ -1,6 +1,7 @@
 package source
 
 import (
+	"math"
 	"math/bits"
 	"time"
 )
@@ -172,13 +173,17 @@ func (m *Machine) refill(c *conn) {
 		return
 	}
 	open := m.scratch
+	var present [priorities]uint64 // not 0 if some chunk of that priority is open
 	for i := range open {
 		if open[i] = c.has[i] &^ m.have[i] &^ m.asked[i]; !c.peer {
 			open[i] &^= m.nearby[i] | m.claimed[i]
 		}
+		for p := range present {
+			present[p] |= open[i] & m.byPriority[p][i]
+		}
 	}
-	for _, wanted := range m.byPriority {
-		for worthAsking() {
+	for p, wanted := range m.byPriority {
+		for present[p] != 0 && worthAsking() {
 			chunk, count := m.pick(c, open, wanted), 0
 			if chunk < 0 {
 				break
@@ -221,15 +226,17 @@ func first(start int, s Set, mask func(word int) uint64) int {
 }
 
 // steal picks a chunk of another stripe. For each run the other stripes stand in a
-// different order, and each waits its turn, so no two ask for the same chunk at once.
-// They work from the end, as the stripe's own node works from the start.
+// different order, and each waits its turn. Once several turns have come, two nodes can
+// ask for one chunk before either has heard the other's claim. That is rare only if they
+// look in different places, so each theft starts somewhere new.
 func (m *Machine) steal(c *conn, open, wanted Set) int {
-	n, best, bestTurn := m.stripeCount, -1, m.stripeCount
-	for i := len(open) - 1; i >= 0 && bestTurn > 1; i-- {
+	n, best, bestTurn := m.stripeCount, -1, math.MaxInt
+	start := m.random.IntN(len(open))
+	for step := 0; step < len(open) && bestTurn > 1; step++ {
+		i := (start + step) % len(open)
 		for chunk := range (Word{i, open[i] & wanted[i]}).Chunks() {
-			run := chunk / m.config.Run
-			turn := 1
-			if len(m.peers) > 0 {
+			run, turn := chunk/m.config.Run, 1
+			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}
 			if turn < bestTurn && m.awake-m.offeredAt[run] >= time.Duration(turn)*stealAfter {

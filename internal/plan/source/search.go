@@ -148,7 +148,7 @@ func (m *Machine) anyStripe() *stripe {
 	if len(m.stripes) > 0 {
 		return m.stripes[0]
 	}
-	return m.newStripe(int(spread(m.config.Self)%uint32(m.stripeCount)), nil)
+	return m.newStripe(m.random.IntN(m.stripeCount), nil)
 }
 
 // judgeFind takes the first offer of a node that the search has dialled.

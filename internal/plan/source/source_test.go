@@ -21,6 +21,7 @@ import (
 //	fetch name=(a,b) [holders=(a,b)] [strangers=N] [lazy=(a,b)] [patient]
 //	         starts fetches that are each other's peers. Each line below lists one stripe's
 //	         sources, and the stripes are dealt to the nodes in turn. Strangers are frozen holders.
+//	regroup name=(a,b)   the same, but those that are running only follow their new feeds.
 //	lazy name=a parents=(a,b)   adds a lazy link.
 //	prefer name=(a,b) from=N to=N   adds chunks to the working set.
 //	fault name=a chunk=N
@@ -43,9 +44,11 @@ func TestScenarios(t *testing.T) {
 				scanNodes(t, d, w, names)
 			case "fetch":
 				scanFetches(t, d, w, names)
+			case "regroup":
+				w.regroup(names, stripesOf(d), Config{})
 			case "lazy":
 				d.ScanArgs(t, "parents", &parents)
-				w.node(names[0]).machine.AddLazy(w.now, parents)
+				w.node(names[0]).machine.Follow(w.now, Feed{Lazy: parents})
 				w.act(w.node(names[0]))
 			case "prefer", "has":
 				d.ScanArgs(t, "from", &from)
@@ -104,23 +107,38 @@ func scanFetches(t *testing.T, d *datadriven.TestData, w *world, names []string)
 		holders = append(holders, fmt.Sprint("stranger", i))
 		w.node(holders[len(holders)-1]).state = "frozen"
 	}
-	var stripes [][]string
+	w.startGroup(names, stripesOf(d), Config{Feed: Feed{Lazy: lazy}, Holders: func() []string { return holders }, Patient: d.HasArg("patient")})
+	if len(names) > 1 {
+		w.log.Reset() // of the first one's dials
+	}
+}
+
+func stripesOf(d *datadriven.TestData) (stripes [][]string) {
 	for line := range strings.Lines(d.Input) {
 		stripes = append(stripes, strings.Fields(line))
 	}
-	w.startGroup(names, stripes, Config{Feed: Feed{Lazy: lazy}, Holders: func() []string { return holders }, Patient: d.HasArg("patient")})
+	return stripes
 }
 
 func (w *world) startGroup(names []string, stripes [][]string, config Config) {
+	for _, name := range names {
+		w.node(name).machine = nil
+	}
+	w.regroup(names, stripes, config)
+}
+
+func (w *world) regroup(names []string, stripes [][]string, config Config) {
 	for i, name := range names {
 		config.Self, config.Feed.Peers, config.Feed.Stripes = name, names, make([][]string, len(stripes))
 		for stripe := i; stripe < len(stripes); stripe += len(names) {
 			config.Feed.Stripes[stripe] = stripes[stripe]
 		}
-		w.start(config)
-	}
-	if len(names) > 1 {
-		w.log.Reset()
+		if n := w.node(name); n.machine == nil {
+			w.start(config)
+		} else {
+			n.machine.Follow(w.now, config.Feed)
+			w.act(n)
+		}
 	}
 }
 
@@ -170,6 +188,9 @@ func TestEveryFetchEnds(t *testing.T) {
 		for range rapid.IntRange(0, 10).Draw(t, "changes") {
 			w.run(time.Duration(rapid.IntRange(1, 600).Draw(t, "ms")) * time.Millisecond)
 			change(t, w.node(rapid.SampledFrom(slices.Concat(names, group[1:])).Draw(t, "who")))
+			if rapid.IntRange(0, 3).Draw(t, "regroup") == 0 {
+				w.regroup(group, rapid.SliceOfN(some, 0, 4).Draw(t, "stripes"), Config{})
+			}
 			if self.count(func(c *wire) bool { return c.Role == Lazy }) > 1 {
 				t.Fatalf("two lazy links:\n%s", &w.log)
 			}

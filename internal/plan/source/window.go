@@ -10,7 +10,7 @@ var (
 	// queueTime is how much work a parent is given beyond what its path holds. It
 	// covers a parent or child that is briefly kept from its cores, and is also the
 	// longest that a chunk which has become urgent waits behind others.
-	queueTime = 25 * time.Millisecond
+	queueTime = 60 * time.Millisecond
 
 	// A window starts at firstWindowBytes, or at what firstRate needs on a long path.
 	firstWindowBytes = 512 << 10
@@ -93,5 +93,12 @@ func (w *window) limit(now time.Duration) float64 {
 	return math.Inf(1)
 }
 
-// patience is how long another parent may have had an ask before this one gets it too.
-func (w *window) patience() time.Duration { return 2 * (w.latency + queueTime) }
+// patience is how long another parent may have had an ask before this one gets it too:
+// twice what this one would take now.
+func (w *window) patience() time.Duration {
+	queued := w.latency
+	if w.rate > 0 {
+		queued = w.roundTrip + time.Duration(float64(len(w.asks))/w.rate*float64(time.Second))
+	}
+	return 2*queued + queueTime
+}
