@@ -65,6 +65,9 @@ func (l *loop) obey(f *function, order plan.Order) {
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == f.snapshot.String() && f.copy != plan.Arriving && f.copy != plan.Whole {
 		l.fetch(f, fetch.Feed)
 	}
+	if follow := order.Follow; follow != nil && follow.Snapshot == f.snapshot.String() {
+		l.depot.Follow(f.snapshot, follow.Feed)
+	}
 	l.obeyStandby(f, order)
 	if !l.drainer.reached(replacing) { // a draining node keeps its instances until it is relieved
 		f.pool.SetTarget(order.Instances)

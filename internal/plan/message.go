@@ -114,6 +114,7 @@ type Order struct {
 	// if the planner cannot tell. The node acts on Agent.Keep, which follows it.
 	Keep     *int `cbor:",omitempty"`
 	Fetch    *Fetch
+	Follow   *Fetch         `cbor:",omitempty"` // other peers and sources for an image that is on its way
 	Give     map[string]int // rights; sent once
 	Recall   bool           `cbor:",omitempty"` // instances are retired to free them, if need be
 	Retain   int            `cbor:",omitempty"` // rights that Give must leave the node

@@ -294,6 +294,9 @@ func (n *node) idleShare() float64 {
 func (d *deployment) obey(order plan.Order) {
 	d.outlook = order.Outlook
 	d.syncKeep()
+	if img := d.image(d.newest); order.Follow != nil && order.Follow.Snapshot == d.newest.id && img != nil && img.steering != nil {
+		img.follow(order.Follow.Feed)
+	}
 	if fetch := order.Fetch; fetch != nil && fetch.Snapshot == d.newest.id && d.copy != plan.Arriving && d.copy != plan.Whole {
 		d.stopStandby()
 		refusal := errNoRoom

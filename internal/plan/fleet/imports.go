@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 // importing is a site's first copy of a snapshot, on its way.
 type importing struct {
 	at      time.Duration
+	shared  bool       // the site has a holder, which sends only some stripes first
 	parents []string   // sites, for each stripe
 	sources [][]string // nodes, for each stripe
 }
@@ -54,7 +56,7 @@ func (c *census) planImports(hold plan.Hold) {
 	}
 	streams := map[string]int{}
 	for site, in := range c.imports {
-		if s := byName[site]; s == nil || s.Copy == plan.Whole || s.Copy == plan.None && c.Now > in.at+tuning.OrderLasts {
+		if s := byName[site]; s == nil || s.Copy == plan.Whole && (!in.shared || c.Now > in.at+tuning.OrderLasts) || s.Copy == plan.None && c.Now > in.at+tuning.OrderLasts {
 			delete(c.imports, site)
 			continue
 		}
@@ -62,7 +64,7 @@ func (c *census) planImports(hold plan.Hold) {
 			streams[parent]++
 		}
 	}
-	stripes, _ := c.policy.Shape()
+	stripes, peers := c.policy.Shape()
 	request := tree.Request{Stripes: stripes, Transfer: c.fn.Transfer(), RoundTrip: func(from, to string) time.Duration {
 		return c.Map.distances[byName[from].index][byName[to].index]
 	}}
@@ -77,7 +79,13 @@ func (c *census) planImports(hold plan.Hold) {
 	}
 	request.Joiners = c.bridge(request, byName)
 	if len(request.Joiners) > 0 {
+		if peers > 0 {
+			c.shareRoots(&request, byName, hold)
+		}
 		c.record(c.policy.Grow(request), byName, streams, hold)
+	}
+	if peers > 0 {
+		c.spreadExports(byName)
 	}
 	for _, s := range c.counted {
 		in := c.imports[s.name]
@@ -91,6 +99,74 @@ func (c *census) planImports(hold plan.Hold) {
 			}
 		}
 	}
+}
+
+// shareRoots deals the stripes out among the sites that have the image, if each has it on
+// one node, and most sites have none. Those nodes are then the fleet's bottleneck: they are busy
+// with everybody's requests, and would each send a whole image. This way they send one between
+// them, and their sites wait no longer for the other stripes than every other site does.
+func (c *census) shareRoots(request *tree.Request, byName map[string]*counted, hold plan.Hold) {
+	roots := len(request.Sources)
+	if len(c.imports) > 0 || roots < 2 || 2*roots > len(byName) || roots > request.Stripes {
+		return
+	}
+	for _, root := range request.Sources {
+		s := byName[root.Name]
+		if len(s.Holders) != 1 || slices.Contains(c.exporters(s, hold), s.Holders[0]) {
+			return
+		}
+		for _, other := range request.Sources {
+			if request.RoundTrip(root.Name, other.Name) >= tuning.CutOff {
+				return
+			}
+		}
+	}
+	for i, root := range request.Sources {
+		for stripe := i; stripe < request.Stripes; stripe += roots {
+			root.Roots |= 1 << stripe
+		}
+		request.Joiners = append(request.Joiners, root)
+	}
+	request.Sources = nil
+}
+
+// spreadExports moves the streams of young imports to the nodes that have joined their parent
+// sites since. An import is often planned when that site has only its holder, or a joiner or two.
+func (c *census) spreadExports(byName map[string]*counted) {
+	load := map[string]int{}
+	each := func(visit func(in *importing, stripe, rank int)) {
+		for _, s := range c.counted {
+			in := c.imports[s.name]
+			for stripe := 0; in != nil && stripe < len(in.sources); stripe++ {
+				for rank, node := range in.sources[stripe][:min(2, len(in.sources[stripe]))] {
+					if c.Fleet.SiteOf(node) == in.parents[stripe] {
+						visit(in, stripe, rank)
+					}
+				}
+			}
+		}
+	}
+	each(func(in *importing, stripe, rank int) { load[in.sources[stripe][rank]]++ })
+	each(func(in *importing, stripe, rank int) {
+		from, sources := byName[in.parents[stripe]], in.sources[stripe]
+		if from == nil || c.Now > in.at+tuning.OrderLasts {
+			return
+		}
+		others := slices.DeleteFunc(slices.Clone(from.Arriving), func(node string) bool { return slices.Contains(sources[:min(2, len(sources))], node) })
+		if len(others) == 0 {
+			return
+		}
+		old, idlest := sources[rank], slices.MinFunc(others, func(a, b string) int { return cmp.Compare(load[a], load[b]) })
+		if load[old] > load[idlest]+1 || slices.Contains(from.Holders, old) && len(from.Arriving) > len(from.Holders) {
+			load[old]--
+			load[idlest]++
+			// The old source stays as a fallback, and so serves until the new one delivers.
+			moved := slices.Insert(slices.Clone(sources), min(2, len(sources)), old)
+			moved[rank] = idlest
+			in.sources = slices.Clone(in.sources) // a plan that has been sent shares it
+			in.sources[stripe] = plan.Distinct(moved, "")
+		}
+	})
 }
 
 // bridge replaces each joiner that reaches no source by the nearest site that
@@ -129,7 +205,10 @@ func (c *census) record(grown tree.Tree, byName map[string]*counted, streams map
 		for _, edge := range edges {
 			in := c.imports[edge.Child]
 			if in == nil {
-				in = &importing{at: c.Now}
+				in = &importing{at: c.Now, shared: byName[edge.Child].Copy == plan.Whole}
+				for range grown { // where it is a root it has only its own holder
+					in.parents, in.sources = append(in.parents, tree.Outside), append(in.sources, byName[edge.Child].Holders)
+				}
 				c.imports[edge.Child] = in
 			}
 			var sources []string
@@ -144,8 +223,12 @@ func (c *census) record(grown tree.Tree, byName map[string]*counted, streams map
 					sources = append(sources, exporters[streams[site]%len(exporters)])
 				}
 			}
-			in.parents = append(in.parents, edge.Parent)
-			in.sources = append(in.sources, plan.Distinct(append(sources, c.fn.Publishers...), ""))
+			if in.shared { // its own holder is the better fallback
+				sources = sources[:min(len(sources), 2)]
+			} else {
+				sources = append(sources, c.fn.Publishers...)
+			}
+			in.parents[stripe], in.sources[stripe] = edge.Parent, plan.Distinct(sources, "")
 		}
 	}
 }
@@ -173,5 +256,5 @@ func (c *census) exporters(s *counted, hold plan.Hold) []string {
 	if len(exporters) == 0 {
 		exporters = c.fn.Publishers
 	}
-	return exporters[:min(tuning.Few, len(exporters))]
+	return exporters[:min(tuning.Stripes, len(exporters))]
 }

@@ -147,7 +147,7 @@ func (p *Planner) nextPeer(v plan.View) string {
 // Hear takes an order from the site's planner, and reports whether it will change anything.
 func (p *Planner) Hear(v plan.View, order plan.Order) (changes bool) {
 	f := p.state(order.Function)
-	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Standby != nil
+	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil || order.Standby != nil
 	p.keeperOf(v, order.Function).hear(v.Now, order.Keep)
 	f.order, f.orderedAt = order, v.Now
 	return changes

@@ -11,20 +11,37 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// attach gives each joiner its parents and its mode. The joiners form groups of peers.
-// In the trees a group stands as one member, named after its first node: it takes in one
-// image, and its nodes have one image's worth of uplink left over between them.
+// attach puts the joiners in groups, and gives each its feed and its mode.
 func (s *survey) attach(joiners []joiner, sources []*surveyed) {
+	_, peers := s.policy.Shape()
+	if rest := s.growGroups(joiners, peers); len(rest) > 0 {
+		s.formGroups(rest, sources)
+	}
+	s.updateFeeds()
+	holders, links := s.where((*surveyed).complete), map[string]int{}
+	for _, j := range joiners {
+		feed := s.feedOf(j.Name)
+		why := &event.Why{Planner: s.Self, Need: j.need, Candidates: j.ratings}
+		var mode plan.Mode
+		feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
+		feed.Eager, why.Mode = mode.Eager, mode.Why
+		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}
+		s.ordered[j.Name] = &ordered{j.pending, s.Now}
+		s.logPlacement(j.Name, event.ModeFull, feed, why)
+	}
+}
+
+// formGroups makes as few new groups as the limit on a node's peers allows, of about one size,
+// and finds them sources. In the trees a group stands as one member, named after its first
+// node: it takes in one image, and its nodes have one image's worth of uplink left over.
+func (s *survey) formGroups(joiners []joiner, sources []*surveyed) {
 	stripes, peers := s.policy.Shape()
-	groups := formGroups(joiners, peers)
 	request := tree.Request{
 		Stripes: stripes, Transfer: s.copyTime, Machines: true,
 		RoundTrip: func(string, string) time.Duration { return tuning.NodeRoundTrip },
 	}
-	if size := len(groups[0].relays()); len(sources) == 0 {
+	if len(sources) == 0 {
 		request.Stripes = len(s.plan.Import)
-	} else if len(groups) == 1 && size > 1 {
-		request.Stripes = size * max(1, request.Stripes/size) // the same share for each
 	}
 	streams := s.streams()
 	for _, n := range sources {
@@ -34,93 +51,36 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		}
 		request.Sources = append(request.Sources, from)
 	}
-	named := map[string]group{}
-	for _, g := range groups {
-		named[g[0].Name] = g
-		request.Joiners = append(request.Joiners, tree.Member{Name: g[0].Name, Send: s.policy.SendTime(g[0].Heat, s.job, true)})
+	named, older := map[string]*group{}, len(s.groups)
+	for left := (len(joiners) + peers) / (peers + 1); left > 0; left-- {
+		size, first := (len(joiners)+left-1)/left, joiners[0]
+		named[first.Name], joiners = newGroup(s.fn.Snapshot, joiners[:size]), joiners[size:]
+		s.groups = append(s.groups, named[first.Name])
+		request.Joiners = append(request.Joiners, tree.Member{Name: first.Name, Send: s.policy.SendTime(first.Heat, s.job, true)})
 	}
 	// A tree leaves one image's worth of uplink over. Keep it on the first
 	// joiners, since the lead sends other sites to them.
 	for i := range request.Stripes {
-		request.Joiners[i%min(max(1, tuning.Few/len(groups[0])), len(groups))].Streams++
+		request.Joiners[i%min(max(1, tuning.Few/len(s.groups[older].members)), len(named))].Streams++
 	}
 	grown := s.policy.Grow(request)
 
-	holders := s.where((*surveyed).complete)
 	lastResort := slices.Concat(s.best(2, (*surveyed).complete, func(n *surveyed) int { return streams[n.Name] }), s.fn.Publishers)
-	links := map[string]int{}
-	for _, g := range groups {
-		lineages := make([][]string, len(grown))
+	for _, g := range s.groups[older:] {
+		g.first, g.lineages = older == 0 && len(named) == 1, make([][]string, len(grown))
 		for stripe := range grown {
-			for _, name := range grown.Lineage(stripe, g[0].Name) {
-				if name == tree.Outside {
-					lineages[stripe] = append(lineages[stripe], s.importSources(stripe)...)
-				} else if above, isGroup := named[name]; isGroup {
-					lineages[stripe] = append(lineages[stripe], above.exporter(stripe))
-				} else {
-					lineages[stripe] = append(lineages[stripe], name)
+			for _, name := range grown.Lineage(stripe, g.members[0].name) {
+				if above := named[name]; above != nil {
+					g.lineages[stripe] = append(g.lineages[stripe], above.exporter(stripe))
+				} else if name != tree.Outside {
+					g.lineages[stripe] = append(g.lineages[stripe], name)
+				} else if !g.first {
+					g.lineages[stripe] = append(g.lineages[stripe], s.importSources(stripe)...)
 				}
 			}
-			lineages[stripe] = append(lineages[stripe], lastResort...)
-		}
-		for _, j := range g {
-			feed := g.feed(j.Name, lineages)
-			why := &event.Why{Planner: s.Self, Need: j.need, Candidates: j.ratings}
-			var mode plan.Mode
-			feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
-			feed.Eager, why.Mode = mode.Eager, mode.Why
-			feed = s.policy.Feed(feed, s.fn.Publishers)
-			j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}
-			s.ordered[j.Name] = &ordered{j.pending, s.Now}
-			s.logPlacement(j.Name, event.ModeFull, feed, why)
+			g.lineages[stripe] = append(g.lineages[stripe], lastResort...)
 		}
 	}
-}
-
-// A group is joiners that pull from each other.
-type group []joiner
-
-// formGroups makes as few groups as the limit on a node's peers allows, of about one size.
-func formGroups(joiners []joiner, peers int) (groups []group) {
-	for left := (len(joiners) + peers) / (peers + 1); left > 0; left-- {
-		size := (len(joiners) + left - 1) / left
-		groups, joiners = append(groups, joiners[:size]), joiners[size:]
-	}
-	return groups
-}
-
-// Stripes come in at the last nodes and leave from the first, which the lead counts on too.
-func (g group) importer(stripe int) string {
-	relays := g.relays()
-	return relays[len(relays)-1-stripe%len(relays)].Name
-}
-
-func (g group) exporter(stripe int) string {
-	relays := g.relays()
-	return relays[stripe%len(relays)].Name
-}
-
-// relays leaves out the slow nodes, which should only take, unless there are no others.
-func (g group) relays() group {
-	if quick := slices.DeleteFunc(slices.Clone(g), func(j joiner) bool { return j.slow }); len(quick) > 0 {
-		return quick
-	}
-	return g
-}
-
-func (g group) feed(node string, lineages [][]string) source.Feed {
-	feed := source.Feed{Stripes: make([][]string, len(lineages))}
-	for stripe, lineage := range lineages {
-		if g.importer(stripe) == node {
-			feed.Stripes[stripe] = plan.Distinct(lineage, node)
-		}
-	}
-	for _, peer := range g {
-		if peer.Name != node {
-			feed.Peers = append(feed.Peers, peer.Name)
-		}
-	}
-	return feed
 }
 
 // streams counts what each node is sending, or has been told to.

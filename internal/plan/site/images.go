@@ -86,6 +86,8 @@ func (s *survey) spreadImage() {
 	}
 	sources := s.where(func(n *surveyed) bool { return n.complete() || n.receiving() })
 	supply := s.supply()
+	s.pruneGroups()
+	s.updateFeeds()
 	if importing := len(sources) == 0; !importing || s.plan.Snapshot == s.fn.Snapshot && len(s.plan.Import) > 0 {
 		if joiners := s.chooseJoiners(supply, importing); len(joiners) > 0 {
 			s.attach(joiners, sources)
@@ -101,7 +103,7 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []j
 	free := s.predictAll(s.where(func(n *surveyed) bool { return n.eligible() && n.Copy != plan.Stored }))
 	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.slow(n)) })
 	join := func(ranked []heat.Prediction, need string) {
-		p, n := ranked[0], s.named(ranked[0].Node)
+		p, n := ranked[0], s.member(ranked[0].Node)
 		joiners = append(joiners, joiner{n, need, p.Serves > 2*s.copyTime, s.ratings(ranked)})
 		s.placed[n.Name] = placement{s.fn.Snapshot, s.Now, p.Serves * time.Duration(btoi(!n.Serving))}
 		if receiving += btoi(n.Serving || p.Serves <= 2*s.copyTime); !n.Serving {
@@ -113,11 +115,11 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []j
 
 	ranked := s.doorsFirst(s.rank(free))
 	for i, p := range ranked {
-		if need := s.required(s.named(p.Node), receiving < backgroundCopies(len(s.members))); need != "" {
+		if need := s.required(s.member(p.Node), receiving < backgroundCopies(len(s.members))); need != "" {
 			join(ranked[i:], need)
 		}
 	}
-	free = slices.DeleteFunc(free, func(p heat.Prediction) bool { return s.named(p.Node).Serving })
+	free = slices.DeleteFunc(free, func(p heat.Prediction) bool { return s.member(p.Node).Serving })
 	if s.pins != nil && !s.policy.Automatic() {
 		return joiners
 	}

@@ -105,7 +105,7 @@ func (s *survey) rank(predictions []heat.Prediction) []heat.Prediction {
 		ranked[i].Saves = new(heat.Supply).Saves(p, math.Inf(1), s.copyTime+tuning.Horizon)
 	}
 	s.policy.Rank(ranked, s.random)
-	slices.SortStableFunc(ranked, func(a, b heat.Prediction) int { return btoi(s.named(b.Node).Serving) - btoi(s.named(a.Node).Serving) })
+	slices.SortStableFunc(ranked, func(a, b heat.Prediction) int { return btoi(s.member(b.Node).Serving) - btoi(s.member(a.Node).Serving) })
 	return ranked
 }
 
@@ -162,6 +162,10 @@ func (s *survey) checkPredictions() {
 	}
 }
 
-func (s *survey) named(node string) *surveyed {
-	return s.members[slices.IndexFunc(s.members, func(n *surveyed) bool { return n.Name == node })]
+// member returns nil for a node that is not reporting.
+func (s *survey) member(node string) *surveyed {
+	if at := slices.IndexFunc(s.members, func(n *surveyed) bool { return n.Name == node }); at >= 0 {
+		return s.members[at]
+	}
+	return nil
 }

@@ -28,6 +28,7 @@ type function struct {
 
 	ordered       map[string]*ordered  // fetches that their nodes have not confirmed
 	placed        map[string]placement // copies that are not yet whole
+	groups        []*group
 	doors         []string
 	doorsUntil    time.Duration
 	starvedSince  time.Duration
@@ -80,6 +81,7 @@ type surveyed struct {
 	late    bool    // its image will come well after the site has enough others
 	target  int
 	keep    *int
+	follow  *plan.Fetch // a feed that has just changed
 	pending *plan.Fetch
 	give    map[string]int
 	recall  bool
@@ -197,7 +199,7 @@ func (s *survey) decide(orders [][]plan.Order) {
 	routes := s.routes()
 	for _, n := range s.members {
 		orders[n.index] = append(orders[n.index], plan.Order{
-			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
+			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
 		})
 	}
@@ -251,7 +253,10 @@ func (s *survey) summary() plan.SiteSummary {
 		return (1 + streams[n.Name]) * int(s.policy.SendTime(n.Heat, s.job, !n.complete()).Milliseconds())
 	}
 	sum.Holders = s.best(tuning.Few, (*surveyed).complete, idlest)
-	sum.Arriving = s.best(tuning.Few, func(n *surveyed) bool { return n.receiving() && !n.complete() }, idlest)
+	arriving := func(n *surveyed) bool { return n.receiving() && !n.complete() }
+	if sum.Arriving = s.best(tuning.Stripes, func(n *surveyed) bool { return arriving(n) && !s.slow(n) }, idlest); len(sum.Arriving) == 0 {
+		sum.Arriving = s.best(tuning.Few, arriving, idlest)
+	}
 	sum.Short = s.best(2*tuning.Few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
 		if n.expected() && !s.slowerThanFleet(n, tuning.BriskWithin) {
 			return n.Rights - n.room

@@ -249,13 +249,17 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 
 // hedge asks a parent for what is overdue from the others.
 func (m *Machine) hedge(c *conn, wanted Set) {
+	patience := c.patience()
+	if !c.peer { // a second copy from a source is dear
+		patience += claimLasts
+	}
 	for _, other := range m.conns {
 		for _, a := range other.asks {
-			if other == c || c.spare() <= 0 || m.awake-a.at < c.patience() {
+			if other == c || c.spare() <= 0 || m.awake-a.at < patience {
 				break
 			}
 			i := a.chunk
-			if wanted.Has(i) && c.has.Has(i) && !m.have.Has(i) && (c.peer || !m.nearby.Has(i)) && !m.askedSince(i, m.awake-c.patience()) && !c.holds(i) {
+			if wanted.Has(i) && c.has.Has(i) && !m.have.Has(i) && (c.peer || !m.nearby.Has(i)) && !m.askedSince(i, m.awake-patience) && !c.holds(i) {
 				m.ask(c, i, 1)
 			}
 		}

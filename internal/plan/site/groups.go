@@ -1,0 +1,178 @@
+package site
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// A group is nodes that pull one snapshot from each other, and between them take it from
+// their sources once. A spike's joiners are chosen over many steps, so a group goes on
+// growing, and its stripes are dealt again, until one of its nodes is whole.
+type group struct {
+	snapshot string
+	members  []peer     // in the order of their joining
+	lineages [][]string // by stripe: its sources in this site, then the last resorts
+	// A site's first group takes stripes from other sites, where the lead says so.
+	first   bool
+	imports [][]string // by stripe; the lead's latest word
+}
+
+type peer struct {
+	name      string
+	slow      bool
+	feed      source.Feed // the latest that it has been given
+	changedAt time.Duration
+}
+
+func newGroup(snapshot string, joiners []joiner) *group {
+	g := &group{snapshot: snapshot}
+	g.add(joiners)
+	return g
+}
+
+func (g *group) add(joiners []joiner) {
+	for _, j := range joiners {
+		g.members = append(g.members, peer{name: j.Name, slow: j.slow})
+	}
+}
+
+// relays leaves out the slow nodes, which should only take, unless there are no others.
+func (g *group) relays() (names []string) {
+	for _, slow := range []bool{false, true} {
+		for _, p := range g.members {
+			if p.slow == slow {
+				names = append(names, p.name)
+			}
+		}
+		if len(names) > 0 {
+			break
+		}
+	}
+	return names
+}
+
+func (g *group) exporter(stripe int) string {
+	relays := g.relays()
+	return relays[stripe%len(relays)]
+}
+
+// deal returns the index of the node that brings in each stripe. Each node in turn takes
+// stripes from whichever has most, so a newcomer moves as few as it can.
+func deal(stripes, nodes int) []int {
+	owners, counts := make([]int, stripes), []int{stripes}
+	for node := 1; node < nodes; node++ {
+		for counts = append(counts, 0); counts[node]+1 < slices.Max(counts); counts[node]++ {
+			from := slices.Index(counts, slices.Max(counts))
+			owners[slices.Index(owners, from)] = node
+			counts[from]--
+		}
+	}
+	return owners
+}
+
+// feeds returns each member's feed, with no lazy link.
+func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
+	relays, stripes := g.relays(), len(g.lineages)
+	if g.imports == nil { // near sources cost little to dial again, so every node gets the same share
+		stripes = len(relays) * max(1, stripes/len(relays))
+	}
+	lineages, owners := make([][]string, stripes), deal(stripes, len(relays))
+	for stripe := range lineages {
+		lineages[stripe] = g.lineages[stripe%len(g.lineages)]
+		if g.imports != nil {
+			lineages[stripe] = slices.Concat(g.imports[stripe], lineages[stripe])
+		}
+	}
+	if g.imports != nil && len(relays) > 1 {
+		// One connection between sites carries less than a node can take, and pairs of machines
+		// differ widely. So each stripe is halved, and its second half has the second source.
+		for _, first := range lineages[:stripes] {
+			second := slices.Clone(first)
+			if len(first) > 1 && siteOf(first[0]) == siteOf(first[1]) {
+				second[0], second[1] = first[1], first[0]
+			}
+			lineages = append(lineages, second)
+		}
+	}
+	feeds := map[string]source.Feed{}
+	for _, p := range g.members {
+		feed := source.Feed{Stripes: make([][]string, len(lineages))}
+		for stripe, lineage := range lineages {
+			if relays[owners[stripe%stripes]] == p.name {
+				feed.Stripes[stripe] = plan.Distinct(lineage, p.name)
+			}
+		}
+		for _, other := range g.members {
+			if other.name != p.name {
+				feed.Peers = append(feed.Peers, other.name)
+			}
+		}
+		feeds[p.name] = feed
+	}
+	return feeds
+}
+
+// pruneGroups drops the nodes that have given up or fallen silent, and the groups that are done.
+func (s *survey) pruneGroups() {
+	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool {
+		g.members = slices.DeleteFunc(g.members, func(p peer) bool {
+			n := s.member(p.name)
+			return n == nil || !n.receiving() && !n.complete()
+		})
+		return g.snapshot != s.fn.Snapshot || !slices.ContainsFunc(g.members, func(p peer) bool { return !s.member(p.name).complete() })
+	})
+}
+
+// growGroups adds joiners to the groups that are still open, and returns those that are left.
+func (s *survey) growGroups(joiners []joiner, peers int) []joiner {
+	for _, g := range s.groups {
+		if !slices.ContainsFunc(g.members, func(p peer) bool { return s.member(p.name).complete() }) {
+			room := min(len(joiners), peers+1-len(g.members))
+			g.add(joiners[:room])
+			joiners = joiners[room:]
+		}
+	}
+	return joiners
+}
+
+// updateFeeds works out every receiving node's feed afresh. One that has changed is
+// repeated in a few orders, as any of them may be lost.
+func (s *survey) updateFeeds() {
+	for _, g := range s.groups {
+		if g.first && s.plan.Snapshot == g.snapshot && len(s.plan.Import) == len(g.lineages) {
+			g.imports = make([][]string, len(g.lineages))
+			for stripe := range g.imports {
+				g.imports[stripe] = s.importSources(stripe)
+			}
+		}
+		feeds := g.feeds(s.Fleet.SiteOf)
+		for i := range g.members {
+			p := &g.members[i]
+			n, feed := s.member(p.name), s.policy.Feed(feeds[p.name], s.fn.Publishers)
+			if p.feed.Stripes != nil && (!slices.Equal(feed.Peers, p.feed.Peers) || !slices.EqualFunc(feed.Stripes, p.feed.Stripes, slices.Equal)) {
+				p.changedAt = s.Now
+				if o := s.ordered[p.name]; o != nil {
+					o.fetch = &plan.Fetch{Snapshot: g.snapshot, Feed: o.fetch.Feed.Updated(feed)}
+					n.pending = o.fetch
+				}
+			}
+			if p.feed = feed; p.changedAt != 0 && s.Now < p.changedAt+tuning.SiteSlack && !n.complete() {
+				n.follow = &plan.Fetch{Snapshot: g.snapshot, Feed: feed}
+			}
+		}
+	}
+}
+
+// feedOf returns the feed of a node that is in a group.
+func (s *survey) feedOf(node string) source.Feed {
+	for _, g := range s.groups {
+		if at := slices.IndexFunc(g.members, func(p peer) bool { return p.name == node }); at >= 0 {
+			return g.members[at].feed
+		}
+	}
+	return source.Feed{}
+}
