@@ -39,17 +39,14 @@ type Client struct {
 	images sync.Map // the running fetches of images, by snapshot.ID
 }
 
-// newClaims returns the chunks of a snapshot that sources have been asked for, beyond
-// those in told, and adds them to it.
-func (c *Client) newClaims(id snapshot.ID, told source.Set) []source.Word {
-	running, ok := c.images.Load(id)
-	if !ok {
-		return nil
+// withMachine calls use with the machine that is fetching a snapshot's image, if there is one.
+func (c *Client) withMachine(id snapshot.ID, use func(*source.Machine)) {
+	if c == nil {
+		return
 	}
-	f := running.(*Fetch)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return told.CatchUp(f.machine.Claims())
+	if f, ok := c.images.Load(id); ok {
+		f.(*Fetch).tell(func(m *source.Machine, _ time.Duration) { use(m) })
+	}
 }
 
 // A Sink takes verified chunks, from several goroutines at once. Only an

@@ -146,10 +146,14 @@ func TestParentOffersWhatItGainsAndSendsEachAskOnce(t *testing.T) {
 		t.Errorf("chunks %v were offered, and %v sent", offered, got)
 	}
 
-	_, err = conn.Write(appendWant(nil, 6, 1))
+	// One that is asked for ahead is sent when it comes, and holds up no other.
+	_, err = conn.Write(slices.Concat(appendWant(nil, 6, 1), appendWant(nil, 3, 1)))
 	check(t, err)
-	if readUntil(func() bool { return len(got) > 4 }) == nil {
-		t.Error("a chunk that the parent lacks was sent")
+	check(t, readUntil(func() bool { return len(got) == 5 }))
+	parent.Feed(6)
+	check(t, readUntil(func() bool { return len(got) == 6 }))
+	if !slices.Equal(got[4:], []int{3, 6}) {
+		t.Errorf("chunks %v were sent", got)
 	}
 }
 

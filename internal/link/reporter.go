@@ -25,8 +25,11 @@ func (c *session) newReporter() *reporter {
 }
 
 // appendNews adds to frames that are going out anyway whatever is new. News that would
-// need a packet of its own waits until source.OfferEvery has passed.
+// need a packet of its own waits until source.OfferEvery has passed. A nil reporter has none.
 func (r *reporter) appendNews(out []byte) []byte {
+	if r == nil {
+		return out
+	}
 	if since := time.Since(r.lookedAt); since < source.OfferEvery/4 || len(out) == 0 && since < source.OfferEvery {
 		return out
 	}
@@ -38,8 +41,8 @@ func (r *reporter) appendNews(out []byte) []byte {
 	if r.missing == 0 {
 		return out
 	}
-	if c.hello.peer && c.server.Client != nil {
-		out = appendWords(out, frameClaimed, c.server.Client.newClaims(c.hello.id, r.claimed))
+	if c.hello.peer {
+		c.server.Client.withMachine(c.hello.id, func(m *source.Machine) { out = appendWords(out, frameClaimed, r.claimed.CatchUp(m.Claims())) })
 	}
 	out = appendWords(out, frameHas, r.added(r.has, c.stock.Bitmap()))
 	r.missing = c.stock.Manifest().Chunks() - r.has.Count()

@@ -38,7 +38,8 @@ type Server struct {
 	// usable until done is called, with the error that ended its use.
 	Find func(snapshot.ID) (stock Stock, done func(error))
 
-	// Client is the node's own, whose fetches' claims are told to their peers. It may be nil.
+	// Client is the node's own, whose fetches tell their peers what they have claimed,
+	// and hurry what their children wait for. It may be nil.
 	Client *Client
 
 	// Hold, if set, may delay the first offer on each bulk stream by blocking.

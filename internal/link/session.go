@@ -3,7 +3,6 @@ package link
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"net"
 	"os"
 	"slices"
@@ -63,22 +62,22 @@ func (c *session) run(stock Stock) error {
 	go c.listen()
 	defer func() { c.conn.Close(); <-c.gone }()
 
+	var news *reporter
 	switch {
 	case c.hello.role == source.Lazy:
 		c.out = appendFrame(c.out, frameAccept)
-		return c.answerFaults()
 	case c.server.Hold != nil:
 		c.out = appendFrame(c.out, frameAccept)
 		release, err := c.awaitTurn()
 		defer release()
-		if err != nil {
+		if news = c.newReporter(); err != nil {
 			return err
 		}
-		return c.stream(c.newReporter())
+	default:
+		news = c.newReporter()
+		c.out = appendFrame(news.appendNews(c.out), frameAccept)
 	}
-	news := c.newReporter()
-	c.out = appendFrame(news.appendNews(c.out), frameAccept)
-	return c.stream(news)
+	return c.serve(news)
 }
 
 // listen reads what the child says.
@@ -96,8 +95,12 @@ func (c *session) listen() {
 		if err != nil || t != frameWant || len(body) != wantSize || first+count > c.stock.Manifest().Chunks() {
 			return
 		}
-		for i := first; i < first+count && c.hello.role == source.Lazy; i++ {
-			c.stock.Want(i) // an incomplete parent passes the fault up
+		for i := first; i < first+count; i++ {
+			if c.hello.role == source.Lazy {
+				c.stock.Want(i) // an incomplete parent passes the fault up
+			} else if !c.stock.Has(i) {
+				c.server.Client.withMachine(c.hello.id, func(m *source.Machine) { m.Awaited(i) })
+			}
 		}
 		c.mu.Lock()
 		for i := first; i < first+count; i++ {
@@ -111,81 +114,63 @@ func (c *session) listen() {
 	}
 }
 
+// A want is a chunk that the child is waiting for.
+type want struct {
+	chunk int
+	since time.Time
+}
+
 // take appends the chunks that have been asked for since it was last called.
-func (c *session) take(dst []int) []int {
+func (c *session) take(pending []want) []want {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	dst, c.wanted = append(dst, c.wanted...), c.wanted[:0]
-	return dst
+	now := time.Now()
+	for _, i := range c.wanted {
+		pending = append(pending, want{i, now})
+	}
+	c.wanted = c.wanted[:0]
+	return pending
 }
 
-// stream sends a bulk stream's child what it asks for, and news of what it could.
-func (c *session) stream(news *reporter) error {
-	if img := c.stock.image(); img != nil && !c.hello.peer {
-		defer img.Relay()()
-	}
-	runner := startBulkRunner()
-	defer runner.stop()
-	var wanted []int
-	for {
-		wanted = c.take(wanted[:0])
-		for _, i := range wanted {
-			if !c.stock.Has(i) {
-				return fmt.Errorf("%w: it asked for a chunk that was not offered", errProtocol)
-			}
-			if err := c.send(i); err != nil {
-				return err
-			}
-			if len(c.out) >= batchBytes {
-				c.out = news.appendNews(c.out)
-				if err := c.flush(); err != nil {
-					return err
-				}
-			}
-			runner.giveWay()
-		}
-		c.out = news.appendNews(c.out)
-		if err := c.rest(nil, source.OfferEvery); err != nil {
-			return err
-		}
-	}
-}
-
-// answerFaults sends each chunk that is asked for, as soon as the stock has it.
-func (c *session) answerFaults() error {
+// serve sends each chunk that is asked for, as soon as the stock has it. A bulk stream
+// has news to tell as well; a lazy link has none.
+func (c *session) serve(news *reporter) error {
 	var arrivals <-chan struct{}
 	if img := c.stock.image(); img != nil {
 		cursor := img.Arrivals()
 		defer cursor.Close()
-		arrivals = cursor.More()
-	}
-	type fault struct {
-		chunk int
-		since time.Time
-	}
-	var pending []fault // oldest first
-	for {
-		for _, i := range c.take(nil) {
-			pending = append(pending, fault{i, time.Now()})
+		if arrivals = cursor.More(); news != nil && !c.hello.peer {
+			defer img.Relay()()
 		}
+	}
+	longest, sent := source.BeatEvery, func() {}
+	if news != nil {
+		runner := startBulkRunner()
+		defer runner.stop()
+		longest, sent = source.OfferEvery, runner.giveWay
+	}
+	for pending := []want(nil); ; {
 		var err error
-		pending = slices.DeleteFunc(pending, func(f fault) bool {
-			if err != nil || !c.stock.Has(f.chunk) {
+		pending = slices.DeleteFunc(c.take(pending), func(w want) bool {
+			if err != nil || !c.stock.Has(w.chunk) {
 				return false
 			}
-			if err = c.send(f.chunk); err == nil && len(c.out) >= batchBytes {
+			if err = c.send(w.chunk); err == nil && len(c.out) >= batchBytes {
+				c.out = news.appendNews(c.out)
 				err = c.flush()
 			}
+			sent()
 			return true
 		})
+		c.out = news.appendNews(c.out)
 		switch {
 		case err != nil:
 		case len(pending) == 0:
-			err = c.rest(nil, source.BeatEvery)
-		case time.Since(pending[0].since) > faultPatience:
+			err = c.rest(nil, longest)
+		case news == nil && time.Since(pending[0].since) > faultPatience:
 			err = c.refuse(os.ErrDeadlineExceeded)
 		default:
-			err = c.rest(arrivals, source.BeatEvery)
+			err = c.rest(arrivals, longest)
 		}
 		if err != nil {
 			return err

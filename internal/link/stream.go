@@ -76,16 +76,18 @@ func (s *stream) run() {
 		s.fail(source.Crashed)
 		return
 	}
+	f := s.fetch
+	if s.hello.role == source.Bulk {
+		f.running.Go(s.writeAsks)
+	}
 	if !s.awaitAnswer() {
 		return
 	}
-	f := s.fetch
 	s.received = f.client.Received.counter(f.id, s.node)
 	if s.hello.role == source.Lazy {
 		s.runLazy()
 		return
 	}
-	f.running.Go(s.writeAsks)
 	// The receivers take turns to read a frame, and each verifies and fills its
 	// own while the next one reads. So a chunk stays in one core's cache.
 	for range min(receiversPerFetch/int(max(1, f.sources.Load()+f.peers.Load())), runtime.GOMAXPROCS(0)) - 1 {

@@ -119,13 +119,21 @@ func (s *stream) demand() float64 {
 	if s.role != source.Bulk || !s.sending || s.closed || n.paused {
 		return 0
 	}
-	ready := -s.begun
-	for _, a := range s.asks {
-		if a.at > n.now || ready > maxStepBytes {
+	// Those that the parent has go first.
+	count := 0
+	for i, a := range s.asks {
+		if a.at > n.now || float64(count)*s.image.snapshot.runBytes() > maxStepBytes {
 			break
 		}
-		ready += s.image.snapshot.runBytes()
+		if s.stock.has(a.run) {
+			copy(s.asks[count+1:], s.asks[count:i])
+			s.asks[count] = a
+			count++
+		} else if s.stock.steering != nil {
+			s.stock.steering.Awaited(a.run)
+		}
 	}
+	ready := float64(count)*s.image.snapshot.runBytes() - s.begun
 	if s.from == nil {
 		return ready
 	}

@@ -105,9 +105,10 @@ func (c *census) planImports(hold plan.Hold) {
 // one node, and most sites have none. Those nodes are then the fleet's bottleneck: they are busy
 // with everybody's requests, and would each send a whole image. This way they send one between
 // them, and their sites wait no longer for the other stripes than every other site does.
+// With more sites than stripes it would make the trees deeper, which costs more than it saves.
 func (c *census) shareRoots(request *tree.Request, byName map[string]*counted, hold plan.Hold) {
 	roots := len(request.Sources)
-	if len(c.imports) > 0 || roots < 2 || 2*roots > len(byName) || roots > request.Stripes {
+	if len(c.imports) > 0 || roots < 2 || 2*roots > len(byName) || len(byName) > request.Stripes {
 		return
 	}
 	for _, root := range request.Sources {
@@ -130,7 +131,7 @@ func (c *census) shareRoots(request *tree.Request, byName map[string]*counted, h
 	request.Sources = nil
 }
 
-// spreadExports moves the streams of young imports to the nodes that have joined their parent
+// spreadExports moves the streams of imports to the nodes that have joined their parent
 // sites since. An import is often planned when that site has only its holder, or a joiner or two.
 func (c *census) spreadExports(byName map[string]*counted) {
 	load := map[string]int{}
@@ -149,7 +150,7 @@ func (c *census) spreadExports(byName map[string]*counted) {
 	each(func(in *importing, stripe, rank int) { load[in.sources[stripe][rank]]++ })
 	each(func(in *importing, stripe, rank int) {
 		from, sources := byName[in.parents[stripe]], in.sources[stripe]
-		if from == nil || c.Now > in.at+tuning.OrderLasts {
+		if from == nil {
 			return
 		}
 		others := slices.DeleteFunc(slices.Clone(from.Arriving), func(node string) bool { return slices.Contains(sources[:min(2, len(sources))], node) })

@@ -14,7 +14,7 @@ const TickEvery = 10 * time.Millisecond
 const BeatEvery = 40 * time.Millisecond
 
 // OfferEvery is how often a parent tells a child of the chunks that it has gained.
-var OfferEvery = 15 * time.Millisecond
+const OfferEvery = 15 * time.Millisecond
 
 // A Config describes one fetch.
 type Config struct {
@@ -111,10 +111,7 @@ func (m *Machine) Accepted(now time.Duration, id ConnID, offer Offer) {
 		m.grantLazy(c)
 		return
 	}
-	c.window = newWindow(c.firstAnswer/3, m.config.ChunkBytes)
-	if c.has = NewSet(m.config.Chunks); c.peer {
-		c.claimed, c.start = NewSet(m.config.Chunks), m.random.IntN(max(len(c.has), 1))
-	}
+	c.fit(c.firstAnswer/3, m.config.ChunkBytes)
 	if m.takeOffer(c, offer); !c.planned {
 		m.judgeFind(c)
 		m.advance()
@@ -141,6 +138,7 @@ func (m *Machine) Received(now time.Duration, id ConnID, chunk int) {
 	}
 	if c != nil && c.serving() {
 		c.deliver(m.awake, chunk)
+		c.has.Add(chunk)
 		c.delivered, c.proved = c.delivered+1, true
 		if m.replaces(c) {
 			m.rescued(&m.orphan, c)
@@ -258,6 +256,13 @@ func (m *Machine) open(c *conn) *conn {
 	c.id, c.opened, c.heard, c.heardAt = m.lastID, m.awake, m.awake, m.now
 	m.conns = append(m.conns, c)
 	m.emit(c.action(Open))
+	if c.role == Bulk {
+		if c.has = NewSet(m.config.Chunks); c.peer {
+			c.claimed, c.start = NewSet(m.config.Chunks), m.random.IntN(max(len(c.has), 1))
+		}
+		c.fit(0, m.config.ChunkBytes)
+		m.askAhead(c) // behind the hello, which saves a round trip
+	}
 	return c
 }
 

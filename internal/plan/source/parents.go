@@ -37,12 +37,24 @@ type conn struct {
 	has, claimed     Set
 	start            int // the word at which picking from a peer begins
 	stalled, lagging bool
+	overtaken        bool // a chunk that it was asked for ahead came sooner from elsewhere
 	proved           bool // it has delivered since it last stalled
 	delivered        int  // chunks in the present period of the search
 }
 
 // serving reports whether a bulk stream can be asked for chunks.
 func (c *conn) serving() bool { return c.role == Bulk && c.accepted && !c.stalled && !c.closed }
+
+// spare is how many more of the chunks that it has offered a parent may be asked for.
+func (c *conn) spare() int {
+	spare := int(c.size)
+	for _, a := range c.asks {
+		if c.has.Has(a.chunk) {
+			spare--
+		}
+	}
+	return spare
+}
 
 func (c *conn) action(kind Kind) Action {
 	return Action{Kind: kind, Conn: c.id, Role: c.role, Node: c.node, Peer: c.peer, Planned: c.planned}

@@ -6,17 +6,15 @@ import (
 	"time"
 )
 
-var (
+const (
 	// stealAfter is how long a chunk must have been on offer, with no peer asking for
 	// it, before the next stripe in line does. It allows for the peers' sources getting
 	// the chunk at different times, and for their claims to be heard.
-	stealAfter = 80 * time.Millisecond
+	stealAfter = 40 * time.Millisecond
 
 	// claimLasts is how long a peer's claim is believed, beyond this node's own wait for chunks.
-	claimLasts = 300 * time.Millisecond
-)
+	claimLasts = 600 * time.Millisecond
 
-const (
 	// A peer's chunks are taken from the sources again if all the peers, at its speed,
 	// would be lagFactor times slower than one source.
 	lagFactor = 4
@@ -27,7 +25,7 @@ const (
 
 // A priority is an index into chunks.byPriority.
 const (
-	urgent     = iota // the code, and what lies around a fault
+	urgent     = iota // the code, what lies around a fault, and what children wait for
 	workingSet        // what instances are reading now
 	ordinary          // everything
 	priorities
@@ -81,6 +79,9 @@ func (m *Machine) Prefer(chunks []Word) {
 		}
 	}
 }
+
+// Awaited has a chunk that a child has asked for ahead fetched before all others.
+func (m *Machine) Awaited(chunk int) { m.byPriority[urgent].Add(chunk) }
 
 // Faulted has a chunk that somebody waits for, and its neighbours, fetched before all others.
 func (m *Machine) Faulted(chunk int) {
@@ -141,11 +142,12 @@ func (m *Machine) recount() {
 	clear(m.nearby)
 	clear(m.common)
 	for _, c := range m.conns {
-		if !c.serving() {
+		if c.role != Bulk || c.stalled {
 			continue
 		}
 		for _, a := range c.asks {
 			m.asked.Add(a.chunk)
+			c.overtaken = c.overtaken || m.have.Has(a.chunk) && !c.has.Has(a.chunk)
 		}
 		if c.lagging = c.peer && c.limit(m.awake)*peers*lagFactor < sourceRate; c.peer && !c.lagging {
 			for i, w := range c.has {
@@ -168,7 +170,8 @@ func (m *Machine) recount() {
 // refill asks a parent for as much as its window allows. It waits until a whole run
 // fits, since every ask costs a packet.
 func (m *Machine) refill(c *conn) {
-	worthAsking := func() bool { return c.spare() >= max(1, min(m.config.Run, int(c.size)/2)) }
+	spare := c.spare()
+	worthAsking := func() bool { return spare >= m.leastAsk(c) }
 	if !c.serving() || !worthAsking() {
 		return
 	}
@@ -184,16 +187,49 @@ func (m *Machine) refill(c *conn) {
 	}
 	for p, wanted := range m.byPriority {
 		for present[p] != 0 && worthAsking() {
-			chunk, count := m.pick(c, open, wanted), 0
+			chunk := m.pick(c, open, wanted)
 			if chunk < 0 {
 				break
 			}
-			for end := min((chunk/m.config.Run+1)*m.config.Run, m.config.Chunks, chunk+c.spare()); chunk+count < end && open.Has(chunk+count); count++ {
-				open[(chunk+count)/64] &^= 1 << ((chunk + count) % 64)
-			}
-			m.ask(c, chunk, count)
+			spare -= m.askRun(c, open, chunk, spare)
 		}
-		m.hedge(c, wanted)
+		spare = m.hedge(c, wanted, spare)
+	}
+	m.askAhead(c)
+}
+
+func (m *Machine) leastAsk(c *conn) int { return max(1, min(m.config.Run, int(c.size)/2)) }
+
+// askRun asks for a chunk and the open ones after it in its run, up to so many. It takes
+// them out of the open ones, and returns their number.
+func (m *Machine) askRun(c *conn, open Set, chunk, most int) (count int) {
+	for end := min((chunk/m.config.Run+1)*m.config.Run, m.config.Chunks, chunk+most); chunk+count < end && open.Has(chunk+count); count++ {
+		open[(chunk+count)/64] &^= 1 << ((chunk + count) % 64)
+	}
+	m.ask(c, chunk, count)
+	return count
+}
+
+// askAhead fills what is left of a planned source's window with chunks of its stripe that
+// it has not offered yet. Every node takes a stripe in the same order, so a source that
+// is itself receiving passes each on as it comes, and no hop waits a round trip for its offer.
+func (m *Machine) askAhead(c *conn) {
+	spare := int(c.size) - len(c.asks)
+	if c.peer || !c.planned || c.overtaken || m.config.Patient || spare < m.leastAsk(c) {
+		return
+	}
+	open := m.scratch
+	for i := range open {
+		open[i] = c.stripe.chunks[i] &^ m.have[i] &^ m.asked[i] &^ m.nearby[i] &^ m.claimed[i]
+	}
+	for _, wanted := range m.byPriority {
+		for spare >= m.leastAsk(c) {
+			chunk := first(0, open, func(i int) uint64 { return wanted[i] })
+			if chunk < 0 {
+				break
+			}
+			spare -= m.askRun(c, open, chunk, spare)
+		}
 	}
 }
 
@@ -248,22 +284,24 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 }
 
 // hedge asks a parent for what is overdue from the others.
-func (m *Machine) hedge(c *conn, wanted Set) {
+func (m *Machine) hedge(c *conn, wanted Set, spare int) (left int) {
 	patience := c.patience()
 	if !c.peer { // a second copy from a source is dear
 		patience += claimLasts
 	}
 	for _, other := range m.conns {
 		for _, a := range other.asks {
-			if other == c || c.spare() <= 0 || m.awake-a.at < patience {
+			if other == c || spare <= 0 || m.awake-a.at < patience {
 				break
 			}
 			i := a.chunk
 			if wanted.Has(i) && c.has.Has(i) && !m.have.Has(i) && (c.peer || !m.nearby.Has(i)) && !m.askedSince(i, m.awake-patience) && !c.holds(i) {
 				m.ask(c, i, 1)
+				spare--
 			}
 		}
 	}
+	return spare
 }
 
 func (m *Machine) askedSince(chunk int, since time.Duration) bool {
@@ -279,7 +317,7 @@ func (m *Machine) askedSince(chunk int, since time.Duration) bool {
 
 func (m *Machine) ask(c *conn, chunk, count int) {
 	for i := chunk; i < chunk+count; i++ {
-		c.add(m.awake, i)
+		c.add(m.awake, i, !c.has.Has(i))
 		if m.asked.Add(i); !c.peer {
 			m.claims.Add(i)
 		}

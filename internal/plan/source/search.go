@@ -51,7 +51,7 @@ type search struct {
 // judgeRate runs once a tick, which lasted so long.
 func (m *Machine) judgeRate(tick time.Duration) {
 	r := &m.search
-	if slices.ContainsFunc(m.conns, func(c *conn) bool { return c.serving() && len(c.asks) > 0 }) {
+	if slices.ContainsFunc(m.conns, func(c *conn) bool { return c.serving() && c.spare() < int(c.size) }) {
 		r.busy, r.offered = r.busy+tick, m.awake
 	}
 	elapsed := m.awake - r.periodAt

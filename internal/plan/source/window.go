@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-var (
+const (
 	// queueTime is how much work a parent is given beyond what its path holds. It
 	// covers a parent or child that is briefly kept from its cores, and is also the
 	// longest that a chunk which has become urgent waits behind others.
-	queueTime = 60 * time.Millisecond
+	queueTime = 40 * time.Millisecond
 
 	// A window starts at firstWindowBytes, or at what firstRate needs on a long path.
 	firstWindowBytes = 512 << 10
 	firstRate        = 50e6 // bytes a second
-)
 
-const maxWindowBytes = 32 << 20
+	maxWindowBytes = 32 << 20
+)
 
 // A window is the chunks that one parent has been asked for, and how many it should be.
 // It doubles in each round trip in which chunks come promptly, and shrinks while they
@@ -34,19 +34,18 @@ type window struct {
 type ask struct {
 	chunk int
 	at    time.Duration
-	depth int // the asks that were outstanding then, with this one
+	depth int  // the asks that were outstanding then, with this one
+	ahead bool // the parent had not offered it, so its time says little of the path
 }
 
-func newWindow(roundTrip time.Duration, chunkBytes int) window {
-	w := window{least: 2, most: max(2, float64(maxWindowBytes/chunkBytes)), roundTrip: roundTrip, latency: roundTrip}
+// fit sizes a window that has delivered nothing yet for its path.
+func (w *window) fit(roundTrip time.Duration, chunkBytes int) {
+	w.least, w.most, w.roundTrip, w.latency = 2, max(2, float64(maxWindowBytes/chunkBytes)), roundTrip, roundTrip
 	w.size = min(max(w.least, max(float64(firstWindowBytes), firstRate*roundTrip.Seconds())/float64(chunkBytes)), w.most)
-	return w
 }
 
-func (w *window) spare() int { return int(w.size) - len(w.asks) }
-
-func (w *window) add(now time.Duration, chunk int) {
-	w.asks = append(w.asks, ask{chunk, now, len(w.asks) + 1})
+func (w *window) add(now time.Duration, chunk int, ahead bool) {
+	w.asks = append(w.asks, ask{chunk, now, len(w.asks) + 1, ahead})
 }
 
 func (w *window) holds(chunk int) bool {
@@ -63,6 +62,12 @@ func (w *window) deliver(now time.Duration, chunk int) {
 	w.asks = w.asks[1:]
 
 	took := max(now-a.at, time.Microsecond)
+	if a.ahead {
+		if took <= w.prompt() {
+			w.grow(a)
+		}
+		return
+	}
 	w.roundTrip = min(w.roundTrip, took)
 	if rate := float64(a.depth) / took.Seconds(); w.rate == 0 {
 		w.rate, w.latency = rate, took
@@ -70,10 +75,15 @@ func (w *window) deliver(now time.Duration, chunk int) {
 		w.rate += (rate - w.rate) / 8
 		w.latency += (took - w.latency) / 8
 	}
-	switch {
-	case took > w.prompt():
+	if took > w.prompt() {
 		w.size = max(w.size-0.5, w.least)
-	case float64(2*a.depth) >= w.size: // a window that is not used says nothing of a larger one
+	} else {
+		w.grow(a)
+	}
+}
+
+func (w *window) grow(delivered ask) {
+	if float64(2*delivered.depth) >= w.size { // a window that is not used says nothing of a larger one
 		w.size = min(w.size+1, w.most)
 	}
 }

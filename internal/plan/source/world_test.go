@@ -172,9 +172,15 @@ func (w *world) send(p *node, wires []*wire) {
 	}
 	for turn, idle := len(p.arrivals)+int(w.now/time.Millisecond)*7919%1009, 0; p.owed >= 1 && idle < len(wires); turn++ {
 		c := wires[turn%len(wires)]
-		if idle++; len(c.asks) > 0 && c.asks[0].at <= w.now && c.owed >= 1 {
-			c.down = append(c.down, letter{at: w.now + w.roundTrip(c)/2, chunk: c.asks[0].chunk})
-			c.asks, c.owed, p.owed, idle = c.asks[1:], c.owed-1, p.owed-1, 0
+		next := slices.IndexFunc(c.asks, func(l letter) bool { return l.at <= w.now && p.have.Has(l.chunk) })
+		for _, l := range c.asks {
+			if l.at <= w.now && p.machine != nil && !p.have.Has(l.chunk) {
+				p.machine.Awaited(l.chunk)
+			}
+		}
+		if idle++; next >= 0 && c.accepted && c.owed >= 1 {
+			c.down = append(c.down, letter{at: w.now + w.roundTrip(c)/2, chunk: c.asks[next].chunk})
+			c.asks, c.owed, p.owed, idle = slices.Delete(c.asks, next, next+1), c.owed-1, p.owed-1, 0
 		}
 	}
 }
@@ -197,7 +203,7 @@ func (w *world) act(n *node) {
 			delete(n.wires, a.Conn)
 		case Ask:
 			for i := a.Chunk; i < a.Chunk+a.Count; i++ {
-				if !c.has.Has(i) || c.asked.Has(i) || n.have.Has(i) && !slices.Contains(n.arrivals[max(0, len(n.arrivals)-64):], i) {
+				if !c.has.Has(i) && (c.Peer || !c.Planned) || c.asked.Has(i) || n.have.Has(i) && !slices.Contains(n.arrivals[max(0, len(n.arrivals)-64):], i) {
 					panic(fmt.Sprintf("%s asked %s for chunk %d, which it was not offered, has asked for or has", n.name, a.Node, i))
 				}
 				c.asked.Add(i)
