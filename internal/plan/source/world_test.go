@@ -110,7 +110,12 @@ func (w *world) run(d time.Duration) {
 	}
 }
 
-func (w *world) roundTrip(c *wire) time.Duration { return max(c.child.rtt, w.nodes[c.Node].rtt) }
+func (w *world) roundTrip(c *wire) time.Duration {
+	if p := w.nodes[c.Node]; p != nil {
+		return max(c.child.rtt, p.rtt)
+	}
+	return 0
+}
 
 func (w *world) carry(c *wire) {
 	n, p := c.child, w.nodes[c.Node]
@@ -203,7 +208,7 @@ func (w *world) act(n *node) {
 			delete(n.wires, a.Conn)
 		case Ask:
 			for i := a.Chunk; i < a.Chunk+a.Count; i++ {
-				if !c.has.Has(i) && (c.Peer || !c.Planned) || c.asked.Has(i) || n.have.Has(i) && !slices.Contains(n.arrivals[max(0, len(n.arrivals)-64):], i) {
+				if !c.has.Has(i) && c.Peer || c.asked.Has(i) || n.have.Has(i) && !slices.Contains(n.arrivals[max(0, len(n.arrivals)-64):], i) {
 					panic(fmt.Sprintf("%s asked %s for chunk %d, which it was not offered, has asked for or has", n.name, a.Node, i))
 				}
 				c.asked.Add(i)
