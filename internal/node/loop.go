@@ -193,7 +193,7 @@ func (l *loop) act(actions agent.Actions) {
 			l.fetchCanary(order)
 		}
 	}
-	if actions.TestSpeed != "" {
+	if len(actions.TestSpeed) > 0 {
 		go l.testSpeed(actions.TestSpeed)
 	}
 	for _, e := range actions.Events {

@@ -2,18 +2,23 @@ package node
 
 import (
 	"context"
+	"net"
+	"slices"
+	"sync"
 
 	"github.com/forktree/forktree/internal/transport/speedtest"
 )
 
-// testSpeed measures the link from a peer, for the agent. A peer that is down, or too
-// old to know the test, gives no result; the next test goes to another.
-func (l *loop) testSpeed(peer string) {
-	conn, err := l.dialer(speedtest.Protocol)(context.Background(), peer)
-	if err != nil {
-		return
+// testSpeed measures the node's link, for the agent. Peers that are down, or too old to
+// know the test, are left out.
+func (l *loop) testSpeed(peers []string) {
+	conns := make([]net.Conn, len(peers))
+	var dialling sync.WaitGroup
+	for i, peer := range peers {
+		dialling.Go(func() { conns[i], _ = l.dialer(speedtest.Protocol)(context.Background(), peer) })
 	}
-	if rate, err := speedtest.Run(conn); err == nil {
+	dialling.Wait()
+	if rate, err := speedtest.Run(slices.DeleteFunc(conns, func(c net.Conn) bool { return c == nil })); err == nil {
 		l.do(func() { l.agent.Tested(l.now(), rate) })
 	}
 }

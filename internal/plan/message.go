@@ -131,6 +131,9 @@ type Order struct {
 type Fetch struct {
 	Snapshot string
 	Feed     source.Feed
+	// Timed says that the node's own link and cores should set the copy's pace, and not
+	// its parents or a release's pacing. The node may then learn from the time it takes.
+	Timed bool `cbor:",omitempty"`
 }
 
 // An Outlook is the lead's view of a function, passed down to every node.
@@ -233,11 +236,9 @@ type Plan struct {
 type SitePlan struct {
 	Function string
 	Outlook  Outlook
-	Prepare  int // instances to have images for, other sites' spill included
-	// Share is the most instances that the site could expect of the quota in a surge; 0 if not known.
-	Share int  `cbor:",omitempty"`
-	Keep  *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
-	Spill []route.Site
+	Prepare  int  // instances to have images for, other sites' spill included
+	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
+	Spill    []route.Site
 	// Level is how busy the site's instances may be before it spills; 0 if not known.
 	Level float64
 	// Expecting says that images are moving somewhere in the fleet.

@@ -153,8 +153,8 @@ func (n *node) turn() {
 	for _, e := range actions.Events {
 		n.log(e)
 	}
-	if actions.TestSpeed != "" {
-		n.testSpeed(n.named[actions.TestSpeed])
+	if len(actions.TestSpeed) > 0 {
+		n.testSpeed(actions.TestSpeed)
 	}
 	n.checkWatches()
 	if due := n.born + n.agent.Due(); due < n.timerAt {

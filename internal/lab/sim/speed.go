@@ -1,20 +1,25 @@
 package sim
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
-// testSpeed stands in for package speedtest. One connection gets the slower of the two
-// links, or what one core can decrypt, and up to a fifth less by chance. Its few
+// testSpeed stands in for package speedtest. It gives what the peers can send between
+// them, as far as the node's link can take it, and up to a fifth less by chance. Its few
 // megabytes are charged to nobody.
-func (n *node) testSpeed(peer *machine) {
-	if !peer.running() || !n.joined(n.machine, peer) {
+func (n *node) testSpeed(peers []string) {
+	rate := 0.0
+	for _, name := range peers {
+		if peer := n.named[name]; peer.running() && n.joined(n.machine, peer) {
+			rate += min(peer.out.perSecond, cmp.Or(peer.hardware.PeerMbit*1e6/8, peer.out.perSecond))
+		}
+	}
+	if rate = min(rate, n.in.perSecond); rate == 0 {
 		return
 	}
-	rate := min(n.in.perSecond, peer.out.perSecond, 1e6/n.hardware.slowed(n.Costs.SendMB).Seconds())
-	if peer.hardware.PeerMbit > 0 {
-		rate = min(rate, peer.hardware.PeerMbit*1e6/8)
-	}
 	rate *= 1 - 0.2*n.random.Float64()
-	n.after(min(seconds(5e6/rate), 100*time.Millisecond), func() {
+	n.after(50*time.Millisecond, func() {
 		n.agent.Tested(n.age(), rate)
 		n.turn()
 	})

@@ -21,8 +21,8 @@ type Actions struct {
 	Send   []Envelope
 	Orders []plan.Order // for this node; tell the agent with Refuse if a Fetch is turned down
 	Events []event.Event
-	// TestSpeed names a node to run a speed test with. Give the result to Agent.Tested.
-	TestSpeed string
+	// TestSpeed names the nodes to run a speed test with. Give the result to Agent.Tested.
+	TestSpeed []string
 }
 
 // An Envelope is a message and its recipient.

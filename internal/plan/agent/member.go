@@ -1,7 +1,6 @@
 package agent
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
@@ -37,7 +36,7 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 		period = tuning.SitePeriod
 	}
 	m.ran(now, period)
-	m.out.TestSpeed = cmp.Or(m.out.TestSpeed, out.TestSpeed)
+	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)
 	out.Report.Beat = m.holds.beat(now, period, m.plannerStamp)
 	m.uplink.report(now, &plan.Message{Report: out.Report})
 }

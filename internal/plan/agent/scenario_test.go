@@ -248,8 +248,12 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	for _, envelope := range actions.Send {
 		w.mail = append(w.mail, toyLetter{n.self, envelope})
 	}
-	if peer := actions.TestSpeed; peer != "" && !w.node(peer).dead {
-		n.Tested(w.now, toyWireBytes/max(n.transfer, w.node(peer).transfer).Seconds())
+	if len(actions.TestSpeed) > 0 {
+		peers := 0.0
+		for _, peer := range actions.TestSpeed {
+			peers += toyWireBytes / w.node(peer).transfer.Seconds()
+		}
+		n.Tested(w.now, min(peers, toyWireBytes/n.transfer.Seconds()))
 	}
 	for _, order := range actions.Orders {
 		w.obey(n, order, elapsed)

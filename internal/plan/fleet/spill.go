@@ -8,7 +8,6 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/route"
-	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/spill"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -39,14 +38,6 @@ func (c *census) planCapacity() []spill.Flow {
 		forecast += soon(s)
 	}
 	scale := min(1, tuning.Utilization*float64(c.outlook.FleetHeld)/forecast)
-
-	claims := make([]share.Claim, len(c.counted))
-	for i, s := range c.counted {
-		claims[i] = share.Claim{Cap: s.Room, Weight: soon(s) + 1e-9}
-	}
-	for i, instances := range share.Divide(c.fn.Quota, claims) {
-		c.counted[i].plan.Share = max(1, instances)
-	}
 
 	// Rights follow the demand if the ledger is up, and stay put if it is not.
 	// Be ready for either.

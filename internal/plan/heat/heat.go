@@ -45,9 +45,9 @@ func Typical(reports []Report) Report {
 	}
 }
 
-// copyCores is what a copy would get: the idle cores, or on a busy machine the one
-// that its threads win from the others.
-func (r Report) copyCores() float64 { return max(1, r.Cores*r.IdleCPU) }
+// copyCores is what a copy would get: the idle cores, or on a busy machine the
+// quarter that its threads win from the others.
+func (r Report) copyCores() float64 { return max(1, r.Cores*max(r.IdleCPU, 0.25)) }
 
 // A Job is a copy into one site, whichever node it goes to.
 type Job struct {

@@ -94,7 +94,7 @@ func TestNearTiesFallAtRandomButSlowNodesComeLast(t *testing.T) {
 // runTests gives the meter the results that it asks for, from peers taken in turn.
 func runTests(m *Meter, from, to time.Duration, own float64, peers ...float64) (tests int, link float64) {
 	for now := from; now < to; now += 25 * ms {
-		for due := m.TestDue(now); due; tests++ {
+		for due := m.TestDue(now, 1); due; tests++ {
 			due = m.Tested(min(own, peers[m.taken%len(peers)]))
 		}
 	}
@@ -105,15 +105,18 @@ func runTests(m *Meter, from, to time.Duration, own float64, peers ...float64) (
 
 func TestMeterTellsItsOwnLinkFromItsPeers(t *testing.T) {
 	var m Meter
-	if _, link := runTests(&m, 0, 200*ms, 1e9, 1e8, 1e8, 1e9); link != 1e9 {
+	if _, link := runTests(&m, 0, 600*ms, 1e9, 1e9, 1e8, 1e9); link != 1e9 {
 		t.Errorf("beside slow peers it measured %g", link)
 	}
-	if _, link := runTests(&m, 200*ms, 1500*ms, 1e8, 1e9); link != 1e8 {
+	if _, link := runTests(&m, 600*ms, 1600*ms, 1e8, 1e9); link != 1e8 {
 		t.Errorf("a second after its link slowed it measured %g", link)
 	}
-	runTests(&m, 1500*ms, 5*time.Minute, 1e8, 1e9)
+	runTests(&m, 1600*ms, 5*time.Minute, 1e8, 1e9)
 	if tests, _ := runTests(&m, 5*time.Minute, 15*time.Minute, 1e8, 1e9); tests > 11 {
 		t.Errorf("it ran %d tests in ten steady minutes", tests)
+	}
+	if m.TestDue(m.testAt, 0.2) || !m.TestDue(m.testAt+tuning.MaxTestGap, 0.2) {
+		t.Error("a busy node should test later, but should test")
 	}
 }
 

@@ -12,10 +12,10 @@ import (
 // A Meter is what a node has learnt of its own speed: of its link from speed tests
 // at rest, and of its cores from past copies. Its zero value is ready to use.
 //
-// Whenever the node is at rest, ask TestDue. If so, run one test with the next peer,
+// Whenever the node is at rest, ask TestDue. If so, run one test with the next peers,
 // and give the result to Tested, which may ask for another at once.
 type Meter struct {
-	samples [tuning.SpeedSamples]float64 // bytes a second
+	samples [3]float64 // the last tests, in bytes a second; the best one counts
 	taken   int
 	testAt  time.Duration
 	gap     time.Duration
@@ -25,9 +25,10 @@ type Meter struct {
 // Fill adds the measurements to a report.
 func (m *Meter) Fill(r *Report) { r.Link, r.CopyCPU = slices.Max(m.samples[:]), m.copyCPU }
 
-// TestDue reports whether to start a speed test now.
-func (m *Meter) TestDue(now time.Duration) bool {
-	if now < m.testAt {
+// TestDue reports whether to start a speed test now. A test takes CPU from requests, so once
+// there has been one for each sample, a busy node waits a further tuning.MaxTestGap.
+func (m *Meter) TestDue(now time.Duration, idleCPU float64) bool {
+	if busy := m.gap >= tuning.MinTestGap<<(len(m.samples)-1) && idleCPU < tuning.TestIdleCPU; now < m.testAt || busy && now < m.testAt+tuning.MaxTestGap {
 		return false
 	}
 	m.gap = min(max(2*m.gap, tuning.MinTestGap), tuning.MaxTestGap)
@@ -36,11 +37,11 @@ func (m *Meter) TestDue(now time.Duration) bool {
 }
 
 // Tested takes a test's result in bytes a second. One far below the estimate means
-// that the peer is slow, or that this node has become so, and the next peer will tell.
+// that the peers are slow or busy, or that this node has become slow. Other peers will tell.
 func (m *Meter) Tested(rate float64) (again bool) {
 	m.samples[m.taken%len(m.samples)] = rate
 	m.taken++
-	return m.taken < len(m.samples) || rate < slices.Max(m.samples[:])/2
+	return rate < slices.Max(m.samples[:])/2
 }
 
 // Refresh makes tests frequent again, for when the estimate is in doubt or soon needed.
@@ -54,13 +55,16 @@ func (m *Meter) Copied(now time.Duration, p *Progress) {
 	if onLink := p.bytes / cmp.Or(p.before.Link, tuning.DefaultLink); p.before.Cores > 0 && took > 1.25*onLink {
 		m.copyCPU = min(took*p.before.copyCores()/p.bytes, 2*cmp.Or(m.copyCPU, tuning.DefaultCopyCPU))
 	}
-	m.Refresh(now)
+	if took > 2*p.predicted.Seconds() { // the link may have changed
+		m.Refresh(now)
+	}
 }
 
 // A Progress follows one running copy.
 type Progress struct {
 	before    Report
 	bytes     float64
+	predicted time.Duration
 	began, at time.Duration
 	arrived   float64 // share of the image
 	rate      float64 // shares a second
@@ -71,7 +75,7 @@ type Progress struct {
 func NewProgress(now time.Duration, before Report, bytes int64) *Progress {
 	bytes = max(bytes, 1)
 	predicted := Predict(Candidate{Report: before}, Job{Bytes: bytes}).Serves
-	return &Progress{before: before, bytes: float64(bytes), began: now, at: now, rate: 1 / max(predicted, time.Millisecond).Seconds()}
+	return &Progress{before: before, bytes: float64(bytes), predicted: predicted, began: now, at: now, rate: 1 / max(predicted, time.Millisecond).Seconds()}
 }
 
 // Remaining takes the share of the image that has arrived, and predicts the time

@@ -34,7 +34,7 @@ type function struct {
 	keeper          keeper
 	snapshot        string         // the newest that it has reported
 	progress        *heat.Progress // nil unless an image is arriving
-	paced           bool           // it arrives beside one that serves, and so not at full speed
+	timed           bool           // as in the Fetch that ordered it
 }
 
 func (p *Planner) state(name string) *function {
@@ -57,7 +57,7 @@ func (p *Planner) Typical() heat.Report {
 type Output struct {
 	Report    *plan.Report // with no Beat
 	Busy      bool         // there is traffic or change, so it should report again soon
-	TestSpeed string       // a node to run a speed test with, if any
+	TestSpeed []string     // nodes to run a speed test with, if any
 }
 
 // Step turns what the node sees into its report.
@@ -100,7 +100,7 @@ func (p *Planner) followCopy(v plan.View, f *function, local plan.Local) time.Du
 		p.meter.Refresh(now)
 	}
 	if local.Copy != plan.Arriving {
-		if local.Copy == plan.Whole && f.progress != nil && !f.paced {
+		if local.Copy == plan.Whole && f.progress != nil && f.timed {
 			p.meter.Copied(now, f.progress)
 		}
 		f.progress = nil
@@ -111,37 +111,36 @@ func (p *Planner) followCopy(v plan.View, f *function, local plan.Local) time.Du
 		if fn == nil {
 			return 0
 		}
-		f.progress, f.paced = heat.NewProgress(now, p.lastHeat, fn.WireBytes), local.Serving && !local.Slow
+		f.progress = heat.NewProgress(now, p.lastHeat, fn.WireBytes)
 	}
 	return f.progress.Remaining(now, local.Arrived)
 }
 
 // testSpeed asks for a speed test if one is due, and the link is not needed for an image.
-func (p *Planner) testSpeed(v plan.View, functions []plan.NodeReport) (peer string) {
+func (p *Planner) testSpeed(v plan.View, functions []plan.NodeReport) (peers []string) {
 	needed := func(r plan.NodeReport) bool { return r.Copy == plan.Arriving || r.Entry.Surging() }
-	if len(functions) == 0 || p.lastHeat.Streams > 0 || slices.ContainsFunc(functions, needed) || !p.meter.TestDue(v.Now) {
-		return ""
+	if len(functions) == 0 || p.lastHeat.Streams > 0 || slices.ContainsFunc(functions, needed) || !p.meter.TestDue(v.Now, p.lastHeat.IdleCPU) {
+		return nil
 	}
-	return p.nextPeer(v)
+	return p.nextPeers(v)
 }
 
-// Tested takes a speed test's result in bytes a second, and may name a peer for another.
-func (p *Planner) Tested(v plan.View, rate float64) (peer string) {
+// Tested takes a speed test's result in bytes a second, and may name peers for another.
+func (p *Planner) Tested(v plan.View, rate float64) (peers []string) {
 	if !p.meter.Tested(rate) {
-		return ""
+		return nil
 	}
-	return p.nextPeer(v)
+	return p.nextPeers(v)
 }
 
-// nextPeer goes round the site's other nodes.
-func (p *Planner) nextPeer(v plan.View) string {
-	nodes := v.Fleet.Nodes(v.Site)
-	if len(nodes) < 2 {
-		return ""
+// nextPeers goes round the site's other nodes.
+func (p *Planner) nextPeers(v plan.View) (peers []string) {
+	nodes, rank := v.Fleet.Nodes(v.Site), v.Fleet.Rank(v.Self)
+	for range min(tuning.TestPeers, len(nodes)-1) {
+		peers = append(peers, nodes[(rank+1+p.testPeer%(len(nodes)-1))%len(nodes)])
+		p.testPeer++
 	}
-	ahead := 1 + p.testPeer%(len(nodes)-1)
-	p.testPeer++
-	return nodes[(v.Fleet.Rank(v.Self)+ahead)%len(nodes)]
+	return peers
 }
 
 // Hear takes an order from the site's planner, and reports whether it will change anything.
@@ -149,6 +148,9 @@ func (p *Planner) Hear(v plan.View, order plan.Order) (changes bool) {
 	f := p.state(order.Function)
 	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil || order.Standby != nil
 	p.keeperOf(v, order.Function).hear(v.Now, order.Keep)
+	if order.Fetch != nil {
+		f.timed = order.Fetch.Timed
+	}
 	f.order, f.orderedAt = order, v.Now
 	return changes
 }

@@ -25,7 +25,7 @@ func (s *survey) attach(joiners []joiner, sources []*surveyed) {
 		var mode plan.Mode
 		feed.Lazy, mode = s.lazyParents(j.surveyed, holders, feed, links)
 		feed.Eager, why.Mode = mode.Eager, mode.Why
-		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed}
+		j.pending = &plan.Fetch{Snapshot: s.fn.Snapshot, Feed: feed, Timed: len(holders) > 0 && !j.Serving && s.job.Sources <= s.copyTime}
 		s.ordered[j.Name] = &ordered{j.pending, s.Now}
 		s.logPlacement(j.Name, event.ModeFull, feed, why)
 	}

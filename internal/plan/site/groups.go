@@ -156,7 +156,7 @@ func (s *survey) updateFeeds() {
 			if p.feed.Stripes != nil && (!slices.Equal(feed.Peers, p.feed.Peers) || !slices.EqualFunc(feed.Stripes, p.feed.Stripes, slices.Equal)) {
 				p.changedAt = s.Now
 				if o := s.ordered[p.name]; o != nil {
-					o.fetch = &plan.Fetch{Snapshot: g.snapshot, Feed: o.fetch.Feed.Updated(feed)}
+					o.fetch = &plan.Fetch{Snapshot: g.snapshot, Feed: o.fetch.Feed.Updated(feed), Timed: o.fetch.Timed}
 					n.pending = o.fetch
 				}
 			}

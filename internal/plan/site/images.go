@@ -13,8 +13,13 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// backgroundCopies is how many of a site's nodes may take a copy that no request waits for.
-func backgroundCopies(nodes int) int { return max(1, (nodes+1)/3) }
+// backgroundCopies is how many of a site's nodes may take a copy that no request waits
+// for: a release, or standby.
+func backgroundCopies(nodes int) int { return (nodes + 3) / 4 }
+
+// spareCopies is the same for room that a spike may need. A copy takes a node's cores from
+// the requests that enter there, so half the nodes stay out of it, and three at least.
+func spareCopies(nodes int) int { return max(1, min(nodes/2, nodes-3)) }
 
 // counted is how many instances the planner expects of a node with the image.
 // Rights are brought to it while the image travels, unless the ledger turns out
@@ -101,12 +106,12 @@ func (s *survey) spreadImage() {
 func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []joiner) {
 	// A node with a stored copy loads that when it is asked for an instance.
 	free := s.predictAll(s.where(func(n *surveyed) bool { return n.eligible() && n.Copy != plan.Stored }))
-	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.slow(n)) })
+	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.lagging(n)) })
 	join := func(ranked []heat.Prediction, need string) {
 		p, n := ranked[0], s.member(ranked[0].Node)
-		joiners = append(joiners, joiner{n, need, p.Serves > 2*s.copyTime, s.ratings(ranked)})
+		joiners = append(joiners, joiner{n, need, s.slow(p), s.ratings(ranked)})
 		s.placed[n.Name] = placement{s.fn.Snapshot, s.Now, p.Serves * time.Duration(btoi(!n.Serving))}
-		if receiving += btoi(n.Serving || p.Serves <= 2*s.copyTime); !n.Serving {
+		if receiving += btoi(n.Serving || !s.slow(p)); !n.Serving {
 			supply.Add(p)
 			holders++
 		}
@@ -140,8 +145,9 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []j
 	needed := float64(s.prepare - s.pinnedTotal())
 	meet(needed, "demand, or a scale request, calls for more", func() bool { return true })
 	if s.policy.Automatic() {
+		free = slices.DeleteFunc(free, s.slow)
 		instances, why := s.withSpare(needed)
-		meet(instances, why, func() bool { return receiving < backgroundCopies(len(s.members)) })
+		meet(instances, why, func() bool { return receiving < spareCopies(len(s.members)) })
 	}
 	return joiners
 }
@@ -184,8 +190,8 @@ func (s *survey) withSpare(needed float64) (instances float64, why string) {
 	lent := s.total(func(n *surveyed) int { return btoi(n.equipped()) * max(0, n.Heat.Room-n.Heat.FreeRoom-n.Live) })
 	instances, why = needed/tuning.TargetFill-float64(lent), "its holders would have little room left for local forks"
 	if s.entry.Surging() && s.Now > s.quietAt+tuning.OnsetSettles {
-		feared := demand.Staff(s.entry.Compounded(s.lookahead) * cmp.Or(s.calmService, s.service).Seconds())
-		feared = min(min(feared, float64(cmp.Or(s.plan.Share, s.fn.Quota)))/tuning.TargetFill, float64(s.fn.Quota))
+		feared := demand.Staff(s.entry.Compounded(tuning.MaxLookahead) * cmp.Or(s.calmService, s.service).Seconds())
+		feared = min(feared/tuning.TargetFill, float64(s.fn.Quota))
 		if feared > instances {
 			return feared, "demand is surging"
 		}

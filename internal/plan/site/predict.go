@@ -121,8 +121,11 @@ func (s *survey) markLate(supply *heat.Supply) {
 	}
 }
 
-// slow says that a copy for demand will take more than twice the usual time from now.
-func (s *survey) slow(n *surveyed) bool { return !n.fast() && s.predict(n).Serves > 2*s.copyTime }
+// slow says that a copy would take more than twice as long as one to a typical node.
+func (s *survey) slow(p heat.Prediction) bool { return p.Serves > 2*max(s.copyTime, s.job.Sources) }
+
+// lagging says that a node waits for a slow copy. One that serves meanwhile does not wait.
+func (s *survey) lagging(n *surveyed) bool { return !n.fast() && s.slow(s.predict(n)) }
 
 // byFaultTime orders lazy parents, given the links that this step has already sent them.
 func (s *survey) byFaultTime(holders []*surveyed, links map[string]int) []*surveyed {

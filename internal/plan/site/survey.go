@@ -254,7 +254,7 @@ func (s *survey) summary() plan.SiteSummary {
 	}
 	sum.Holders = s.best(tuning.Few, (*surveyed).complete, idlest)
 	arriving := func(n *surveyed) bool { return n.receiving() && !n.complete() }
-	if sum.Arriving = s.best(tuning.Stripes, func(n *surveyed) bool { return arriving(n) && !s.slow(n) }, idlest); len(sum.Arriving) == 0 {
+	if sum.Arriving = s.best(tuning.Stripes, func(n *surveyed) bool { return arriving(n) && !s.lagging(n) }, idlest); len(sum.Arriving) == 0 {
 		sum.Arriving = s.best(tuning.Few, arriving, idlest)
 	}
 	sum.Short = s.best(2*tuning.Few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {

@@ -6,12 +6,13 @@ import "time"
 
 // Measuring a node's speed.
 const (
-	// SpeedSamples is how many speed tests, each with another peer, make an estimate.
-	// A test shows the slower of two links, so the best one counts. With a third of
-	// the links slow, four slow peers in a row are a chance of about 1%.
-	SpeedSamples = 4
+	// TestPeers is how many nodes a speed test pulls from. On rented machines one
+	// connection carried 1.4 Gbit/s, and a node could take 3.5.
+	TestPeers = 4
+	// TestIdleCPU is the idle share below which a node puts its tests off.
+	TestIdleCPU = 0.7
 	// The gap between tests doubles from the first to the second. At its longest, a
-	// test of 5 MB costs a node under 1 Mbit/s.
+	// test of 12 MB costs a node under 2 Mbit/s.
 	MinTestGap, MaxTestGap = 500 * time.Millisecond, time.Minute
 	// ProgressSmoothing is the time constant of a running copy's measured rate.
 	ProgressSmoothing = 300 * time.Millisecond

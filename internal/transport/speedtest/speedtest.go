@@ -1,15 +1,17 @@
-// Package speedtest measures how fast one node receives from another.
+// Package speedtest measures how fast a node receives from several others at once, as
+// it does in a copy. On rented machines one connection carried less than half as much.
 //
-// The client sends a size, as four bytes, and the server answers with that many
-// zeros. The sizes grow fourfold, which opens the connection's window and uses up any
-// burst that a rate limiter allows, and only the last is timed. On a slow link they
-// stop growing early, so that a test never holds up other traffic for long.
+// The client sends a size, as four bytes, and the server answers with that many zeros.
+// Sizes grow only while they come quickly, so that on a slow link a test never holds
+// up other traffic for long. The first half of a test opens the connections' windows and
+// uses up any burst that a rate limiter allows, and only the second half is timed.
 package speedtest
 
 import (
 	"encoding/binary"
-	"io"
+	"errors"
 	"net"
+	"sync"
 	"time"
 )
 
@@ -17,40 +19,76 @@ import (
 const Protocol = "speedtest"
 
 const (
-	firstBytes, lastBytes = 16 << 10, 4 << 20
-	// longEnough is a round that is not worth following with a larger one.
-	longEnough = 25 * time.Millisecond
-	timeout    = 2 * time.Second
+	// Each half of a test ends after so many bytes or so much time, whichever is first.
+	halfBytes, halfTime = 6 << 20, 100 * time.Millisecond
+
+	firstBytes, mostBytes = 16 << 10, 1 << 20
+	quickly               = 25 * time.Millisecond // far above a round trip, even on a busy machine
+	timeout               = 2 * time.Second
 )
 
-var zeros [256 << 10]byte
+// A test counts what all its connections receive.
+type test struct {
+	mu     sync.Mutex
+	warm   bool      // the first half has ended
+	began  time.Time // of the present half
+	bytes  int       // in it
+	result float64
+}
 
-// Run tests the connection and closes it. The result is in bytes a second.
-func Run(conn net.Conn) (float64, error) {
+// count reports whether the test goes on.
+func (t *test) count(bytes int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.bytes += bytes
+	switch took := time.Since(t.began); {
+	case t.result > 0, t.bytes < halfBytes && took < halfTime:
+	case t.warm:
+		t.result = float64(t.bytes) / took.Seconds()
+	default:
+		t.warm, t.began, t.bytes = true, time.Now(), 0
+	}
+	return t.result == 0
+}
+
+// Run tests the connections together, and closes them. The result is in bytes a second.
+func Run(conns []net.Conn) (float64, error) {
+	t := &test{began: time.Now()}
+	var pulling sync.WaitGroup
+	for _, conn := range conns {
+		pulling.Go(func() { t.pull(conn) })
+	}
+	if pulling.Wait(); t.result == 0 {
+		return 0, errors.New("every connection failed")
+	}
+	return t.result, nil
+}
+
+func (t *test) pull(conn net.Conn) {
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(timeout))
 	buffer := make([]byte, 64<<10)
-	for size := firstBytes; ; size *= 4 {
-		began := time.Now()
-		if err := binary.Write(conn, binary.BigEndian, uint32(size)); err != nil {
-			return 0, err
-		}
-		for left := size; left > 0; left -= len(buffer) {
-			if _, err := io.ReadFull(conn, buffer[:min(left, len(buffer))]); err != nil {
-				return 0, err
+	for size := firstBytes; binary.Write(conn, binary.BigEndian, uint32(size)) == nil; {
+		asked := time.Now()
+		for left := size; left > 0; {
+			n, err := conn.Read(buffer[:min(left, len(buffer))])
+			if left -= n; err != nil || !t.count(n) {
+				return
 			}
 		}
-		if took := time.Since(began); size >= lastBytes || took >= longEnough {
-			return float64(size) / took.Seconds(), nil
+		if time.Since(asked) < quickly {
+			size = min(4*size, mostBytes)
 		}
 	}
 }
+
+var zeros [256 << 10]byte
 
 // Serve answers one test, and closes the connection. It sends no more than a test needs.
 func Serve(conn net.Conn, _ string) {
 	defer conn.Close()
 	conn.SetDeadline(time.Now().Add(timeout))
-	for allowed := 2 * lastBytes; ; {
+	for allowed := 3 * halfBytes; ; {
 		var size uint32
 		if binary.Read(conn, binary.BigEndian, &size) != nil || int(size) > allowed {
 			return
