@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/reserve"
 )
@@ -12,9 +11,6 @@ import (
 // standbySurplusShare bounds the pages that a standby copy may hold for nothing, as
 // a fraction of its size. It stays for long, and has the time to touch new ones.
 const standbySurplusShare = 16
-
-// maxTouchers is how many threads may create an image's pages. More wait for the file's locks.
-const maxTouchers = 8
 
 // A placement says whose memory a new image may take.
 type placement struct {
@@ -108,18 +104,10 @@ func (d *Depot) newImageLocked(o order, p placement) (_ *image.Image, evicted []
 		blank, _ = image.NewBlank(image.Size{Memory: m.MemoryBytes}) // for huge pages; a sparse image will do
 	}
 	evicted = append(evicted, d.makeRoomLocked(need, reason)...)
-	// The cores are idle until the parents have answered and their windows have opened.
-	untouched := blank == nil && !o.standby && !o.preload && d.copies[m.ID()] == nil && d.baseLocked(o) == nil
-	if untouched {
-		blank, _ = image.NewBlank(image.Size{Memory: m.MemoryBytes}) // a sparse image will do
-	}
 	if blank == nil {
 		img, err := image.New(m)
 		return img, evicted, err
 	}
 	img, err := image.NewDense(m, blank)
-	if err == nil && untouched {
-		img.TouchAhead(min(cores.All(), maxTouchers))
-	}
 	return img, evicted, err
 }

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/memfile"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -118,27 +116,6 @@ func (b *Blank) Touch() error {
 	at := b.touched.Arena
 	b.touched.Arena = min(at+touchStep, b.size.Arena)
 	return populate(b.arena[at:b.touched.Arena])
-}
-
-// TouchAhead creates the pages of an image whose blank had none, on so many threads,
-// while its chunks are still on their way. It stops if the image is to be unhurried.
-func (img *Image) TouchAhead(threads int) {
-	var next atomic.Int64
-	touchOne := func() bool {
-		offset := (next.Add(1) - 1) * hugePageSize
-		if offset >= img.manifest.MemoryBytes || img.throttle.on.Load() || poll.Closed(img.whole) || img.hold() != nil {
-			return false
-		}
-		defer img.release()
-		img.memory.makeHugePage(offset)
-		return true
-	}
-	for range threads {
-		go func() {
-			for touchOne() {
-			}
-		}()
-	}
 }
 
 // populateHuge makes the pages of a shared mapping, as huge ones if it can. A
