@@ -76,7 +76,7 @@ func (d *Depot) Images() []ImageStatus {
 
 // arrival gathers what a lazy clone's speed depends on.
 func (e *entry) arrival(s ImageStatus) workset.Arrival {
-	set, _ := e.image.WorkingSet()
+	set := e.image.OftenRead()
 	reads, inSet := e.image.Reads(), set.Count()
 	set.Add(s.Held, s.Total)
 	a := workset.Arrival{

@@ -13,6 +13,9 @@ import (
 // The next spike's children must not begin with the last one's chunks.
 const workingSetLasts = 3 * time.Second
 
+// closedBelow is the Reads.Outside up to which a set counts as known.
+const closedBelow = 1
+
 // Reads says how many different chunks a request touches, on average. The zero
 // value means that nobody has measured it.
 type Reads struct {
@@ -25,6 +28,7 @@ type Reads struct {
 type workingSet struct {
 	mu      sync.Mutex // guards the fields below
 	chunks  snapshot.Bitmap
+	core    snapshot.Bitmap // chunks as it was when requests stopped leaving it; nil if they have not
 	reads   Reads
 	version int
 	heardAt time.Time // when it was last added to or confirmed; zero if not since it was forgotten
@@ -37,6 +41,17 @@ func (img *Image) WorkingSet() (chunks snapshot.Bitmap, version int) {
 	w := img.lockWorkingSet()
 	defer w.mu.Unlock()
 	return slices.Clone(w.chunks), w.version
+}
+
+// OftenRead is the working set less the chunks that joined it after it was known.
+// Those are read so seldom that Reads.Outside accounts for them.
+func (img *Image) OftenRead() snapshot.Bitmap {
+	w := img.lockWorkingSet()
+	defer w.mu.Unlock()
+	if w.core != nil {
+		return slices.Clone(w.core)
+	}
+	return slices.Clone(w.chunks)
 }
 
 // AddToWorkingSet adds chunks to the set. Those past the image's end are ignored.
@@ -61,6 +76,11 @@ func (img *Image) SetReads(r Reads) {
 	defer w.mu.Unlock()
 	if r.Inside >= 0 && r.Outside >= 0 && r != (Reads{}) && r != w.reads {
 		w.reads, w.heardAt = r, time.Now()
+		if r.Outside > closedBelow {
+			w.core = nil
+		} else if w.core == nil {
+			w.core = slices.Clone(w.chunks)
+		}
 		w.version++
 	}
 }
@@ -71,7 +91,7 @@ func (img *Image) lockWorkingSet() *workingSet {
 	w := &img.workingSet
 	w.mu.Lock()
 	if w.chunks == nil || !w.heardAt.IsZero() && time.Since(w.heardAt) > workingSetLasts && poll.Closed(img.whole) {
-		w.chunks, w.reads, w.heardAt = snapshot.NewBitmap(img.manifest.Chunks()), Reads{}, time.Time{}
+		w.chunks, w.core, w.reads, w.heardAt = snapshot.NewBitmap(img.manifest.Chunks()), nil, Reads{}, time.Time{}
 		w.chunks.Add(img.manifest.Hot, img.manifest.Chunks())
 		w.version++
 	}

@@ -44,8 +44,16 @@ func testWorkingSet(t *testing.T) {
 	expect("nonsense", snapshot.Bitmap{0b101, 0b10}, false)
 	img.SetReads(image.Reads{Inside: 20})
 	expect("a measure", snapshot.Bitmap{0b101, 0b10}, true)
+	img.AddToWorkingSet(snapshot.Bitmap{0b10})
+	if often := img.OftenRead(); often.Has(1) || often.Count() != 3 {
+		t.Errorf("after a latecomer to a closed set, those often read are %08b", often)
+	}
+	if img.SetReads(image.Reads{Inside: 20, Outside: 8}); !img.OftenRead().Has(1) {
+		t.Error("requests leave the set again, and new chunks still count as seldom read")
+	}
+	expect("a latecomer", snapshot.Bitmap{0b111, 0b10}, true)
 	time.Sleep(time.Minute)
-	expect("later, while it is arriving", snapshot.Bitmap{0b101, 0b10}, false)
+	expect("later, while it is arriving", snapshot.Bitmap{0b111, 0b10}, false)
 	if err := sealed.Each(t.Context(), img.Put); err != nil {
 		t.Fatal(err)
 	}
