@@ -26,7 +26,7 @@ const (
 	lookPeriod = 100 * time.Millisecond
 	// settleTime is how long rights may seem to be missing while they change hands.
 	settleTime = 400 * time.Millisecond
-	// Rounds of probes are this far apart while demand needs the rights, and while it
+	// Rounds of probes begin this far apart while demand needs the rights, and while it
 	// does not. Those slow rounds let a spike find the silence long enough already.
 	urgentPause, calmPause = 200 * time.Millisecond, 5 * time.Second
 	// sweepPause is the least time between two probes of every holder in the fleet.
@@ -87,11 +87,11 @@ func Run(ctx context.Context, config Config) {
 			wholeAt = time.Now()
 			w.fencer.Forget()
 		} else if time.Since(wholeAt) > settleTime && time.Since(probedAt) > pause {
+			probedAt = time.Now()
 			if err := w.round(ctx); err != nil {
 				w.Log.Debug("cannot tell where the missing rights are", "err", err)
 				w.fencer.Forget()
 			}
-			probedAt = time.Now()
 		}
 	}
 }

@@ -86,9 +86,9 @@ func (w *fenceWatcher) probe() {
 		}
 	}
 	began := w.age()
-	w.probing = true
+	w.probing, w.probedAt = true, w.now
 	w.after(took, func() {
-		w.probing, w.probedAt = false, w.now
+		w.probing = false
 		var suspects []fencing.Suspect
 		for _, s := range holders {
 			if s = w.examine(s); s.Peer != fencing.Answered {
