@@ -70,7 +70,8 @@ type run struct {
 	cluster  *local.Cluster
 	links    *linkmodel.Model
 	switches map[string]*labnode.Switches
-	power    *power.Switch // nil without fencing
+	power    *power.Switch         // nil without fencing
+	lives    map[string]*lifecycle // by node
 	watcher  *watcher
 	judge    *judge
 	cpu      host.CPUMeter
@@ -79,9 +80,6 @@ type run struct {
 	zero       time.Time      // the scenario's second 0
 	tasks      sync.WaitGroup // everything that goes on beside the load
 	unfinished atomic.Int32   // the tasks that settling waits for
-
-	// lifecycle is held to kill, pause or revive a node, and guards faults.poweredOff. It comes before mu.
-	lifecycle sync.Mutex
 
 	mu        sync.Mutex // guards the rest
 	published []*apiv1.Function
@@ -171,7 +169,6 @@ func (r *run) play(ctx context.Context) (*load.Summary, *samples, error) {
 	r.awaited(func() { r.profile(ctx) })
 	r.awaited(func() { r.fireEvents(ctx) })
 	if r.power != nil {
-		r.faults.poweredOff = map[string]func(){}
 		r.tasks.Go(func() {
 			r.power.Serve(ctx, func(node string) error { return r.powerOff(ctx, r.cluster.Node(node)) })
 		})

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/lab/power"
@@ -13,6 +14,12 @@ import (
 
 // bootTime is how long a fenced node stays off if no fault keeps it down.
 const bootTime = time.Second
+
+// A lifecycle is locked to kill, pause, stop or revive its node. It comes before run.mu.
+type lifecycle struct {
+	sync.Mutex
+	poweredOff func() // if the node was fenced as it lingered, tells the judge of its return
+}
 
 // fenceFlags opens the power switch, if the scenario has fencing.
 func (r *run) fenceFlags() (flags []string, err error) {
@@ -29,17 +36,17 @@ func (r *run) fenceFlags() (flags []string, err error) {
 // powerOff is the fencing command. A node that a fault holds down comes back when
 // that fault ends.
 func (r *run) powerOff(ctx context.Context, n *local.Node) error {
-	r.lifecycle.Lock()
-	defer r.lifecycle.Unlock()
+	r.lives[n.Name].Lock()
+	defer r.lives[n.Name].Unlock()
 	r.mu.Lock()
 	down, lingers := slices.Contains(r.faults.down, n.Name), slices.Contains(r.faults.lingering, n.Name)
 	r.seen.Events = append(r.seen.Events, report.Event{AtS: report.Seconds(r.now()), Do: report.Fence, Hit: []string{n.Name}})
 	r.mu.Unlock()
 	kill := scenario.Event{Do: scenario.Kill}
 	switch {
-	case lingers && n.Running() && r.faults.poweredOff[n.Name] == nil:
+	case lingers && n.Running() && r.lives[n.Name].poweredOff == nil:
 		r.cpu.Read([]int{n.PID()})
-		r.faults.poweredOff[n.Name] = r.judge.struck(kill, n.Name)
+		r.lives[n.Name].poweredOff = r.judge.struck(kill, n.Name)
 		r.watcher.died(n.Name)
 	case !down:
 		r.note("%s was fenced at %v, when no fault held it down", n.Name, r.now().Round(time.Millisecond))
@@ -60,12 +67,12 @@ func (r *run) powerOff(ctx context.Context, n *local.Node) error {
 
 // revive ends a pause or a stop. A paused node that has been fenced takes a new start too.
 func (r *run) revive(n *local.Node, stopped bool) error {
-	r.lifecycle.Lock()
-	defer r.lifecycle.Unlock()
+	r.lives[n.Name].Lock()
+	defer r.lives[n.Name].Unlock()
 	r.unmark(&r.faults.lingering, n.Name)
 	defer r.unmark(&r.faults.down, n.Name)
-	if over := r.faults.poweredOff[n.Name]; over != nil {
-		delete(r.faults.poweredOff, n.Name)
+	if over := r.lives[n.Name].poweredOff; over != nil {
+		r.lives[n.Name].poweredOff = nil
 		defer over()
 	} else if !stopped {
 		return n.Resume()

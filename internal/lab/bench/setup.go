@@ -85,7 +85,7 @@ func (r *run) build(ctx context.Context) (err error) {
 
 func (r *run) startCluster(ctx context.Context) (err error) {
 	fleet := r.Scenario.Fleet
-	r.switches = map[string]*labnode.Switches{}
+	r.switches, r.lives = map[string]*labnode.Switches{}, map[string]*lifecycle{}
 	siteIndex := map[string]int{}
 	for _, n := range fleet.Nodes() {
 		switches, unmap, err := labnode.OpenSwitches(r.switchesPath(n.Name))
@@ -93,7 +93,7 @@ func (r *run) startCluster(ctx context.Context) (err error) {
 			return err
 		}
 		r.undo = append(r.undo, func() { unmap() })
-		r.switches[n.Name], siteIndex[n.Site] = switches, n.SiteIndex
+		r.switches[n.Name], r.lives[n.Name], siteIndex[n.Site] = switches, &lifecycle{}, n.SiteIndex
 	}
 	rtt := r.Scenario.SiteRTTs()
 	config := local.Config{

@@ -30,8 +30,6 @@ type faults struct {
 	cutOff    []string             // once for each partition
 	frozen    []string             // instances
 	rates     map[string][]float64 // of slowed nodes and sites, once for each event
-
-	poweredOff map[string]func() // lingering nodes that were fenced, and how to tell the judge of their return
 }
 
 // strike chooses an event's victims and hits them.
@@ -94,8 +92,8 @@ func (r *run) hit(e scenario.Event, v fault.Victim, statuses map[string]*apiv1.N
 }
 
 func (r *run) hitNode(e scenario.Event, n *local.Node, random *rand.Rand) (mender, error) {
-	r.lifecycle.Lock()
-	defer r.lifecycle.Unlock()
+	r.lives[n.Name].Lock()
+	defer r.lives[n.Name].Unlock()
 	switch e.Do {
 	case scenario.Kill:
 		return r.kill(e, n, random)
@@ -153,8 +151,8 @@ func (r *run) kill(e scenario.Event, n *local.Node, random *rand.Rand) (mender, 
 	})
 	return func(context.Context) error {
 		<-spoiled
-		r.lifecycle.Lock()
-		defer r.lifecycle.Unlock()
+		r.lives[n.Name].Lock()
+		defer r.lives[n.Name].Unlock()
 		if err := n.Restart(); err != nil {
 			return err
 		}
