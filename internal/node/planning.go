@@ -15,7 +15,7 @@ import (
 func (l *loop) observe() plan.Observation {
 	l.syncImages()
 	l.clearDeleted()
-	seen := plan.Observation{StandbyBytes: l.standbyBytes()}
+	seen := plan.Observation{StandbyBytes: l.standbyBytes(), Draining: l.drainer.reached(replacing)}
 	var private int64
 	for _, f := range *l.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()

@@ -37,6 +37,7 @@ type Observation struct {
 	Heat         *heat.Report // nil if it cannot be had
 	Functions    []Local
 	StandbyBytes int64 // as in Report
+	Draining     bool  // the node may be about to exit
 }
 
 // Distinct returns the names in order, without repeats and without self. A node

@@ -91,3 +91,26 @@ func TestFencingEndsTheLossesOfALostThird(t *testing.T) {
 		t.Errorf("with fencing %.2f%% were lost, and %d nodes powered off", pct, commands)
 	}
 }
+
+// Without etcd nobody hears that a planner drains, so it plans until it exits.
+func TestStoppingPlannerEndsItsScaleOuts(t *testing.T) {
+	s := load(t, scenarios+"no-quorum-9.yaml")
+	for i := range s.Events[1:] {
+		s.Events[1+i].Target = scenario.Planner
+	}
+	w, sightings := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}), 0
+	w.every(report.Step, nil, func() bool {
+		for n := range w.nodes {
+			if n.phase < unlisted || n.agent.Planner() != n.name {
+				continue
+			}
+			if sightings++; slices.ContainsFunc(w.automatics, func(a *automatic) bool { return a.node == n }) {
+				t.Errorf("at %v %s is about to exit with a scale-out open", w.now-w.zero, n.name)
+			}
+		}
+		return true
+	})
+	if err := w.play(t.Context()); err != nil || sightings == 0 {
+		t.Fatalf("no planner drained: %v", err)
+	}
+}

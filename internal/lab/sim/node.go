@@ -246,7 +246,7 @@ func (d *deployment) paceImage() {
 
 func (n *node) observe() plan.Observation {
 	n.syncImages()
-	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes()}
+	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes(), Draining: n.phase >= replacing}
 	for i, d := range n.deployments {
 		serving := d.source.snapshot != nil
 		d.use.Observe(n.age(), len(d.instances) > 0, d.fn.record.Idle)

@@ -38,6 +38,7 @@ type Envelope struct {
 type Agent struct {
 	self      string
 	site      string
+	draining  bool
 	policy    plan.Policy
 	random    *rand.Rand
 	fleet     *plan.Fleet
@@ -190,7 +191,9 @@ func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
 		a.member.wake(now)
 	}
 	if now >= a.member.due {
-		a.member.report(now, observe())
+		seen := observe()
+		a.draining = seen.Draining
+		a.member.report(now, seen)
 	}
 	if a.planner != nil && a.Planner() != a.self {
 		a.planner.stepDown(now)

@@ -118,7 +118,7 @@ func (p *planner) step(now time.Duration) {
 	}
 	p.ran(now, period)
 
-	in := site.Input{View: p.view(now), Since: p.since, Doubtful: now < p.doubtUntil, Summarize: warm && now+tuning.MinGap >= p.reporting.due}
+	in := site.Input{View: p.view(now), Since: p.since, Draining: p.draining, Doubtful: now < p.doubtUntil, Summarize: warm && now+tuning.MinGap >= p.reporting.due}
 	for _, n := range live {
 		in.Nodes = append(in.Nodes, &n.Node)
 	}

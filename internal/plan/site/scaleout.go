@@ -17,6 +17,9 @@ func (s *survey) trackScaleOut() {
 	if !s.policy.Automatic() || !slices.ContainsFunc(s.members, (*surveyed).equipped) {
 		want = 0 // the site's requests are served elsewhere
 	}
+	if s.Draining {
+		want = 0 // so that no scale-out is left without a result
+	}
 	for _, n := range s.members {
 		if echoed := n.ScaleOut; s.scaleOut == nil && echoed != nil && s.lastClosed == "" {
 			s.scaleOut, s.openedAt = echoed, s.Now-echoed.Age
@@ -51,6 +54,9 @@ func (s *survey) trackScaleOut() {
 }
 
 func (s *survey) obstacle(wanted int) string {
+	if s.Draining {
+		return "its planner is draining, and the next asks anew"
+	}
 	if rights := s.total(func(n *surveyed) int { return n.Rights }); rights < wanted {
 		return fmt.Sprintf("the function's quota is %d, and the site has %d of those rights", s.fn.Quota, rights)
 	}

@@ -59,6 +59,9 @@ type Input struct {
 	Since time.Duration
 	// Doubtful says that it has been stalled, so that old reports may pass for new.
 	Doubtful bool
+	// Draining says that the planner's own node may be about to exit. Without the
+	// catalog it keeps the role until then.
+	Draining bool
 	// Summarize asks for Output.Summaries.
 	Summarize bool
 }
