@@ -15,10 +15,7 @@ import (
 // The long soak is the same command with --for 30m.
 func TestShortSoak(t *testing.T) { soak(t, "--standby=evicted", "--fencing=false") }
 
-func TestShortSoakWithFencing(t *testing.T) {
-	t.Parallel()
-	soak(t, "--standby=evicted", "--fencing")
-}
+func TestShortSoakWithFencing(t *testing.T) { soak(t, "--standby=evicted", "--fencing") }
 
 func TestShortSoakWithStandby(t *testing.T) {
 	events, err := os.ReadFile(filepath.Join(soak(t, "--standby=on", "--fencing=false"), "events.jsonl"))
