@@ -239,8 +239,6 @@ type SitePlan struct {
 	Prepare  int  // instances to have images for, other sites' spill included
 	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
 	Spill    []route.Site
-	// Level is how busy the site's instances may be before it spills; 0 if not known.
-	Level float64
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

@@ -25,4 +25,4 @@ func (b blind) SendTime(_ heat.Report, job heat.Job, receiving bool) time.Durati
 	return b.Default.SendTime(job.Typical, job, receiving)
 }
 
-func (blind) FaultTime(heat.Report, int, float64) time.Duration { return time.Millisecond }
+func (blind) FaultTime(heat.Report, int) time.Duration { return time.Millisecond }

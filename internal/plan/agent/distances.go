@@ -58,7 +58,7 @@ func (d *distances) check(now time.Duration, spill []route.Site) {
 			serving[d.fleet.SiteOf(to.Nodes[0])] = to.Nodes
 		}
 	}
-	d.checkAt, d.unreachable = now+tuning.CheckEvery, nil
+	d.checkAt, d.unreachable = now+tuning.IdlePeriod, nil
 	for _, site := range d.fleet.Sites() {
 		missed, nodes := d.unanswered[site], serving[site]
 		if missed == 0 && nodes == nil {

@@ -64,13 +64,6 @@ func (t Trend) Forecast(ahead time.Duration) float64 {
 	return max(t.Once/2, t.Once+slope*smoothing.Seconds()+max(0, slope)*ahead.Seconds())
 }
 
-// Compounded is the rate after the given time if it goes on growing by the same
-// share each second. Early in a spike that is a better guess than a straight line.
-func (t Trend) Compounded(ahead time.Duration) float64 {
-	slope, _ := t.measuredSlope()
-	return t.Forecast(0) * math.Exp(max(0, slope)/max(t.Once, 1)*ahead.Seconds())
-}
-
 // Active reports whether a request has come within the last second or so.
 func (t Trend) Active() bool { return t.Once > 0 }
 

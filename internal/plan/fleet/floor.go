@@ -63,7 +63,7 @@ func (c *census) divideFloor(hold plan.Hold) {
 			sites[i].plan.Outlook.Floor, sites[i].plan.Overdue = floor, overdue
 			// A hold comes with a load, whose forecast would add nodes a moment
 			// later, when every uplink of the tree is taken. Let them join now.
-			sites[i].plan.Prepare = floor + floor*3/4
+			sites[i].plan.Prepare = int(tuning.FloorHeadroom * float64(floor))
 		}
 	}
 }

@@ -21,7 +21,7 @@ type importing struct {
 
 // A lastCopy is a node that had a site's image, or was getting it. When a site
 // seems to lose its copy, that node may only be stalled, or the report may be from
-// a stand-in planner that has not heard of it. So for lastCopyFor it is the
+// a stand-in planner that has not heard of it. So for tuning.LastCopyFor it is the
 // first source of any new import. If it is dead, that costs one failed dial.
 type lastCopy struct {
 	node string

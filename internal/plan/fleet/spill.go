@@ -12,10 +12,10 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-func (c *census) match(level float64, load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
+func (c *census) match(load, capacity func(*counted) float64) ([]spill.Site, []spill.Flow) {
 	sites := make([]spill.Site, len(c.counted))
 	for i, s := range c.counted {
-		sites[i] = spill.Site{Load: load(s), Capacity: level * capacity(s)}
+		sites[i] = spill.Site{Load: load(s), Capacity: tuning.Utilization * capacity(s)}
 	}
 	return sites, spill.Match(sites, func(from, to int) time.Duration {
 		return c.Map.distances[c.counted[from].index][c.counted[to].index]
@@ -27,10 +27,10 @@ func (s *counted) busy(ahead, service time.Duration) float64 {
 }
 
 // planCapacity works out what each site will have to carry once the forecast
-// has come true, and returns the spill that this assumes.
-func (c *census) planCapacity() []spill.Flow {
+// has come true.
+func (c *census) planCapacity() {
 	if !c.policy.Automatic() {
-		return nil
+		return
 	}
 	soon := func(s *counted) float64 { return s.busy(cmp.Or(s.Lookahead, time.Second), c.calmService) }
 	forecast := 1e-9
@@ -41,12 +41,11 @@ func (c *census) planCapacity() []spill.Flow {
 
 	// Rights follow the demand if the ledger is up, and stay put if it is not.
 	// Be ready for either.
-	var expected []spill.Flow
 	for _, capacity := range []func(*counted) float64{
 		func(s *counted) float64 { return float64(min(s.Room, s.Rights)) },
 		func(s *counted) float64 { return float64(s.Room) },
 	} {
-		sites, flows := c.match(tuning.Utilization, func(s *counted) float64 { return scale * soon(s) }, capacity)
+		sites, flows := c.match(func(s *counted) float64 { return scale * soon(s) }, capacity)
 		for _, flow := range flows {
 			sites[flow.To].Load += flow.Load
 		}
@@ -55,32 +54,20 @@ func (c *census) planCapacity() []spill.Flow {
 			s.plan.Prepare = max(s.plan.Prepare, int(math.Ceil(carried/tuning.Utilization)))
 			s.load = carried
 		}
-		expected = flows
 	}
-	return expected
 }
 
-// spillNow matches the present excess with the present capacity. In a fleet
-// that is nearly full, every site is filled to the same level: those that cope
-// would otherwise export to each other, and leave no room for those that do not.
+// spillNow matches the present excess with the present capacity.
 func (c *census) spillNow() []spill.Flow {
 	load := func(s *counted) float64 { return s.busy(2*tuning.FleetPeriod, c.outlook.Service) }
 	capacity := func(s *counted) float64 { return s.Capacity * plan.RelativeSpeed(s.Service, c.outlook.Service) }
-	fleetLoad, fleetCapacity := 0.0, 1e-9
-	for _, s := range c.counted {
-		fleetLoad, fleetCapacity = fleetLoad+load(s), fleetCapacity+capacity(s)
-	}
-	level := min(1, max(tuning.Utilization, 1.01*fleetLoad/fleetCapacity))
-	for _, s := range c.counted {
-		s.plan.Level = level
-	}
-	_, flows := c.match(level, load, capacity)
+	_, flows := c.match(load, capacity)
 	return flows
 }
 
-// planSpill tells each site where its excess should go now. Sites that it will
-// or may need are listed with next to no weight, so that connections open early.
-func (c *census) planSpill(expected []spill.Flow) {
+// planSpill tells each site where its excess should go now. The nearest others
+// are listed with next to no weight, so that connections open early.
+func (c *census) planSpill() {
 	offer := func(from, to *counted, weight float64) {
 		listed := func(s route.Site) bool { return s.Nodes[0] == to.Serving[0] }
 		if len(to.Serving) > 0 && !slices.ContainsFunc(from.plan.Spill, listed) {
@@ -91,9 +78,6 @@ func (c *census) planSpill(expected []spill.Flow) {
 	}
 	for _, flow := range c.spillNow() {
 		offer(c.counted[flow.From], c.counted[flow.To], flow.Load)
-	}
-	for _, flow := range expected {
-		offer(c.counted[flow.From], c.counted[flow.To], route.Standby)
 	}
 	byIndex := make([]*counted, len(c.Sites))
 	expecting := len(c.imports) > 0

@@ -17,7 +17,7 @@ type Placer interface {
 	// SendTime predicts how long a node takes to send one image.
 	SendTime(r Report, job Job, receiving bool) time.Duration
 	// FaultTime predicts how long a holder with so many lazy links takes over a page fault.
-	FaultTime(holder Report, links int, bytes float64) time.Duration
+	FaultTime(holder Report, links int) time.Duration
 }
 
 // Measured places by what each node has measured.
@@ -47,8 +47,9 @@ func (Measured) SendTime(r Report, job Job, receiving bool) time.Duration {
 }
 
 // FaultTime has the fault take turns with the holder's streams and other links.
-func (Measured) FaultTime(holder Report, links int, bytes float64) time.Duration {
-	return seconds(bytes * float64(1+holder.Streams+links) / cmp.Or(holder.Link, tuning.DefaultLink))
+func (Measured) FaultTime(holder Report, links int) time.Duration {
+	const chunk = 64 << 10
+	return seconds(chunk * float64(1+holder.Streams+links) / cmp.Or(holder.Link, tuning.DefaultLink))
 }
 
 // A Supply is the room that a site's nodes have for a function, each from the time

@@ -2,24 +2,13 @@ package site
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
-
-// backgroundCopies is how many of a site's nodes may take a copy that no request waits
-// for: a release, or standby.
-func backgroundCopies(nodes int) int { return (nodes + 3) / 4 }
-
-// spareCopies is the same for room that a spike may need. A copy takes a node's cores from
-// the requests that enter there, so half the nodes stay out of it, and three at least.
-func spareCopies(nodes int) int { return max(1, min(nodes/2, nodes-3)) }
 
 // counted is how many instances the planner expects of a node with the image.
 // Rights are brought to it while the image travels, unless the ledger turns out
@@ -55,7 +44,7 @@ func (s *survey) forwardsAll(n *surveyed) bool {
 func (s *survey) nextDoors() []string {
 	valid := len(s.where(func(n *surveyed) bool { return n.eligible() && slices.Contains(s.doors, n.Name) }))
 	if s.Now >= s.doorsUntil || valid < len(s.doors) || len(s.doors) == 0 {
-		s.doors, s.doorsUntil = nil, s.Now+tuning.DoorsLast
+		s.doors, s.doorsUntil = nil, s.Now+tuning.OrderLasts
 		ranked := s.rank(s.predictAll(s.where((*surveyed).eligible)))
 		for _, p := range ranked[:min(tuning.Few, len(ranked))] {
 			if p.Serves <= ranked[0].Serves+s.copyTime { // other sites would wait for a slow one
@@ -99,104 +88,6 @@ func (s *survey) spreadImage() {
 		}
 	}
 	s.markLate(supply)
-}
-
-// chooseJoiners takes the nodes that must have the image, then as many as the site
-// must have, and then those that save requests. It adds them to the supply.
-func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) (joiners []joiner) {
-	// A node with a stored copy loads that when it is asked for an instance.
-	free := s.predictAll(s.where(func(n *surveyed) bool { return n.eligible() && n.Copy != plan.Stored }))
-	holders, receiving := len(s.where((*surveyed).equipped)), s.total(func(n *surveyed) int { return btoi(n.receiving() && !s.lagging(n)) })
-	join := func(ranked []heat.Prediction, need string) {
-		p, n := ranked[0], s.member(ranked[0].Node)
-		joiners = append(joiners, joiner{n, need, s.slow(p), s.ratings(ranked)})
-		s.placed[n.Name] = placement{s.fn.Snapshot, s.Now, p.Serves * time.Duration(btoi(!n.Serving))}
-		if receiving += btoi(n.Serving || !s.slow(p)); !n.Serving {
-			supply.Add(p)
-			holders++
-		}
-		free = slices.DeleteFunc(slices.Clone(free), func(other heat.Prediction) bool { return other.Node == p.Node })
-	}
-
-	ranked := s.doorsFirst(s.rank(free))
-	for i, p := range ranked {
-		if need := s.required(s.member(p.Node), receiving < backgroundCopies(len(s.members))); need != "" {
-			join(ranked[i:], need)
-		}
-	}
-	free = slices.DeleteFunc(free, func(p heat.Prediction) bool { return s.member(p.Node).Serving })
-	if s.pins != nil && !s.policy.Automatic() {
-		return joiners
-	}
-	for least, need := s.leastHolders(importing); holders < least && len(free) > 0; {
-		join(s.doorsFirst(s.rank(free)), need)
-	}
-	// meet adds nodes while they save requests, and while mayStart allows.
-	meet := func(instances float64, why string, mayStart func() bool) {
-		for mayStart() {
-			worthwhile := supply.Worthwhile(free, instances)
-			if len(worthwhile) == 0 {
-				return
-			}
-			s.policy.Rank(worthwhile, s.random)
-			join(s.doorsFirst(worthwhile), fmt.Sprintf("%s: the site should have room for %.0f instances", why, instances))
-		}
-	}
-	needed := float64(s.prepare - s.pinnedTotal())
-	meet(needed, "demand, or a scale request, calls for more", func() bool { return true })
-	if s.policy.Automatic() {
-		free = slices.DeleteFunc(free, s.slow)
-		instances, why := s.withSpare(needed)
-		meet(instances, why, func() bool { return receiving < spareCopies(len(s.members)) })
-	}
-	return joiners
-}
-
-// required says why this node and no other must have the image, if it must. Copies
-// that can wait start only if mayWait is set.
-func (s *survey) required(n *surveyed, mayWait bool) string {
-	switch {
-	case s.pins[n.Name] > 0:
-		return "a scale request names the node"
-	case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.Name):
-		return "other sites take the image through this node"
-	case mayWait && n.runs():
-		return "the node runs an older snapshot"
-	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n):
-		return "the node has long been forwarding enough requests to keep an instance busy"
-	}
-	return ""
-}
-
-// leastHolders is how many of the site's nodes must have the image whatever the demand.
-func (s *survey) leastHolders(importing bool) (int, string) {
-	switch {
-	case s.hold.Mode != "" && s.plan.Outlook.Floor > 0:
-		return s.plan.Outlook.Floor, "a scale request with a mode is spread as widely as it can be"
-	case s.needsSecondHolder():
-		return 2, "one node would run the whole quota, and stop the function by dying"
-	case importing && s.fn.EverySite:
-		return 1, "the manifest asks for a copy in every site"
-	case importing && s.pins == nil:
-		return 1, "the site has requests and no copy"
-	}
-	return 0, ""
-}
-
-// withSpare adds room for a forecast that turns out too low.
-func (s *survey) withSpare(needed float64) (instances float64, why string) {
-	// Spare room is against the function's own growth. Room that another function's
-	// spike has taken is no reason for a copy, which would compete with that spike's.
-	lent := s.total(func(n *surveyed) int { return btoi(n.equipped()) * max(0, n.Heat.Room-n.Heat.FreeRoom-n.Live) })
-	instances, why = needed/tuning.TargetFill-float64(lent), "its holders would have little room left for local forks"
-	if s.entry.Surging() && s.Now > s.quietAt+tuning.OnsetSettles {
-		feared := demand.Staff(s.entry.Compounded(tuning.MaxLookahead) * cmp.Or(s.calmService, s.service).Seconds())
-		feared = min(feared/tuning.TargetFill, float64(s.fn.Quota))
-		if feared > instances {
-			return feared, "demand is surging"
-		}
-	}
-	return instances, why
 }
 
 // doorsFirst moves the nodes that the lead has been promised to the front.

@@ -12,11 +12,12 @@ import (
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
-// A placement is a copy that the planner has ordered, kept to check its prediction.
+// A placement is a copy that the planner has ordered, kept to check its prediction. None
+// is made for a node that serves an older snapshot meanwhile, as its copy is paced.
 type placement struct {
 	snapshot  string
 	at        time.Duration
-	predicted time.Duration // 0 for a node that serves meanwhile, whose copy is paced
+	predicted time.Duration
 }
 
 // describeJob works out what is the same for a copy to any of the site's nodes.
@@ -46,7 +47,11 @@ func (s *survey) describeJob() {
 	default:
 		s.job.Connect += tuning.SlowStartRounds * s.importRoundTrip()
 	}
-	s.lookahead = min(s.copyTime+s.job.Connect, tuning.MaxLookahead)
+
+	// Copies make cores busy, which must not be taken as a reason to start more of them.
+	calm := s.job.Typical
+	calm.IdleCPU = 1
+	s.lookahead = min(heat.Predict(heat.Candidate{Report: calm}, heat.Job{Bytes: s.job.Bytes, Connect: s.job.Connect}).Serves, tuning.MaxLookahead)
 }
 
 // importRoundTrip is the distance to the nearest site that serves the function.
@@ -131,7 +136,7 @@ func (s *survey) lagging(n *surveyed) bool { return !n.fast() && s.slow(s.predic
 func (s *survey) byFaultTime(holders []*surveyed, links map[string]int) []*surveyed {
 	shaken := make(map[*surveyed]float64, len(holders))
 	for _, h := range holders {
-		p := s.policy.FaultTime(h.Heat, h.Heat.Slots-h.Heat.FreeSlots+links[h.Name], tuning.FaultBytes)
+		p := s.policy.FaultTime(h.Heat, h.Heat.Slots-h.Heat.FreeSlots+links[h.Name])
 		shaken[h] = float64(p) * (1 + tuning.Jitter*s.random.Float64())
 	}
 	return slices.SortedStableFunc(slices.Values(holders), func(a, b *surveyed) int { return cmp.Compare(shaken[a], shaken[b]) })
@@ -159,7 +164,7 @@ func (s *survey) checkPredictions() {
 			continue
 		}
 		delete(s.placed, n.Name)
-		if p.snapshot == s.fn.Snapshot && n.current && n.Copy == plan.Whole && p.predicted > 0 {
+		if p.snapshot == s.fn.Snapshot && n.current && n.Copy == plan.Whole {
 			s.log(event.Event{Kind: event.Serving, Function: s.fn.Name, Snapshot: p.snapshot, Node: n.Name, Took: s.Now - p.at + s.startTime, Predicted: p.predicted})
 		}
 	}

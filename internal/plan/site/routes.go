@@ -22,7 +22,7 @@ func (s *survey) routes() *route.Table {
 			continue
 		}
 		own := n.Entry.Once * s.service.Seconds()
-		capacity := max(tuning.Utilization, s.plan.Level) * float64(n.Capacity) * n.worth()
+		capacity := tuning.Utilization * float64(n.Capacity) * n.worth()
 		excess -= capacity
 		spare += max(0, capacity-own)
 		if instances := max(n.Ready, min(n.target, n.Capacity), btoi(running == 0)); instances > 0 {

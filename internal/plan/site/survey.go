@@ -24,7 +24,7 @@ type function struct {
 	calmService time.Duration
 	steady      demand.Steady
 	activeAt    time.Duration
-	quietAt     time.Duration // when requests last came slower than sustainedRate
+	quietAt     time.Duration // when requests last came slower than tuning.SustainedRate
 
 	ordered       map[string]*ordered  // fetches that their nodes have not confirmed
 	placed        map[string]placement // copies that are not yet whole
