@@ -50,7 +50,8 @@ A longer warm-up also let timers fire near the checkpoint. One that opened a con
 The node now closes them up to three times, looks again after the checkpoint, and starts over if it finds a new one.
 
 A JVM's snapshot had 785 to 841 MB after a single sample. With a collection that shrinks the heap, and another that grows it back untouched, it has 730 after 64,000. One collection would leave G1 no room for a
-young generation. `-Xshare:off` took 10 of the 13.6 MB that CRIU reads into each clone.
+young generation. `-Xshare:off` took 10 of the 13.6 MB that CRIU reads into each clone, and some 10 ms. We took it out again,
+since later JVMs refuse it beside options such as `-XX:AOTCache`, which a server could not undo.
 
 ## Forks that feed on themselves
 

@@ -18,10 +18,9 @@ import (
 )
 
 // jvmOptions go before the manifest's own, which win. A JVM sizes its heap by its
-// cgroup, or else by the machine. The listener is for dropGarbage. The archive of
-// classes only speeds a cold start, and is 11 MB that every clone would copy.
+// cgroup, or else by the machine. The listener is for dropGarbage.
 func jvmOptions(memoryLimit int64) string {
-	return fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 -XX:+StartAttachListener -Xshare:off", memoryLimit)
+	return fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 -XX:+StartAttachListener", memoryLimit)
 }
 
 const (
