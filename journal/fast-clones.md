@@ -28,7 +28,12 @@ The fuzzer now also runs while the image becomes whole. In 150 s at a load of 30
 
 | | lazy | becoming whole | whole |
 |---|---|---|---|
-| copied, then shared, of 719 in all | 24 to 27% | 2% | 6 to 8% |
+| copied | 24 of 102 | 1 of 57 | 18 of 216 |
+| shared | 20 of 74 | 1 of 53 | 12 of 217 |
+
+A child's missing page could be taken for a freed one once its parent has had them all, which would end most of those kills. We did not, since the kernel may also unmap a shared page.
+
+V8 scatters its heap, and collects it when it finds itself idle, as a clone with its clock moved does. The example had a library and a flag against those. Both are now in the library that every server gets.
 
 ## Warming up
 
@@ -53,6 +58,30 @@ A JVM's snapshot had 785 to 841 MB after a single sample. With a collection that
 young generation. `-Xshare:off` took 10 of the 13.6 MB that CRIU reads into each clone, and some 10 ms. We took it out again,
 since later JVMs refuse it beside options such as `-XX:AOTCache`, which a server could not undo.
 
+## Why 3 ms become 6
+
+`BenchmarkHold` sends a clone one 3 ms checkout after another. At a load of 250:
+
+| µs for each | Median | The server's CPU | Its threads' wait for a core |
+|---|---|---|---|
+| Node.js | 3,833 | 750 | 616 |
+| Java | 3,863 | 950 | 1,833 |
+
+The handler's clock covers only its own 3 ms. Accepting, parsing, answering and closing lie outside, and with cold caches a request costs four or five times the CPU that it does in a tight loop. That makes 3.85 ms.
+The rest is waiting: a request needs a core at least four times, for the server, its timer, the node and the next request, and Jetty adds two hand-overs. With the cores 90% busy, 24 Java clones served under 4,000 requests a
+second, which is 6 ms each. WebAssembly hides those waits by [lining up its next request](next-request.md). A server would start on that at once, beyond its `concurrency`.
+
+In that run compilers took 4 of the clones' 29 CPU seconds, and page faults 1.4. No one cause was left. Not built: connecting ahead, which would lose a request to a worker that exits meanwhile, and
+[reusing connections](server-connections.md), which is worth the most.
+
+Scaling took an instance with eight lanes for eight instances, even if it computes on one thread. A deploy now compares the median times with one lane and with all, and a request counts for its time divided by that concurrency, or by the requests
+beside it if those are more.
+
+## Made ahead
+
+A node unpacks an image's code when that arrives, and keeps two cells waiting, whose wardens get their files through a socket. That moves the warden's own start, 11 ms of Go's initialisers, out of the fork.
+CRIU is not started ahead, which would save 5 ms. A restored clone would count against the quota.
+
 ## Forks that feed on themselves
 
 A node forked for any queue of over 12 ms, which is what a WebAssembly fork takes. A server's takes 60 to 150 ms of a core, so queues grew meanwhile: a real run went from 10 instances to its quota of 48 at
@@ -67,4 +96,28 @@ A node forked for any queue of over 12 ms, which is what a WebAssembly fork take
 
 The last two add constants for little. The rule made the rival `cold` lose 24% and not 15, so cold starts do not follow it.
 
-The simulator's costs for servers are rounded from the benchmarks below. They have not been checked against a run on separate machines.
+The simulator's costs for servers are rounded from these benchmarks. They have not been checked against a run on separate machines.
+
+## Results
+
+```
+go test ./internal/runtime/process -run '^$' -bench 'Start/checkout' -benchtime 9x
+go test ./internal/runtime/process -run '^$' -bench CloneAgainstServer -benchtime 3x
+go test ./internal/runtime/process -run '^$' -bench Hold -benchtime 1500x
+```
+
+From container images, on eight cores that were shared, at a load of 110:
+
+| ms to a first answer | A node's first clone | A later one | The last of eight |
+|---|---|---|---|
+| Node.js | 109 | 60 | 146 |
+| Java | 171 | 142 | 278 |
+
+| Java, medians of three | The warm server | A new clone |
+|---|---|---|
+| The first 1,000 requests: median, µs | 576 | 698 |
+| Requests a second, after 5 s | 4,873 | 4,719 |
+| A full collection, ms | 185 | 181 |
+
+Both have the same client, which opens a connection for each request. **A Java clone misses 60 ms.** CRIU takes 60 to 90 of its ms, a third of that in stopping and starting 63 threads with ptrace. Hot chunks take 15 to 20, and the wait for rest 25.
+A node's first clone also reads its libraries through FUSE.

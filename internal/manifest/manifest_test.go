@@ -84,3 +84,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestSamplesFollowTheSampleAndAreChecked(t *testing.T) {
+	const server = "name: f\nruntime: process\ncommand: [s]\nport: 8080\nready: /\nsamples:\n  - {path: /a}\n"
+	f, err := Parse("m", []byte(server+"  - {method: POST, body: b}\n"))
+	if all := f.WarmupSamples(); err != nil || len(all) != 3 || f.Samples[0].Method != "GET" || f.Samples[1].Path != "/" {
+		t.Errorf("got %+v, %v", f.Samples, err)
+	}
+	if _, err := Parse("m", []byte(server+"  - {path: b}\n")); err == nil || !strings.HasPrefix(err.Error(), "m:8: samples.2.path") {
+		t.Errorf("a bad path gives %v", err)
+	}
+}

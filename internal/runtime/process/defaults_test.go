@@ -12,10 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // describeMapping defines a Python function that returns a line of a mapping's entry in smaps.
@@ -87,11 +92,13 @@ func warmWithSamples(t *testing.T, before string, change func(*manifest.Function
 func oneLane(fn *manifest.Function) { fn.Concurrency = 1 }
 
 func TestServerWithNoCompilerAnswersEachSampleOnce(t *testing.T) {
+	t.Parallel()
 	s := warmWithSamples(t, "seen = []", oneLane, "seen.append(1)", "seen.append(2)", "seen.append(3)")
 	expect(t, s.clone(s.whole()), "answer = seen", "[1, 2, 3]")
 }
 
 func TestWarmupLastsUntilCompiledCodeSettles(t *testing.T) {
+	t.Parallel()
 	// Like a compiler, it writes a page of code for every 30 of its first 3,000 requests.
 	s := warmWithSamples(t, "seen = [0]; code = mmap.mmap(-1, 200*PAGE, flags=mmap.MAP_PRIVATE, prot=7)", oneLane,
 		"code[min(seen[0], 3000) // 30 * PAGE] = 1; seen[0] += 1")
@@ -99,6 +106,7 @@ func TestWarmupLastsUntilCompiledCodeSettles(t *testing.T) {
 }
 
 func TestDeployMeasuresAClonesMemory(t *testing.T) {
+	t.Parallel()
 	const dirtied = 64 << 20
 	s := warmWithSamples(t, fmt.Sprintf("heap = bytearray(b'x') * %d", 2*dirtied), func(fn *manifest.Function) { fn.MemoryLimitBytes = 1 << 30 },
 		fmt.Sprintf("heap[:%d:PAGE] = bytes(%[1]d // PAGE)", dirtied))
@@ -107,21 +115,47 @@ func TestDeployMeasuresAClonesMemory(t *testing.T) {
 	}
 }
 
+// serviceTime is what a pool tells its planner after a few samples, one after another.
+func (s *subject) serviceTime(concurrency float64) time.Duration {
+	img := s.whole()
+	p := dispatch.New(&dispatch.Node{
+		Runtime: s.Runtime, Room: dispatch.NewRoom(1), Changed: func() {}, Log: func(event.Event) {},
+		Acquire: func(snapshot.ID) (*image.Image, func(), bool) { return img, func() {}, true },
+	}, s.fn.Name)
+	defer p.Close()
+	p.SetSource(img.ID(), &dispatch.Source{Function: s.fn, Snapshot: img.ID(), Whole: true, Concurrency: concurrency})
+	p.SetRights([]quota.Parcel{{Count: 1}})
+	p.SetTarget(1)
+	for range 10 {
+		if _, err := p.Run(s.t.Context(), 0, nil, s.fn.SampleRequest(), time.Now().Add(time.Minute)); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	return p.Status().Service
+}
+
 func TestDeployMeasuresConcurrency(t *testing.T) {
 	for sample, overlaps := range map[string]bool{"time.sleep(0.05)": true, "with lock: time.sleep(0.05)": false} {
 		s := warmWithSamples(t, "import threading; lock = threading.Lock()", func(*manifest.Function) {}, sample)
-		if got := s.fit().Concurrency; got < 1 || got > 4 || got > 2 != overlaps {
+		got := s.fit().Concurrency
+		if got < 1 || got > 4 || got > 2 != overlaps {
 			t.Errorf("with four lanes, %q has a concurrency of %.1f", sample, got)
+		}
+		if !overlaps { // even when it has had only one request at a time
+			if service := s.serviceTime(got); service < 25*time.Millisecond {
+				t.Errorf("scaling takes a server that does one 50 ms request at a time to need %v for each", service)
+			}
 		}
 	}
 }
 
 func TestJVMsGarbageStaysOutOfItsSnapshot(t *testing.T) {
+	t.Parallel()
 	fn, artifact := processtest.Example(t, "checkout-java")
-	fn.Env["JAVA_TOOL_OPTIONS"] = "-XX:+UseG1GC -XX:InitialHeapSize=1g -XX:MinHeapSize=8m"
-	fn.Sample.Body = strings.Replace(fn.Sample.Body, "{", `{"padding": "`+strings.Repeat("x", 500_000)+`", `, 1)
-	fn.WarmupRequests = 200
-	if got := warm(t, fn, artifact).contents.Memory.Size() >> 20; got > 300 {
+	fn.Env["JAVA_TOOL_OPTIONS"] = "-XX:+UseG1GC -XX:InitialHeapSize=1g -XX:MinHeapSize=8m -XX:+UnlockExperimentalVMOptions -XX:G1NewSizePercent=50"
+	fn.Sample.Body = strings.Replace(fn.Sample.Body, "{", `{"padding": "`+strings.Repeat("x", 200_000)+`", `, 1)
+	fn.WarmupRequests = 600                                                   // each leaves about a megabyte
+	if got := warm(t, fn, artifact).contents.Memory.Size() >> 20; got > 200 { // about 90, and 360 with the garbage
 		t.Errorf("a heap of %d MB has a snapshot of %d", processtest.HeapMB, got)
 	}
 }
@@ -177,6 +211,7 @@ func TestSpareCellsAreBlankAreUsedAndGoWithTheirImage(t *testing.T) {
 
 // The server opens a connection after the node has first closed its others, as a timer may.
 func TestConnectionFromJustBeforeTheCheckpointIsClosedToo(t *testing.T) {
+	t.Parallel()
 	listener, host, port := upstream(t)
 	listener.SetDeadline(time.Time{})
 	go http.Serve(listener, http.NotFoundHandler())
