@@ -164,7 +164,7 @@ func (u user) cloneInBothModes(t *testing.T, name string) []*apiv1.Instance {
 	for i, mode := range []string{"lazy", "full"} {
 		u.scale(t, name, 3+i, mode, slices.Concat(stored, bare[:i+1])...)
 		if !slices.ContainsFunc(u.instances(t, name), func(in *apiv1.Instance) bool { return in.Node == bare[i] && in.Mode == mode }) {
-			t.Fatalf("%s has no %s clone: %v", bare[i], mode, u.instances(t, name))
+			t.Fatalf("%s has no %s clone: %v\n%s", bare[i], mode, u.instances(t, name), u.run(t, "explain", name))
 		}
 	}
 	u.scale(t, name, clones, "")

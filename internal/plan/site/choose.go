@@ -109,7 +109,7 @@ func (s *survey) required(n *surveyed, mayWait bool) string {
 // leastHolders is how many of the site's nodes must have the image whatever the demand.
 func (s *survey) leastHolders(importing bool) (int, string) {
 	switch {
-	case s.hold.Mode != "" && s.plan.Outlook.Floor > 0:
+	case s.hold.Mode != "" && s.pins == nil && s.plan.Outlook.Floor > 0:
 		return s.plan.Outlook.Floor, "a scale request with a mode is spread as widely as it can be"
 	case s.needsSecondHolder():
 		return 2, "one node would run the whole quota, and stop the function by dying"
