@@ -131,6 +131,16 @@ func TestMeterLearnsTheCostOfACopyUnlessTheLinkWasFull(t *testing.T) {
 	}
 }
 
+func TestCopyThatBeatsTheTestsRaisesTheEstimate(t *testing.T) {
+	var m Meter
+	var r Report
+	m.Tested(4e8)
+	m.Copied(time.Second, NewProgress(0, idle, 6e8))
+	if m.Fill(&r); r.Link != 6e8 {
+		t.Errorf("the link is taken for %g", r.Link)
+	}
+}
+
 func TestRunningCopyShowsItsOwnPace(t *testing.T) {
 	for _, lasts := range []time.Duration{500 * ms, 5000 * ms} {
 		p, now := NewProgress(0, idle, 5e8), time.Duration(0)

@@ -20,10 +20,15 @@ type Meter struct {
 	testAt  time.Duration
 	gap     time.Duration
 	copyCPU float64
+	// excess is how much faster than its tests a copy has been, as a share of those.
+	// A test is short, and may end before its connections are at full speed.
+	excess float64
 }
 
 // Fill adds the measurements to a report.
-func (m *Meter) Fill(r *Report) { r.Link, r.CopyCPU = slices.Max(m.samples[:]), m.copyCPU }
+func (m *Meter) Fill(r *Report) {
+	r.Link, r.CopyCPU = (1+m.excess)*slices.Max(m.samples[:]), m.copyCPU
+}
 
 // TestDue reports whether to start a speed test now. A test takes CPU from requests, so once
 // there has been one for each sample, a busy node waits a further tuning.MaxTestGap.
@@ -52,6 +57,9 @@ func (m *Meter) Refresh(now time.Duration) { m.testAt, m.gap = min(m.testAt, now
 // most doubles the estimate.
 func (m *Meter) Copied(now time.Duration, p *Progress) {
 	took := (now - p.began).Seconds()
+	if tested := slices.Max(m.samples[:]); tested > 0 {
+		m.excess = min(1, max(0, p.bytes/took/tested-1))
+	}
 	if onLink := p.bytes / cmp.Or(p.before.Link, tuning.DefaultLink); p.before.Cores > 0 && took > 1.25*onLink {
 		m.copyCPU = min(took*p.before.copyCores()/p.bytes, 2*cmp.Or(m.copyCPU, tuning.DefaultCopyCPU))
 	}
