@@ -13,7 +13,7 @@ Read these first, in this order.
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it
 - [standby](standby.md): which images idle memory holds, and how they get there
-- [heat](heat.md): the score that chooses a destination
+- [prediction](prediction.md): heat as a prediction from measured speeds, and each rule taken out in turn; before it, [a weighted score](heat.md)
 - [routing](routing.md): where a request goes when its own node is full
 - [scheduler](scheduler.md): running Go's scheduler in a clone, and telling unfinished work from background loops
 - [garbage](garbage.md): a clone never collects, and is reborn instead
@@ -48,7 +48,7 @@ Read these first, in this order.
 - [uneven-nodes](uneven-nodes.md): moving rights at a full quota
 - [next-request](next-request.md): handing an instance its next request early
 - [request-path](request-path.md): most of a request's cost was waking threads
-- [waves](waves.md): nodes that share cores take turns to copy
+- [waves](waves.md): nodes that shared cores took turns to copy
 - [rollout](rollout.md): a release under load
 - [refusals](refusals.md): requests refused with time to spare
 - [two-cores](two-cores.md): the README on a small machine

@@ -1,5 +1,7 @@
 # The heat score
 
+A [prediction](prediction.md) has since replaced it.
+
 **Problem.** A destination needs a score of topology and free resources, and no formula has been published. The reports
 that it is made from are always a little old, and sometimes seconds old.
 

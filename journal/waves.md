@@ -1,5 +1,7 @@
 # Copies on shared cores take turns
 
+This was removed when heat became a [prediction](prediction.md), which says what that cost.
+
 **Problem.** With real processes on one machine `crowded-24` lost 10 to 14%, and on `burst-16` the rival `doubling` lost less than we
 did. The tree assumes that each receiver brings its own cores, so it starts every copy at once. Fourteen copies on one machine then all
 take 1.65 s, where one takes 0.5, and the holders are starved meanwhile. Nothing is gained until the end.
