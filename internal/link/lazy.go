@@ -8,12 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 )
 
-const (
-	maxQueuedRequests = 256
-
-	// codeWindow is how many code chunks a lazy link asks for at a time.
-	codeWindow = 8
-)
+const maxQueuedRequests = 256
 
 // runLazy turns the image's faults into requests, and takes in the answers.
 func (s *stream) runLazy() {
@@ -21,15 +16,14 @@ func (s *stream) runLazy() {
 	img := f.sink.(*image.Image)
 
 	// No clone can start without the code. The bulk streams bring it from the
-	// front, so the link takes it from the back until they meet.
+	// front, so the link takes it from the back until they meet, which also times the link.
+	// One chunk at a time is enough: every peer does the same, each for itself.
 	code := f.manifest.CodeChunks()
 	wantCode := func() {
 		for code--; code >= 0 && img.Want(code); code-- {
 		}
 	}
-	for range codeWindow {
-		wantCode()
-	}
+	wantCode()
 
 	f.running.Go(func() { s.request(img) })
 	s.receive(func(i int) {

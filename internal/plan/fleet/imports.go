@@ -162,7 +162,11 @@ func (c *census) spreadExports(byName map[string]*counted) {
 			load[old]--
 			load[idlest]++
 			// The old source stays as a fallback, and so serves until the new one delivers.
-			moved := slices.Insert(slices.Clone(sources), min(2, len(sources)), old)
+			next := 1
+			if len(sources) > 1 && c.Fleet.SiteOf(sources[1]) == from.name {
+				next = 2
+			}
+			moved := slices.Insert(slices.Clone(sources), next, old)
 			moved[rank] = idlest
 			in.sources = slices.Clone(in.sources) // a plan that has been sent shares it
 			in.sources[stripe] = plan.Distinct(moved, "")
