@@ -14,7 +14,6 @@ import (
 // importing is a site's first copy of a snapshot, on its way.
 type importing struct {
 	at      time.Duration
-	shared  bool       // the site has a holder, which sends only some stripes first
 	parents []string   // sites, for each stripe
 	sources [][]string // nodes, for each stripe
 }
@@ -56,7 +55,7 @@ func (c *census) planImports(hold plan.Hold) {
 	}
 	streams := map[string]int{}
 	for site, in := range c.imports {
-		if s := byName[site]; s == nil || s.Copy == plan.Whole && (!in.shared || c.Now > in.at+tuning.OrderLasts) || s.Copy == plan.None && c.Now > in.at+tuning.OrderLasts {
+		if s := byName[site]; s == nil || s.Copy == plan.Whole || s.Copy == plan.None && c.Now > in.at+tuning.OrderLasts {
 			delete(c.imports, site)
 			continue
 		}
@@ -79,9 +78,6 @@ func (c *census) planImports(hold plan.Hold) {
 	}
 	request.Joiners = c.bridge(request, byName)
 	if len(request.Joiners) > 0 {
-		if peers > 0 {
-			c.shareRoots(&request, byName, hold)
-		}
 		c.record(c.policy.Grow(request), byName, streams, hold)
 	}
 	if peers > 0 {
@@ -99,36 +95,6 @@ func (c *census) planImports(hold plan.Hold) {
 			}
 		}
 	}
-}
-
-// shareRoots deals the stripes out among the sites that have the image, if each has it on
-// one node, and most sites have none. Those nodes are then the fleet's bottleneck: they are busy
-// with everybody's requests, and would each send a whole image. This way they send one between
-// them, and their sites wait no longer for the other stripes than every other site does.
-// With more sites than stripes it would make the trees deeper, which costs more than it saves.
-func (c *census) shareRoots(request *tree.Request, byName map[string]*counted, hold plan.Hold) {
-	roots := len(request.Sources)
-	if len(c.imports) > 0 || roots < 2 || 2*roots > len(byName) || len(byName) > request.Stripes {
-		return
-	}
-	for _, root := range request.Sources {
-		s := byName[root.Name]
-		if len(s.Holders) != 1 || slices.Contains(c.exporters(s, hold), s.Holders[0]) {
-			return
-		}
-		for _, other := range request.Sources {
-			if request.RoundTrip(root.Name, other.Name) >= tuning.CutOff {
-				return
-			}
-		}
-	}
-	for i, root := range request.Sources {
-		for stripe := i; stripe < request.Stripes; stripe += roots {
-			root.Roots |= 1 << stripe
-		}
-		request.Joiners = append(request.Joiners, root)
-	}
-	request.Sources = nil
 }
 
 // spreadExports moves the streams of imports to the nodes that have joined their parent
@@ -210,10 +176,7 @@ func (c *census) record(grown tree.Tree, byName map[string]*counted, streams map
 		for _, edge := range edges {
 			in := c.imports[edge.Child]
 			if in == nil {
-				in = &importing{at: c.Now, shared: byName[edge.Child].Copy == plan.Whole}
-				for range grown { // where it is a root it has only its own holder
-					in.parents, in.sources = append(in.parents, tree.Outside), append(in.sources, byName[edge.Child].Holders)
-				}
+				in = &importing{at: c.Now}
 				c.imports[edge.Child] = in
 			}
 			var sources []string
@@ -228,12 +191,8 @@ func (c *census) record(grown tree.Tree, byName map[string]*counted, streams map
 					sources = append(sources, exporters[streams[site]%len(exporters)])
 				}
 			}
-			if in.shared { // its own holder is the better fallback
-				sources = sources[:min(len(sources), 2)]
-			} else {
-				sources = append(sources, c.fn.Publishers...)
-			}
-			in.parents[stripe], in.sources[stripe] = edge.Parent, plan.Distinct(sources, "")
+			in.parents = append(in.parents, edge.Parent)
+			in.sources = append(in.sources, plan.Distinct(append(sources, c.fn.Publishers...), ""))
 		}
 	}
 }

@@ -67,14 +67,16 @@ func (s *survey) formGroups(joiners []joiner, sources []*surveyed) {
 
 	lastResort := slices.Concat(s.best(2, (*surveyed).complete, func(n *surveyed) int { return streams[n.Name] }), s.fn.Publishers)
 	for _, g := range s.groups[older:] {
-		g.first, g.lineages = older == 0 && len(named) == 1, make([][]string, len(grown))
+		if g.lineages = make([][]string, len(grown)); len(sources) == 0 && len(named) == 1 {
+			g.imports = make([][]string, len(grown))
+		}
 		for stripe := range grown {
 			for _, name := range grown.Lineage(stripe, g.members[0].name) {
 				if above := named[name]; above != nil {
 					g.lineages[stripe] = append(g.lineages[stripe], above.exporter(stripe))
 				} else if name != tree.Outside {
 					g.lineages[stripe] = append(g.lineages[stripe], name)
-				} else if !g.first {
+				} else if g.imports == nil {
 					g.lineages[stripe] = append(g.lineages[stripe], s.importSources(stripe)...)
 				}
 			}

@@ -16,9 +16,9 @@ type group struct {
 	snapshot string
 	members  []peer     // in the order of their joining
 	lineages [][]string // by stripe: its sources in this site, then the last resorts
-	// A site's first group takes stripes from other sites, where the lead says so.
-	first   bool
-	imports [][]string // by stripe; the lead's latest word
+	// imports is nil unless the group brings the image into the site. Its sources, by
+	// stripe, then follow the lead's latest word.
+	imports [][]string
 }
 
 type peer struct {
@@ -143,7 +143,7 @@ func (s *survey) growGroups(joiners []joiner, peers int) []joiner {
 // repeated in a few orders, as any of them may be lost.
 func (s *survey) updateFeeds() {
 	for _, g := range s.groups {
-		if g.first && s.plan.Snapshot == g.snapshot && len(s.plan.Import) == len(g.lineages) {
+		if g.imports != nil && s.plan.Snapshot == g.snapshot && len(s.plan.Import) == len(g.lineages) {
 			g.imports = make([][]string, len(g.lineages))
 			for stripe := range g.imports {
 				g.imports[stripe] = s.importSources(stripe)

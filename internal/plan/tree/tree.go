@@ -23,12 +23,7 @@ type Member struct {
 	Send time.Duration
 	// WholeIn is how long it will still be receiving. No child of it can end sooner.
 	WholeIn time.Duration
-	// Roots, for a joiner that has the image but is to send only part of it, has a bit for each of the
-	// stripes on which it is a source.
-	Roots uint64
 }
-
-func (m Member) roots(stripe int) bool { return m.Roots>>stripe&1 != 0 }
 
 // A Request asks for joiners to be attached to sources.
 type Request struct {
@@ -77,22 +72,17 @@ func Striped(r Request) Tree {
 	}
 	t := make(Tree, r.Stripes)
 	for stripe := range t {
-		attached, order := slices.Clone(sources), []*growing(nil)
-		for _, j := range joiners {
-			if j.delay = 0; j.roots(stripe) {
-				attached = append(attached, j)
-			} else {
-				order = append(order, j)
-			}
-		}
+		order := slices.Clone(joiners)
 		for i, j := range order {
 			j.turn = (i + len(order) - stripe%len(order)) % len(order)
 		}
 		slices.SortFunc(order, func(a, b *growing) int {
 			return cmp.Or(cmp.Compare(r.overload(a, a.Streams+r.Stripes), r.overload(b, b.Streams+r.Stripes)), cmp.Compare(a.turn, b.turn))
 		})
+		attached := slices.Clone(sources)
 		for _, j := range order {
 			edge := Edge{Parent: Outside, Child: j.Name}
+			j.delay = 0
 			if parent := r.bestParent(attached, j, stripe); parent != nil {
 				parent.Streams++
 				j.takes[parent]++
@@ -125,10 +115,8 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 	var bestCost time.Duration
 	for _, p := range attached {
 		streams := p.Streams + 1
-		for later := stripe + 1; later < r.Stripes; later++ { // they must start somewhere too
-			if p.source || p.roots(later) {
-				streams++
-			}
+		if p.source {
+			streams += r.Stripes - 1 - stripe // the later stripes must start somewhere too
 		}
 		// Each stream too many slows all of the parent's others, and their
 		// subtrees, so it is charged double.
