@@ -122,7 +122,7 @@ func (s *survey) markLate(supply *heat.Supply) {
 		return
 	}
 	for _, n := range s.members {
-		n.late = n.receiving() && !n.fast() && s.predict(n).Serves > enough+s.copyTime/4
+		n.late = n.receiving() && !n.fast() && s.predict(n).Serves > enough+enough/4+tuning.RightsMove
 	}
 }
 

@@ -25,8 +25,9 @@ const (
 
 // A priority is an index into chunks.byPriority.
 const (
-	urgent     = iota // the code, what lies around a fault, and what children wait for
+	urgent     = iota // the code, and what lies around a fault
 	workingSet        // what instances are reading now
+	awaited           // what children have asked for ahead
 	ordinary          // everything
 	priorities
 )
@@ -58,7 +59,7 @@ func newChunks(config Config) chunks {
 	n := config.Chunks
 	c := chunks{
 		missing: n, have: NewSet(n), asked: NewSet(n), claims: NewSet(n), nearby: NewSet(n), common: NewSet(n), claimed: NewSet(n),
-		byPriority: [priorities]Set{NewSet(n), NewSet(n), FullSet(n)}, scratch: NewSet(n),
+		byPriority: [priorities]Set{NewSet(n), NewSet(n), NewSet(n), FullSet(n)}, scratch: NewSet(n),
 		offeredAt: make([]time.Duration, (n+config.Run-1)/config.Run),
 	}
 	for i := range min(config.First, n) {
@@ -80,8 +81,14 @@ func (m *Machine) Prefer(chunks []Word) {
 	}
 }
 
-// Awaited has a chunk that a child has asked for ahead fetched before all others.
-func (m *Machine) Awaited(chunk int) { m.byPriority[urgent].Add(chunk) }
+// Awaited has a chunk that a child has asked for ahead fetched before the others of its kind.
+func (m *Machine) Awaited(chunk int) {
+	if m.byPriority[workingSet].Has(chunk) {
+		m.byPriority[urgent].Add(chunk)
+	} else {
+		m.byPriority[awaited].Add(chunk)
+	}
+}
 
 // Faulted has a chunk that somebody waits for, and its neighbours, fetched before all others.
 func (m *Machine) Faulted(chunk int) {

@@ -100,6 +100,10 @@ const (
 const (
 	// RebalanceEvery leaves time for one round of moves to reach the ledger.
 	RebalanceEvery = 400 * time.Millisecond
+	// RightsMove is about how long rights take to reach another node. A floor does not wait
+	// for a copy that will end more than that, and a quarter, after enough others. Waiting
+	// a whole copy longer made calm-32 take 4.1 s on machines that had room after 2.1.
+	RightsMove = 150 * time.Millisecond
 	// RightsPatience is how long a planner counts on rights that have not come.
 	// Without a limit burst-32 lost 15.0% for 14.3%.
 	RightsPatience = 600 * time.Millisecond
