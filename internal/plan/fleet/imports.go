@@ -124,7 +124,8 @@ func (c *census) spreadExports(byName map[string]*counted) {
 			return
 		}
 		old, idlest := sources[rank], slices.MinFunc(others, func(a, b string) int { return cmp.Compare(load[a], load[b]) })
-		if load[old] > load[idlest]+1 || slices.Contains(from.Holders, old) && len(from.Arriving) > len(from.Holders) {
+		// A move starts a connection afresh, so a small difference is not worth one.
+		if load[old] > load[idlest]+2 || slices.Contains(from.Holders, old) && len(from.Arriving) > len(from.Holders) {
 			load[old]--
 			load[idlest]++
 			// The old source stays as a fallback, and so serves until the new one delivers.

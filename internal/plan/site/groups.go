@@ -97,12 +97,15 @@ func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
 			}
 			lineages = append(lineages, second)
 		}
+		if owners = append(owners, owners...); len(relays) > stripes {
+			owners = deal(len(lineages), len(relays))
+		}
 	}
 	feeds := map[string]source.Feed{}
 	for _, p := range g.members {
 		feed := source.Feed{Stripes: make([][]string, len(lineages))}
 		for stripe, lineage := range lineages {
-			if relays[owners[stripe%stripes]] == p.name {
+			if relays[owners[stripe]] == p.name {
 				feed.Stripes[stripe] = plan.Distinct(lineage, p.name)
 			}
 		}

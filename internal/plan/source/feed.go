@@ -11,7 +11,7 @@
 package source
 
 // MaxStripes and MaxPeers bound a feed.
-const MaxStripes, MaxPeers = 64, 16
+const MaxStripes, MaxPeers = 64, 32
 
 // A Feed is a planner's advice on whom to fetch a snapshot from. Any of it may
 // be out of date, and an empty feed means "search for a holder".

@@ -70,8 +70,9 @@ const (
 	RefusalLasts = 2 * time.Second
 
 	// Stripes is how many shares an image has on its way between sites, and Peers the
-	// most nodes that one pulls from within its site.
-	Stripes, Peers = 8, 11
+	// most nodes that one pulls from within its site. With 11, sites of 20 had two groups,
+	// and burst-320 brought 1.31 images into a site for 1.06.
+	Stripes, Peers = 8, 23
 	// Few is the length of the lists of nodes that a site offers the lead.
 	Few = 4
 
