@@ -98,21 +98,28 @@ func holdAndWatch(w *world, total int) (flaw *string) {
 	return flaw
 }
 
-// The scenario's hold lasts 10 s, and no image arrives within that.
+// The scenario's hold lasts 10 s, and no image arrives within that. A request must outlive
+// it where it has to wait, and must not wait where its sites have room without an image.
 func TestScaleRequestEndsReadyBehindASlowRelease(t *testing.T) {
 	for name, test := range map[string]struct {
 		instances int
 		mbit      float64
+		emptySite bool
+		waits     bool
 	}{
-		"the old snapshot's nodes have room": {40, 100},
-		"the others are needed too":          {96, 400},
+		"the old snapshot's nodes have room": {instances: 40, mbit: 100},
+		"they have, but one site has none":   {instances: 16, mbit: 100, emptySite: true, waits: true},
+		"the others are needed too":          {instances: 96, mbit: 400, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := load(t, "testdata/slow-release.yaml")
+			if test.emptySite {
+				s = load(t, "testdata/slow-release-quiet.yaml")
+			}
 			s.Functions[0].Quota, s.Events[1].Mbit, s.Events[2].Instances = test.instances, test.mbit, test.instances
 			result := run(t, Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}).ScaleOuts[0]
-			if result.Outcome != "ready" || result.TookS < scenario.ScaleHold.Seconds() {
+			if result.Outcome != "ready" || (result.TookS >= scenario.ScaleHold.Seconds()) != test.waits {
 				t.Errorf("the request ended as %+v", result)
 			}
 		})
