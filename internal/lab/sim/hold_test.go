@@ -107,17 +107,17 @@ func TestScaleRequestEndsReadyBehindASlowRelease(t *testing.T) {
 		emptySite bool
 		waits     bool
 	}{
-		"the old snapshot's nodes have room": {instances: 40, mbit: 100},
-		"they have, but one site has none":   {instances: 16, mbit: 100, emptySite: true, waits: true},
-		"the others are needed too":          {instances: 96, mbit: 400, waits: true},
+		"the old snapshot's nodes have room":  {instances: 40, mbit: 100},
+		"they have, but some sites have none": {emptySite: true, waits: true},
+		"the others are needed too":           {instances: 96, mbit: 400, waits: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := load(t, "testdata/slow-release.yaml")
+			s.Functions[0].Quota, s.Events[1].Mbit, s.Events[2].Instances = test.instances, test.mbit, test.instances
 			if test.emptySite {
 				s = load(t, "testdata/slow-release-quiet.yaml")
 			}
-			s.Functions[0].Quota, s.Events[1].Mbit, s.Events[2].Instances = test.instances, test.mbit, test.instances
 			result := run(t, Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}).ScaleOuts[0]
 			if result.Outcome != "ready" || (result.TookS >= scenario.ScaleHold.Seconds()) != test.waits {
 				t.Errorf("the request ended as %+v", result)

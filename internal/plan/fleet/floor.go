@@ -46,7 +46,9 @@ func (c *census) divideFloor(hold plan.Hold) {
 		return min(s.Rights, s.Room)
 	}
 	tiers := []func(*counted) (limit, weight int){
-		func(s *counted) (int, int) { return min(s.Want, usable(s)) * btoi(s.Useful > 0), s.Want },
+		func(s *counted) (int, int) {
+			return min(s.Want, usable(s)) * btoi(s.Useful > 0 && (!overdue || s.Spendable > 0)), s.Want
+		},
 		func(s *counted) (int, int) { return min(s.Live, s.Rights), s.Room },
 		func(s *counted) (int, int) { return min(usable(s), s.Spendable) * btoi(overdue), s.Room },
 		func(s *counted) (int, int) { return s.Spendable * btoi(overdue), s.Room },

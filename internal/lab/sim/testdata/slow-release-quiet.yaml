@@ -1,15 +1,15 @@
-# slow-release with so few buyers that one site never gets the old image.
+# slow-release with more sites and so few buyers that some sites never get the old image.
 name: slow-release-quiet
 seed: 1
 fleet:
-  sites: [4, 4, 4]
+  sites: [4, 4, 4, 4, 4, 4]
   instances_per_node: 8
 functions:
   - name: checkout
     heap_mb: 600
     incompressible: 0.9
     service_ms: 3
-    quota: 16
+    quota: 32
     start: {instances: 2, where: spread}
     traffic:
       rps: [[0, 3], [20, 3]]
