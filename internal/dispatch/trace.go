@@ -21,8 +21,9 @@ const (
 	traceLasts = time.Second
 	// burstLasts is how far apart the forks of one spike begin.
 	burstLasts = 100 * time.Millisecond
-	// traceEvery is the least time between two looks. They take a tenth of a core at most.
-	traceEvery = 5 * time.Millisecond
+	// The pause between two looks is nine times the last one's length, within these bounds.
+	// A look that was only kept from a core must not leave children with an early estimate.
+	traceEvery, traceAtLeastEvery = 5 * time.Millisecond, 40 * time.Millisecond
 	// A node with no room for a new clone replaces one. That is done at most so often, and
 	// only if it has so many, and they start so quickly, that it is hardly missed.
 	replaceEvery, replaceAmong, replaceWithin = 5 * time.Second, 4, 100 * time.Millisecond
@@ -99,7 +100,7 @@ func (p *Pool) learn(id snapshot.ID, img *image.Image) {
 			img.AddToWorkingSet(added)
 			// A birth and a sample together touch no fewer chunks than one request does.
 			img.SetReads(image.Reads{Inside: float32(m.Hot.Count()), Outside: float32(learner.Outside())})
-			pause = max(traceEvery, 9*time.Since(began))
+			pause = min(max(traceEvery, 9*time.Since(began)), traceAtLeastEvery)
 			p.mu.Lock()
 			p.learnUntil = time.Now().Add(traceLasts)
 			p.mu.Unlock()
