@@ -20,6 +20,7 @@
 | `varied/uneven-burst-30` | 7.5 (13.0) | 4.2 (4.8); ready in 0.9 s | 5.4 (6.4); 1.4 s | 6% |
 | `onsale-40`, on two-core machines | 0.19 (0.41) | 2.0 (3.4) | 4.1 (8.0) | 18% |
 | `onsale-800`, three seeds | 0; cost 1.22 | 0; cost 1.22 | | 7% |
+| `onsale-4000`, one seed | 0; cost 1.22 | 0; cost 1.22 | | 5% |
 | `faults-800`, three seeds | 0.001 | 0.001 | | 6% |
 | `burst-800`, three seeds | 7.0 (7.3); ready in 1.05 s | 10.3 (10.9); 1.40 s | | 32% |
 
@@ -30,6 +31,9 @@ the ramp, the surge shows after 0.2 s, and a copy takes 1.3 s or more on any nod
 
 **What it costs.** Without waves, `burst-16` on one machine loses 8.0% for 4.3%, and `varied/crowded-24` there 5.3% for 3.9%. A node cannot see that its idle cores are also
 its neighbours'. A surge that comes to nothing wastes more copies: 28 for 20 in `varied/false-alarm-40`. `onsale-40` and `burst-800` got worse with pulling, before this change: a225843 loses 2.2% and, with seed 1, 9.6%.
+
+**The simulator against machines.** Given that probe, and not fitted to these runs, it predicts capacity after 2.3 s in `burst-32` and 2.4 s in `one-show-32` (10f2086, three seeds).
+One real run of each, on about that code, took 2.0 and 1.6 s. So it is 15% and 50% too slow.
 
 ## Wrong guesses
 
