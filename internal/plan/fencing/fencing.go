@@ -18,6 +18,8 @@ const (
 	DefaultPatience = 3 * time.Second
 	// leastProbes keeps the prober's own freeze from passing for another node's silence.
 	leastProbes = 3
+	// longestRound is above all the timeouts of a round of probes. What a longer one found is out of date.
+	longestRound = 4 * time.Second
 	// retryAfter is the pause after a command has failed.
 	retryAfter = 5 * time.Second
 	// mostAtOnce bounds the commands that run together.
@@ -102,7 +104,9 @@ type silence struct {
 // Review takes a round of probes that ran from began to now, while etcd had a
 // quorum. It fences no more nodes than the shortages need, the largest holders first.
 func (f *Fencer) Review(began, now time.Duration, supplies map[string]Supply, suspects []Suspect) (decisions []Decision) {
-	f.track(began, suspects)
+	if f.track(began, suspects); now-began > longestRound {
+		return nil
+	}
 	shortage := map[string]int{}
 	for function, supply := range supplies {
 		// The lead's count lags behind the ledger, and may still lack rights that have been reclaimed.
