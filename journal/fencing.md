@@ -46,4 +46,29 @@ ties the model to the code but its comments, and the tests of the same cases in 
 
 ## Measurements
 
-`forktree bench scenarios/lost-third-9.yaml` loses a third of nine nodes at a full quota.
+`forktree bench scenarios/lost-third-9.yaml` freezes a third of nine nodes at a full quota, one of them a voter. Real processes, seeds 1 to 5, on a 32-core
+machine that other work kept 80 to 100% busy. No promise was broken in any run.
+
+| Lost, in percent | From 10 s after the failure | From 5 s |
+|---|---|---|
+| No fencing, one run | 29.5 | 28.9 |
+| First batch | 0, 0, 0, 0, 0 | 0.5, 0.2, 3.2, 2.2, 0.7 |
+| Second, stopped after four; load average 250 to 340 | 11, 25, 0.01, 31 | 15, 25, 1.5, 31 |
+| Third | 0, 0, 0, 0, 56 | 0, 0, 3.1, 2.6, 45 |
+
+The runs that missed lost requests before the failure too, or had all 28 instances back within 7 s and then served too slowly on a machine at 100%. We take that for
+a shortage of CPU, and have not shown it on a quiet machine. The command starts 4.0 to 5.5 s after the failure, of which 3 s are `--fence-after`, and
+the rights are running about a second later. So 5 s is met only sometimes. In the first batch the harness also powered nodes off one at a time.
+
+In a soak with a patience of 1 s, one command of six hit a node that had been restarted 50 ms before. No check can close that gap. It costs a second restart.
+
+## Simulated schedules
+
+`TestRandomFaultSchedulesWithFencingAndDrains` adds fencing, drains and failures at a full quota to the random schedules. We ran 51,000 seeds: 10,992 had a fenced
+node and 30,492 a drained one. None exceeded the quota, or fenced a node that was selling or that etcd needed. Two failed otherwise:
+
+- **Seed 3583, mended.** A third release came before any instance of the second had started. The node dropped the second's image, which its pool still
+  forked from. Every fork then failed, and the node stayed on the first release for good.
+- **Seed 41404, open.** A one-way partition held a node's report back for 3.4 s, and the node had frozen by the time it arrived. Its planner took it for new, and ended an
+  automatic scale-out as ready on instances that were gone. A planner should doubt the first report of a node that it had missed. Later changes
+  have moved this seed off the case, without mending it.

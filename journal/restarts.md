@@ -21,7 +21,23 @@ may thus both be refused, but never both pass.
 
 ## Measurements
 
-`forktree bench scenarios/no-quorum-9.yaml` restarts a third of nine nodes with no quorum.
+`forktree bench scenarios/no-quorum-9.yaml` kills two voters, and then restarts a third of nine nodes in turn. The score includes the requests that die with the
+voters, about 0.1%. Real processes, seeds 1 to 5, on a 32-core machine that other work kept 80 to 100% busy.
+
+| Lost, in percent | In all | From the first restart on |
+|---|---|---|
+| First batch | 0.20, 0.86, 0.08, 0.12, 0.11 | 0.08, 0.69, 0, 0, 0 |
+| Second, stopped after four; load average 250 to 340 | 2.1, 7.1, 0.50, 11.7 | 1.9, 3.2, 0.36, 11.4 |
+| Third | 0.13, 0.11, 0.07, 0.14, 0.94 | 0, 0, 0, 0, 0 |
+| Crashes in place of drains (`varied/no-quorum-crashes-9`) | 0.57, 0.68, 0.31, 0.74, 14.5 | 0.49, 0.68, 0.22, 0.71, 9.0 |
+
+Every run of the three batches that passed 0.5% lost requests before any fault too. A crash loses what is in flight on the node.
+
+**This benchmark flatters the old behaviour.** With catching up switched off, one run lost only 0.33%, since the generator takes its buyers to another site when a whole
+site's ports are closed. `TestNodesThatRestartWithoutEtcdForwardAndUseNoRight` sends its buyers to the restarted node alone.
+
+One run of the first batch broke a promise. Without etcd nobody hears that a planner is draining, so it kept its role, and exited with an automatic
+scale-out open. A draining planner now ends those, and opens none (`TestStoppingPlannerEndsItsScaleOuts`).
 
 ## What the soak found
 
