@@ -82,7 +82,8 @@ func startHAProxy(t testing.TB, header string, gateways []string) (addr string) 
 		t.Fatal(err)
 	}
 	proxy := exec.CommandContext(t.Context(), testenv.Tool(t, "haproxy"), "-db", "-f", path)
-	proxy.Stderr, proxy.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// In a session of its own it need not share its turns on a processor with the bots.
+	proxy.Stderr, proxy.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	if err := proxy.Start(); err != nil {
 		t.Fatal(err)
 	}
