@@ -106,12 +106,12 @@ go test ./internal/runtime/process -run '^$' -bench CloneAgainstServer -benchtim
 go test ./internal/runtime/process -run '^$' -bench Hold -benchtime 1500x
 ```
 
-From container images, on eight cores that were shared, at a load of 110:
+From container images, on eight cores that were shared, at a load of 110 to 200:
 
 | ms to a first answer | A node's first clone | A later one | The last of eight |
 |---|---|---|---|
 | Node.js | 109 | 60 | 146 |
-| Java | 171 | 142 | 278 |
+| Java | 154 | 112 | 299 |
 
 | Java, medians of three | The warm server | A new clone |
 |---|---|---|
@@ -121,3 +121,7 @@ From container images, on eight cores that were shared, at a load of 110:
 
 Both have the same client, which opens a connection for each request. **A Java clone misses 60 ms.** CRIU takes 60 to 90 of its ms, a third of that in stopping and starting 63 threads with ptrace. Hot chunks take 15 to 20, and the wait for rest 25.
 A node's first clone also reads its libraries through FUSE.
+The comparison with the warm server was made while the JVM still had `-Xshare:off`.
+
+**The on-sale was not met here.** A quarter of `onsale-16` with `--standby on`, on 18 cores of which other work took 55 to 65%, lost 9% with Node.js, and 12 and 27% with Java, at costs of 2.1 to 2.7. Half of it with Node.js lost 27%, before
+forks were made sparing. Every promise was kept. The cores were never quiet, so these runs say only what happens without them.
