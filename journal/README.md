@@ -40,6 +40,7 @@ Read these first, in this order.
 
 - [real-machines](real-machines.md): what broke at each size of fleet
 - [surges](surges.md): copying on the first sign of a spike, before its size is known
+- [working-set](working-set.md): sending first what requests read, and when a lazy clone pays
 - [touched-memory](touched-memory.md): a reserve of touched memory for the next image
 - [overwriting](overwriting.md): one image in another's memory, and why the disk is no second tier
 - [small-machines](small-machines.md): copying is short of CPU there, not of bandwidth

@@ -34,8 +34,9 @@ Two faults showed only in whole runs:
 
 - Clones that were forked a moment before the spike brought the old show along, and children needed 2,900 chunks where 2,100 do. Now only the latest burst of forks counts.
   A copy that is already under way when the hot set moves still gets both shows.
-- One run lost 13% beside the others' 7%: one holder's children had their set, and did not start clones until 5 s. The pause between two looks was nine times a look's length, with
-  no bound. We believe that a look was kept from a core, which left them with the first, high estimate. The pause is now bounded.
+- In three runs of nine, one holder's children began to serve 2 to 3 s after the other's. In one of them the only traced clone had been retired before the spike, while its set
+  still counted as known. So a publisher now traces the forks for a queue whatever it knows. In another we suspected the pause between two looks, which grew with a look's length, and bounded it.
+  The third came after that, at a load average of 270, and **its cause was not found**: seven runs with logging did not repeat it.
 
 ## One prediction
 
@@ -62,10 +63,25 @@ that the copy needed, and made faults on it. Simulated `burst-320` on small mach
 
 ## Where each mode wins
 
-Checkouts lost by eight real nodes in four sites, with two holders and the 600 MB heap. The load jumps to 3,200 requests/s of 12 ms for 14 s, which leaves this machine cores to spare.
+Checkouts lost by eight real nodes in four sites, with two holders and the 600 MB heap. The load jumps to 3,200 requests/s of 12 ms for 14 s, which needs few cores.
 Each figure is one run.
 
-MAP
+| Links | `working_set` | default | `full-only` | `lazy-only` |
+|---|---|---|---|---|
+| 1 Gbit/s | 0.1 | 6.9% | 25.6% | 4.0% |
+| 1 Gbit/s | 0.1, seed 2 | 13.2% | 51.7% | 4.8% |
+| 1 Gbit/s | 0.1, seed 3 | 6.6% | 25.8% | 7.4% |
+| 1 Gbit/s | 0.1, seed 4 | 7.6% | 24.2% | 6.2% |
+| 1 Gbit/s | 0.1, Node.js | 31.8% | 51.1% | |
+| 1 Gbit/s | 1 | 21.3% | 21.5% | 22.2% |
+| 10 Gbit/s | 0.1 | 1.3% | 4.6% | 2.2% |
+| 10 Gbit/s | 1 | 2.9% | 3.8% | 13.8% |
+
+Seeds 2 and 3 gave 11.7% and 9.2% when they were run again, against 19.9% and 6.1% for `lazy-only`. So on slow links `lazy-only` was ahead in four pairs of six. It serves a little while the set arrives, and
+had more late answers in all but one. The Node.js checkout's set has about 3,400 chunks, and its clones take longer to start.
+
+`one-show-16` itself needs more than these 14 cores: they were 90% busy, and the default lost 28.5% against 28.0%, before the first of the two faults above was mended. Simulated, it loses 1.7% against 15.7%,
+and `one-show-32` 1.6% against 5.9%. With 300 requests/s and a scale request on twelve nodes, no lazy clone was started in five runs. Up to 10 answers were late, as were up to 8 with `full-only`.
 
 With a tenth of the heap in use the set and the code are about a sixth of the image's bytes. Deciding, connecting and slow start take 0.1 to 0.3 s in either mode.
 So a lazy fork's loss tends to a sixth of a full one's on slow links, and to the same on links so fast that only that time is left.

@@ -32,9 +32,10 @@ const (
 // wantsTrace says whether a fork should be traced, with mu held. A queue is the
 // first sign of a spike, and has filled the room with clones before any child
 // comes. Tracing slows them a little, so only the likeliest parents act on that sign.
+// They do even if the set is known, as it may be about to change.
 func (p *Pool) wantsTrace(source Source) bool {
-	return source.Whole && !source.Measured && p.source != nil && source.Snapshot == p.source.Snapshot &&
-		(source.Feeding || source.Stored && p.ready > 0 && p.queue.Len() > 0)
+	return source.Whole && p.source != nil && source.Snapshot == p.source.Snapshot &&
+		(source.Feeding && !source.Measured || source.Stored && p.ready > 0 && p.queue.Len() > 0)
 }
 
 // beginTrace says whether a new instance is traced, with mu held. It gives up those
@@ -57,7 +58,7 @@ func (p *Pool) traced() []*instance {
 // makeRoomToTrace retires an instance of an overloaded pool that would otherwise
 // fork none, with mu held.
 func (p *Pool) makeRoomToTrace() {
-	if p.source == nil || !p.source.Feeding || !p.wantsTrace(*p.source) || len(p.traced()) > 0 || p.mixed() {
+	if p.source == nil || !p.source.Feeding || p.source.Measured || !p.wantsTrace(*p.source) || len(p.traced()) > 0 || p.mixed() {
 		return
 	}
 	full := p.ready >= replaceAmong && p.ready == p.allowed() && p.queue.Len() >= p.ready
