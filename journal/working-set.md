@@ -34,14 +34,14 @@ Two faults showed only in whole runs:
 
 - Clones that were forked a moment before the spike brought the old show along, and children needed 2,900 chunks where 2,100 do. Now only the latest burst of forks counts.
   A copy that is already under way when the hot set moves still gets both shows.
-- In three runs of nine, one holder's children began to serve 2 to 3 s after the other's. In one of them the only traced clone had been retired before the spike, while its set
+- In three runs of seven, one holder's children began to serve 2 to 3 s after the other's. In one of them the only traced clone seems to have been retired before the spike, while its set
   still counted as known. So a publisher now traces the forks for a queue whatever it knows. In another we suspected the pause between two looks, which grew with a look's length, and bounded it.
   The third came after that, at a load average of 270, and **its cause was not found**: seven runs with logging did not repeat it.
 
 ## One prediction
 
 A request is expected to miss `inside x the set's missing share + outside x the rest's missing share` times. `outside` is measured, as the touches that the set did not
-foresee. `inside` is the count of the deploy's hot chunks, about 145, where we count some 90 for a request; that delays clones by a few percent of the set's time.
+foresee. `inside` is the count of the deploy's hot chunks, about 145, where we estimate some 90 for a request; that delays clones by a few percent of the set's time.
 Times the measured fault time, this is the stall that routing adds to the node's wait and planning takes from its speed. Clones serve only while the stall is within an
 eighth of the deadline, and three standard deviations more misses would fit in half of it. They are started 100 ms before the set is expected, and are not ready until then.
 
