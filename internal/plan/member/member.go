@@ -146,7 +146,7 @@ func (p *Planner) nextPeers(v plan.View) (peers []string) {
 // Hear takes an order from the site's planner, and reports whether it will change anything.
 func (p *Planner) Hear(v plan.View, order plan.Order) (changes bool) {
 	f := p.state(order.Function)
-	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil || order.Standby != nil
+	changes = order.Instances != f.order.Instances || order.Fetch != nil || order.Follow != nil && (f.order.Follow == nil || !order.Follow.Feed.SameParents(f.order.Follow.Feed)) || order.Standby != nil
 	p.keeperOf(v, order.Function).hear(v.Now, order.Keep)
 	if order.Fetch != nil {
 		f.timed = order.Fetch.Timed

@@ -2,11 +2,9 @@ package site
 
 import (
 	"slices"
-	"time"
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
 // A group is nodes that pull one snapshot from each other, and between them take it from
@@ -22,10 +20,10 @@ type group struct {
 }
 
 type peer struct {
-	name      string
-	slow      bool
-	feed      source.Feed // the latest that it has been given
-	changedAt time.Duration
+	name    string
+	slow    bool
+	feed    source.Feed // the latest that it has been given
+	changed bool        // since its first
 }
 
 func newGroup(snapshot string, joiners []joiner) *group {
@@ -143,7 +141,7 @@ func (s *survey) growGroups(joiners []joiner, peers int) []joiner {
 }
 
 // updateFeeds works out every receiving node's feed afresh. One that has changed is
-// repeated in a few orders, as any of them may be lost.
+// repeated in every order from then on, as any of them may be lost or overtaken.
 func (s *survey) updateFeeds() {
 	for _, g := range s.groups {
 		if g.imports != nil && s.plan.Snapshot == g.snapshot && len(s.plan.Import) == len(g.lineages) {
@@ -156,14 +154,14 @@ func (s *survey) updateFeeds() {
 		for i := range g.members {
 			p := &g.members[i]
 			n, feed := s.member(p.name), s.policy.Feed(feeds[p.name], s.fn.Publishers)
-			if p.feed.Stripes != nil && (!slices.Equal(feed.Peers, p.feed.Peers) || !slices.EqualFunc(feed.Stripes, p.feed.Stripes, slices.Equal)) {
-				p.changedAt = s.Now
+			if p.feed.Stripes != nil && !feed.SameParents(p.feed) {
+				p.changed = true
 				if o := s.ordered[p.name]; o != nil {
 					o.fetch = &plan.Fetch{Snapshot: g.snapshot, Feed: o.fetch.Feed.Updated(feed), Timed: o.fetch.Timed}
 					n.pending = o.fetch
 				}
 			}
-			if p.feed = feed; p.changedAt != 0 && s.Now < p.changedAt+tuning.SiteSlack && !n.complete() {
+			if p.feed = feed; p.changed && !n.complete() {
 				n.follow = &plan.Fetch{Snapshot: g.snapshot, Feed: feed}
 			}
 		}

@@ -10,6 +10,8 @@
 // for, so each chunk reaches a group of peers once.
 package source
 
+import "slices"
+
 // MaxStripes and MaxPeers bound a feed.
 const MaxStripes, MaxPeers = 64, 32
 
@@ -28,6 +30,11 @@ type Feed struct {
 	Lazy []string
 	// Eager starts lazy clones however slow the link turns out to be.
 	Eager bool `cbor:",omitempty"`
+}
+
+// SameParents reports whether two feeds differ at most in their lazy links.
+func (f Feed) SameParents(other Feed) bool {
+	return slices.Equal(f.Peers, other.Peers) && slices.EqualFunc(f.Stripes, other.Stripes, slices.Equal)
 }
 
 // Updated returns the feed with whatever a newer one has to say in place of its own.

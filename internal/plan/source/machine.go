@@ -78,7 +78,7 @@ func (m *Machine) Follow(now time.Duration, feed Feed) {
 	if m.setClock(now); m.ended {
 		return
 	}
-	if m.stripeCount == 0 || len(feed.Parents()) > 0 {
+	if m.stripeCount == 0 || len(feed.Parents()) > 0 && !feed.SameParents(m.config.Feed) {
 		m.regroup(feed)
 	}
 	m.addLazy(feed.Lazy)

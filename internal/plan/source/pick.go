@@ -45,6 +45,9 @@ type chunks struct {
 	claimed        Set     // by a peer, lately
 	claimLog       []claim // oldest first
 
+	// turnLasts is long enough for one thief's claim to reach the next, behind the chunks
+	// that are queued between them.
+	turnLasts time.Duration
 	offeredAt []time.Duration // by run: when a source first had some of it; 0 if none has
 	scratch   Set
 }
@@ -132,12 +135,13 @@ func (m *Machine) takeOffer(c *conn, offer Offer) {
 // recount works out afresh what can be expected of the parents.
 func (m *Machine) recount() {
 	var peers, sourceRate float64
-	var wait time.Duration
+	var wait, queued time.Duration
 	for _, c := range m.conns {
 		switch {
 		case !c.serving():
 		case c.peer:
 			peers++
+			queued += c.latency
 		default:
 			sourceRate, wait = max(sourceRate, c.rate), max(wait, c.patience())
 		}
@@ -145,6 +149,7 @@ func (m *Machine) recount() {
 	if sourceRate == 0 { // a source that is yet to be tried, or found, is taken to be just passable
 		sourceRate = slowRate / float64(m.config.ChunkBytes)
 	}
+	m.turnLasts = stealAfter + 2*queued/time.Duration(max(peers, 1))
 	clear(m.asked)
 	clear(m.nearby)
 	clear(m.common)
@@ -282,7 +287,7 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}
-			if turn < bestTurn && m.awake-m.offeredAt[run] >= time.Duration(turn)*stealAfter {
+			if turn < bestTurn && m.awake-m.offeredAt[run] >= stealAfter+time.Duration(turn-1)*m.turnLasts {
 				best, bestTurn = chunk, turn
 			}
 		}
