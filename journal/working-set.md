@@ -30,7 +30,7 @@ the growth is some 200 lone chunks all over the heap, which is why more than one
 
 The deploy's own hot chunks travel in the catalog and not in the manifest, whose format older nodes must still read.
 
-Two faults showed only in whole runs:
+These faults showed only in whole runs:
 
 - Clones that were forked a moment before the spike brought the old show along, and children needed 2,900 chunks where 2,100 do. Now only the latest burst of forks counts.
   A copy that is already under way when the hot set moves still gets both shows.
@@ -80,7 +80,8 @@ Each figure is one run.
 Seeds 2 and 3 gave 11.7% and 9.2% when they were run again, against 19.9% and 6.1% for `lazy-only`. So on slow links `lazy-only` was ahead in four pairs of six. It serves a little while the set arrives, and
 had more late answers in all but one. The Node.js checkout's set has about 3,400 chunks, and its clones take longer to start.
 
-`one-show-16` itself needs more than these 14 cores: they were 90% busy, and the default lost 28.5% against 28.0%, before the first of the two faults above was mended. Simulated, it loses 1.7% against 15.7%,
+`one-show-16` itself needs more than these 14 cores: they were 90% busy, and the default lost 28.5% against 28.0%, before the faults above were mended.
+Afterwards, beside more other work, it lost 55.3% against 55.6%. Simulated, it loses 1.7% against 15.7%,
 and `one-show-32` 1.6% against 5.9%. With 300 requests/s and a scale request on twelve nodes, no lazy clone was started in five runs. Up to 10 answers were late, as were up to 8 with `full-only`.
 
 With a tenth of the heap in use the set and the code are about a sixth of the image's bytes. Deciding, connecting and slow start take 0.1 to 0.3 s in either mode.
