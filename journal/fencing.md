@@ -64,11 +64,12 @@ In a soak with a patience of 1 s, one command of six hit a node that had been re
 
 ## Simulated schedules
 
-`TestRandomFaultSchedulesWithFencingAndDrains` adds fencing, drains and failures at a full quota to the random schedules. We ran 51,000 seeds: 10,992 had a fenced
-node and 30,492 a drained one. None exceeded the quota, or fenced a node that was selling or that etcd needed. Two failed otherwise:
+`TestRandomFaultSchedulesWithFencingAndDrains` adds fencing, drains and failures at a full quota to the random schedules. We ran 64,000 seeds: 13,799 had a fenced
+node and 38,236 a drained one. None exceeded the quota, or fenced a node that was selling or that etcd needed. Three failed otherwise:
 
 - **Seed 3583, mended.** A third release came before any instance of the second had started. The node dropped the second's image, which its pool still
   forked from. Every fork then failed, and the node stayed on the first release for good.
 - **Seed 41404, open.** A one-way partition held a node's report back for 3.4 s, and the node had frozen by the time it arrived. Its planner took it for new, and ended an
-  automatic scale-out as ready on instances that were gone. A planner should doubt the first report of a node that it had missed. Later changes
-  have moved this seed off the case, without mending it.
+  automatic scale-out as ready on instances that were gone. Later changes have moved this seed off the case, without mending it.
+- **Seed 58830, open.** The same, as a partition of the planner heals; it still fails (`-first-seed 58830 -seeds 1`). Doubting the first report of a node
+  that the planner had missed did not mend it. Reports probably need an age that the planner can check.
