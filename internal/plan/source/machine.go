@@ -259,6 +259,8 @@ func (m *Machine) open(c *conn) *conn {
 	if c.role == Bulk {
 		if c.has = NewSet(m.config.Chunks); c.peer {
 			c.claimed, c.start = NewSet(m.config.Chunks), m.random.IntN(max(len(c.has), 1))
+		} else {
+			c.offeredAt = make([]time.Duration, m.runs())
 		}
 		c.fit(0, m.config.ChunkBytes)
 		m.askAhead(c) // behind the hello, which saves a round trip

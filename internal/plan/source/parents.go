@@ -35,7 +35,8 @@ type conn struct {
 	// The rest is for bulk streams.
 	window
 	has, claimed     Set
-	start            int // the word at which picking from a peer begins
+	offeredAt        []time.Duration // by run: when this source first had some of it; 0 until then
+	start            int             // the word at which picking from a peer begins
 	stalled, lagging bool
 	overtaken        bool // a chunk that it was asked for ahead came sooner from elsewhere
 	proved           bool // it has delivered since it last stalled
@@ -67,9 +68,11 @@ type stripe struct {
 	chunks  Set
 }
 
+func (m *Machine) runs() int { return (m.config.Chunks + m.config.Run - 1) / m.config.Run }
+
 func (m *Machine) newStripe(index int, sources []string) *stripe {
 	s := &stripe{index: index, sources: m.candidates(sources), chunks: NewSet(m.config.Chunks)}
-	for run := index; run < len(m.offeredAt); run += m.stripeCount {
+	for run := index; run < m.runs(); run += m.stripeCount {
 		for i := run * m.config.Run; i < min((run+1)*m.config.Run, m.config.Chunks); i++ {
 			s.chunks.Add(i)
 		}

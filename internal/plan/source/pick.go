@@ -48,7 +48,6 @@ type chunks struct {
 	// turnLasts is long enough for one thief's claim to reach the next, behind the chunks
 	// that are queued between them.
 	turnLasts time.Duration
-	offeredAt []time.Duration // by run: when a source first had some of it; 0 if none has
 	scratch   Set
 }
 
@@ -63,7 +62,6 @@ func newChunks(config Config) chunks {
 	c := chunks{
 		missing: n, have: NewSet(n), asked: NewSet(n), claims: NewSet(n), nearby: NewSet(n), common: NewSet(n), claimed: NewSet(n),
 		byPriority: [priorities]Set{NewSet(n), NewSet(n), NewSet(n), FullSet(n)}, scratch: NewSet(n),
-		offeredAt: make([]time.Duration, (n+config.Run-1)/config.Run),
 	}
 	for i := range min(config.First, n) {
 		c.byPriority[urgent].Add(i)
@@ -111,8 +109,8 @@ func (m *Machine) takeOffer(c *conn, offer Offer) {
 		c.has[w.Index] |= w.Bits
 		if !c.peer {
 			for i := range w.Chunks() {
-				if run := i / m.config.Run; m.offeredAt[run] == 0 {
-					m.offeredAt[run] = max(m.awake, 1)
+				if run := i / m.config.Run; c.offeredAt[run] == 0 {
+					c.offeredAt[run] = max(m.awake, 1)
 				}
 			}
 		} else if !c.lagging {
@@ -287,7 +285,7 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}
-			if turn < bestTurn && m.awake-m.offeredAt[run] >= stealAfter+time.Duration(turn-1)*m.turnLasts {
+			if turn < bestTurn && m.awake-c.offeredAt[run] >= stealAfter+time.Duration(turn-1)*m.turnLasts {
 				best, bestTurn = chunk, turn
 			}
 		}
