@@ -16,8 +16,9 @@ import (
 // An image is 10,000 chunks, and a node sends 5,000 a second unless it is told otherwise.
 //
 //	new      starts afresh.
-//	node name=(a,b) [state=S] [rate=N] [rtt=MS] [slots=BOOL] [to=CHILD]
+//	node name=(a,b) [state=S] [rate=N] [rtt=MS] [slots=BOOL] [ramp=BOOL] [chunks=N] [to=CHILD]
 //	         makes holders, or changes nodes. With to, the rate is for that pair alone.
+//	         Ramp is TCP's slow start, and needs an rtt. Chunks is how many a holder has.
 //	fetch name=(a,b) [holders=(a,b)] [strangers=N] [lazy=(a,b)] [patient]
 //	         starts fetches that are each other's peers. Each line below lists one stripe's
 //	         sources, and the stripes are dealt to the nodes in turn. Strangers are frozen holders.
@@ -147,6 +148,11 @@ func scanNodes(t *testing.T, d *datadriven.TestData, w *world, names []string) {
 		n, rtt, child := w.node(name), 0, ""
 		d.MaybeScanArgs(t, "state", &n.state)
 		d.MaybeScanArgs(t, "slots", &n.slots)
+		d.MaybeScanArgs(t, "ramp", &n.ramp)
+		if chunks := 0; d.MaybeScanArgs(t, "chunks", &chunks) {
+			n.have = NewSet(w.chunks)
+			copy(n.have, FullSet(chunks))
+		}
 		if d.MaybeScanArgs(t, "rtt", &rtt) {
 			n.rtt = time.Duration(rtt) * time.Millisecond
 		}

@@ -1,8 +1,10 @@
 package source
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +19,7 @@ type node struct {
 	rate  float64 // chunks a second that it sends, to all its children together
 	rtt   time.Duration
 	slots bool
+	ramp  bool               // its connections begin in TCP's slow start
 	pairs map[string]float64 // chunks a second to one child, where that is less
 
 	have     Set
@@ -171,9 +174,12 @@ func (c *wire) news(p *node) Offer {
 func (w *world) send(p *node, wires []*wire) {
 	p.owed = min(p.owed, 1) + p.rate/1000
 	for _, c := range wires {
-		if c.owed = min(c.owed, 1) + p.rate/1000; p.pairs[c.child.name] > 0 {
-			c.owed += (p.pairs[c.child.name] - p.rate) / 1000
+		rate := cmp.Or(p.pairs[c.child.name], p.rate)
+		if p.ramp { // ten packets in the first round trip after the handshake, and then twice as many in each
+			trip := w.roundTrip(c).Seconds()
+			rate = min(rate, 10*1460/trip/testChunkBytes*math.Exp2(math.Floor((w.now-c.opened).Seconds()/trip)-3))
 		}
+		c.owed = min(c.owed, 1) + rate/1000
 	}
 	for turn, idle := len(p.arrivals)+int(w.now/time.Millisecond)*7919%1009, 0; p.owed >= 1 && idle < len(wires); turn++ {
 		c := wires[turn%len(wires)]
