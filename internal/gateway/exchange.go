@@ -122,22 +122,25 @@ func (x *Exchange) Target() (uri, host string) {
 func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 	out := strconv.AppendInt(append(x.out[:0], "HTTP/1.1 "...), int64(r.Status), 10)
 	out = append(append(append(out, ' '), http.StatusText(r.Status)...), "\r\n"...)
-	typed := false
+	typed, dated := false, false
 	for _, field := range r.Header {
 		value, valid := oneLine(field.Value)
-		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) || strings.EqualFold(field.Name, "Date") {
+		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) {
 			continue
 		}
 		isType := strings.EqualFold(field.Name, "Content-Type")
 		if !isType || value != "" { // an empty type only says not to guess one
 			out = appendField(out, field.Name, value)
 		}
+		dated = dated || strings.EqualFold(field.Name, "Date")
 		typed = typed || isType || strings.EqualFold(field.Name, "Content-Encoding") // encoded bytes say nothing of the type
 	}
 	for _, field := range own {
 		out = appendField(out, field.Name, field.Value)
 	}
-	out = appendField(out, "Date", dateOf(time.Now()))
+	if !dated {
+		out = appendField(out, "Date", dateOf(time.Now()))
+	}
 	if x.last = x.last || x.bodyUnread || x.draining.Load() || x.account.wasShed(); x.last {
 		out = appendField(out, "Connection", "close")
 	}

@@ -163,6 +163,16 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 
 // After a stall, all the requests that have piled up arrive at once. Each copy of
 // their bodies is then in memory together, whether they are served or refused.
+func TestFunctionsOwnDateIsKept(t *testing.T) {
+	const own = "Sun, 06 Nov 1994 08:49:37 GMT"
+	s := serve(t, func(x *Exchange) {
+		x.answer(abi.Response{Status: http.StatusOK, Header: []abi.Field{{Name: "date", Value: own}}})
+	})
+	if got := call(t, s, get).expect(t, "GET", 200, "").Header["Date"]; len(got) != 1 || got[0] != own {
+		t.Error(got)
+	}
+}
+
 func TestALargeBodyIsNotCopied(t *testing.T) {
 	const size, requests = 500_000, 40
 	request := fmt.Appendf(nil, "%sContent-Length: %d\r\n\r\n%s", post, size, make([]byte, size))
