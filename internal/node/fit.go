@@ -50,7 +50,7 @@ func (l *loop) syncFit(fit *fitness, function string, m snapshot.Manifest, id sn
 func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 	for i, local := range locals {
 		if f := l.function(local.Function); f != nil {
-			locals[i].Ceiling = f.ceiling(local.Live, freeMemory)
+			locals[i].Ceiling, locals[i].Checking = f.ceiling(local.Live, freeMemory), !f.fit.known
 			if f.fit.known {
 				f.knownCeiling.Store(locals[i].Ceiling)
 			} else {

@@ -91,6 +91,8 @@ type Local struct {
 	// Ceiling is the most instances that it has memory for, where each needs its
 	// own, or 0 if it does not fit the snapshot. Otherwise it is nil.
 	Ceiling *int `cbor:",omitempty"`
+	// Checking says that it does not yet know whether it fits the snapshot, so Ceiling may soon rise.
+	Checking bool `cbor:",omitempty"`
 
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration
@@ -150,7 +152,7 @@ type Outlook struct {
 	// FleetWanted is the instances that demand, a hold, the minimum or a schedule calls for.
 	FleetWanted int `cbor:",omitempty"`
 	// Awaiting says that other rights went out of reach so lately that they may
-	// well come back.
+	// well come back, or that a node which is Checking may yet add to FleetRoom.
 	Awaiting bool `cbor:",omitempty"`
 	// NoCopy says that none of those nodes has an image to fork or to send.
 	NoCopy bool `cbor:",omitempty"`
@@ -187,6 +189,7 @@ type SiteSummary struct {
 	WantsStandby bool   `cbor:",omitempty"` // it would take a standby copy from another site, or is taking one
 	Outdated     bool   // some node serves an older snapshot
 	Refusal      string `cbor:",omitempty"` // as in Outlook
+	Checking     bool   `cbor:",omitempty"` // some node is
 
 	Entry     demand.Trend
 	Sustained bool // requests have kept coming for a good while

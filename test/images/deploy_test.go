@@ -73,9 +73,7 @@ func TestPublishedImageNeedsItsRegistryNoMore(t *testing.T) {
 
 	r.stop()
 	clustertest.Restart(t, u.Nodes...)
-	clustertest.Eventually(t, func() error { // a node has no room until its CRIU has passed the trial
-		return u.tryScale(t, "site", 3, "", "s0-n0", "s0-n1", "s0-n2")
-	})
+	u.scale(t, "site", 3, "", "s0-n0", "s0-n1", "s0-n2")
 	for _, node := range u.Nodes {
 		u.mustServe(t, node, "site/", "first")
 	}

@@ -195,17 +195,12 @@ func (u user) function(t testing.TB, name string) *apiv1.Function {
 
 func (u user) scale(t testing.TB, function string, instances int, mode string, nodes ...string) {
 	t.Helper()
-	must(t, u.tryScale(t, function, instances, mode, nodes...))
-}
-
-func (u user) tryScale(t testing.TB, function string, instances int, mode string, nodes ...string) error {
 	request := trial.Hold(function, instances, nodes...)
 	request.Mode = mode
 	result, err := u.Client().Scale(t.Context(), request)
 	if err != nil || result.Outcome != apiv1.OutcomeReady {
-		return fmt.Errorf("scaling %s to %d on %v: %v, %v", function, instances, nodes, result, err)
+		t.Fatalf("scaling %s to %d on %v: %v, %v", function, instances, nodes, result, err)
 	}
-	return nil
 }
 
 func (u user) instances(t testing.TB, function string) []*apiv1.Instance {

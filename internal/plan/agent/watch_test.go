@@ -80,6 +80,29 @@ func TestScaleRequestWaitsOnlyForRightsThatLatelyWentOutOfReach(t *testing.T) {
 	}
 }
 
+func TestScaleRequestWaitsForNodesThatAreCheckingTheirFit(t *testing.T) {
+	w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+		{Key: "sites", Vals: []string{"2"}}, {Key: "holders", Vals: []string{"a0"}}, {Key: "quota", Vals: []string{"8"}},
+	}})
+	for _, n := range w.nodes {
+		n.local.Ceiling, n.local.Checking = new(0), true
+	}
+	w.run(tuning.BriefOutage + 3*time.Second)
+	asked, hold, checked := w.node("a0"), plan.Hold{Function: "f", Order: 1, Instances: 3, Remaining: time.Minute}, w.now+10*time.Second
+	asked.Hold(w.now, hold)
+	watch := plan.Watch{Hold: hold, Quota: 8, Deadline: w.now + 28*time.Second}
+	var end plan.Ending
+	for ended := false; !ended; w.run(time.Millisecond) {
+		if w.now >= checked {
+			asked.local.Ceiling, asked.local.Checking = nil, false
+		}
+		end, ended = watch.Check(w.now, asked.outlook)
+	}
+	if end.Failure != "" || w.now < checked {
+		t.Errorf("the request ended at %v as %+v", w.now, end)
+	}
+}
+
 func TestHoldLastsUntilItsRequestHasEnded(t *testing.T) {
 	w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
 		{Key: "sites", Vals: []string{"2", "2"}}, {Key: "holders", Vals: []string{"a0"}}, {Key: "quota", Vals: []string{"32"}},

@@ -79,7 +79,7 @@ func (p *Planner) census(in Input, fn *plan.Function) *census {
 		calmService.Add(s.Ready+s.Elsewhere, s.CalmService)
 	}
 	c.outlook.Service, c.calmService = service.Mean(), calmService.Mean()
-	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted)
+	c.outlook.Awaiting = f.reach.fellLately(now, c.outlook.FleetHeld, fn.Minted) || slices.ContainsFunc(c.counted, func(s *counted) bool { return s.Checking })
 	c.noteServable()
 	return c
 }

@@ -226,6 +226,7 @@ func (s *survey) summary() plan.SiteSummary {
 		sum.Leaving += n.Leaving
 		sum.Unconfirmed += ready * btoi(n.NodeReport.HoldOrder < s.hold.Order)
 		sum.Outgoing += min(ready, n.Outgoing)
+		sum.Checking = sum.Checking || n.Checking
 		if sum.Refusal == "" && n.Refusal != "" {
 			sum.Refusal = n.Name + ": " + n.Refusal
 		}
