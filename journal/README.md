@@ -69,6 +69,7 @@ Read these first, in this order.
 - [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends
 - [images](images.md): a container image's files inside its snapshot
 - [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
+- [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests
 - [pools](pools.md): database connections belong to the node
 - [repeating-ids](repeating-ids.md): telling a cloned generator from values that are rightly equal
 - [bounds](bounds.md): what one function could take from its node, and what stops it now

@@ -3,13 +3,9 @@ package process
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
-	"encoding/hex"
 	"fmt"
-	"net/http"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/pager"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -17,12 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
-)
-
-// A hook's request has these, the seed only after a clone. A gateway strips them from clients'.
-const (
-	seedHeader     = "Forktree-Seed" // 32 fresh random bytes, in hexadecimal
-	instanceHeader = "Forktree-Instance"
 )
 
 func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
@@ -78,11 +68,15 @@ type birth struct {
 // start returns once the clone has had its hook and run its overdue timers, so that
 // no request finds what they were to replace. After an error no process is left.
 func (in *instance) start(ctx context.Context, t *template, b birth) error {
+	supervised := false
+	if in.fn.AfterClone != "" && len(t.checkpoint.Extents) > 1 { // which has an entry for each process
+		b.whileStopped = func() { supervised = in.listeners().supervised(in.cell) }
+	}
 	if err := in.restore(ctx, t, b); err != nil {
 		return err
 	}
 	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })()
-	err := in.afterClone()
+	err := in.afterClone(ctx, supervised)
 	if err == nil {
 		err = in.catchUp(ctx)
 	}
@@ -147,28 +141,6 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	// more milliseconds than 31 bits hold, and would serve before it ran its timers.
 	if conn, err := in.cell.Dial(in.fn.Port, time.Now()); err == nil {
 		conn.Close()
-	}
-	return nil
-}
-
-func (in *instance) afterClone() error {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return in.callHook("after-clone", in.fn.AfterClone, http.Header{seedHeader: {hex.EncodeToString(seed[:])}})
-}
-
-// callHook does nothing for an empty path.
-func (in *instance) callHook(name, path string, header http.Header) error {
-	if path == "" {
-		return nil
-	}
-	header.Set(instanceHeader, in.id)
-	answer, err := in.ask(abi.AppendRequest(nil, http.MethodPost, path, in.fn.ProbeHost(), header, nil))
-	if err == nil && answer.Status > 299 {
-		err = fmt.Errorf("POST %s was answered with %d, and must be with 2xx: %.200q", path, answer.Status, in.output.Redact(string(answer.Body)))
-	}
-	if err != nil {
-		return fmt.Errorf("the %s hook failed: %w", name, err)
 	}
 	return nil
 }

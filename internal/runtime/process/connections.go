@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"slices"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -26,8 +25,8 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 	cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
 		own, _ := unix.Getsockname(fd) // nil if it is no socket
 		peer, _ := unix.Getpeername(fd)
-		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == addressOf(peer) }); i >= 0 {
-			held = append(held, heldConnection{d, int(addressOf(own).Port()), routes[i]})
+		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == jail.AddressOf(peer) }); i >= 0 {
+			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i]})
 		}
 	})
 	return held
@@ -41,26 +40,15 @@ func reconnect(cell *jail.Cell, held []heldConnection) {
 		if i < 0 {
 			return
 		}
-		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 		at := func(port int) unix.Sockaddr {
-			if family == unix.AF_INET6 {
-				return &unix.SockaddrInet6{Port: port, Addr: held[i].route.Inside.Addr().As16()}
-			}
-			return &unix.SockaddrInet4{Port: port, Addr: held[i].route.Inside.Addr().As4()}
+			return jail.SockaddrFor(fd, netip.AddrPortFrom(held[i].route.Inside.Addr(), uint16(port)))
 		}
-		// Connecting to no address makes a socket as new. Binding fails if another
-		// descriptor has led here already.
-		if unix.Bind(fd, at(held[i].port)) == nil && disconnect(fd) &&
+		// Binding fails if another descriptor has led here already.
+		if unix.Bind(fd, at(held[i].port)) == nil && jail.Disconnect(fd) == nil &&
 			unix.Connect(fd, at(int(held[i].route.Inside.Port()))) == unix.EINPROGRESS {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(time.Second.Milliseconds()))
 		}
 	})
-}
-
-func disconnect(fd int) bool {
-	none := unix.RawSockaddr{Family: unix.AF_UNSPEC}
-	_, _, errno := unix.Syscall(unix.SYS_CONNECT, uintptr(fd), uintptr(unsafe.Pointer(&none)), unsafe.Sizeof(none))
-	return errno == 0
 }
 
 // warnOfFloods looks at the connections that the parent had open after its warm-up,
@@ -80,14 +68,4 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 				"Have its pool close idle connections soon, or put a pooler such as PgBouncer before the database", each, target, limit, limit/each, w.fn.Quota))
 		}
 	}
-}
-
-func addressOf(address unix.Sockaddr) netip.AddrPort {
-	switch a := address.(type) {
-	case *unix.SockaddrInet4:
-		return netip.AddrPortFrom(netip.AddrFrom4(a.Addr), uint16(a.Port))
-	case *unix.SockaddrInet6: // Java's, even for IPv4
-		return netip.AddrPortFrom(netip.AddrFrom16(a.Addr).Unmap(), uint16(a.Port))
-	}
-	return netip.AddrPort{}
 }

@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -295,7 +294,10 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 // that notices now does not hand one to a clone's first overdue timer.
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
-	if err := parent.callHook("before-checkpoint", w.fn.BeforeCheckpoint, http.Header{}); err != nil {
+	if err := w.checkHooksReach(ctx, parent); err != nil {
+		return err
+	}
+	if err := w.beforeCheckpoint(parent); err != nil {
 		return err
 	}
 	if err := w.dropGarbage(ctx, parent); err != nil {

@@ -39,6 +39,7 @@ type Checkpoint struct {
 	CopyBytes int64
 	Files     []string       // regular files that are open or mapped
 	Options   []SocketOption // those that CRIU may lose
+	Loops     []LoopEnd      // of the TCP connections from the server to itself
 	Timed     []string       // the images in which a timer of the kernel's is set
 }
 
@@ -90,7 +91,10 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if err != nil {
 		return c, err
 	}
-	if c.Options, err = readUnsaved(cell); err != nil {
+	if c.Loops, err = readLoops(cell); err != nil {
+		return c, err
+	}
+	if c.Options, err = readUnsaved(cell, c.Loops); err != nil {
 		return c, err
 	}
 	s := splitter{root: j.Root, memory: memory}

@@ -49,6 +49,9 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := r.Pager.Guard(r.Hot); err != nil {
 		return 0, err
 	}
+	if err := joinLoops(r.Cell, r.Loops); err != nil {
+		return 0, err
+	}
 	if err := setOptions(r.Cell, r.Options); err != nil {
 		return 0, err
 	}

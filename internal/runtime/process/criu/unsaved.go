@@ -36,6 +36,11 @@ var socketOptions = map[int][]int{
 	},
 }
 
+// kernelsChoices are those of them that the kernel sets as it makes a TCP connection.
+var kernelsChoices = map[int][]int{
+	unix.SOL_TCP: {unix.TCP_MAXSEG, unix.TCP_WINDOW_CLAMP}, unix.SOL_IP: {unix.IP_MULTICAST_TTL}, unix.SOL_IPV6: {unix.IPV6_MULTICAST_HOPS},
+}
+
 // A SocketOption is one that the server has set.
 type SocketOption struct {
 	jail.Descriptor
@@ -45,12 +50,12 @@ type SocketOption struct {
 
 // readUnsaved returns the options that clones must be given, or refuses a server
 // that has something which they cannot be. The server must be stopped.
-func readUnsaved(cell *jail.Cell) (options []SocketOption, err error) {
+func readUnsaved(cell *jail.Cell, loops []LoopEnd) (options []SocketOption, err error) {
 	var semaphore bool
 	cell.EachFile(func(d jail.Descriptor, fd int, name string) {
 		if strings.HasPrefix(name, "socket:") && err == nil {
 			err = cell.InNetwork(func() error {
-				set, err := changedOptions(d, fd)
+				set, err := changedOptions(d, fd, loops)
 				options = append(options, set...)
 				return err
 			})
@@ -68,16 +73,17 @@ func readUnsaved(cell *jail.Cell) (options []SocketOption, err error) {
 	return options, nil
 }
 
-// changedOptions compares a socket with a new one of the same network. A TCP
-// connection is left alone, since it is dead in a clone.
-func changedOptions(d jail.Descriptor, fd int) (options []SocketOption, err error) {
+// changedOptions compares a socket with a new one of the same network.
+func changedOptions(d jail.Descriptor, fd int, loops []LoopEnd) (options []SocketOption, err error) {
 	family, familyErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
 	kind, kindErr := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TYPE)
 	if err := errors.Join(familyErr, kindErr); err != nil || family != unix.AF_INET && family != unix.AF_INET6 {
 		return nil, err
 	}
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO); err == nil && info.State != unix.BPF_TCP_LISTEN && info.Segs_out > 0 {
-		return nil, nil
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	connected := err == nil && info.State != unix.BPF_TCP_LISTEN && info.Segs_out+info.Segs_in > 0
+	if connected && !slices.ContainsFunc(loops, func(end LoopEnd) bool { return slices.Contains(end.Held, d) }) {
+		return nil, nil // it is dead in a clone
 	}
 	fresh, err := unix.Socket(family, kind|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -86,6 +92,9 @@ func changedOptions(d jail.Descriptor, fd int) (options []SocketOption, err erro
 	defer unix.Close(fresh)
 	for _, level := range slices.Sorted(maps.Keys(socketOptions)) { // IP_TOS changes SO_PRIORITY, so must come first
 		for _, name := range socketOptions[level] {
+			if connected && slices.Contains(kernelsChoices[level], name) {
+				continue
+			}
 			if value := readOption(fd, level, name); !bytes.Equal(value, readOption(fresh, level, name)) {
 				options = append(options, SocketOption{d, level, name, value})
 			}

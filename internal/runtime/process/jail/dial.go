@@ -22,6 +22,7 @@ const (
 type sockets struct {
 	mu     sync.Mutex
 	spare  []int
+	diag   *os.File // that asks the kernel about the others; nil until it is needed
 	closed bool
 }
 
@@ -57,6 +58,7 @@ func (s *sockets) close() {
 	for _, fd := range s.spare {
 		unix.Close(fd)
 	}
+	s.diag.Close()
 	s.spare, s.closed = nil, true
 }
 

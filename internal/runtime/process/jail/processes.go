@@ -15,10 +15,8 @@ import (
 
 // processes returns the folders under /proc of all but the warden.
 func (c *Cell) processes() (folders []string) {
-	for _, name := range list(c.Path("/proc")) {
-		if pid, _ := strconv.Atoi(name); pid > 1 {
-			folders = append(folders, c.Path("/proc/"+name))
-		}
+	for _, pid := range c.PIDs() {
+		folders = append(folders, c.Path("/proc/"+strconv.Itoa(pid)))
 	}
 	return folders
 }

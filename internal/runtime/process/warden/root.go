@@ -59,9 +59,6 @@ func mountImage(order Order) error {
 			err = errors.Join(err, unix.Mount(path, ImageRoot+path, "", unix.MS_BIND|unix.MS_REC, ""))
 		}
 	}
-	// Images often log to /dev/stdout, and opening that needs the pipe's permission.
-	owner := order.Account.Credential()
-	err = errors.Join(err, unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)))
 	// Clones whose filter ignores setgroups would have the node's groups.
 	err = errors.Join(err, syscall.Setgroups(nil))
 	// Many images listen on port 80, and container runtimes allow that.

@@ -193,6 +193,8 @@ func prepare() error {
 	signal.Notify(make(chan os.Signal, 1), unix.SIGINT, unix.SIGTERM)
 	return errors.Join(
 		unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "hidepid=2"),
+		// All cells draw on the machine's few thousand terminals.
+		unix.Mount("devpts", "/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "newinstance,ptmxmode=666,mode=620,max=64"),
 		// The node passes on whatever descriptors it was itself started with.
 		unix.CloseRange(MemoryFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
 		boundIPC(),
@@ -208,6 +210,11 @@ func furnish(order Order) error {
 		}
 	}
 	if err := unix.Mount("tmpfs", "/tmp", "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=1777,nr_inodes=64k,size=", order.MemoryLimit)); err != nil {
+		return err
+	}
+	// Opening /dev/stdout needs the pipe's permission.
+	owner := order.Account.Credential()
+	if err := unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)); err != nil {
 		return err
 	}
 	if hasImage() {

@@ -1,0 +1,160 @@
+package jail
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Process is one of a cell's. Its start tells it from a later one with the same number.
+type Process struct {
+	PID, Parent int
+	Name        string
+	start       string
+}
+
+// Process returns the one that has a number inside the cell, or the zero value.
+func (c *Cell) Process(pid int) Process {
+	const parent, start = 1, 19 // fields after the name, which may hold anything
+	stat := read(c.Path(fmt.Sprint("/proc/", pid)), "stat")
+	end := strings.LastIndexByte(stat, ')')
+	fields := strings.Fields(stat[end+1:])
+	if len(fields) <= start {
+		return Process{}
+	}
+	p := Process{PID: pid, Name: stat[strings.IndexByte(stat, '(')+1 : end], start: fields[start]}
+	p.Parent, _ = strconv.Atoi(fields[parent])
+	return p
+}
+
+// ID is the same for all of a process's life, and no other process of the cell ever has it.
+func (p Process) ID() string { return fmt.Sprint(p.PID, "@", p.start) }
+
+// PIDs returns the numbers inside the cell of all but the warden, in order.
+func (c *Cell) PIDs() (pids []int) {
+	for _, name := range list(c.Path("/proc")) {
+		if pid, _ := strconv.Atoi(name); pid > 1 {
+			pids = append(pids, pid)
+		}
+	}
+	slices.Sort(pids)
+	return pids
+}
+
+// Signal does nothing if the process has ended.
+func (c *Cell) Signal(p Process, signal unix.Signal) {
+	if folder, err := os.Open(c.Path(fmt.Sprint("/proc/", p.PID))); err == nil {
+		_ = unix.PidfdSendSignal(int(folder.Fd()), signal, nil, 0)
+		folder.Close()
+	}
+}
+
+// ErrDropped says that the server no longer has its end of a connection.
+var ErrDropped = errors.New("the server has dropped the connection")
+
+// Holder returns the process that has the server's end of a connection to port,
+// or the zero value while none has accepted it.
+func (c *Cell) Holder(conn Conn, port int) (Process, error) {
+	inode, err := c.sockets.inode(c, port, conn.port())
+	if inode == 0 {
+		return Process{}, err
+	}
+	want := fmt.Sprintf("socket:[%d]", inode)
+	for _, pid := range c.PIDs() {
+		if hasLink(c.Path(fmt.Sprintf("/proc/%d/fd", pid)), want) {
+			return c.Process(pid), nil
+		}
+	}
+	return Process{}, nil
+}
+
+func hasLink(folder, target string) bool {
+	dir, err := os.Open(folder)
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0)
+	text := make([]byte, len(target)+1)
+	return slices.ContainsFunc(names, func(name string) bool {
+		n, err := unix.Readlinkat(int(dir.Fd()), name, text)
+		return err == nil && string(text[:n]) == target
+	})
+}
+
+// port returns that of the node's end, or 0 if it is closed.
+func (c Conn) port() (port int) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			own, _ := unix.Getsockname(int(fd))
+			if own, ok := own.(*unix.SockaddrInet4); ok {
+				port = own.Port
+			}
+		})
+	}
+	return port
+}
+
+// These are the kernel's inet_diag_sockid, inet_diag_req_v2 and inet_diag_msg, from sock_diag(7).
+type (
+	socketID struct {
+		Port, PeerPort [2]byte
+		Address, Peer  [16]byte
+		Interface      uint32
+		Cookie         [2]uint32
+	}
+	socketQuery struct {
+		unix.NlMsghdr
+		Family, Protocol, _, _ uint8
+		States                 uint32
+		ID                     socketID
+	}
+	socketFacts struct {
+		unix.NlMsghdr
+		_, State, _, _    uint8
+		ID                socketID
+		_, _, _, _, Inode uint32
+	}
+)
+
+// inode returns that of the socket at port whose peer is at peerPort. It is 0 until that is accepted.
+func (s *sockets) inode(c *Cell, port, peerPort int) (_ uint32, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed {
+		return 0, os.ErrClosed
+	}
+	if s.diag == nil {
+		if err := c.InNetwork(func() error {
+			fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+			if err == nil {
+				s.diag = os.NewFile(uintptr(fd), "sock_diag")
+			}
+			return err
+		}); err != nil {
+			return 0, err
+		}
+	}
+	loopback, anyCookie := [16]byte{127, 0, 0, 1}, [2]uint32{^uint32(0), ^uint32(0)}
+	query := socketQuery{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, ID: socketID{Address: loopback, Peer: loopback, Cookie: anyCookie}}
+	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	binary.BigEndian.PutUint16(query.ID.Port[:], uint16(port))
+	binary.BigEndian.PutUint16(query.ID.PeerPort[:], uint16(peerPort))
+	var facts socketFacts // an error's message is as long, since it quotes the query
+	if err = binary.Write(s.diag, binary.NativeEndian, query); err == nil {
+		err = binary.Read(s.diag, binary.NativeEndian, &facts)
+	}
+	if err != nil {
+		return 0, err
+	}
+	if facts.Type != unix.SOCK_DIAG_BY_FAMILY || facts.State != unix.BPF_TCP_ESTABLISHED && facts.State != unix.BPF_TCP_SYN_RECV {
+		return 0, ErrDropped
+	}
+	return facts.Inode, nil
+}
