@@ -64,7 +64,7 @@ type NodeReport struct {
 	Entry, Imported demand.Trend
 	Remaining       time.Duration `cbor:",omitempty"` // until an Arriving copy is predicted to be whole
 	Refusal         string        // why it turned down the last fetch, if that was recent
-	ScaleOut        *ScaleOut     // echoed, so that it outlives the planner
+	ScaleOut        *ScaleOut     // echoed, so that it outlives the planner, and ends on no older report
 	HoldOrder       int64         `cbor:",omitempty"` // of the newest hold that it has heard of
 	Keep            int           `cbor:",omitempty"` // ready instances that it will not end until it is told otherwise
 }

@@ -12,7 +12,6 @@ import (
 // trackScaleOut opens a scale-out when demand calls for more instances than are
 // ready, and ends each one with a result.
 func (s *survey) trackScaleOut() {
-	ready := s.total(func(n *surveyed) int { return n.Ready })
 	want := s.want
 	if !s.policy.Automatic() || !slices.ContainsFunc(s.members, (*surveyed).equipped) {
 		want = 0 // the site's requests are served elsewhere
@@ -26,6 +25,7 @@ func (s *survey) trackScaleOut() {
 		}
 	}
 	if s.scaleOut == nil {
+		ready := s.total(func(n *surveyed) int { return n.Ready })
 		justFailed := want <= s.failedFor && s.Now < s.failedAt+tuning.ScaleOutLimit
 		if want > ready && !justFailed {
 			s.scaleOut, s.openedAt = &plan.ScaleOut{ID: fmt.Sprintf("%s-%08x", s.Site, s.random.Uint32()), Wanted: want}, s.Now
@@ -34,6 +34,9 @@ func (s *survey) trackScaleOut() {
 		return
 	}
 	open := plan.ScaleOut{ID: s.scaleOut.ID, Wanted: s.scaleOut.Wanted, Age: s.Now - s.openedAt}
+	// A partition can hold a report back for any time. Only its echo shows that it
+	// was written after the scale-out began.
+	ready := s.total(func(n *surveyed) int { return n.Ready * btoi(n.ScaleOut != nil && n.ScaleOut.ID == open.ID) })
 	result := event.Event{Kind: event.ScaleOutReady, Function: s.fn.Name, ScaleOut: open.ID, Wanted: open.Wanted, Ready: ready, Took: open.Age}
 	switch {
 	case s.Doubtful && open.Age <= tuning.ScaleOutLimit:
