@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 )
@@ -66,7 +67,9 @@ func TestRoundTripThroughAFile(t *testing.T) {
 		f, err := OpenFile(stored(t, s), testKey)
 		check(t, err)
 		defer f.Close()
-		if !bytes.Equal(f.Manifest().Marshal(), s.Manifest().Marshal()) || !slices.Equal(f.Order(), s.Order()) {
+		read, written := f.Manifest(), s.Manifest()
+		read.Hot, written.Hot = nil, nil // advice, which is no part of a stored manifest
+		if !reflect.DeepEqual(read, written) || !slices.Equal(f.Order(), s.Order()) {
 			t.Fatalf("%v: the file has manifest %+v and order %v", size, f.Manifest(), f.Order())
 		}
 		var got []byte

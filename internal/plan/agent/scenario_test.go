@@ -25,7 +25,7 @@ import (
 //	spill SITE rps=N                             what it gets from other sites
 //	hold N [mode=lazy] [via=NODE] [for=10s]
 //	run DURATION                                 prints what was placed and ended
-//	kill|revive|stale-heat|fill-slots|fill-room|slow-down|slow-copy|slow-link NODE...
+//	kill|revive|stale-heat|fill-slots|fill-room|fill-memory|slow-down|slow-copy|slow-link NODE...
 //	stall                                        the copies that are running
 //	delete                                       the function
 //	show
@@ -82,6 +82,7 @@ type toyNode struct {
 	dead, staleHeat     bool
 	active              bool // it has traffic
 	outlook             plan.Outlook
+	memory              int64 // free, in bytes
 
 	// A gift is set aside after pingLag, and reaches the ledger ledgerLag later.
 	pingLag, ledgerLag time.Duration
@@ -109,7 +110,7 @@ func newToyFleet(t testing.TB, d *datadriven.TestData) *toyFleet {
 	}
 	w, fleet := &toyFleet{ramps: map[string]toyRamp{}, spills: map[string]float64{}}, plan.NewFleet(siteOf)
 	for i, name := range names {
-		n := &toyNode{Agent: New(name, fleet, plan.Default{}, rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, service: 3 * time.Millisecond, transfer: toyTransfer}
+		n := &toyNode{Agent: New(name, fleet, plan.Default{}, rand.New(rand.NewPCG(1, uint64(i)))), room: toyRoom, slots: 16, memory: 4 << 30, service: 3 * time.Millisecond, transfer: toyTransfer}
 		n.SetFunctions([]*plan.Function{fn})
 		n.local = plan.Local{Function: fn.Name, Snapshot: fn.Snapshot}
 		if slices.Contains(holders, name) {
@@ -188,6 +189,8 @@ func (n *toyNode) suffer(t *testing.T, fault string) {
 		n.transfer = time.Minute
 	case "slow-link":
 		n.transfer = 10 * toyTransfer
+	case "fill-memory":
+		n.memory = 0
 	case "fill-room":
 		n.room = 0
 	default:
@@ -239,7 +242,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 		n.Tick(w.now, func() plan.Observation {
 			seen := plan.Observation{Functions: []plan.Local{*l}}
 			if !n.staleHeat {
-				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: 4 << 30}
+				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: n.memory}
 			}
 			return seen
 		})

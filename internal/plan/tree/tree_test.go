@@ -87,6 +87,9 @@ func TestSmallMachinesRelayLast(t *testing.T) {
 	if _, byJoiners := sent(time.Second/2, 3*time.Second, 4); byJoiners > 4*2 {
 		t.Errorf("small joiners relay %d streams, and have time for two each", byJoiners)
 	}
+	if _, byJoiners := sent(time.Second/2, 9*time.Second, 4); byJoiners != 0 {
+		t.Errorf("joiners that have no time for one stream relay %d, although there is a holder for each", byJoiners)
+	}
 	if byHolders, byJoiners := sent(time.Second/2, 3*time.Second, 16); byJoiners < byHolders/2 {
 		t.Errorf("of sixteen images the holders send %d streams and the joiners only %d", byHolders, byJoiners)
 	}

@@ -81,16 +81,17 @@ var checkouts = []string{"checkout-node", "checkout-java"}
 
 func TestCheckoutsMeetTheSpecification(t *testing.T) {
 	for _, name := range checkouts {
-		t.Run(name, func(t *testing.T) { judgeCheckout(t, name) })
+		t.Run(name, func(t *testing.T) { judgeCheckout(t, name, 0.3) })
 	}
+	t.Run("whole heap", func(t *testing.T) { judgeCheckout(t, "checkout-node", 1) })
 }
 
-func judgeCheckout(t *testing.T, name string) {
+func judgeCheckout(t *testing.T, name string, workingSet float64) {
 	fn, artifact := processtest.Example(t, name)
-	fn.Env["WORKING_SET"] = "0.3"
+	fn.Env["WORKING_SET"] = fmt.Sprint(workingSet)
 	s := warm(t, fn, artifact)
 	clone := s.clone(s.whole())
-	judge := oracle.New(oracle.Settings{HeapMB: processtest.HeapMB, Incompressible: 0.3, WorkingSet: 0.3, Lookups: 20, DataSeed: 1})
+	judge := oracle.New(oracle.Settings{HeapMB: processtest.HeapMB, Incompressible: 0.3, WorkingSet: workingSet, Lookups: 20, DataSeed: 1})
 	for _, key := range []uint64{0, 42, 1<<53 + 1, 1<<64 - 1} {
 		asked := oracle.Request{Key: key, Quantity: 3}
 		if _, err := judge.Check(asked, []byte(ask(t, clone, request("POST", "/", string(asked.AppendBody(nil, 1024)))))); err != nil {

@@ -70,8 +70,11 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		state[key] = value
 		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state))})
 	}
-	if got := fit("CopyBytes", 123); got.Err != nil || got.CopyBytes != 123 {
+	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Concurrency: got.Concurrency, CostlyForks: true}) {
 		t.Errorf("on its own machine: %+v", got)
+	}
+	if got := fit("Concurrency", 1.5); got.Concurrency != 1.5 {
+		t.Errorf("with a measured concurrency: %+v", got)
 	}
 	if !strings.Contains(string(s.contents.State), "/usr/bin/python3") {
 		t.Errorf("the state does not name the language runtime: %s", s.contents.State)

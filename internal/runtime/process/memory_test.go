@@ -110,7 +110,9 @@ func losePages(t *testing.T) {
 	<-in.Gone()
 }
 
-func TestCloneThatOutgrowsItsBudgetTakesNoMore(t *testing.T) {
+func TestCloneThatOutgrowsItsBudgetTakesNoMore(t *testing.T) { bothWays(t, outgrowBudget) }
+
+func outgrowBudget(t *testing.T) {
 	s := warmUnruly(t, "pass")
 	in := s.clone(s.whole())
 	expect(t, in, `global hog; hog = b"x" * (100 << 20)`, "")

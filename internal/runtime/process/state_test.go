@@ -19,8 +19,9 @@ var documented = []string{
 }
 
 func TestCloneHasItsParentsState(t *testing.T) {
-	s := warmUnruly(t, `import state; assert state.changes() == "", state.changes()`)
-	s.checkState(t)
+	bothWays(t, func(t *testing.T) {
+		warmUnruly(t, `import state; assert state.changes() == "", state.changes()`).checkState(t)
+	})
 }
 
 func (s *subject) checkState(t *testing.T) {
