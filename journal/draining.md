@@ -25,6 +25,11 @@ Then nobody can start before it has stopped, and requests have to wait. Three no
 | as it stops | the test failed. Peers know no other node, and can use up a request's three tries in no time |
 | as it stops, and holds each refusal back for up to 100 ms | none lost; the slowest took 33-115 ms in four runs |
 
+On a starved machine that test once lost 152 requests, or 3 s of them. Its log was not kept, but we found a way to the same end. One ping of etcd
+or of the heirs that went unanswered for 2 s made a stopping node exit with its rights, and the function was down until it was back. Freezing the
+other two nodes for 5 or 7 s did that. A node with a whole quota now keeps trying for 10 s (`TestStoppingNodeHandsOverTheOnlyRightAfterTheOthersStall`).
+One that no other node answers at the moment of the signal still stops without a drain.
+
 ## Measurements
 
 One 32-core VM, shared with other work (load average 45-90), one run each. Every node is restarted in turn, behind a

@@ -41,7 +41,10 @@ const (
 	// catalogPatience is how long a drain waits for etcd. Without it, others
 	// take over the node's roles when it falls silent, as after a crash.
 	catalogPatience = 2 * time.Second
-	drainPoll       = 20 * time.Millisecond
+	// wholeQuotaPatience is how long a stop waits for etcd and an heir, if the node
+	// has all of a function's rights. It outlasts a stall and the election after it.
+	wholeQuotaPatience = 10 * time.Second
+	drainPoll          = 20 * time.Millisecond
 	// heirCount spreads the rights a little; planners move them on from there.
 	heirCount = 4
 )
@@ -183,6 +186,7 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 		return
 	}
 	dr.enter(empty)
+	sheddingSince := time.Now()
 	emptied := sync.OnceFunc(func() {
 		await("the nodes that it feeds", imagePatience, func() bool { return dr.depot.Stats().Children == 0 })
 		dr.log.Info("drained", "took", time.Since(d.began).Round(time.Millisecond))
@@ -194,14 +198,23 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 		instances, rights, heirless := dr.shed(ctx)
 		d.waitingFor.Store(new(fmt.Sprintf("%d instances to finish, and for etcd and another node to take %d rights", instances, rights)))
 		// Rights that cannot move are no reason to put off a stop. They wait for the node's return.
+		// But a function whose whole quota waits there is down until then.
 		stuck := heirless || rights > 0 && !catalogAnswers(ctx, dr.catalog)
-		if instances == 0 && (rights == 0 || stuck && dr.stopping.Load()) {
+		worthWaiting := time.Since(sheddingSince) < wholeQuotaPatience && dr.holdsAWholeQuota()
+		if instances == 0 && (rights == 0 || stuck && dr.stopping.Load() && !worthWaiting) {
 			emptied()
 		}
 		if gap = drainPoll; stuck || instances+rights == 0 {
 			gap = planningRound
 		}
 	}
+}
+
+func (dr *drainer) holdsAWholeQuota() bool {
+	records := dr.catalog.View().Functions
+	return slices.ContainsFunc(*dr.loop.functions.Load(), func(f *function) bool {
+		return f.pool.Status().Rights >= max(1, records[f.name].Minted)
+	})
 }
 
 func (dr *drainer) announce(ctx context.Context) bool {

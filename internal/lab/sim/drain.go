@@ -12,6 +12,7 @@ import (
 const (
 	planningRound, imagePatience = 500 * time.Millisecond, 10 * time.Second
 	drainPoll, drainTimeout      = 20 * time.Millisecond, 30 * time.Second
+	wholeQuotaPatience           = 10 * time.Second
 	heirCount                    = 4
 )
 
@@ -72,7 +73,8 @@ func (n *node) unlist() {
 		n.enter(unlisted)
 		n.after(planningRound, func() {
 			n.enter(empty)
-			n.until(drainTimeout, n.shed, func() {
+			patientUntil := n.now + wholeQuotaPatience
+			n.until(drainTimeout, func() bool { return n.shed(n.now < patientUntil) }, func() {
 				n.until(imagePatience, func() bool { return len(n.served) == 0 }, n.exit)
 			})
 		})
@@ -80,12 +82,13 @@ func (n *node) unlist() {
 }
 
 // shed gives unused rights away, and reports whether the node has nothing left that it could hand over.
-func (n *node) shed() (done bool) {
+// While it is patient, it does not give up on a function's whole quota.
+func (n *node) shed(patient bool) (done bool) {
 	done = true
 	heirs := n.heirs()
 	for _, d := range n.deployments {
 		stuck := len(heirs) == 0 || !n.reachesLedger(n.machine)
-		done = done && len(d.instances) == 0 && (d.purse.Held() == 0 || stuck)
+		done = done && len(d.instances) == 0 && (d.purse.Held() == 0 || stuck && !(patient && d.purse.Held() >= d.fn.Quota))
 		if unused := d.purse.Held() - len(d.instances); unused > 0 && !d.giving && !stuck {
 			to := map[string]int{}
 			for i, heir := range heirs {
