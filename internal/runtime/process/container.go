@@ -222,21 +222,6 @@ func jailsName(tree *rootfs.Tree, name string) string {
 	return warden.ImageRoot + path.Clean(name)
 }
 
-// newOpenFiles returns the files that the server has made in its root and holds open, by
-// inode number. An overlay gives the image's own files numbers far above these.
-func newOpenFiles(cell *jail.Cell) map[uint64]string {
-	names := map[uint64]string{}
-	cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
-		var stat unix.Stat_t
-		var system unix.Statfs_t
-		if unix.Fstatfs(fd, &system) == nil && system.Type == unix.OVERLAYFS_SUPER_MAGIC && unix.Fstat(fd, &stat) == nil &&
-			stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Ino <= warden.MaxInode && isWritable(fd) && !strings.HasSuffix(name, " (deleted)") {
-			names[stat.Ino] = serversName(name)
-		}
-	})
-	return names
-}
-
 // stopSignal returns 0 for the usual one.
 func (c *container) stopSignal() unix.Signal {
 	name := strings.ToUpper(c.bundle.Config.StopSignal)

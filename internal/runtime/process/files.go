@@ -75,9 +75,8 @@ func stateFiles(cell *jail.Cell, beforeRequests fileSet) []string {
 	})
 	eachWritten(cell, func(name string, _ fs.FileInfo, root *os.Root, inRoot string) {
 		if file, err := root.OpenFile(inRoot, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
-			const sqlite = "SQLite format 3"
-			start := make([]byte, len(sqlite))
-			if _, _ = file.Read(start); string(start) == sqlite {
+			start := make([]byte, len(warden.SQLiteHeader))
+			if _, _ = file.Read(start); string(start) == warden.SQLiteHeader {
 				names = append(names, name)
 			}
 			file.Close()

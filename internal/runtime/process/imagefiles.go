@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -34,12 +35,13 @@ type savedImage struct {
 
 	// See warden.Order.
 	Inodes     map[uint64]string
+	Copies     [][]string
 	StopSignal unix.Signal
 }
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
 // the jail what the snapshot's code needs to find them.
-func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error {
+func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held []warden.HeldFile, warn func(string)) error {
 	size, err := pages.Seek(0, io.SeekEnd)
 	if err := errors.Join(err, c.keepChanges(j, parent)); err != nil {
 		return err
@@ -47,7 +49,8 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File) error 
 	c.start = size + -size&(snapshot.ChunkSize-1)
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
-	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), newOpenFiles(parent), c.stopSignal()})
+	inodes, copies := planCopies(parent, held, warn)
+	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), inodes, copies, c.stopSignal()})
 	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 

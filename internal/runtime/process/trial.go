@@ -125,7 +125,11 @@ func (w *warmup) isConstant(value string) bool {
 
 func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*instance, error) {
 	in := w.runtime.newInstance("warm-up", w.fn)
-	return in, in.start(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: tap})
+	return in, in.start(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: tap, whileStopped: func() {
+		if err := checkHeldFiles(ctx, w.held, in.cell); err != nil {
+			in.cell.Kill(err)
+		}
+	}})
 }
 
 // startAhead returns a clone whose timers have come due, once it has been watched.

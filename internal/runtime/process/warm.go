@@ -65,12 +65,13 @@ type warmup struct {
 	answered    int     // samples, by the parent
 	concurrency float64 // see runtime.Fit
 
-	rested      bool             // the parent was at rest at its checkpoint
-	connections []heldConnection // that it held then
-	holds       []egress.Hold    // that hosts kept for it
-	schedulers  []string         // libraries that it had loaded, and that skip overdue jobs
-	sent        *transcript      // by the parent
-	startUp     []preflight.Call // the part of that from before it was ready
+	rested      bool              // the parent was at rest at its checkpoint
+	connections []heldConnection  // that it held then
+	held        []warden.HeldFile // the files that it held then
+	holds       []egress.Hold     // that hosts kept for it
+	schedulers  []string          // libraries that it had loaded, and that skip overdue jobs
+	sent        *transcript       // by the parent
+	startUp     []preflight.Call  // the part of that from before it was ready
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -167,9 +168,13 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if w.rested && len(w.connections) == 0 && len(heldConnections(parent.cell, parent.calls.Routes())) > 0 {
 		return errCalledTooLate
 	}
+	w.held, err = parent.cell.HeldFiles(ctx)
+	if err := cmp.Or(err, checkDevices(w.held)); err != nil {
+		return err
+	}
 	checkpoint.Account = w.account()
 	if w.container != nil {
-		if err := w.container.save(j, parent.cell, w.memory); err != nil {
+		if err := w.container.save(j, parent.cell, w.memory, w.held, w.warn); err != nil {
 			return fmt.Errorf("keeping the files that the server has written: %w", err)
 		}
 	}

@@ -40,6 +40,7 @@ type Checkpoint struct {
 	Files     []string       // regular files that are open or mapped
 	Options   []SocketOption // those that CRIU may lose
 	Loops     []LoopEnd      // of the TCP connections from the server to itself
+	Locks     map[int][]Lock // by process
 	Timed     []string       // the images in which a timer of the kernel's is set
 }
 
@@ -124,6 +125,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	}
 	c.CopyBytes = s.allBytes - c.sharedBytes()
 	if c.Timed, err = s.prepareTimers(); err != nil {
+		return c, err
+	}
+	if c.Locks, err = s.locks(); err != nil {
 		return c, err
 	}
 	c.Files, err = s.files()

@@ -55,6 +55,9 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := setOptions(r.Cell, r.Options); err != nil {
 		return 0, err
 	}
+	if err := retakeLocks(r.Cell, r.Locks); err != nil {
+		return 0, err
+	}
 	if r.Trial {
 		for inner, extents := range r.Extents {
 			if err := checkUntouched(r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", inner)), extents); err != nil {

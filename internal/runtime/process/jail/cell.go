@@ -151,26 +151,36 @@ func (c *Cell) follow(replies io.Reader) {
 // Run gives the warden an order, and returns the server's number inside the cell
 // if it starts one. The cell is killed if ctx ends first.
 func (c *Cell) Run(ctx context.Context, order warden.Order) (int, error) {
+	reply, err := c.ask(ctx, order)
+	return reply.PID, err
+}
+
+// HeldFiles describes those of the cell's processes, which must be stopped.
+func (c *Cell) HeldFiles(ctx context.Context) ([]warden.HeldFile, error) {
+	reply, err := c.ask(ctx, warden.Order{Inspect: true})
+	return reply.Held, err
+}
+
+func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply, err error) {
 	defer context.AfterFunc(ctx, func() { c.Kill(context.Cause(ctx)) })()
 	if order.MemoryLimit > 0 {
 		if err := c.group.LimitMemory(order.MemoryLimit + spareBytes); err != nil {
-			return 0, cmp.Or(c.Err(), err)
+			return reply, cmp.Or(c.Err(), err)
 		}
 	}
 	_ = c.orders.Encode(order) // fails only if the warden is gone, which says more
-	var reply warden.Reply
 	select {
 	case reply = <-c.replies:
 	case <-c.gone:
 		if len(c.replies) == 0 {
-			return 0, c.Err()
+			return reply, c.Err()
 		}
 		reply = <-c.replies
 	}
 	if reply.Error != "" {
-		return 0, fmt.Errorf("%s %s", filepath.Base(order.Argv[0]), reply.Error)
+		return reply, fmt.Errorf("%s %s", filepath.Base(order.Argv[0]), reply.Error)
 	}
-	return reply.PID, nil
+	return reply, nil
 }
 
 // LiftMemoryLimit lets a checkpoint, which counts as the cell's, hold its memory a second time.

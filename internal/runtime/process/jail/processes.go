@@ -79,6 +79,18 @@ func (c *Cell) CompiledBytes() (total int64) {
 	return total
 }
 
+// SharedMappings names the files that the cell's processes have mapped with MAP_SHARED.
+func (c *Cell) SharedMappings() (names []string) {
+	for _, process := range c.processes() {
+		for line := range strings.Lines(read(process, "maps")) {
+			if at := strings.IndexByte(line, '/'); at >= 0 && strings.HasSuffix(strings.Fields(line)[1], "s") {
+				names = append(names, strings.TrimSuffix(line[at:], "\n"))
+			}
+		}
+	}
+	return names
+}
+
 // Activity reports whether a thread in the cell is running, or waits for a core, a
 // disk or a page. If none is, it also counts their page faults so far: a thread that
 // takes one after another is often caught between running and waiting.
@@ -191,11 +203,11 @@ func (c *Cell) Strays(server int) (names []string) {
 	return names
 }
 
-// OuterPID returns the machine's number for one of the warden's children.
+// OuterPID returns the machine's number for one of the cell's processes.
 func (c *Cell) OuterPID(inner int) (int, error) {
-	for _, child := range children(c.cmd.Process.Pid) {
-		if innerPID(child) == inner {
-			return child, nil
+	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
+		if innerPID(pids[0]) == inner {
+			return pids[0], nil
 		}
 	}
 	return 0, errors.New("the server has ended")

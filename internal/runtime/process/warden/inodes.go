@@ -48,6 +48,23 @@ func keepInodes(names map[uint64]string) error {
 	return nil
 }
 
+// copyUp has the mounted overlay copy each file that keepInodes has not, and joins its names again.
+func copyUp(files [][]string) error {
+	for _, names := range files {
+		file, err := os.OpenFile(ImageRoot+names[0], os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		file.Close()
+		for _, name := range names[1:] {
+			if err := errors.Join(os.Remove(ImageRoot+name), os.Link(file.Name(), ImageRoot+name), copyAttributes(path.Dir(name))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 func createNumbered(number uint64) (*os.File, error) {
 	for {
 		var stat unix.Stat_t

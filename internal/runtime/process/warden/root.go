@@ -46,10 +46,18 @@ func mountImage(order Order) error {
 	if err != nil {
 		return err
 	}
-	// With these features off the changes are plain files, whiteouts and opaque folders.
-	options := "lowerdir=" + ImageFiles + ",upperdir=" + ImageChanges + ",workdir=" + work + ",xino=on,index=off,metacopy=off,redirect_dir=off"
+	// With these features off the parent's changes are plain files, whiteouts and opaque folders.
+	// A clone's are never saved, and it needs redirects to rename the folders that its parent made.
+	redirects := "on"
+	if order.Server {
+		redirects = "off"
+	}
+	options := "lowerdir=" + ImageFiles + ",upperdir=" + ImageChanges + ",workdir=" + work + ",xino=on,index=off,metacopy=off,redirect_dir=" + redirects
 	if err := unix.Mount("overlay", ImageRoot, "overlay", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
 		return fmt.Errorf("mounting an overlay on the image's files: %w", err)
+	}
+	if err := copyUp(order.Copies); err != nil {
+		return fmt.Errorf("copying the files that the server has written: %w", err)
 	}
 	if order.Server {
 		err = copyFolder(ImageRoot+"/tmp", "/tmp", order.Account)

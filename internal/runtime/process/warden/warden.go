@@ -57,10 +57,13 @@ type Order struct {
 	// Terminate starts no program, but sends the server's first process SIGTERM.
 	// What outlives that process gets SIGTERM in turn, and the warden waits for it.
 	Terminate bool
+	// Inspect starts no program, but asks for Reply.Held.
+	Inspect bool
 
 	Dir        string            // where the server starts, if not in /app
 	Account    Account           // the server's, and the owner of what /tmp starts with
 	Inodes     map[uint64]string // files of an image that must have these inode numbers
+	Copies     [][]string        // files of an image that the cell must have its own of, each with all its names
 	StopSignal unix.Signal       // that Terminate sends in place of SIGTERM; taken from the first order
 
 	MemoryLimit int64  // bytes
@@ -73,6 +76,7 @@ type Reply struct {
 	PID   int // the server's, inside the namespace
 	Error string
 	Last  bool
+	Held  []HeldFile
 }
 
 // Leaving from an initialiser saves running those of the rest of the binary.
@@ -137,6 +141,10 @@ func run(replies *json.Encoder) error {
 				err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
 				break
 			}
+			if order.Inspect {
+				err = replies.Encode(Reply{Held: heldFiles()})
+				break
+			}
 			if order.Terminate {
 				terminating, err = true, errors.Join(unix.Kill(serverPID, cmp.Or(first.StopSignal, unix.SIGTERM)), replies.Encode(Reply{}))
 				break
@@ -198,6 +206,7 @@ func prepare() error {
 		// The node passes on whatever descriptors it was itself started with.
 		unix.CloseRange(MemoryFD, math.MaxUint32, unix.CLOSE_RANGE_CLOEXEC),
 		boundIPC(),
+		mountDevicesFolder(),
 		unix.Sethostname([]byte(Hostname)),
 		unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0),
 	)
@@ -222,8 +231,8 @@ func furnish(order Order) error {
 			return err
 		}
 	}
-	if order.Tmp == "" {
-		return nil
+	if err := writeDevices(); err != nil || order.Tmp == "" {
+		return err
 	}
 	packed, err := os.Open(order.Tmp)
 	if err != nil {

@@ -1,0 +1,198 @@
+package criu
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+	"strings"
+	"unsafe"
+
+	filelock "github.com/checkpoint-restore/go-criu/v8/crit/images/file-lock"
+	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+)
+
+// CRIU gives a process its POSIX locks, then maps its files, and closes the descriptors that
+// it used for that. This releases every lock on a mapped file, such as the one by which SQLite
+// keeps other processes from resetting its -shm file. Only the process itself can take a lock
+// again, so the node has it make those calls, by ptrace, before it first runs.
+
+// A Lock is a POSIX one.
+type Lock struct {
+	FD    int
+	Range unix.Flock_t
+}
+
+// locks returns them by process.
+func (s *splitter) locks() (map[int][]Lock, error) {
+	const posix = 1 // the kernel's FL_POSIX
+	image, err := s.decode("filelocks.img", &filelock.FileLockEntry{})
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	locks := map[int][]Lock{}
+	for _, entry := range image.Entries {
+		if l := entry.Message.(*filelock.FileLockEntry); l.GetFlag() == posix {
+			pid := int(l.GetPid())
+			locks[pid] = append(locks[pid], Lock{int(l.GetFd()), unix.Flock_t{Type: int16(l.GetType()), Start: l.GetStart(), Len: l.GetLen()}})
+		}
+	}
+	return locks, nil
+}
+
+func retakeLocks(cell *jail.Cell, locks map[int][]Lock) error {
+	for inner, own := range locks {
+		pid, err := cell.OuterPID(inner)
+		if err == nil {
+			err = trace(pid, func(t *tracee) error { return t.lock(own) })
+		}
+		if err != nil {
+			return fmt.Errorf("giving process %d its locks on files: %w", inner, err)
+		}
+	}
+	return nil
+}
+
+// A tracee is the first thread of a process that has been restored, and is stopped.
+type tracee struct {
+	pid       int
+	memory    *os.File
+	registers unix.PtraceRegs // its own
+}
+
+// trace leaves the thread as it was, unless it fails. The process must then be killed.
+func trace(pid int, use func(*tracee) error) (err error) {
+	runtime.LockOSThread() // a tracer is a thread
+	defer runtime.UnlockOSThread()
+	t := &tracee{pid: pid}
+	if t.memory, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0); err != nil {
+		return err
+	}
+	defer t.memory.Close()
+	if err := t.request(unix.PTRACE_SEIZE, 0, unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL); err != nil {
+		return err
+	}
+	_ = unix.PtraceInterrupt(pid) // fails only if it is dead, which the wait reports
+	own, all := uint64(0), ^uint64(0)
+	signal, err := t.await()
+	if err == nil { // no handler may run meanwhile
+		err = errors.Join(unix.PtraceGetRegs(pid, &t.registers), t.mask(unix.PTRACE_GETSIGMASK, &own), t.mask(unix.PTRACE_SETSIGMASK, &all))
+	}
+	if err == nil && signal != 0 { // it had yet to take CRIU's SIGSTOP, or another
+		err = unix.Kill(pid, signal)
+	}
+	if err == nil {
+		err = errors.Join(use(t), unix.PtraceSetRegs(pid, &t.registers), t.mask(unix.PTRACE_SETSIGMASK, &own))
+	}
+	if detachErr := unix.PtraceDetach(pid); detachErr != nil {
+		// It has been killed, and its namespace cannot end until its tracer has seen that.
+		_, _ = t.await()
+		return errors.Join(err, detachErr)
+	}
+	return err
+}
+
+func (t *tracee) request(request, address, data uintptr) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, request, uintptr(t.pid), address, data, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func (t *tracee) mask(request uintptr, signals *uint64) error {
+	if _, _, errno := unix.Syscall6(unix.SYS_PTRACE, request, uintptr(t.pid), unsafe.Sizeof(*signals), uintptr(unsafe.Pointer(signals)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// atSyscall is the signal of a stop on the way into or out of a system call.
+const atSyscall = unix.SIGTRAP | 0x80
+
+// await returns at the next stop, with the signal that the thread was about to take, if any.
+func (t *tracee) await() (unix.Signal, error) {
+	var status unix.WaitStatus
+	err := error(unix.EINTR)
+	for err == unix.EINTR {
+		_, err = unix.Wait4(t.pid, &status, unix.WALL, nil)
+	}
+	if err == nil && !status.Stopped() {
+		err = errors.New("it has ended")
+	}
+	if err != nil || status>>16 == unix.PTRACE_EVENT_STOP {
+		return 0, err
+	}
+	return status.StopSignal(), nil
+}
+
+func (t *tracee) lock(locks []Lock) error {
+	instruction, scratch, err := t.places()
+	if err != nil {
+		return err
+	}
+	kept := make([]byte, unsafe.Sizeof(unix.Flock_t{}))
+	if _, err := t.memory.ReadAt(kept, scratch); err != nil {
+		return err
+	}
+	for _, l := range locks {
+		argument := unsafe.Slice((*byte)(unsafe.Pointer(&l.Range)), len(kept))
+		if _, err := t.memory.WriteAt(argument, scratch); err != nil {
+			return err
+		}
+		if err := t.call(instruction, unix.SYS_FCNTL, uint64(l.FD), unix.F_SETLK, uint64(scratch)); err != nil {
+			return err
+		}
+	}
+	_, err = t.memory.WriteAt(kept, scratch)
+	return err
+}
+
+// places returns the addresses of an instruction that makes a system call, and of a page that is never lazy.
+func (t *tracee) places() (instruction, scratch int64, err error) {
+	const argumentsStart = 45 // among the fields after the name
+	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", t.pid))
+	maps, mapsErr := os.ReadFile(fmt.Sprintf("/proc/%d/maps", t.pid))
+	if err := errors.Join(statErr, mapsErr); err != nil {
+		return 0, 0, err
+	}
+	fmt.Sscan(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))[argumentsStart], &scratch)
+	for line := range strings.Lines(string(maps)) {
+		var start, end int64
+		if fmt.Sscanf(line, "%x-%x", &start, &end); strings.HasSuffix(line, " [vdso]\n") && !strings.Contains(line, "/") {
+			code := make([]byte, end-start)
+			_, err = t.memory.ReadAt(code, start)
+			if at := bytes.Index(code, []byte(syscallInstruction)); at >= 0 {
+				return start + int64(at), scratch &^ int64(os.Getpagesize()-1), nil
+			}
+		}
+	}
+	return 0, 0, errors.Join(err, errors.New("it has no vDSO to make a system call from"))
+}
+
+func (t *tracee) call(instruction int64, number, a, b, c uint64) error {
+	registers := t.registers
+	setCall(&registers, uint64(instruction), number, a, b, c)
+	err := unix.PtraceSetRegs(t.pid, &registers)
+	var signal unix.Signal // only SIGSTOP gets through the mask, and is passed on
+	for stops := 0; err == nil && stops < 2; {
+		if err = unix.PtraceSyscall(t.pid, int(signal)); err == nil {
+			signal, err = t.await()
+		}
+		if signal == atSyscall {
+			stops, signal = stops+1, 0
+		}
+	}
+	if err == nil {
+		err = unix.PtraceGetRegs(t.pid, &registers)
+	}
+	if result := callResult(&registers); err == nil && result < 0 {
+		err = unix.Errno(-result)
+	}
+	return err
+}
