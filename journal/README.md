@@ -67,6 +67,7 @@ Read these first, in this order.
 - [restored-state](restored-state.md): what CRIU needs, what it loses, and what a clone could hide
 - [server-connections](server-connections.md): one connection for each request, and a relay that does not answer for the host
 - [server-time](server-time.md): a cloned server catches up before it serves, and finishes before it ends
+- [file-identity](file-identity.md): device numbers, locks, links and listings in a clone
 - [images](images.md): a container image's files inside its snapshot
 - [random-numbers](random-numbers.md): clones of a server draw their own, with no hook
 - [hooks-and-workers](hooks-and-workers.md): a hook reaches every process that answers requests

@@ -16,7 +16,7 @@ const openLater = "Close it before the server reports ready, and open it for eac
 func checkDevices(held []warden.HeldFile) error {
 	for _, file := range held {
 		if file.RealDevice {
-			return fmt.Errorf("the server holds a %s (%s) in a process that would see another device number for it in each clone, as a static program, one in Go, "+
+			return fmt.Errorf("the server holds a %s (%s) in a process that would see another device number for it in each clone, as a static program, one in pure Go, "+
 				"or one with %s: off does. Opening the file again there could break its locks and lose data. %s", file.Kind, serversName(file.Name), reseed.Switch, openLater)
 		}
 	}

@@ -245,6 +245,9 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	} else {
 		w.progress("starting the server")
 	}
+	if w.container != nil {
+		w.progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; TMPDIR under env can name another folder")
+	}
 	if err := w.install(j, artifact); err != nil {
 		return nil, 0, err
 	}

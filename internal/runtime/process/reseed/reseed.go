@@ -5,6 +5,8 @@
 // draw from the kernel, and brings in an agent for Node.js, Python or Java. An
 // agent has generators look, before every draw, at a page marked MADV_WIPEONFORK.
 // Snapshots leave such pages out, so in a new clone they read as zeros.
+//
+// The library also keeps the device numbers that stat shows from changing; see agents/devices.c.
 package reseed
 
 import (

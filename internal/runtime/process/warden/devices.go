@@ -12,7 +12,7 @@ import (
 // devicesFile holds the device numbers of the cell's /tmp and of its image's root, which
 // differ in every cell. The preloaded library (reseed/agents/devices.c) maps it, and shows
 // the server fixed numbers in their place.
-const devicesFile = "/dev/forktree/devices"
+const devicesFile, preloaded = "/dev/forktree/devices", "/forktree/preload.so"
 
 // mountDevicesFolder gives the cell a folder of its own for that file.
 func mountDevicesFolder() error {

@@ -65,7 +65,8 @@ func heldFiles() (held []HeldFile) {
 			case flags&unix.O_ACCMODE != unix.O_RDONLY && isDatabase(link):
 				file.Kind = Database
 			case strings.Contains(string(text), " POSIX "):
-				file.Kind = Locked
+				// One that has the library, and has never called stat, remembers no number.
+				file.Kind, file.RealDevice = Locked, !strings.Contains(string(maps), preloaded)
 			default:
 				continue
 			}
