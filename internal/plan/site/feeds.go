@@ -54,7 +54,7 @@ func (s *survey) formGroups(joiners []joiner, sources []*surveyed) {
 	named, older := map[string]*group{}, len(s.groups)
 	for left := (len(joiners) + peers) / (peers + 1); left > 0; left-- {
 		size, first := (len(joiners)+left-1)/left, joiners[0]
-		named[first.Name], joiners = newGroup(s.fn.Snapshot, joiners[:size]), joiners[size:]
+		named[first.Name], joiners = newGroup(s.fn.Snapshot, s.Now, joiners[:size]), joiners[size:]
 		s.groups = append(s.groups, named[first.Name])
 		request.Joiners = append(request.Joiners, tree.Member{Name: first.Name, Send: s.policy.SendTime(first.Heat, s.job, true)})
 	}

@@ -2,6 +2,7 @@ package site
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
@@ -9,9 +10,11 @@ import (
 
 // A group is nodes that pull one snapshot from each other, and between them take it from
 // their sources once. A spike's joiners are chosen over many steps, so a group goes on
-// growing, and its stripes are dealt again, until one of its nodes is whole.
+// growing, and its stripes are dealt again, for the first quarter of a copy's time. A later
+// node would take so much from the others' cores that they would all end together, late.
 type group struct {
 	snapshot string
+	began    time.Duration
 	members  []peer     // in the order of their joining
 	lineages [][]string // by stripe: its sources in this site, then the last resorts
 	// imports is nil unless the group brings the image into the site. Its sources, by
@@ -26,8 +29,8 @@ type peer struct {
 	changed bool        // since its first
 }
 
-func newGroup(snapshot string, joiners []joiner) *group {
-	g := &group{snapshot: snapshot}
+func newGroup(snapshot string, now time.Duration, joiners []joiner) *group {
+	g := &group{snapshot: snapshot, began: now}
 	g.add(joiners)
 	return g
 }
@@ -129,9 +132,10 @@ func (s *survey) pruneGroups() {
 }
 
 // growGroups adds joiners to the groups that are still open, and returns those that are left.
+// One that imports stays open until a node is whole, as there is nobody else to take from.
 func (s *survey) growGroups(joiners []joiner, peers int) []joiner {
 	for _, g := range s.groups {
-		if !slices.ContainsFunc(g.members, func(p peer) bool { return s.member(p.name).complete() }) {
+		if s.Now < g.began+s.copyTime/4 || g.imports != nil && !slices.ContainsFunc(g.members, func(p peer) bool { return s.member(p.name).complete() }) {
 			room := min(len(joiners), peers+1-len(g.members))
 			g.add(joiners[:room])
 			joiners = joiners[room:]

@@ -113,6 +113,10 @@ func (r Request) overload(m *growing, streams int) time.Duration {
 func (r Request) bestParent(attached []*growing, child *growing, stripe int) *growing {
 	var best *growing
 	var bestCost time.Duration
+	fewest := r.Stripes // streams that the child takes from any one source
+	for _, p := range attached[:len(r.Sources)] {
+		fewest = min(fewest, child.takes[p])
+	}
 	for _, p := range attached {
 		streams := p.Streams + 1
 		if p.source {
@@ -124,6 +128,10 @@ func (r Request) bestParent(attached []*growing, child *growing, stripe int) *gr
 		if r.Machines {
 			// One pair of machines may carry less than either's link does.
 			cost += time.Duration(child.takes[p]) * r.Transfer / time.Duration(3*r.Stripes)
+		}
+		if r.Machines && p.source {
+			// Any holder may be busy a moment from now, and a child can turn only to those that it has.
+			cost += time.Duration(child.takes[p]-fewest) * 5 * r.Transfer / time.Duration(3*r.Stripes)
 		}
 		if p.Busy {
 			cost += r.Transfer / time.Duration(r.Stripes) // less than an overload
