@@ -9,6 +9,7 @@ Read these first, in this order.
 
 - [runtime](runtime.md): WebAssembly on wasmtime, one process for each instance
 - [tree](tree.md): the shape of the fork tree, so that no link carries an image twice or waits for a whole one
+- [pulling](pulling.md): chunks are asked of several parents, so that no copy waits for a slow edge
 - [scaling-signal](scaling-signal.md): what to scale on, when seconds are too slow and milliseconds are noise
 - [quota](quota.md): rights that nodes hold, so that they fork without asking and never pass the quota
 - [fork-mode](fork-mode.md): a lazy fork is a full fork plus one link, and when that link is worth it

@@ -1,5 +1,7 @@
 # Orphans: when to leave a parent, and when to give up
 
+This is of the time when stripes were pushed. [Pulling](pulling.md) replaced most of these rules.
+
 Every chunk verifies by itself, so a dead parent is only a change of source: the child sends its bitmap to another holder
 and carries on. The hard parts are telling dead from slow, and not letting one death scatter a whole tree. The decisions
 are in `internal/plan/source`, whose `testdata` shows each of them as a timeline.

@@ -30,7 +30,7 @@ The load for each node is that of the full on-sale (`scenarios/fleet/onsale-40.y
 
 **A member of the tree is as slow as its link or its cores, whichever is slower.** At a link's full speed, receiving an image is
 taken to keep three cores busy and sending one a core and a half. With eight cores or more the link decides, and the tree is
-what it was. On small machines the holders send more, and a receiver relays last. We use a node's cores and not its idle ones,
+what it was. On small machines the holders send more, and a receiver relays last (since [pulling](pulling.md), as much as it has time for). We use a node's cores and not its idle ones,
 because copies use up idle cores, and a plan that fed on that would chase itself. Heat, which only ranks, does use idle cores.
 
 **Copies are ordered further ahead by the same factor**, up to 3 s. A measured copy time would cover slow links too, but the

@@ -1,5 +1,7 @@
 # Busy parents that looked dead
 
+This is of the time when stripes were pushed. [Pulling](pulling.md) replaced most of these rules.
+
 **Problem.** On 100 real machines short of CPU, with no fault, the on-sale had 163 changes of parent and the burst 158. In the
 on-sale 121 of them ended on a holder that was serving requests. In the burst 24 led out of the site, and 2.1 images entered one.
 The events showed four causes.

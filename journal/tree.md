@@ -3,6 +3,8 @@
 **Problem.** Two nodes hold the image and 798 want it. One copy takes 0.5 s on a link, and every site's link carries
 one copy at a time in each direction. Whatever makes a link carry two copies, or wait for a whole one, doubles the time.
 
+The trees now join only sites, and groups of nodes; within a group, [chunks are pulled](pulling.md).
+
 **Test bed:** the simulator, five seeds, median (worst). `burst-16` has 4 sites; `varied/many-sites-160` has 40 sites of
 4 nodes, so the tree between sites decides it. The variants are lab policies in commit 3c1a7ce.
 

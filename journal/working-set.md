@@ -6,7 +6,7 @@ the wire, so a lazy fork can only win by needing fewer bytes. When buyers all wa
 checkout's 10,216 chunks. But which ones changes at the moment of the spike, so the deploy cannot know.
 
 **Test bed:** one 32-core VM that was shared with other work, at a load average of 100 to 300, with each run held to 14 of its cores.
-Runs that are compared were made in turn. Only large differences mean anything. Nothing here ran on separate machines.
+Runs that are compared were made in turn. Only large differences mean anything. The quiet runs and those on separate machines are [marked](#where-each-mode-wins).
 
 ## Seeing what requests read
 
@@ -83,6 +83,14 @@ had more late answers in all but one. The Node.js checkout's set has about 3,400
 `one-show-16` itself needs more than these 14 cores: they were 90% busy, and the default lost 28.5% against 28.0%, before the faults above were mended.
 Afterwards, beside more other work, it lost 55.3% against 55.6%. Simulated, it loses 1.7% against 15.7%,
 and `one-show-32` 1.6% against 5.9%. With 300 requests/s and a scale request on twelve nodes, no lazy clone was started in five runs. Up to 10 answers were late, as were up to 8 with `full-only`.
+
+Later, with nothing else running:
+
+| Test bed | Links | `working_set` | default | `full-only` |
+|---|---|---|---|---|
+| One 32-core machine, `one-show-16`, five seeds in turn | 2.5 Gbit/s | 0.1 | 4.2% (4.8) | 17.4% (19.8) |
+| 32 separate machines, `one-show-32`, one pair | 2.7 Gbit/s | 0.1 | 11.8% | 21.8% |
+| The same, `onsale-32`, one pair | 2.7 Gbit/s | 1 | 3.4%, with no lazy clone | not run; `lazy-only` lost 3.4% |
 
 With a tenth of the heap in use the set and the code are about a sixth of the image's bytes. Deciding, connecting and slow start take 0.1 to 0.3 s in either mode.
 So a lazy fork's loss tends to a sixth of a full one's on slow links, and to the same on links so fast that only that time is left.

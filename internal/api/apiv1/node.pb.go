@@ -701,7 +701,7 @@ type Image struct {
 	Startable  bool   `protobuf:"varint,7,opt,name=startable,proto3" json:"startable,omitempty"`
 	Whole      bool   `protobuf:"varint,8,opt,name=whole,proto3" json:"whole,omitempty"`
 	Lazy       bool   `protobuf:"varint,9,opt,name=lazy,proto3" json:"lazy,omitempty"`
-	// The source of each stripe.
+	// The sources that it draws on, or else a peer.
 	Parents    []string `protobuf:"bytes,10,rep,name=parents,proto3" json:"parents,omitempty"`
 	LazyParent string   `protobuf:"bytes,11,opt,name=lazy_parent,json=lazyParent,proto3" json:"lazy_parent,omitempty"`
 	// Chunk n is here if bit n%8 of byte n/8 is set.

@@ -47,7 +47,7 @@ func CountForks(events []LoggedEvent) Forks {
 	return Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"]}
 }
 
-// CountOrphans counts a node's image once, however many of its stripes lost a parent.
+// CountOrphans counts a node's image once, however many parents it lost.
 func CountOrphans(events []LoggedEvent) (orphans Orphans) {
 	fate := map[[2]string]event.Kind{}
 	for _, e := range events {
