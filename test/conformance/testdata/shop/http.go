@@ -27,7 +27,8 @@ var _ = route("/zone", func(*http.Request) []any {
 	return []any{opens.Unix(), opens, opens.In(tokyo), err}
 })
 
-var _ = route("/ids", func(*http.Request) []any { return []any{cryptorand.Text(), rand.Uint64()} })
+// In hex, since one text in a thousand begins with BM, and is then given the content type of a bitmap.
+var _ = route("/ids", func(*http.Request) []any { return []any{fmt.Sprintf("%x", cryptorand.Text()), rand.Uint64()} })
 
 // Tokens come from buffered randomness in a pool, as echo's do.
 var randomness = sync.Pool{New: func() any { return bufio.NewReader(cryptorand.Reader) }}
