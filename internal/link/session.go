@@ -20,12 +20,15 @@ import (
 // held back to fill a batch.
 const batchBytes = runChunks * snapshot.ChunkSize
 
+// A batchBuffer also has room for the chunk that fills a batch, and for news.
+type batchBuffer [batchBytes + 2*snapshot.MaxSealedSize]byte
+
 // faultPatience is how long a parent may itself wait for a chunk that a lazy child
 // has asked for. It then hangs up, and the child asks its first choices again.
 // Orphans that have turned to each other would otherwise pass their faults round for good.
 const faultPatience = time.Second
 
-var batches = sync.Pool{New: func() any { return new([batchBytes + 2*snapshot.MaxSealedSize]byte) }}
+var batches = sync.Pool{New: func() any { return new(batchBuffer) }}
 
 // A session is the parent's end of one connection.
 type session struct {
@@ -54,7 +57,7 @@ func (c *session) run(stock Stock) error {
 	c.seen = snapshot.NewBitmap(stock.Manifest().Chunks())
 	c.asked, c.timer = make(chan struct{}, 1), time.NewTimer(source.BeatEvery)
 	defer c.timer.Stop()
-	batch := batches.Get().(*[batchBytes + 2*snapshot.MaxSealedSize]byte)
+	batch := batches.Get().(*batchBuffer)
 	defer batches.Put(batch)
 	c.out = batch[:0]
 
@@ -70,9 +73,10 @@ func (c *session) run(stock Stock) error {
 		c.out = appendFrame(c.out, frameAccept)
 		release, err := c.awaitTurn()
 		defer release()
-		if news = c.newReporter(); err != nil {
+		if err != nil {
 			return err
 		}
+		news = c.newReporter()
 	default:
 		news = c.newReporter()
 		c.out = appendFrame(news.appendNews(c.out), frameAccept)

@@ -42,18 +42,19 @@ func (g *group) add(joiners []joiner) {
 }
 
 // relays leaves out the slow nodes, which should only take, unless there are no others.
-func (g *group) relays() (names []string) {
-	for _, slow := range []bool{false, true} {
-		for _, p := range g.members {
-			if p.slow == slow {
-				names = append(names, p.name)
-			}
-		}
-		if len(names) > 0 {
-			break
+func (g *group) relays() []string {
+	var quick, slow []string
+	for _, p := range g.members {
+		if p.slow {
+			slow = append(slow, p.name)
+		} else {
+			quick = append(quick, p.name)
 		}
 	}
-	return names
+	if len(quick) == 0 {
+		return slow
+	}
+	return quick
 }
 
 func (g *group) exporter(stripe int) string {
