@@ -118,6 +118,9 @@ func settingsOf(f *Function) settings {
 		"background_hosts": &f.BackgroundHosts,
 		"repeating_ids":    &f.RepeatingIDs,
 
+		"shared_generators": &f.SharedGenerators,
+		"repeating_jobs":    &f.RepeatingJobs,
+
 		"before_checkpoint": &f.BeforeCheckpoint,
 		"connection_limits": &f.ConnectionLimits,
 

@@ -55,6 +55,9 @@ type Function struct {
 	BackgroundHosts []string `json:"background_hosts,omitempty"` // hosts and databases that every clone may call with no request open
 	RepeatingIDs    []string `json:"repeating_ids,omitempty"`    // headers, cookies and fields whose values may repeat across clones
 
+	SharedGenerators []string `json:"shared_generators,omitempty"` // random generators and id libraries that may repeat across clones
+	RepeatingJobs    []string `json:"repeating_jobs,omitempty"`    // schedulers and jobs that every clone may run again
+
 	Secrets             []string `json:"secrets,omitempty"`              // that its instances may read
 	Databases           []string `json:"databases,omitempty"`            // secrets that hold PostgreSQL addresses; only nodes read them
 	DatabaseConnections int      `json:"database_connections,omitempty"` // the most from one node to each database
@@ -196,6 +199,8 @@ func (f Function) Validate() error {
 	for _, name := range f.RepeatingIDs {
 		require(name != "", "repeating_ids", "must name headers, cookies or fields")
 	}
+	require(!slices.Contains(f.SharedGenerators, ""), "shared_generators", "must name generators, as the deploy's error does")
+	require(!slices.Contains(f.RepeatingJobs, ""), "repeating_jobs", "must name schedulers or jobs, as the deploy's error does")
 	f.validateHosts(require)
 	f.validateSecrets(require)
 	validateSample := func(key string, r Request) {
