@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/check"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -29,8 +30,7 @@ type cache struct {
 	code      int32 // chunks of code, which come before those of memory
 }
 
-func startCache(t *testing.T, names ...string) *cache {
-	cluster := fleet(6)
+func startCache(t *testing.T, cluster local.Config, names ...string) *cache {
 	cluster.Args = []string{"--reserve-mb=-1", "--standby-mb=200"}
 	var functions []trial.Function
 	for _, name := range names {
@@ -104,7 +104,7 @@ func (c *cache) expectRightAnswers(function string) {
 
 func TestNodeKilledWhileDemandOverwritesAnImageServesNoMix(t *testing.T) {
 	names := []string{checkout, "search"}
-	c := startCache(t, names...)
+	c := startCache(t, fleet(6), names...)
 	wanted := names[1-slices.Index(names, c.held.Function)]
 	request := trial.Hold(wanted, 2, c.node)
 	request.Mode = "lazy"
@@ -123,8 +123,11 @@ func TestNodeKilledWhileDemandOverwritesAnImageServesNoMix(t *testing.T) {
 }
 
 func TestNodeKilledWhileAReleaseOverwritesItsStandbyImageServesNoMix(t *testing.T) {
-	c := startCache(t, checkout)
-	c.Deploy(checkout, c.publisher)
+	// The second stored copy goes to another site, so the cache must take the release over its slow link.
+	c := startCache(t, fleet(5, 1), checkout)
+	if stores := c.Deploy(checkout, c.publisher).StoredOn; slices.Contains(stores, c.node) {
+		t.Fatalf("the release is stored on %v, so %s has no need to fetch it", stores, c.node)
+	}
 	restart := c.killHalfway()
 	c.speedUp()
 	restart()
