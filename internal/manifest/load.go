@@ -1,8 +1,10 @@
 package manifest
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math"
@@ -42,8 +44,8 @@ var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): (.*)`)
 func Parse(path string, text []byte) (Function, error) { return parse(path, text, "") }
 
 func parse(path string, text []byte, image string) (Function, error) {
-	var document yaml.Node
-	if err := yaml.Unmarshal(text, &document); err != nil {
+	document, err := onlyDocument(text)
+	if err != nil {
 		if m := syntaxErrorPattern.FindStringSubmatch(err.Error()); m != nil {
 			return Function{}, fmt.Errorf("%s:%s: not valid YAML: %s", path, m[1], m[2])
 		}
@@ -51,7 +53,6 @@ func parse(path string, text []byte, image string) (Function, error) {
 	}
 	f := New("")
 	lines := keyLines{}
-	var err error
 	if len(document.Content) > 0 {
 		err = lines.decode("", document.Content[0], settingsOf(&f))
 	}
@@ -68,6 +69,21 @@ func parse(path string, text []byte, image string) (Function, error) {
 		return Function{}, fmt.Errorf("%s:%d: %w", path, max(lines[bad.key], 1), err)
 	}
 	return f, err
+}
+
+// onlyDocument refuses a second document that says anything, since its settings would be lost.
+func onlyDocument(text []byte) (first yaml.Node, err error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	for err = decoder.Decode(&first); err == nil; {
+		var next yaml.Node
+		if err = decoder.Decode(&next); err == nil && len(next.Content) > 0 && next.Content[0].ShortTag() != "!!null" {
+			err = fmt.Errorf("yaml: line %d: a second document begins here; remove the --- before it", next.Content[0].Line)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		return first, nil
+	}
+	return first, err
 }
 
 // settings maps each key of a YAML mapping to where its value goes.

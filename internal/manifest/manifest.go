@@ -22,6 +22,9 @@ const RuntimeWasm = "wasm"
 // MaxGrace leaves a scale-out or a drain time to replace an instance within its 30 s.
 const MaxGrace = 20 * time.Second
 
+// maxTime keeps sums and multiples of a manifest's times far from overflowing.
+const maxTime = 366 * 24 * time.Hour
+
 const defaultGrace = 10 * time.Second
 
 // DefaultDirtyBudgetBytes is the dirty budget of a manifest that names none.
@@ -182,6 +185,10 @@ func (f Function) Validate() error {
 	require(f.Timeout >= f.Deadline, "timeout", "must be at least the deadline, %v", f.Deadline)
 	require(f.Idle > 0, "idle", "must be more than 0s")
 	require(f.WarmupTimeout > 0, "warmup_timeout", "must be more than 0s")
+	require(f.Deadline <= maxTime, "deadline", "must be at most a year")
+	require(f.Timeout <= maxTime, "timeout", "must be at most a year")
+	require(f.Idle <= maxTime, "idle", "must be at most a year; min keeps instances for good")
+	require(f.WarmupTimeout <= maxTime, "warmup_timeout", "must be at most a year")
 	require(f.Grace >= 0 && f.Grace <= MaxGrace, "grace", "must be from 0s to %v", MaxGrace)
 	require(f.MaxBodyBytes >= 1<<10 && f.MaxBodyBytes <= 64<<20, "max_body_kb", "must be from 1 to 65536")
 	require(f.MemoryLimitBytes >= 16<<20 && f.MemoryLimitBytes <= 4<<30, "memory_limit_mb", "must be from 16 to 4096")
