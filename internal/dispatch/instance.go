@@ -271,7 +271,7 @@ func (p *Pool) fail(err error) {
 	if time.Now().After(p.forkAt) {
 		p.backoff = min(maxBackoff, max(minBackoff, 2*p.backoff))
 	}
-	p.failure, p.forkAt = err.Error(), time.Now().Add(p.backoff)
+	p.failure, p.forkAt = event.Text(err.Error()), time.Now().Add(p.backoff)
 }
 
 func (p *Pool) log(in *instance, e event.Event) {

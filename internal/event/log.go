@@ -21,6 +21,7 @@ func (l *Log) Add(e Event) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.last++
+	e.Reason = Text(e.Reason)
 	l.count(e)
 	e.Seq, e.Time = l.last, time.Now()
 	if len(l.ring) < logCapacity {

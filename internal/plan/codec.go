@@ -10,6 +10,10 @@ import (
 // versions can plan together during an upgrade.
 var encoding, _ = cbor.EncOptions{ShortestFloat: cbor.ShortestFloat16}.EncMode()
 
+// An older node passes on a function's words as they came. One bad byte must not
+// cost the whole message, which is about every function.
+var decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+
 // Encode returns the message as it is sent.
 func Encode(m *Message) []byte {
 	payload, err := encoding.Marshal(m)
@@ -22,7 +26,7 @@ func Encode(m *Message) []byte {
 // Decode is the inverse of Encode. It leaves out an import that names no source.
 func Decode(payload []byte) (*Message, error) {
 	m := &Message{}
-	if err := cbor.Unmarshal(payload, m); err != nil {
+	if err := decoding.Unmarshal(payload, m); err != nil {
 		return nil, err
 	}
 	if m.Plan != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/demand"
 	"github.com/forktree/forktree/internal/plan/heat"
@@ -169,7 +170,7 @@ func (p *Planner) LastOrders() (orders []plan.Order) {
 func (p *Planner) Refuse(now time.Duration, function, reason string) (news bool) {
 	f := p.state(function)
 	news = now >= f.refusedUntil
-	f.refusal, f.refusedUntil = reason, now+tuning.RefusalLasts
+	f.refusal, f.refusedUntil = event.Text(reason), now+tuning.RefusalLasts
 	return news
 }
 
