@@ -56,7 +56,7 @@ the history was illegal 186 calls later.
 
 `schedule add` dropped windows that had ended a day ago by its node's clock. Never dropping any would fill the 256 places of a function
 with a daily on-sale. It now goes by the time that more than half of the members' clocks have reached, and drops nothing if too few answer.
-A window still opens by one node's clock.
+A window [opens by that time too](bug-i5-wrong-clock-misses-window.md).
 
 ## Rollback
 

@@ -15,6 +15,10 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 )
 
+// maxOrder is the highest that a client is believed to have been given. One near the
+// end of the range would leave no room for later requests, so it gets a new one.
+const maxOrder = 1 << 62
+
 // OrderScale implements FleetService.
 func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleRequest) (*apiv1.OrderScaleResponse, error) {
 	if _, err := s.viewWith(ctx, request.Function); err != nil {
@@ -82,13 +86,14 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 		hold = request.Hold.AsDuration()
 	}
 	order := request.Order
-	if order == 0 {
+	if order <= 0 || order > maxOrder {
 		order = s.orderScale(ctx, request.Function)
 	}
 	return catalog.ScaleOut{
 		ID: cmp.Or(request.Id, rand.Text()), Function: request.Function,
 		Instances: int(request.Instances), Mode: cmp.Or(request.Mode, apiv1.ModeAuto), Nodes: request.Nodes,
 		Order: order, Created: now, Deadline: now.Add(apiv1.ScaleTime(request)), HoldUntil: now.Add(hold),
+		ClockError: s.config.Clock.Error(),
 	}, nil
 }
 
@@ -107,7 +112,7 @@ func (s *Server) GetScaleOut(ctx context.Context, request *apiv1.GetScaleOutRequ
 		}
 	}
 	// A record that has not reached the cache is new, whatever its deadline says.
-	if cached && scaleOut.Result == nil && scaleOut.TimeLeft() < -apiv1.ScaleGrace/2 {
+	if cached && scaleOut.Result == nil && scaleOut.TimeLeft(s.config.Clock.Now()) < -apiv1.ScaleGrace/2 {
 		result := catalog.ScaleResult{
 			Outcome: catalog.OutcomeFailed, Reason: "no node reported a result by the deadline",
 			Took: max(0, scaleOut.Deadline.Sub(scaleOut.Created)),

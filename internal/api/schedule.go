@@ -45,7 +45,7 @@ func (s *Server) AddWindow(ctx context.Context, request *apiv1.AddWindowRequest)
 	if err != nil {
 		return nil, err
 	}
-	added := describeWindow(asked.Function, w)
+	added := s.describeWindow(asked.Function, w)
 	added.Warnings = s.shortfallsOf(ctx, asked.Function)
 	return added, nil
 }
@@ -72,15 +72,15 @@ func (s *Server) Windows(ctx context.Context, request *apiv1.WindowsRequest) (*a
 	}
 	for _, name := range names {
 		for _, w := range view.Functions[name].Windows {
-			response.Windows = append(response.Windows, describeWindow(name, w))
+			response.Windows = append(response.Windows, s.describeWindow(name, w))
 		}
 	}
 	return response, nil
 }
 
-func describeWindow(function string, w calendar.Window) *apiv1.Window {
+func (s *Server) describeWindow(function string, w calendar.Window) *apiv1.Window {
 	return &apiv1.Window{
-		Id: w.ID, Function: function, Instances: int32(w.Instances), Zone: w.Zone, Phase: string(w.Phase(time.Now())),
+		Id: w.ID, Function: function, Instances: int32(w.Instances), Zone: w.Zone, Phase: string(w.Phase(s.config.Clock.Now())),
 		Start: timestamppb.New(w.Start), End: timestamppb.New(w.End), Stage: durationpb.New(w.Stage),
 	}
 }

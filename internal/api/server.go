@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/publish"
+	"github.com/forktree/forktree/internal/wallclock"
 )
 
 const (
@@ -34,6 +35,7 @@ type Config struct {
 	Name, Site string
 	Backend    Backend
 	Catalog    *catalog.Catalog
+	Clock      *wallclock.Clock
 	Depot      *depot.Depot
 	Events     *event.Log
 	Output     *output.Log
@@ -69,11 +71,11 @@ func NewServer(config Config) *Server {
 // Control is the handler for the control port. Nothing on it works without the token.
 func (s *Server) Control() http.Handler {
 	private := http.NewServeMux()
-	private.Handle(apiv1.NewFleetServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
-	private.Handle(apiv1.NewReleaseServiceHandler(s, connect.WithReadMaxBytes(maxDeployBytes)))
-	private.Handle(apiv1.NewAuthorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
-	private.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
-	private.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	private.Handle(apiv1.NewFleetServiceHandler(s, handling(maxDeployBytes)))
+	private.Handle(apiv1.NewReleaseServiceHandler(s, handling(maxDeployBytes)))
+	private.Handle(apiv1.NewAuthorServiceHandler(s, handling(maxRequestBytes)))
+	private.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
+	private.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
 	private.Handle("POST "+apiv1.UploadPath, &s.uploads)
 	private.Handle("GET /metrics", s.config.Metrics)
 	private.HandleFunc("/debug/pprof/", pprof.Index)
@@ -96,10 +98,10 @@ func (s *Server) Control() http.Handler {
 // already shown that the caller is a node.
 func (s *Server) Peer() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle(apiv1.NewNodeServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(apiv1.NewFollowServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(apiv1.NewOperatorServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
-	mux.Handle(apiv1.NewStoreServiceHandler(s, connect.WithReadMaxBytes(maxRequestBytes)))
+	mux.Handle(apiv1.NewNodeServiceHandler(s, handling(maxRequestBytes)))
+	mux.Handle(apiv1.NewFollowServiceHandler(s, handling(maxRequestBytes)))
+	mux.Handle(apiv1.NewOperatorServiceHandler(s, handling(maxRequestBytes)))
+	mux.Handle(apiv1.NewStoreServiceHandler(s, handling(maxRequestBytes)))
 	mux.Handle("GET "+glancePath, answerJSON(func(*http.Request) *Glance { return s.glance() }))
 	mux.Handle("GET "+siteGlancesPath, answerJSON(func(*http.Request) []*Glance { return s.siteGlances() }))
 	return mux

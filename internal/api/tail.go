@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
@@ -73,7 +72,7 @@ func (s *Server) NodeTail(_ context.Context, request *apiv1.NodeTailRequest) (*a
 		for _, line := range lines {
 			cursor.Seq = line.Seq
 			tail.Lines = append(tail.Lines, &apiv1.OutputLine{
-				Time: timestamppb.New(line.Time), Node: s.config.Name, Instance: line.Instance, Text: strings.ToValidUTF8(line.Text, "\uFFFD"),
+				Time: timestamppb.New(line.Time), Node: s.config.Name, Instance: line.Instance, Text: line.Text,
 			})
 		}
 		return tail, nil

@@ -24,16 +24,18 @@ const scaleOutsKept, openScaleOutsKept = 64, 2048
 
 // A ScaleOut is a request for a total number of instances.
 type ScaleOut struct {
-	ID        string       `json:"id"`
-	Function  string       `json:"function"`
-	Order     int64        `json:"order"` // from OrderHold; the highest holds
-	Instances int          `json:"instances"`
-	Mode      string       `json:"mode,omitempty"`
-	Nodes     []string     `json:"nodes,omitempty"` // optional: one instance on each
-	Created   time.Time    `json:"created"`
-	Deadline  time.Time    `json:"deadline"`
-	HoldUntil time.Time    `json:"hold_until"`
-	Result    *ScaleResult `json:"result,omitempty"` // nil until it has ended
+	ID        string    `json:"id"`
+	Function  string    `json:"function"`
+	Order     int64     `json:"order"` // from OrderHold; the highest holds
+	Instances int       `json:"instances"`
+	Mode      string    `json:"mode,omitempty"`
+	Nodes     []string  `json:"nodes,omitempty"` // optional: one instance on each
+	Created   time.Time `json:"created"`
+	Deadline  time.Time `json:"deadline"`
+	HoldUntil time.Time `json:"hold_until"`
+	// ClockError is how far those three were ahead of the time that most members agree on.
+	ClockError time.Duration `json:"clock_error,omitempty"`
+	Result     *ScaleResult  `json:"result,omitempty"` // nil until it has ended
 
 	// Revision orders recorded requests without a clock. The catalog sets it.
 	Revision int64 `json:"-"`
@@ -46,10 +48,11 @@ const scaleOutLimit = 30 * time.Second
 
 // TimeLeft is the time until the deadline. That was set by another node's
 // clock, so a request whose deadline made no sense when it appeared is
-// given its time from then, on this node's monotonic clock.
-func (s ScaleOut) TimeLeft() time.Duration {
+// given its time from then, on this node's monotonic clock. One that
+// it did not see appear is judged by agreed, the time that most members have.
+func (s ScaleOut) TimeLeft(agreed time.Time) time.Duration {
 	if s.heard.IsZero() {
-		return time.Until(s.Deadline)
+		return s.Deadline.Add(-s.ClockError).Sub(agreed)
 	}
 	allowed := s.Deadline.Sub(s.heard)
 	if allowed <= 0 || allowed > scaleOutLimit {

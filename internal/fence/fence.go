@@ -44,8 +44,11 @@ type Config struct {
 	Transport *transport.Transport
 	// Supplies returns each function's by name, or nil unless the node is the lead.
 	Supplies func() map[string]fencing.Supply
-	Events   *event.Log
-	Log      *slog.Logger
+	// Reporting counts the nodes whose reports reach this one as the lead.
+	Reporting func() int
+	Witness   *Witness
+	Events    *event.Log
+	Log       *slog.Logger
 }
 
 // A watcher is one node's part in fencing.
@@ -59,14 +62,15 @@ type watcher struct {
 
 func (w *watcher) now() time.Duration { return time.Since(w.born) }
 
-// Run returns when ctx ends, or at once if there is no command. It sends nothing
-// while no right is missing.
+// Run returns when ctx ends, or at once if there is no command. While no right is
+// missing, it only looks at its site's gateways now and then.
 func Run(ctx context.Context, config Config) {
 	if config.Commands == (Commands{}) {
 		return
 	}
 	w := &watcher{Config: config, done: make(chan string), born: time.Now()}
 	w.fencer = fencing.Fencer{Patience: config.Patience, CanPowerOff: config.PowerOff != "", CanConfirm: config.Confirm != ""}
+	go w.watchNeighbours(ctx)
 	ticker := time.NewTicker(lookPeriod)
 	defer ticker.Stop()
 	var wholeAt, probedAt time.Time
@@ -103,7 +107,7 @@ func (w *watcher) round(ctx context.Context) error {
 	}
 	began := w.now()
 	suspects := w.probe(ctx, w.candidates(holdings), holdings)
-	for _, decision := range w.fencer.Review(began, w.now(), w.Supplies(), suspects) {
+	for _, decision := range w.fencer.Review(began, w.now(), w.reach(), w.Supplies(), suspects) {
 		if decision.Action == fencing.Spare {
 			w.tell(event.NotFenced, decision.Suspect, decision.Reason, 0)
 		} else {
@@ -111,6 +115,16 @@ func (w *watcher) round(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (w *watcher) reach() fencing.Reach {
+	reach := fencing.Reach{Reporting: w.Reporting()}
+	for _, m := range w.Catalog.View().Members {
+		if !m.Fenced {
+			reach.Members++
+		}
+	}
+	return reach
 }
 
 func (w *watcher) holdings(ctx context.Context) (map[string]catalog.Holding, error) {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"sync"
@@ -30,30 +29,10 @@ const (
 	maxMessage    = 1 << 20
 )
 
-// Witness serves Protocol.
-func Witness(conn net.Conn, _ string) {
-	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(3 * probePatience))
-	var urls []string
-	if json.NewDecoder(io.LimitReader(conn, maxMessage)).Decode(&urls) == nil {
-		json.NewEncoder(conn).Encode(probeGateways(context.Background(), urls)) // the lead notices a failure
-	}
-}
-
 // gatewayClient sends nothing of value, and asks only whether anything answers.
 var gatewayClient = &http.Client{
 	Timeout:   probePatience,
 	Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{InsecureSkipVerify: true}},
-}
-
-func probeGateways(ctx context.Context, urls []string) []fencing.Reply {
-	replies := make([]fencing.Reply, len(urls))
-	var probes sync.WaitGroup
-	for i, url := range urls {
-		probes.Go(func() { replies[i] = probeGateway(ctx, url) })
-	}
-	probes.Wait()
-	return replies
 }
 
 func probeGateway(ctx context.Context, url string) fencing.Reply {
@@ -156,7 +135,7 @@ func (w *watcher) askWitness(ctx context.Context, witness catalog.Member, accuse
 		urls = append(urls, m.GatewayURL)
 	}
 	if witness.Name == w.Name {
-		return probeGateways(ctx, urls)
+		return w.Witness.testify(ctx, urls)
 	}
 	dialing, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()

@@ -10,7 +10,7 @@ import (
 func (n *node) fenceDeadNodes(ctx context.Context) {
 	fence.Run(ctx, fence.Config{
 		Commands: n.FenceCommands, Patience: n.FenceAfter, Name: n.Name, Catalog: n.catalog, Transport: n.transport,
-		Supplies: n.loop.supplies, Events: &n.events, Log: n.Log,
+		Supplies: n.loop.supplies, Reporting: n.loop.reporting, Witness: &n.witness, Events: &n.events, Log: n.Log,
 	})
 }
 
@@ -29,4 +29,10 @@ func (l *loop) supplies() (supplies map[string]fencing.Supply) {
 		}
 	})
 	return supplies
+}
+
+// reporting may be called from any goroutine but the loop's.
+func (l *loop) reporting() (nodes int) {
+	l.do(func() { nodes = l.agent.Reporting() })
+	return nodes
 }

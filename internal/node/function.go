@@ -97,7 +97,7 @@ func (l *loop) syncPlanned() {
 	var planned []*plan.Function
 	for _, f := range *l.functions.Load() {
 		record := f.record
-		f.scheduled = calendar.At(time.Now(), record.Windows)
+		f.scheduled = calendar.At(l.clock.Now(), record.Windows)
 		planned = append(planned, &plan.Function{
 			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
@@ -115,7 +115,7 @@ func (l *loop) syncPlanned() {
 // syncCalendar notices that a scheduled window has moved on to its next phase.
 func (l *loop) syncCalendar() {
 	for _, f := range *l.functions.Load() {
-		if len(f.record.Windows) > 0 && calendar.At(time.Now(), f.record.Windows) != f.scheduled {
+		if len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows) != f.scheduled {
 			l.syncPlanned()
 			l.agent.Stir(l.now())
 			return

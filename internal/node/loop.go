@@ -125,7 +125,7 @@ func (l *loop) start(shared *dispatch.Node) {
 	l.shared = shared
 	l.syncMembers(l.catalog.View())
 	l.agent = agent.New(l.Name, l.fleet, policy, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, now: l.now, function: l.function}
+	l.scaleOuts = &scaleOuts{catalog: l.catalog, agent: l.agent, log: l.Log, clock: &l.clock, now: l.now, function: l.function}
 	l.syncCatalog()
 	go l.run()
 	if l.MemoryLimit > 0 {

@@ -38,12 +38,15 @@ import (
 	"github.com/forktree/forktree/internal/tracing"
 	"github.com/forktree/forktree/internal/transport"
 	"github.com/forktree/forktree/internal/transport/speedtest"
+	"github.com/forktree/forktree/internal/wallclock"
 )
 
 type node struct {
 	Config
 	events    event.Log
 	output    output.Log
+	witness   fence.Witness
+	clock     wallclock.Clock
 	databases *pgpool.Pools
 	transport *transport.Transport
 	catalog   *catalog.Catalog
@@ -89,12 +92,14 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.transport.Close()
-	n.transport.Handle(fence.Protocol, fence.Witness)
+	n.transport.Handle(fence.Protocol, n.witness.Serve)
+	n.transport.Handle(wallclock.Protocol, wallclock.Serve)
 	if n.catalog, err = n.join(ctx); err != nil {
 		return err
 	}
 	defer n.catalog.Close()
 
+	n.clock.Follow(ctx, wallclock.Config{Others: n.otherMembers, Dial: n.dialer(wallclock.Protocol), Log: n.Log})
 	n.loop = newLoop(n)
 	if n.depot, err = n.openDepot(); err != nil {
 		return err
@@ -206,6 +211,15 @@ func (n *node) dialer(protocol string) func(context.Context, string) (net.Conn, 
 		}
 		return conn, err
 	}
+}
+
+func (n *node) otherMembers() (names []string) {
+	for _, m := range n.catalog.View().Members {
+		if m.Name != n.Name && !m.Fenced {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // possibleHolders lists this site's nodes, then those with a stored copy, then

@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
+	"github.com/forktree/forktree/internal/wallclock"
 )
 
 const (
@@ -27,6 +28,7 @@ type scaleOuts struct {
 	catalog  *catalog.Catalog
 	agent    *agent.Agent
 	log      *slog.Logger
+	clock    *wallclock.Clock
 	now      func() time.Duration        // the agent's clock
 	function func(name string) *function // nil unless it is deployed
 	watches  []*watch
@@ -75,15 +77,15 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	if w := s.watching(request.ID); w != nil {
 		return w, nil
 	}
-	s.agent.Hold(s.now(), holdOf(request))
+	s.agent.Hold(s.now(), s.holdOf(request))
 	go s.record(request, nil)
 	return s.watch(request), nil
 }
 
-func holdOf(request catalog.ScaleOut) plan.Hold {
+func (s *scaleOuts) holdOf(request catalog.ScaleOut) plan.Hold {
 	hold := plan.Hold{
 		Function: request.Function, Order: request.Order, Instances: request.Instances, Nodes: request.Nodes,
-		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(), scaleLimit),
+		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(s.clock.Now()), scaleLimit),
 	}
 	if request.Result != nil {
 		// This node heard of it late, and can only guess what is left. The word of one
@@ -109,8 +111,8 @@ func (s *scaleOuts) open(function string) bool {
 
 func (s *scaleOuts) watch(request catalog.ScaleOut) *watch {
 	w := &watch{request: request, began: time.Now(), ended: make(chan struct{}), Watch: plan.Watch{
-		Hold: holdOf(request), Quota: s.function(request.Function).record.Spec.Quota,
-		Deadline: s.now() + min(request.TimeLeft(), scaleLimit),
+		Hold: s.holdOf(request), Quota: s.function(request.Function).record.Spec.Quota,
+		Deadline: s.now() + min(request.TimeLeft(s.clock.Now()), scaleLimit),
 	}}
 	if request.Result != nil {
 		w.result = *request.Result
@@ -128,7 +130,7 @@ func (s *scaleOuts) sync(view *catalog.View) {
 		if s.function(request.Function) == nil {
 			continue
 		}
-		s.agent.Hold(s.now(), holdOf(request))
+		s.agent.Hold(s.now(), s.holdOf(request))
 		if request.Result == nil && s.agent.Leads() && s.watching(request.ID) == nil && len(s.watches) < maxWatches {
 			s.watch(request)
 		}

@@ -41,7 +41,7 @@ func (n *node) serve(stop context.Context) error {
 	go cores.Govern(ctx)
 	go n.fenceDeadNodes(ctx)
 	control := api.NewServer(api.Config{
-		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Depot: n.depot, Events: &n.events,
+		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token),
 		Publisher: publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})

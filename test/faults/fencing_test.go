@@ -145,3 +145,33 @@ func TestFencingWaitsForDemandAndForEtcd(t *testing.T) {
 	tr.Scale(&apiv1.ScaleRequest{Function: checkout, Instances: fencedQuota})
 	buyers.AwaitGood(50)
 }
+
+// Each gateway listens where only a balancer would look for it, and the other nodes do not.
+func TestNodeThatOnlyItsBalancerReachesIsSpared(t *testing.T) {
+	cluster := fleet(4)
+	cluster.Args = []string{"--advertise=127.0.0.1"}
+	cluster.Customize = func(node *local.NodeSpec) {
+		node.GatewayAddr = strings.Replace(node.GatewayAddr, "127.0.0.1", "127.0.0.2", 1)
+	}
+	tr := withFencing(t, cluster)
+	selling := holdingRights(t, tr, "s0-n3")
+	overload(tr, "s0-n0")
+	heal := tr.Partition(false, selling...)
+	awaitSpared(t, tr, selling[0], "has seen its gateway")
+	heal()
+}
+
+// The lead's side has etcd's quorum and a witness, but is no more than half of the fleet.
+func TestLeadThatReachesFewMembersPowersNothingOff(t *testing.T) {
+	tr := withFencing(t, fleet(6))
+	silent := holdingRights(t, tr, "s0-n3", "s0-n4", "s0-n5")
+	overload(tr, "s0-n0")
+	var resumes []func()
+	for _, node := range silent {
+		resumes = append(resumes, tr.Pause(node))
+	}
+	awaitSpared(t, tr, silent[0], "may be cut off itself")
+	for _, resume := range resumes {
+		resume()
+	}
+}

@@ -16,7 +16,7 @@ var layers = [][]string{
 	{"lab", "clustertest"},
 	{"cli", "local", "doctor", "scaffold"},
 	{"node"},
-	{"api", "publish", "fence", "web", "metrics"},
+	{"api", "publish", "fence", "wallclock", "web", "metrics"},
 	{"gateway", "dispatch", "mesh"},
 	{"runtime", "sandbox", "outbound", "connlimit", "pgpool", "output"},
 	{"catalog"},

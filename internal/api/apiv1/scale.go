@@ -28,6 +28,9 @@ const ModeAuto = "auto"
 // DefaultHold is how long a total stays a minimum if the request does not say.
 const DefaultHold = 10 * time.Minute
 
+// maxHold keeps sums of times far from overflowing.
+const maxHold = 100 * 366 * 24 * time.Hour
+
 // ScaleTime is how long the fleet may work on a request.
 func ScaleTime(request *ScaleRequest) time.Duration {
 	if request.Within == nil {
@@ -45,6 +48,8 @@ func (r *ScaleRequest) Validate() error {
 		return fmt.Errorf("the mode must be auto, lazy or full, not %q", r.Mode)
 	case r.Hold.AsDuration() < 0:
 		return errors.New("the hold cannot be negative")
+	case r.Hold.AsDuration() > maxHold:
+		return errors.New("the hold cannot be longer than 100 years")
 	case len(r.Nodes) > int(r.Instances):
 		return fmt.Errorf("%d nodes get one instance each, so the total cannot be %d", len(r.Nodes), r.Instances)
 	}

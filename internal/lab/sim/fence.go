@@ -50,6 +50,16 @@ func (n *node) supplies() map[string]fencing.Supply {
 	return supplies
 }
 
+func (w *fenceWatcher) reach() fencing.Reach {
+	reach := fencing.Reach{Reporting: w.agent.Reporting()}
+	for _, m := range w.world.machines {
+		if !m.fenced {
+			reach.Members++
+		}
+	}
+	return reach
+}
+
 func (w *fenceWatcher) look() bool {
 	missing, urgent := fencing.Missing(w.supplies())
 	pause := calmPause
@@ -95,7 +105,7 @@ func (w *fenceWatcher) probe() {
 				suspects = append(suspects, s)
 			}
 		}
-		for _, d := range w.fencer.Review(began, w.age(), w.supplies(), suspects) {
+		for _, d := range w.fencer.Review(began, w.age(), w.reach(), w.supplies(), suspects) {
 			if d.Action != fencing.Spare {
 				w.carryOut(d.Suspect)
 			}

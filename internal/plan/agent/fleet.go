@@ -106,6 +106,16 @@ func (l *lead) step(now time.Duration) bool {
 	return len(l.planners) > 0
 }
 
+// Reporting counts the nodes whose reports reach this one as the lead.
+func (a *Agent) Reporting() (nodes int) {
+	if a.lead != nil {
+		for _, site := range a.lead.sites {
+			nodes += site.Report.Nodes
+		}
+	}
+	return nodes
+}
+
 // adviceOnly is for a site's second planner, which must not repeat the first's work.
 func adviceOnly(plans []plan.SitePlan) []plan.SitePlan {
 	advice := make([]plan.SitePlan, len(plans))

@@ -54,6 +54,7 @@ const (
 	Silent   Reply = iota
 	Refused        // the machine says that nothing listens on the port
 	Answered       // the node's process does
+	Unseen         // no answer, from a gateway that the witness could not reach before either
 )
 
 // A Suspect holds rights, and does not answer the lead on its peer port.
@@ -66,6 +67,12 @@ type Suspect struct {
 	Witnesses     []Reply // what nodes of its own site got from its gateway
 	EtcdNeeds     string  // why etcd cannot do without it, if so
 }
+
+// Reach compares the nodes that report to the lead with the members that are not known to be off.
+type Reach struct{ Reporting, Members int }
+
+// most is true for at most one side of any cut.
+func (r Reach) most() bool { return 2*r.Reporting > r.Members }
 
 // An Action is what to do about a suspect.
 type Action string
@@ -103,7 +110,7 @@ type silence struct {
 
 // Review takes a round of probes that ran from began to now, while etcd had a
 // quorum. It fences no more nodes than the shortages need, the largest holders first.
-func (f *Fencer) Review(began, now time.Duration, supplies map[string]Supply, suspects []Suspect) (decisions []Decision) {
+func (f *Fencer) Review(began, now time.Duration, reach Reach, supplies map[string]Supply, suspects []Suspect) (decisions []Decision) {
 	if f.track(began, suspects); now-began > longestRound {
 		return nil
 	}
@@ -143,7 +150,7 @@ func (f *Fencer) Review(began, now time.Duration, supplies map[string]Supply, su
 		if due := quiet.probes >= leastProbes && now >= max(quiet.since+f.Patience, quiet.retryAt); !due && !s.selling() {
 			continue
 		}
-		action, reason := f.choose(s)
+		action, reason := f.choose(s, reach)
 		if action != Spare {
 			f.running[s.Node] = true
 			expect(s)
@@ -182,18 +189,23 @@ func (s Suspect) selling() bool {
 }
 
 // choose does not take silence from afar as a sign of death: the node's site may
-// be cut off, and selling. Only a neighbour's word, or the machine's own, will do.
-func (f *Fencer) choose(s Suspect) (_ Action, reason string) {
-	seenDown := len(s.Witnesses) > 0 || s.Peer == Refused && s.Gateway == Refused
+// be cut off, and selling. Only a neighbour's word, or the machine's own, will do,
+// and only for a lead that is not itself the one cut off.
+func (f *Fencer) choose(s Suspect, reach Reach) (_ Action, reason string) {
+	seenDown := slices.Contains(s.Witnesses, Silent) || slices.Contains(s.Witnesses, Refused) || s.Peer == Refused && s.Gateway == Refused
 	switch {
 	case s.selling():
 		return Spare, "it still answers buyers"
 	case s.EtcdNeeds != "":
 		return Spare, "etcd needs it: " + s.EtcdNeeds
-	case seenDown && f.CanPowerOff:
+	case seenDown && reach.most() && f.CanPowerOff:
 		return PowerOff, ""
 	case f.CanConfirm:
 		return Confirm, ""
+	case !reach.most():
+		return Spare, "the lead reaches no more than half of the members, so it may be cut off itself"
+	case len(s.Witnesses) > 0:
+		return Spare, "no node of its site has seen its gateway answer, so it may be selling; open that port to them"
 	}
 	return Spare, "no node of its site answers, so the site may be cut off and selling"
 }

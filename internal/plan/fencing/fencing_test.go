@@ -14,7 +14,7 @@ import (
 //
 //	new commands=(off,confirm)
 //	supply [minted=N] [quota=N] [held=N] [room=N] [wanted=N]
-//	probe [rounds=N] [each=DURATION]    with a line for each suspect:
+//	probe [rounds=N] [each=DURATION] [reporting=N]    of 10 members, with a line for each suspect:
 //	    NODE RIGHTS [incarnation=N] [peer=R] [gateway=R] [witness=R]... [etcd=WHY]
 //	done node=NODE
 func TestScenarios(t *testing.T) {
@@ -39,9 +39,11 @@ func TestScenarios(t *testing.T) {
 				rounds, each := 5, time.Second
 				d.MaybeScanArgs(t, "rounds", &rounds)
 				d.MaybeScanArgs(t, "each", &each)
+				reach := Reach{Reporting: 9, Members: 10}
+				d.MaybeScanArgs(t, "reporting", &reach.Reporting)
 				for range rounds {
 					now += each
-					for _, decision := range f.Review(now-each, now, map[string]Supply{"f": supply}, parseSuspects(d.Input)) {
+					for _, decision := range f.Review(now-each, now, reach, map[string]Supply{"f": supply}, parseSuspects(d.Input)) {
 						fmt.Fprintln(&out, strings.TrimSpace(fmt.Sprint(now, ": ", decision.Action, " ", decision.Node, " ", decision.Reason)))
 					}
 				}
@@ -58,7 +60,7 @@ func TestScenarios(t *testing.T) {
 }
 
 func parseSuspects(input string) (suspects []Suspect) {
-	replies := map[string]Reply{"silent": Silent, "refused": Refused, "answered": Answered}
+	replies := map[string]Reply{"silent": Silent, "refused": Refused, "answered": Answered, "unseen": Unseen}
 	for line := range strings.Lines(input) {
 		fields := strings.Fields(line)
 		rights, _ := strconv.Atoi(fields[1])

@@ -1,0 +1,31 @@
+package wallclock
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyMostClocksMoveTheTime(t *testing.T) {
+	const h = time.Hour
+	for name, c := range map[string]struct {
+		believed    time.Duration
+		differences []time.Duration
+		asked       int
+		want        time.Duration
+	}{
+		"alone":                           {h, []time.Duration{0}, 1, 0},
+		"two that differ":                 {0, []time.Duration{0, h}, 2, 0},
+		"two, and this one has jumped":    {h, []time.Duration{0, h}, 2, h},
+		"another is wrong":                {0, []time.Duration{0, 0, h}, 3, 0},
+		"this one is wrong":               {0, []time.Duration{0, -h, -h}, 3, -h},
+		"all have jumped":                 {h, []time.Duration{0, 0, 0}, 3, 0},
+		"too few answer":                  {h, []time.Duration{0, 0}, 5, h},
+		"two wrong ones of five":          {0, []time.Duration{0, h, h}, 5, 0},
+		"wrong, with two of six silent":   {h, []time.Duration{0, h, h, h}, 6, h},
+		"differences within the patience": {0, []time.Duration{0, tolerance, tolerance}, 3, 0},
+	} {
+		if got, _ := settle(c.believed, c.differences, c.asked); got != c.want {
+			t.Errorf("%s: the own clock is taken to be %v ahead, not %v", name, got, c.want)
+		}
+	}
+}
