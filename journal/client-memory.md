@@ -66,7 +66,5 @@ allocations more, and with 64 callers took 17 µs where it took 13.
   That hid whatever it does to buyers, so they now stay for it. Three runs with six such floods each lost none of their 44,930 checkouts.
 - A 50 KB answer fits in the kernel's buffers, so the node never waits for its reader. One of several hundred KB, or a request that is
   more than half a second late, is over the floor, and is ranked with the attackers.
-- TLS is charged a fixed 32 KiB, and a hostile handshake can hold more.
 - The kernel's receive buffers are outside the budget. Its send buffers hold 64 KiB of unsent answer each.
 - A long header that is refused is not counted as demand, as its function is not known yet.
-- The control and peer ports have no such budget.

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/forktree/forktree/internal/lobby"
 )
 
 const dashboardPath = "/dashboard/"
@@ -39,6 +41,7 @@ func (g guard) operators(next http.Handler) http.Handler {
 			refuse(w)
 			return
 		}
+		lobby.Admit(r)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -58,6 +61,7 @@ func (g guard) viewers(next http.Handler) http.Handler {
 			refuse(w)
 			return
 		}
+		lobby.Admit(r)
 		next.ServeHTTP(w, r)
 	})
 }
@@ -74,6 +78,7 @@ func sameSecret(a, b string) bool {
 }
 
 func refuse(w http.ResponseWriter) {
+	w.Header().Set("Connection", "close") // so that the answer does not wait for a body
 	w.Header().Set("WWW-Authenticate", `Bearer realm="forktree"`)
 	http.Error(w, "Run `forktree dashboard` for a fresh link to the dashboard. The API needs the token that "+
 		"`forktree token api` prints, as `Authorization: Bearer TOKEN`.", http.StatusUnauthorized)

@@ -36,13 +36,19 @@ func (u *uploads) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("this node already has %d uploads; try again when a deploy has ended", maxDeploys), http.StatusTooManyRequests)
 		return
 	}
+	arrived := sync.OnceFunc(func() { u.arriving-- })
+	defer func() { // also after a panic
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		arrived()
+	}()
 	content, release, err := memfile.Fill("forktree-upload", func(file *os.File) error {
 		_, err := io.Copy(file, http.MaxBytesReader(w, r.Body, rootfs.MaxBytes))
 		return err
 	})
 	name := rand.Text()
 	u.mu.Lock()
-	if u.arriving--; err == nil {
+	if arrived(); err == nil {
 		u.waiting[name] = upload{content, release}
 	}
 	u.mu.Unlock()

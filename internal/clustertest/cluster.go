@@ -31,7 +31,13 @@ func Start(t testing.TB, config local.Config) *local.Cluster {
 }
 
 // Down deletes a cluster, after showing the ends of its logs if the test has failed.
+// A panic that a node has survived fails the test.
 func Down(t testing.TB, cluster *local.Cluster) {
+	for _, node := range cluster.Nodes {
+		if found := node.Panics(); len(found) > 0 {
+			t.Errorf("%s survived %d panics, first: %s", node.Name, len(found), found[0])
+		}
+	}
 	if t.Failed() {
 		for _, node := range cluster.Nodes {
 			t.Logf("%s's log ends:\n%s", node.Name, node.LogTail(25))

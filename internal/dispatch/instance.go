@@ -50,6 +50,7 @@ type instance struct {
 	concurrency  float64 // how many of those it really works on at once
 	busy         int     // those that it has, and one more if that is lined up
 	slow         bool    // nothing is lined up behind what it is doing now
+	idempotent   bool    // as its own revision says
 	held         bool    // ready, but waiting for the rest of its revision
 	retired      string  // why; it takes no further request
 	traced       bool    // it shows, or will, what requests read
@@ -73,6 +74,7 @@ func (p *Pool) fork(source Source) {
 		ID: fmt.Sprintf("%s-%012x", p.node.Name, rand.Uint64()>>16), Function: p.function,
 		Snapshot: source.Snapshot.String(), Mode: source.Mode, Parent: source.Parent, Started: time.Now(),
 	}}
+	in.idempotent = source.Function.Idempotent
 	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
 	traced := p.beginTrace(in, source)
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes

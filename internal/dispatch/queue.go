@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime/debug"
 	"slices"
 	"time"
 
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/plan/fair"
 	"github.com/forktree/forktree/internal/plan/pool"
 	"github.com/forktree/forktree/internal/poll"
@@ -24,7 +24,11 @@ var (
 	ErrBusy    = errors.New("no instance was free in time")
 	ErrRecheck = errors.New("there may be a better place for the request")
 	ErrHungUp  = errors.New("the client hung up while the request was queued")
+	// ErrNotIdempotent is from RunIdempotent alone.
+	ErrNotIdempotent = errors.New("the request may be run twice, which the instance's revision does not allow")
 )
+
+var errPanicked = errors.New("the node failed on a request")
 
 type waiter struct {
 	since   time.Time
@@ -56,27 +60,46 @@ func (p *Pool) outlook() (wait, service time.Duration) {
 // before startBy, and appends the response to dst. ctx ends when the client
 // hangs up.
 func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
+	return p.run(ctx, client, dst, request, startBy, false)
+}
+
+// RunIdempotent is Run for a request that has run before, or may be run again. Only
+// an instance whose own revision is idempotent gets it.
+func (p *Pool) RunIdempotent(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time) (Answer, error) {
+	return p.run(ctx, client, dst, request, startBy, true)
+}
+
+func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte, startBy time.Time, idempotentOnly bool) (Answer, error) {
 	in, joined, err := p.acquireFor(ctx, client, startBy)
 	if err != nil {
 		return Answer{}, err
 	}
+	var response []byte
+	var took time.Duration
 	whole := poll.Closed(in.whole)
-	response, took, err := in.invoke(ctx, dst, request)
+	if err = ErrNotIdempotent; in.idempotent || !idempotentOnly {
+		response, took, err = in.invoke(ctx, dst, request)
+	}
 	occupied := errors.Is(err, runtime.ErrOccupied)
-	if !occupied && !errors.Is(err, runtime.ErrNotStarted) {
+	if !occupied && err != ErrNotIdempotent && !errors.Is(err, runtime.ErrNotStarted) {
 		p.executed.Add(1)
 	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	release := p.releaseWhenRested
+	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
 	p.shares.Leave(time.Since(p.born), joined, took)
 	switch in.slow = occupied; {
 	case occupied:
-		p.release(in)
+		release = p.release
 		return Answer{}, ErrRecheck
+	case err == ErrNotIdempotent:
+		release = p.release
+		return Answer{}, err
 	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
 	case err != nil:
-		p.retire(in, err.Error())
+		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
 	default:
 		// Planning counts in whole instances. Requests beyond those that an instance really
 		// works on at once only wait for each other inside it.
@@ -88,14 +111,15 @@ func (p *Pool) Run(ctx context.Context, client fair.Client, dst, request []byte,
 		}
 		in.unseen++
 	}
-	p.releaseWhenRested(in)
 	return Answer{in.ID, in.Snapshot, response}, err
 }
 
 func (in *instance) invoke(ctx context.Context, dst, request []byte) (response []byte, took time.Duration, err error) {
-	defer func() { // or the instance would count as busy for ever
+	defer func() {
 		if bug := recover(); bug != nil {
-			err = fmt.Errorf("the node failed on a request: %v\n%s", bug, debug.Stack())
+			panics.Report(nil, "a request to "+in.ID, bug)
+			in.process.Kill() // it may be in no state to stop by itself
+			err = errPanicked
 		}
 	}()
 	if liner, ok := in.process.(runtime.Liner); ok {
@@ -143,24 +167,35 @@ func (p *Pool) Recheck() {
 	}
 }
 
-func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
+// enqueue returns a free instance, or else a place in the queue, or neither if that is full.
+func (p *Pool) enqueue() (*instance, *waiter) {
 	p.mu.Lock()
-	if in := p.takeIdle(); in != nil {
-		p.mu.Unlock()
+	defer p.mu.Unlock()
+	if in := p.takeIdle(); in != nil || p.queue.Len() >= maxQueue {
 		return in, nil
-	}
-	if p.queue.Len() >= maxQueue {
-		p.mu.Unlock()
-		return nil, ErrBusy
 	}
 	w := &waiter{since: time.Now(), granted: make(chan *instance, 1)}
 	w.place = p.queue.PushBack(w)
+	waits := false
+	defer func() { // after a panic nobody would be there to take an instance
+		if !waits && w.place != nil {
+			p.queue.Remove(w.place)
+		}
+	}()
 	p.reconcile()
-	p.mu.Unlock()
+	waits = true
+	return nil, w
+}
 
+func (p *Pool) acquire(ctx context.Context, startBy time.Time) (*instance, error) {
+	in, w := p.enqueue()
+	if in != nil {
+		return in, nil
+	} else if w == nil {
+		return nil, ErrBusy
+	}
 	timer := time.NewTimer(time.Until(startBy))
 	defer timer.Stop()
-	var in *instance
 	select {
 	case in = <-w.granted:
 	case <-timer.C:

@@ -38,35 +38,49 @@ func (p *Pool) lanes() int {
 
 // acquireFor is acquire within the client's share. Unless it fails, the caller must
 // tell shares when the request leaves.
-func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.Time) (*instance, *fair.Request, error) {
-	p.mu.Lock()
-	lanes := p.possibleLanes()
-	if p.shares.Holds(time.Since(p.born), client, lanes) {
-		p.mu.Unlock()
+func (p *Pool) acquireFor(ctx context.Context, client fair.Client, startBy time.Time) (_ *instance, _ *fair.Request, err error) {
+	r, lanes, held := p.join(client)
+	if held {
 		return nil, nil, p.hold(ctx, client, startBy)
-	}
-	r := p.shares.Join(time.Since(p.born), client, lanes)
-	p.mu.Unlock()
-	if r == nil {
+	} else if r == nil {
 		return nil, nil, ErrOverShare
 	}
-	in, err := p.acquire(ctx, startBy)
+	var in *instance
+	started := false
+	defer func() { // also after a panic
+		if started {
+			return
+		}
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if in != nil {
+			p.release(in)
+		} else if err == ErrBusy && p.ready > 0 {
+			p.shares.Overloaded(time.Since(p.born))
+		}
+		p.shares.Leave(time.Since(p.born), r, 0)
+	}()
+	if in, err = p.acquire(ctx, startBy); err != nil {
+		return nil, nil, err
+	}
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Since(p.born)
-	switch {
-	case err == nil && p.shares.Start(now, r, lanes):
-		in.slow = in.slow || r.Long
-		return in, r, nil
-	case err == nil:
-		p.release(in)
-		err = ErrOverShare
-	case err == ErrBusy && p.ready > 0:
-		p.shares.Overloaded(now)
+	if started = p.shares.Start(time.Since(p.born), r, lanes); !started {
+		return nil, nil, ErrOverShare
 	}
-	p.shares.Leave(now, r, 0)
-	return nil, nil, err
+	in.slow = in.slow || r.Long
+	return in, r, nil
+}
+
+// join returns no request if the client's are held, or if it has had its share.
+func (p *Pool) join(client fair.Client) (_ *fair.Request, lanes int, held bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if lanes = p.possibleLanes(); p.shares.Holds(time.Since(p.born), client, lanes) {
+		return nil, lanes, true
+	}
+	return p.shares.Join(time.Since(p.born), client, lanes), lanes, false
 }
 
 // holdStep is how often a held request looks again. It is held for about as long as one request takes.
@@ -74,16 +88,19 @@ const holdStep = time.Millisecond
 
 // hold returns ErrRecheck once the client's requests are no longer held.
 func (p *Pool) hold(ctx context.Context, client fair.Client, startBy time.Time) error {
-	for held := true; held; {
+	for held := true; held; held = p.holds(client) {
 		switch time.Sleep(holdStep); {
 		case ctx.Err() != nil:
 			return ErrHungUp
 		case time.Now().After(startBy):
 			return ErrBusy
 		}
-		p.mu.Lock()
-		held = p.shares.Holds(time.Since(p.born), client, p.possibleLanes())
-		p.mu.Unlock()
 	}
 	return ErrRecheck
+}
+
+func (p *Pool) holds(client fair.Client) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shares.Holds(time.Since(p.born), client, p.possibleLanes())
 }

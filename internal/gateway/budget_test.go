@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 	"time"
 
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/plan/route"
 )
 
@@ -119,7 +120,7 @@ func TestTheLargestBodyThatAManifestAllowsIsServed(t *testing.T) {
 func TestAPanicUnderARequestCostsOneInstance(t *testing.T) {
 	s := newShop(t, false, Options{})
 	c := call(t, s.Server, getOf("/"))
-	s.next(t, "/").finish <- func() error { panic("a bug") }
+	s.next(t, "/").finish <- func() error { panic(panics.ErrOnPurpose) }
 	s.next(t, "/").answer() // the function is idempotent, and has only one right
 	c.expect(t, "GET", 200, "/")
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/lobby"
 	"github.com/forktree/forktree/internal/plan/fair"
 )
 
@@ -14,8 +15,6 @@ import (
 const clientKeyHeader = "Forktree-Client-Key"
 
 const (
-	// subscriberBits is the prefix of an IPv6 address that one subscriber is given whole.
-	subscriberBits = 64
 	// A client that is refused for its own excess hears so once in refusalInterval, and
 	// within longestPause. A bot that asks again at once thus costs little CPU.
 	refusalInterval, longestPause = 10 * time.Millisecond, time.Second
@@ -30,11 +29,7 @@ func clientOf(request []byte) fair.Client {
 		return fair.Client(maphash.Bytes(clientSeed, key))
 	}
 	socket, _ := netip.ParseAddrPort(string(abi.RequestField(request, []byte(abi.ClientAddrHeader))))
-	ip := socket.Addr()
-	if ip.Is6() {
-		ip = netip.PrefixFrom(ip, subscriberBits).Masked().Addr()
-	}
-	return fair.Client(maphash.Comparable(clientSeed, ip.As16()))
+	return fair.Client(maphash.Comparable(clientSeed, lobby.Subscriber(socket.Addr()).As16()))
 }
 
 // withinRateLimit counts a request against its client's limit, of so many in a
@@ -53,14 +48,19 @@ func (f *Function) withinRateLimit(request []byte, limit int) bool {
 // pause holds back a client that was refused for its own excess, and returns for how
 // long. It does not wait if the node is short of memory for clients.
 func (f *Function) pause(ctx context.Context, client fair.Client) time.Duration {
-	f.mu.Lock()
-	wait, _ := f.refusals.Reserve(f.gateway.now(), client, refusalInterval, longestPause)
-	f.mu.Unlock()
+	wait := f.reserveRefusal(client)
 	if wait > 0 && !f.gateway.budget.tight() {
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
 		}
 	}
+	return wait
+}
+
+func (f *Function) reserveRefusal(client fair.Client) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wait, _ := f.refusals.Reserve(f.gateway.now(), client, refusalInterval, longestPause)
 	return wait
 }

@@ -42,6 +42,7 @@ type Exchange struct {
 	head        bool     // the method is HEAD
 	last        bool     // the connection ends with this answer
 	bodyUnread  bool
+	answering   bool // some of the answer may have been sent
 	answered    bool
 	traceparent string // if set, it replaces the client's
 
@@ -163,6 +164,7 @@ func (x *Exchange) write(header, body []byte) error {
 	x.out = append(header, body[:first]...)
 	x.account.awaitClient(writeTimeout)
 	x.hold(cap(body))
+	x.answering = true
 	_, err := x.conn.Write(x.out)
 	if err == nil && first < len(body) {
 		_, err = x.conn.Write(body[first:])

@@ -14,45 +14,59 @@ import (
 
 const fixedHeaderBytes = 1 + 8
 
+// repeatableBit is in the first byte of a repeatable call, and of the answer from a node
+// that has held to it. A node from before the bit refuses such a call.
+const repeatableBit = 0x80
+
+func tagOf(number int, repeatable bool) byte {
+	if repeatable {
+		number |= repeatableBit
+	}
+	return byte(number)
+}
+
 // A handOver is a request on its way to another node.
 type handOver struct {
 	origin   route.Origin
 	budget   time.Duration
 	function string
 	request  []byte
+	// repeatable lets only an idempotent revision run it. So it can be run again, even if no answer comes.
+	repeatable bool
 }
 
 // A handBack is the outcome, and the wait that the node's next request faces.
 type handBack struct {
-	problem *problem
-	wait    time.Duration
-	answer  dispatch.Answer
+	problem    *problem
+	wait       time.Duration
+	answer     dispatch.Answer
+	repeatable bool
 }
 
 // peerProblems numbers the outcomes on the wire. Add only at the end.
-var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare}
+var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare, notIdempotent}
 
 func (h handOver) appendHeader(dst []byte) []byte {
-	return appendHeader(dst, byte(h.origin), h.budget, h.function)
+	return appendHeader(dst, tagOf(int(h.origin), h.repeatable), h.budget, h.function)
 }
 
 func parseHandOver(b []byte) (handOver, bool) {
 	var h handOver
 	tag, budget, rest, ok := parseHeader(b, &h.function)
-	h.origin, h.budget, h.request = route.Origin(tag), budget, rest
+	h.origin, h.repeatable, h.budget, h.request = route.Origin(tag&^repeatableBit), tag&repeatableBit != 0, budget, rest
 	return h, ok && (h.origin == route.OtherSite || h.origin == route.SameSite)
 }
 
 func (h handBack) encode() []byte {
 	a := h.answer
 	dst := make([]byte, 0, fixedHeaderBytes+1+len(a.Instance)+1+len(a.Snapshot)+len(a.Response))
-	return append(appendHeader(dst, byte(slices.Index(peerProblems, h.problem)), h.wait, a.Instance, a.Snapshot), a.Response...)
+	return append(appendHeader(dst, tagOf(slices.Index(peerProblems, h.problem), h.repeatable), h.wait, a.Instance, a.Snapshot), a.Response...)
 }
 
 func parseHandBack(b []byte) (handBack, bool) {
 	var h handBack
 	tag, wait, rest, ok := parseHeader(b, &h.answer.Instance, &h.answer.Snapshot)
-	if !ok || int(tag) >= len(peerProblems) {
+	if h.repeatable, tag = tag&repeatableBit != 0, tag&^repeatableBit; !ok || int(tag) >= len(peerProblems) {
 		return h, false
 	}
 	h.problem, h.wait, h.answer.Response = peerProblems[tag], wait, rest

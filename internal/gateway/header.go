@@ -74,10 +74,13 @@ func (x *Exchange) readHeader() error {
 	if err == nil && x.endsInDoubt() {
 		err = errDoubtful
 	}
-	x.unreadable, x.answered = nil, false
+	x.unreadable, x.answering, x.answered = nil, false, false
 	x.head, x.last = header.IsHead(), err != nil || header.ConnectionClose() || !header.IsHTTP11()
 	x.bodyUnread = header.ContentLength() > 0 || x.chunked()
 	switch {
+	case err == nil && bytes.EqualFold(header.Method(), []byte("CONNECT")):
+		// A balancer takes any 2xx for the start of a tunnel, and then passes its client's bytes on unread.
+		x.unreadable, x.last = noTunnel, true
 	case err == nil:
 	case err == errNoRoom:
 		x.unreadable = x.refusal()

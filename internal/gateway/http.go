@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/tracing"
 )
@@ -23,6 +24,14 @@ const (
 // health checks.
 func (g *Gateway) Handle(x *Exchange) {
 	id := abi.Field{Name: requestIDHeader, Value: g.idPrefix + strconv.FormatUint(g.lastID.Add(1), 10)}
+	defer func() {
+		if bug := recover(); bug != nil {
+			panics.Report(nil, "the request "+id.Value, bug)
+			if x.last = true; !x.answering {
+				nodeFailed.write(x, id)
+			}
+		}
+	}()
 	uri, host := x.Target()
 	directory := g.directory.Load()
 	name, rest, ok := directory.hosts.locate(host, uri)

@@ -18,17 +18,25 @@ import (
 // may list no other node, and it would use up its tries before the next came.
 const tableAge = 100 * time.Millisecond
 
-// serve finds the request an instance. It tries again only when it is certain
-// that the function has not seen the request, or the function allows it, and
-// never once ctx has ended, which says that the client has hung up.
+// serve is place, for a request that no other node has set terms for.
 func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time) (dispatch.Answer, *problem) {
+	return f.place(ctx, dst, request, origin, due, origin == route.Client && f.spec.Load().Idempotent)
+}
+
+// place finds the request an instance. It tries again only when it is certain
+// that the function has not seen the request, or the request is repeatable, and
+// never once ctx has ended, which says that the client has hung up.
+//
+// Only an idempotent revision runs a repeatable request, and the node that has the instance
+// sees to that. What this node believes of the function is only a guess at what will be accepted.
+func (f *Function) place(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time, repeatable bool) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request)
 	for tries := 0; tries < route.MaxForwards; tries++ {
 		var answer dispatch.Answer
 		var trouble *problem
 		switch choice, admitted := f.choose(client, origin, due); {
 		case choice.Verdict == route.Forward:
-			reply := f.forward(ctx, choice, request, due)
+			reply := f.forward(ctx, choice, request, due, repeatable)
 			if reply.problem == overloaded && route.Misrouted(origin, reply.wait) {
 				tries--
 			}
@@ -38,9 +46,13 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 		case choice.Verdict == route.Refuse:
 			return answer, worst
 		default:
+			run := f.pool.Run
+			if repeatable {
+				run = f.pool.RunIdempotent
+			}
 			_, service := f.pool.Outlook()
 			var err error
-			answer, err = f.pool.Run(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
+			answer, err = run(ctx, client, dst, request, time.Now().Add(route.StartBy(time.Until(due), service)))
 			if errors.Is(err, dispatch.ErrBusy) {
 				return answer, worst
 			}
@@ -52,9 +64,16 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 		if trouble == nil {
 			return answer, nil
 		}
+		if trouble == notIdempotent && origin != route.Client {
+			return answer, trouble
+		}
+		if trouble == notIdempotent && !worst.mayHaveRun { // then any revision may run it, once
+			repeatable = false
+			tries--
+		}
 		if trouble.mayHaveRun {
 			worst = trouble
-			if !f.spec.Load().Idempotent || origin != route.Client {
+			if !repeatable || origin != route.Client {
 				break
 			}
 		}
@@ -85,6 +104,8 @@ func problemOf(err error) *problem {
 		return overloaded
 	case errors.Is(err, dispatch.ErrOverShare):
 		return overShare
+	case errors.Is(err, dispatch.ErrNotIdempotent):
+		return notIdempotent
 	case errors.Is(err, dispatch.ErrHungUp):
 		return hungUp
 	case errors.Is(err, runtime.ErrTimeout):
@@ -122,9 +143,9 @@ func (f *Function) wouldForward() bool {
 	return f.router.Choose(f.gateway.now(), question).Verdict == route.Forward
 }
 
-func (f *Function) forward(ctx context.Context, to route.Choice, request []byte, due time.Time) handBack {
+func (f *Function) forward(ctx context.Context, to route.Choice, request []byte, due time.Time, repeatable bool) handBack {
 	spec := f.spec.Load()
-	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip}
+	call := handOver{function: spec.Name, origin: route.SameSite, budget: time.Until(due) - to.RoundTrip, repeatable: repeatable}
 	if to.Remote {
 		call.origin = route.OtherSite
 	}
@@ -134,15 +155,17 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request []byte,
 	if errors.Is(err, mesh.ErrNotSent) {
 		reply.problem = overloaded
 	} else if parsed, ok := parseHandBack(payload); err == nil && ok {
-		reply = parsed
+		if reply = parsed; repeatable && !reply.repeatable && reply.problem == overloaded {
+			reply.problem, reply.wait = notIdempotent, 0 // it could not read the call, and so has said nothing of its queue
+		}
 	}
 
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.router.Replied(f.gateway.now(), to.Node, reply.wait)
 	if reply.problem == overloaded {
 		f.router.Refused(f.gateway.now(), to.Node)
 	}
-	f.mu.Unlock()
 	return reply
 }
 
@@ -153,23 +176,23 @@ func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byt
 	call, ok := parseHandOver(payload)
 	f := g.directory.Load().functions[call.function]
 	if !ok || f == nil {
-		return handBack{wait: pool.Never, problem: overloaded}.encode()
+		return handBack{wait: pool.Never, problem: overloaded, repeatable: call.repeatable}.encode()
 	}
 	if call.origin == route.OtherSite {
 		f.count(&f.fromOtherSites)
 	}
 	held := int64(connectionBytes + requestBytes + newBuffer + len(payload))
-	g.budget.add(held)
 	defer g.budget.add(-held)
+	g.budget.add(held)
 	if !g.budget.admits(held) {
 		wait, _ := f.pool.Outlook()
-		return handBack{wait: wait, problem: overloaded}.encode()
+		return handBack{wait: wait, problem: overloaded, repeatable: call.repeatable}.encode()
 	}
 	buffer := peerBuffers.Get().(*[newBuffer]byte)
 	defer peerBuffers.Put(buffer)
-	var reply handBack
+	reply := handBack{repeatable: call.repeatable}
 	span := g.tracePeer(call)
-	reply.answer, reply.problem = f.serve(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget))
+	reply.answer, reply.problem = f.place(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget), call.repeatable)
 	if span != nil {
 		span.End(outcomeOf("", reply.answer, reply.problem))
 	}

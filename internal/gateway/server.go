@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -16,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/rawio"
 )
 
@@ -163,7 +163,7 @@ func (s *Server) newClient(socket *net.TCPConn) *client {
 		c.proxied = &proxiedStream{stream: account}
 		c.conn = c.proxied
 	}
-	c.conn = s.streamOf(c.conn)
+	c.conn = s.streamOf(c.conn, account)
 	c.hangUp = newHangUp(c.conn)
 	return c
 }
@@ -176,7 +176,7 @@ func (c *client) close() {
 func (c *client) serve() {
 	defer func() {
 		if bug := recover(); bug != nil {
-			c.server.log.Error("the gateway failed on a request", "panic", bug, "stack", string(debug.Stack()))
+			panics.Report(c.server.log, "a client's connection", bug)
 		}
 		c.close()
 		c.server.mu.Lock()

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/panics"
 )
 
 var testID = abi.Field{Name: requestIDHeader, Value: "1"}
@@ -151,6 +152,9 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 		{post + "A: " + strings.Repeat("b", maxHeaderBytes) + "\r\n\r\n", 431},
 		{"GET / HTTP/1.1\r\n\r\n", 400},
 		{"GET / HTTP/1.0\r\n\r\n", 200},
+		{"CONNECT x://shop:80/healthz HTTP/1.1\r\nHost: shop:80\r\n\r\n", 501}, // any 2xx would make a balancer open a tunnel
+		{"CONNECT shop:80 HTTP/1.1\r\nHost: shop:80\r\n\r\n", 501},
+		{"connect /healthz HTTP/1.1\r\nHost: shop\r\n\r\n", 501},
 	} {
 		c := call(t, s, r.raw+get)
 		c.CloseWrite()
@@ -252,7 +256,7 @@ func TestAPanicCostsOneConnection(t *testing.T) {
 	var calls atomic.Int64
 	s := serve(t, func(x *Exchange) {
 		if calls.Add(1) == 1 {
-			panic("a bug")
+			panic(panics.ErrOnPurpose)
 		}
 		echo(x)
 	})

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/forktree/forktree/internal/lobby"
 )
 
 // rereadEvery is how soon a renewed certificate comes into use.
@@ -32,19 +34,28 @@ func LoadCertificates(certFiles, keyFiles []string, log *slog.Logger) (*Certific
 		return nil, errors.New("give the gateway one key for each certificate, in the same order")
 	}
 	c := &Certificates{certFiles: certFiles, keyFiles: keyFiles, log: log}
-	return c, c.read()
+	if err := c.read(); err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
+// read takes every pair that is sound. A bad one keeps what it had.
 func (c *Certificates) read() (err error) {
 	c.readAt = time.Now()
 	pairs := make([]tls.Certificate, len(c.certFiles))
+	if old := c.current.Load(); old != nil {
+		copy(pairs, *old)
+	}
 	for i, file := range c.certFiles {
-		if pairs[i], err = tls.LoadX509KeyPair(file, c.keyFiles[i]); err != nil {
-			return fmt.Errorf("read the gateway's certificate %s and its key: %w", file, err)
+		if pair, bad := tls.LoadX509KeyPair(file, c.keyFiles[i]); bad != nil {
+			err = errors.Join(err, fmt.Errorf("read the gateway's certificate %s and its key: %w", file, bad))
+		} else {
+			pairs[i] = pair
 		}
 	}
 	c.current.Store(&pairs)
-	return nil
+	return err
 }
 
 // pairs never waits for the disk: a reading that it starts is for later callers.
@@ -62,7 +73,7 @@ func (c *Certificates) pairs() []tls.Certificate {
 func (c *Certificates) reread() {
 	defer c.reading.Unlock()
 	if err := c.read(); err != nil {
-		c.log.Warn("the gateway keeps the certificates that it has", "err", err)
+		c.log.Warn("the gateway keeps the certificate that it has for each bad pair", "err", err)
 	}
 }
 
@@ -99,29 +110,69 @@ type stream interface {
 	CloseWrite() error
 }
 
-func (s *Server) streamOf(raw stream) stream {
+func (s *Server) streamOf(raw stream, a *account) stream {
 	if s.tls == nil {
 		return raw
 	}
-	return &secureStream{Conn: tls.Server(raw, s.tls)}
+	wire := &rationedStream{stream: raw, left: maxHandshakeBytes, payer: a}
+	return &secureStream{Conn: tls.Server(wire, s.tls), wire: wire}
+}
+
+const (
+	// maxHandshakeBytes is for all that a client sends, a second hello included.
+	// tlsBytes pays for the first usualHandshakeBytes, which hold a hello with post-quantum keys.
+	maxHandshakeBytes, usualHandshakeBytes = 16 << 10, 3 << 10
+	// maxRecordBytes is more than TLS must read to yield one byte, once it has shaken hands.
+	maxRecordBytes = 20 << 10
+)
+
+var errTooMuchTLS = errors.New("the client's TLS messages are longer than the node has room for")
+
+// A rationedStream lies beneath TLS, which would gather a message of up to 256 KiB at
+// any time, and keeps many times its size for a hello.
+type rationedStream struct {
+	stream
+	left  int
+	payer *account // nil after the handshake
+}
+
+func (r *rationedStream) Read(p []byte) (int, error) {
+	if r.left == 0 {
+		return 0, errTooMuchTLS
+	}
+	n, err := r.stream.Read(p[:min(len(p), r.left)])
+	r.left -= n
+	if unusual := maxHandshakeBytes - r.left - usualHandshakeBytes; r.payer != nil && unusual > 0 && !r.payer.hold(int64(unusual*lobby.Inflation)) {
+		return 0, errTooMuchTLS
+	}
+	return n, err
 }
 
 // A secureStream waits by reading one byte ahead, since the socket cannot tell
 // whether TLS has some in hand.
 type secureStream struct {
 	*tls.Conn
+	wire     *rationedStream
 	ahead    [1]byte
 	hasAhead bool
 }
 
 func (s *secureStream) Await() error {
-	_, err := io.ReadFull(s.Conn, s.ahead[:])
+	if payer := s.wire.payer; payer != nil {
+		if err := s.Handshake(); err != nil {
+			return err
+		}
+		s.wire.payer = nil
+		payer.hold(0)
+	}
+	_, err := io.ReadFull(s, s.ahead[:])
 	s.hasAhead = err == nil
 	return err
 }
 
 func (s *secureStream) Read(p []byte) (int, error) {
 	if !s.hasAhead || len(p) == 0 {
+		s.wire.left = maxRecordBytes
 		return s.Conn.Read(p)
 	}
 	p[0], s.hasAhead = s.ahead[0], false

@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/poll"
 )
 
@@ -125,6 +126,12 @@ func (n *Node) LogTail(lines int) string {
 	}
 	all := strings.Split(strings.TrimRight(string(log), "\n"), "\n")
 	return strings.Join(all[max(0, len(all)-lines):], "\n")
+}
+
+// Panics returns what the node's log says of panics that it has survived.
+func (n *Node) Panics() []string {
+	log, _ := os.ReadFile(n.LogPath()) // a node that never started has none
+	return panics.InLog(string(log))
 }
 
 func (n *Node) start() error {

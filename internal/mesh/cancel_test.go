@@ -9,6 +9,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/panics"
 )
 
 // awaitingCancel serves each call until it is cancelled.
@@ -75,8 +77,13 @@ func TestTheCallsOfASilentCallerAreCancelled(t *testing.T) {
 
 func TestAPanicCostsOneCall(t *testing.T) {
 	server := New(Config{
-		Note:  func(string, []byte) { panic("a bug") },
-		Serve: func(_ context.Context, _ string, payload []byte) []byte { return payload[:1:1] },
+		Note: func(string, []byte) { panic(panics.ErrOnPurpose) },
+		Serve: func(_ context.Context, _ string, payload []byte) []byte {
+			if len(payload) == 0 {
+				panic(panics.ErrOnPurpose)
+			}
+			return payload[:1:1]
+		},
 	})
 	defer server.Close()
 	m := connect(t, func(conn net.Conn) { server.Accept(conn, "caller") })

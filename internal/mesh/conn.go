@@ -4,10 +4,11 @@ import (
 	"bufio"
 	"context"
 	"net"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/forktree/forktree/internal/panics"
 )
 
 const (
@@ -141,7 +142,7 @@ func (c *conn) read() {
 func (c *conn) contain(handle func()) {
 	defer func() {
 		if bug := recover(); bug != nil {
-			c.mesh.config.Log.Error("the node failed on a peer's message", "peer", c.node, "panic", bug, "stack", string(debug.Stack()))
+			panics.Report(c.mesh.config.Log, "a message from "+c.node, bug)
 		}
 	}()
 	handle()

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/lobby"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -20,10 +21,10 @@ func (n *node) listenControl() (net.Listener, error) {
 		return nil, err
 	}
 	listener, err := transport.TCP{}.Listen(n.ControlListen)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case isLoopback(n.ControlListen):
+	}
+	if listener = lobby.ForHTTP(listener); isLoopback(n.ControlListen) {
 		return optionalTLS{listener, config}, nil
 	}
 	return tls.NewListener(listener, config), nil
@@ -57,6 +58,7 @@ type streamConn struct {
 	stream func() io.ReadWriter
 }
 
+func (c streamConn) NetConn() net.Conn           { return c.Conn }
 func (c streamConn) Read(p []byte) (int, error)  { return c.stream().Read(p) }
 func (c streamConn) Write(p []byte) (int, error) { return c.stream().Write(p) }
 

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/agent"
 	"github.com/forktree/forktree/internal/wallclock"
@@ -190,7 +190,7 @@ func (s *scaleOuts) end(w *watch, result catalog.ScaleResult) {
 func (s *scaleOuts) record(request catalog.ScaleOut, result *catalog.ScaleResult) {
 	defer func() { // it has a goroutine of its own, where a panic would end the node
 		if bug := recover(); bug != nil {
-			s.log.Error("the node failed to record a scale-out", "id", request.ID, "panic", bug, "stack", string(debug.Stack()))
+			panics.Report(s.log, "the recording of a scale-out", bug)
 		}
 	}()
 	ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)

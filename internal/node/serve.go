@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/lobby"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/plan"
@@ -24,8 +25,7 @@ import (
 
 const (
 	// closeTime is the least that a stopping node waits for its clients' last answers.
-	closeTime     = 3 * time.Second
-	headerTimeout = 10 * time.Second
+	closeTime = 3 * time.Second
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
@@ -51,7 +51,7 @@ func (n *node) serve(stop context.Context) error {
 		go func() { failed <- server.Serve(listener) }()
 		return server
 	}
-	defer start(&http.Server{Handler: control.Peer(), ReadHeaderTimeout: headerTimeout}, n.transport.Listener(api.Protocol)).Close()
+	defer start(lobby.Server(control.Peer()), n.transport.Listener(api.Protocol)).Close()
 
 	n.loop.awaitOrders(stop)
 	listener, err := transport.TCP{}.Listen(n.GatewayListen)
@@ -76,12 +76,14 @@ func (n *node) serve(stop context.Context) error {
 	if listener, err = n.listenControl(); err != nil {
 		return fmt.Errorf("opening the control port: %w", err)
 	}
-	defer start(&http.Server{Handler: control.Control(), ReadHeaderTimeout: headerTimeout}, listener).Close()
+	defer start(lobby.Server(control.Control()), listener).Close()
 	if n.MetricsListen != "" {
 		if listener, err = (transport.TCP{}).Listen(n.MetricsListen); err != nil {
 			return fmt.Errorf("opening the metrics port: %w", err)
 		}
-		defer start(&http.Server{Handler: scrape, ReadHeaderTimeout: headerTimeout}, listener).Close()
+		server := lobby.Server(scrape)
+		server.SetKeepAlivesEnabled(false) // it has no token, so a connection never leaves the lobby
+		defer start(server, lobby.ForHTTP(listener)).Close()
 	}
 	n.Log.Info("serving", "site", n.Site, "gateway", n.GatewayListen, "control", n.ControlListen)
 

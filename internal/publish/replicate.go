@@ -5,11 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -104,7 +104,7 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 func (p *Publisher) probe(ctx context.Context, node string, id snapshot.ID) (hasCopy bool, err error) {
 	defer func() { // probes have goroutines of their own, where a panic would end the node
 		if bug := recover(); bug != nil {
-			p.config.Log.Error("the node failed on a probe", "peer", node, "panic", bug, "stack", string(debug.Stack()))
+			panics.Report(p.config.Log, "a probe of "+node, bug)
 			err = fmt.Errorf("the probe failed: %v", bug)
 		}
 	}()

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/lobby"
 )
 
 const (
@@ -88,6 +89,7 @@ func (c *Conn) Close() error { return c.wire.Close() }
 type wire struct {
 	net.Conn
 	forget    func()
+	guest     *lobby.Guest  // during an incoming handshake
 	readAhead *bufio.Reader // optional; set before the connection is shared
 
 	mu       sync.Mutex // guards the fields below; TLS also writes from within Read
@@ -96,6 +98,9 @@ type wire struct {
 }
 
 func (w *wire) Read(p []byte) (int, error) {
+	if w.guest != nil {
+		return w.guest.Read(p)
+	}
 	if w.readAhead != nil {
 		return w.readAhead.Read(p)
 	}

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/lobby"
 	"github.com/forktree/forktree/internal/rawio"
 )
 
@@ -25,10 +26,9 @@ const Pages = "pages"
 
 const (
 	handshakeTimeout = 5 * time.Second
-	// maxHandshakes bounds the memory that strangers can hold. Further
-	// connections wait in the kernel's backlog.
-	maxHandshakes = 1024
-	acceptBackoff = 20 * time.Millisecond
+	// maxHandshakeBytes is several times what a node sends.
+	maxHandshakeBytes = 16 << 10
+	acceptBackoff     = 20 * time.Millisecond
 )
 
 // Config describes one node's end of the transport.
@@ -139,7 +139,7 @@ func (t *Transport) Close() error {
 }
 
 func (t *Transport) accept() {
-	handshakes := make(chan struct{}, maxHandshakes)
+	strangers := lobby.New(handshakeTimeout, maxHandshakeBytes)
 	for {
 		raw, err := t.listener.Accept()
 		if err != nil {
@@ -150,10 +150,13 @@ func (t *Transport) accept() {
 				continue
 			}
 		}
-		handshakes <- struct{}{}
+		w, err := t.track(raw)
+		if err != nil {
+			return
+		}
+		w.guest = strangers.Enter(w.Conn)
 		go func() {
-			conn, handler, err := t.admit(raw)
-			<-handshakes
+			conn, handler, err := t.admit(w)
 			if err != nil {
 				t.config.Log.Debug("refused a peer connection", "from", raw.RemoteAddr(), "err", err)
 				return
@@ -163,18 +166,13 @@ func (t *Transport) accept() {
 	}
 }
 
-func (t *Transport) admit(raw net.Conn) (*Conn, func(net.Conn, string), error) {
-	w, err := t.track(raw)
-	if err != nil {
-		return nil, nil, err
-	}
+func (t *Transport) admit(w *wire) (*Conn, func(net.Conn, string), error) {
 	t.mu.Lock()
 	config := t.serverTLS
 	t.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
-	defer cancel()
-	conn, err := handshake(ctx, tls.Server(w, config), w)
-	if err != nil {
+	conn, err := handshake(context.Background(), tls.Server(w, config), w) // the lobby bounds its time
+	w.guest.Leave()
+	if w.guest = nil; err != nil {
 		return nil, nil, err
 	}
 	t.mu.Lock()

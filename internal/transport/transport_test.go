@@ -185,3 +185,16 @@ func BenchmarkHandshake(b *testing.B) {
 		conn.Close()
 	}
 }
+
+// Each stranger could stay for as long as a dial may take, and there are three times as many as are let in.
+func TestSilentStrangersKeepNoNodeOut(t *testing.T) {
+	a, b := start(t, "a", nil), start(t, "b", nil)
+	b.Handle("one", func(conn net.Conn, _ string) { conn.Close() })
+	for range 3500 {
+		silent, err := net.Dial("tcp", b.Addr())
+		must(t, err)
+		defer silent.Close()
+	}
+	_, err := a.Dial(t.Context(), "b", b.Addr(), "one")
+	must(t, err)
+}

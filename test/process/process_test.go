@@ -154,9 +154,10 @@ func run(t *testing.T, cluster *local.Cluster, args ...string) string {
 	return string(said)
 }
 
-// Node.js hangs up on CONNECT, which anybody can send.
+// Many servers hang up on some request that anybody can send.
 func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
-	fn, artifact := processtest.Example(t, "checkout-node")
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"] = `Handler.do_DELETE = lambda self: setattr(self, "close_connection", True)`
 	fn.Quota = 1 // so one of the gateways hands its requests over
 	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
 	clustertest.Deploy(t, cluster, fn, artifact)
@@ -171,7 +172,7 @@ func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
 			instances[response.Header.Get("Forktree-Instance")] = true
 		}
 		noteInstance()
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodConnect, url, nil)
+		request, _ := http.NewRequestWithContext(t.Context(), http.MethodDelete, url, nil)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			t.Fatal(err)
@@ -179,7 +180,7 @@ func TestRequestThatAServerHangsUpOnCostsNoInstance(t *testing.T) {
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()
 		if !strings.Contains(string(body), `"code":"bad_response"`) || !strings.Contains(string(body), `"may_have_run":true`) {
-			t.Errorf("CONNECT got %s: %s", response.Status, body)
+			t.Errorf("DELETE got %s: %s", response.Status, body)
 		}
 		noteInstance()
 	}

@@ -115,6 +115,11 @@ func Run(ctx context.Context, o Options) (*report.Report, error) {
 		return nil, err
 	}
 	verdict.AddTo(&r.seen)
+	for _, node := range r.cluster.Nodes {
+		if found := node.Panics(); len(found) > 0 {
+			return nil, fmt.Errorf("%s survived %d panics, first: %s", node.Name, len(found), found[0])
+		}
+	}
 	if err := r.office.Audit(ctx, &r.seen); err != nil {
 		return nil, err
 	}

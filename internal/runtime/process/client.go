@@ -35,8 +35,9 @@ var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 //
 // Each request has a connection of its own. On a shared one nothing shows whose
 // answer arrives: a server may take a body that it left unread for a further
-// request, or answer twice. The client does not send "Connection: close", on
-// which some servers stop stating their answers' lengths.
+// request, or answer twice. Such a server must not run that request either, so one
+// with a body says "Connection: close". The others do not, since on that some
+// servers stop stating their answers' lengths.
 type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
@@ -117,6 +118,9 @@ func appendRequest(dst []byte, r abi.Request) []byte {
 		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && !slices.Contains(hopByHop, name) {
 			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
 		}
+	}
+	if len(r.Body) > 0 {
+		dst = append(dst, "Connection: close\r\n"...)
 	}
 	if len(r.Body) > 0 || r.Method != http.MethodGet && r.Method != http.MethodHead {
 		dst = append(strconv.AppendInt(append(dst, "Content-Length: "...), int64(len(r.Body)), 10), "\r\n"...)

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"bufio"
 	"bytes"
 	"io"
 	"net"
@@ -88,4 +89,20 @@ func FuzzReadResponse(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The server reads no body, as Python's http.server does not unless its handler does.
+func TestABodyThatIsLeftUnreadIsNotTakenForARequest(t *testing.T) {
+	const hidden = "POST /after-clone HTTP/1.1\r\nHost: x\r\nForktree-Seed: chosen\r\n\r\n"
+	for _, method := range []string{"GET", "POST"} {
+		in := bufio.NewReader(bytes.NewReader(appendRequest(nil, abi.Request{Method: method, URI: "/", Body: []byte(hidden)})))
+		for request, err := http.ReadRequest(in); err == nil; request, err = http.ReadRequest(in) {
+			if request.URL.Path != "/" {
+				t.Errorf("after %s the server ran %s", method, request.URL)
+			}
+			if request.Close {
+				break
+			}
+		}
+	}
 }

@@ -46,3 +46,13 @@ func SlipIntoTray(in runtime.Instance, request []byte) (taken func() bool) {
 	tray.put(wire.Ticket{1}, request)
 	return func() bool { return tray.read(unix.MSG_PEEK) == unix.EAGAIN }
 }
+
+// HoldTurn stands for a request that the worker has been sent. followed reports when
+// the next one is in the tray, and answer passes the turn on to that.
+func HoldTurn(clone runtime.Instance) (followed func() bool, answer func()) {
+	in := clone.(*instance)
+	in.line.join(nil)
+	in.turn.Lock()
+	in.line.noteSent()
+	return func() bool { return in.line.tray.read(unix.MSG_PEEK) == nil }, in.passTurn
+}

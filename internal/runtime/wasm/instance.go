@@ -220,7 +220,7 @@ func (in *instance) causeOfDeath() error {
 // A death is the outcome of an exchange that killed the process, and its cause.
 type death struct{ outcome, cause error }
 
-func (d *death) Error() string { return d.outcome.Error() + ": " + d.cause.Error() }
+func (d *death) Error() string { return fmt.Sprintf("%v: %v", d.outcome, d.cause) }
 func (d *death) Unwrap() error { return d.outcome }
 
 func hungUp(err error) bool {

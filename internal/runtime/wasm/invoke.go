@@ -10,6 +10,9 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
+// errStalled is for a request that lay in the tray for its whole timeout.
+var errStalled = fmt.Errorf("%w: it stalled after the request before", runtime.ErrNotStarted)
+
 // Invoke waits out a rebirth, which has a limit of its own.
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
 	response, _, err := in.InvokeInLine(ctx, dst, request, math.MaxInt64)
@@ -25,6 +28,14 @@ func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patie
 	case f == nil || !in.line.await(f, patience):
 		return dst, 0, runtime.ErrOccupied
 	}
+	concluded := false
+	defer func() {
+		if !concluded { // a panic must not keep the turn from the follower, or from the cleaning up
+			in.Kill()
+			in.line.halt()
+			in.passTurn()
+		}
+	}()
 	began := time.Now()
 	deadline, limit := began.Add(in.fn.Timeout), in.fn.MaxMessageBytes()
 	if ctx.Done() != nil && in.state.Schedules {
@@ -41,11 +52,12 @@ func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patie
 	}
 	if worn || err != nil {
 		followerStarted := !in.line.halt()
-		if err == runtime.ErrTimeout {
+		if err == runtime.ErrTimeout || err == errStalled {
 			in.abandon(followerStarted)
 		}
 	}
 	dst, err = in.conclude(dst, response, worn, err)
+	concluded = true
 	return dst, time.Since(began), err
 }
 
@@ -66,10 +78,13 @@ func (in *instance) collect(f *follower, deadline time.Time, limit int) (respons
 		_ = in.socket.SetDeadline(deadline) // fails only when closed, and then so does listen
 		response, worn, err = in.listen(deadline, limit, wire.Invoke, f.ticket)
 	}
-	if err != nil && in.line.withdraw(f) {
-		err = &death{runtime.ErrNotStarted, in.causeOfDeath()}
+	switch {
+	case err == nil || !in.line.withdraw(f):
+		return response, worn, err
+	case err == runtime.ErrTimeout: // the process lives, so it has no cause of death
+		return nil, false, errStalled
 	}
-	return response, worn, err
+	return nil, false, &death{runtime.ErrNotStarted, in.causeOfDeath()}
 }
 
 // conclude appends a request's response, and ends its turn.

@@ -207,3 +207,19 @@ func TestAnswersKeepTheirOrderWhereverAWorkerStops(t *testing.T) {
 	}
 	clones.Wait()
 }
+
+func TestFollowerAtAnInstanceThatStallsBetweenRequestsHasNotStarted(t *testing.T) {
+	s := unruly(t)
+	s.fn.Timeout = 200 * time.Millisecond
+	clone := s.clone(t)
+	syscall.Kill(clone.PID(), syscall.SIGSTOP)
+	eventually(t, "it has stopped", func() bool { return processState(clone.PID()) == "T" })
+	followed, answer := wasm.HoldTurn(clone)
+	follower := startInLine(clone, "/")
+	eventually(t, "the follower is in the tray", followed)
+	answer()
+	if err := <-follower; !errors.Is(err, runtime.ErrNotStarted) || !strings.Contains(err.Error(), "stalled") {
+		t.Fatalf("the follower got %v", err)
+	}
+	awaitGone(t, clone)
+}
