@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"log/slog"
@@ -33,7 +34,8 @@ type cache struct {
 	functions     table[Function]
 	scaleOuts     table[ScaleOut]
 	secrets       table[Secret]
-	last          View // its unchanged parts are reused
+	firstHand     []mark // the last command that etcd showed, if a peer's copy has been loaded since
+	last          View   // its unchanged parts are reused
 }
 
 // A section is a range of keys exactly as it was at one revision.
@@ -70,6 +72,9 @@ func newCache(node, holder string, log *slog.Logger, evict func(error)) *cache {
 func (c *cache) replace(s *section, revision int64, records []*mvccpb.KeyValue) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s == &c.fleet {
+		c.firstHand = nil
+	}
 	c.load(s, revision, records)
 }
 
@@ -79,8 +84,9 @@ func (c *cache) load(s *section, revision int64, records []*mvccpb.KeyValue) {
 		return
 	}
 	gone := maps.Clone(s.records)
+	s.changedAt = 0
 	for _, record := range records {
-		if gone[string(record.Key)].GetModRevision() != record.ModRevision {
+		if old := gone[string(record.Key)]; old.GetModRevision() != record.ModRevision || !bytes.Equal(old.GetValue(), record.Value) {
 			c.set(s, string(record.Key), record)
 		}
 		delete(gone, string(record.Key))
@@ -88,7 +94,6 @@ func (c *cache) load(s *section, revision int64, records []*mvccpb.KeyValue) {
 	}
 	for key := range gone {
 		c.set(s, key, nil)
-		s.changedAt = revision // or earlier; a read does not say when a key went
 	}
 	if s == &c.fleet && s.revision == 0 {
 		close(c.loaded)

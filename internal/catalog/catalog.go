@@ -32,7 +32,7 @@ var (
 	ErrClosed     = errors.New("the catalog is closed")
 	ErrRemoved    = errors.New("this node was removed from the cluster, or fenced; restart it to join again")
 	ErrSuperseded = errors.New("another process has joined under this node's name; give each node a name of its own")
-	ErrRolledBack = errors.New("the catalog has lost writes that this node saw; restore its disk, or restart every node to accept the loss")
+	ErrRolledBack = errors.New("the catalog has lost writes that this node saw")
 )
 
 // Outcomes that several methods share.
@@ -49,9 +49,12 @@ type Config struct {
 	Self      Member
 	Dir       string // a private folder, used only by a voter
 	Transport *transport.Transport
-	// PeersFile, if set, is where the node notes whom to ask at its next start,
-	// should etcd and the addresses below not answer.
+	// PeersFile, if set, is where the node notes which catalog it belongs to, how far
+	// that had got, and whom to ask at its next start should etcd not answer.
 	PeersFile string
+	// HasData says that the node stores snapshots. If PeersFile does not say whose
+	// they are, it joins no catalog that knows neither the node nor any function.
+	HasData bool
 
 	// Voters are the nodes that embed etcd, one or three, as name and peer
 	// address. Every voter must be given the same.
@@ -66,6 +69,9 @@ type Config struct {
 	// answer, or from a disk that running nodes know to be old. Confirmed writes
 	// may be lost. It is for one start, on an operator's word.
 	Recover bool
+	// AcceptLoss names an epoch, as a refusal does. If it is the one that the node
+	// knows, a catalog that lacks writes of it takes its place, for every node.
+	AcceptLoss string
 
 	Log *slog.Logger // default slog.Default
 }
@@ -91,7 +97,14 @@ type Catalog struct {
 	cache     *cache
 	current   currentSession
 
+	before                past   // as the disk remembered it at the start
+	newEpoch              string // the name of the one that this process may begin
+	recovers, acceptsLoss bool
+	following             atomic.Bool // a session has loaded the cache, and feeds it
+	secondHand            atomic.Bool // a peer that has etcd feeds it
+
 	registered   chan struct{} // closed once this process holds the node's name
+	registeredAt int64         // a revision at which it did; set before that
 	receipts     atomic.Int64  // written by this process
 	manyReceipts chan struct{}
 
@@ -110,6 +123,7 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 	c := &Catalog{
 		self:      config.Self,
 		holder:    newID(),
+		newEpoch:  newID()[:12],
 		log:       cmp.Or(config.Log, slog.Default()),
 		transport: config.Transport,
 
@@ -128,6 +142,8 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 
 func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	before := recall(config.PeersFile)
+	c.before = past{Revision: before.Revision, Epochs: before.Epochs, Commands: before.Commands, hasData: config.HasData}
+	c.recovers, c.acceptsLoss = config.Recover, config.AcceptLoss == before.Epochs.current()
 	if len(config.External.Endpoints) > 0 {
 		c.endpoints, err = externalEndpoints(config.External)
 	} else {
@@ -148,12 +164,13 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	}
 	if c.transport != nil {
 		c.transport.Handle(copyProtocol, c.serveCopy)
+		c.workers.Go(c.followPeers)
 	}
-	if c.transport != nil && !config.Recover { // a recovered catalog may be behind the peers
+	if c.transport != nil && !c.recovers && !c.acceptsLoss { // a recovered catalog may be behind the peers
 		asking, stop := context.WithCancel(c.life)
 		defer stop()
 		addrs := slices.Concat(before.Peers, config.Join, slices.Collect(maps.Values(c.voters)))
-		c.workers.Go(func() { c.catchUpFromPeers(asking, addrs, before.Revision) })
+		c.workers.Go(func() { c.catchUpFromPeers(asking, addrs) })
 	}
 	select {
 	case <-c.cache.loaded:

@@ -15,11 +15,16 @@ var ErrFenced = errors.New("a node has removed unused snapshots since it stored 
 // yet: PublishSince can no longer count the node, from any earlier revision.
 // It returns the functions as they are at the fence.
 func (c *Catalog) FenceCopies(ctx context.Context) ([]Function, error) {
-	// Unconditional, since a second or late fence only makes a deploy ask again.
+	// A second or late fence only makes a deploy ask again. But the list must be
+	// that of the catalog which this process has joined.
+	joined := []clientv3.Cmp{clientv3.Compare(clientv3.Value(holderKey(c.self.Name)), "=", encode(c.holder))}
 	fence := []clientv3.Op{put(fenceKey(c.self.Name), true)}
-	response, err := c.commit(ctx, nil, append(fence, gets(functionsPrefix)...), nil)
+	response, err := c.commit(ctx, joined, append(fence, gets(functionsPrefix)...), nil)
 	if err != nil {
 		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, ErrRemoved
 	}
 	var functions []Function
 	for _, record := range readingOf(response, functionsPrefix).records[functionsPrefix] {

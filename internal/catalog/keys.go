@@ -18,6 +18,7 @@ import (
 //	fleet/secrets/<name>           Secret
 //	fleet/holds/<function>         the last order that OrderHold gave out
 //	fleet/command                  rewritten by every Command
+//	fleet/epochs                   the catalog's lineage
 //	commands/ids/<id>              marks a Command that has taken effect
 //	commands/subjects/...          the ID of the last Command that changed something
 //	forgotten                      the revision up to which commands/ may lack keys
@@ -28,7 +29,8 @@ import (
 //	permits/<host>/<number>        the node that may have one connection open to <host>
 //	permit-users/<node>/<host>     rewritten whenever the node's permits change
 //
-// A node watches fleet/ and its own part of rights/.
+// A node watches fleet/ and its own part of rights/. Whatever deletes a key below
+// fleet/ also writes one there, so the newest record dates the last change.
 const (
 	root            = "/forktree/"
 	fleetPrefix     = root + "fleet/"
@@ -39,6 +41,7 @@ const (
 	receiptsRoot    = root + "receipts/"
 	ledgerPrefix    = root + "rights/"
 	lastCommandKey  = fleetPrefix + "command"
+	epochsKey       = fleetPrefix + "epochs"
 	commandsRoot    = root + "commands/"
 	subjectsRoot    = commandsRoot + "subjects/"
 	forgottenKey    = root + "forgotten"

@@ -45,6 +45,7 @@ func (c *Catalog) register(ctx context.Context) error {
 			return err
 		}
 		r = readingOf(response, keys...)
+		c.registeredAt = r.get(keys[1]).GetModRevision()
 	}
 	close(c.registered)
 	return nil

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -40,37 +39,9 @@ type fleetCopy struct {
 	Revision  int64
 	ChangedAt int64
 	Seen      voter.Seen
+	Epochs    lineage
+	Following bool               // the node has etcd
 	Records   []*mvccpb.KeyValue // left out unless Revision is later than the asker's
-}
-
-// remembered is what a node keeps on disk. An old, torn or lost file does no harm: the
-// addresses are only places to ask, and the revision is only a lower bound.
-type remembered struct {
-	Revision int64    `json:"revision"`
-	Peers    []string `json:"peers"`
-}
-
-func recall(path string) (r remembered) {
-	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &r) != nil {
-		return remembered{}
-	}
-	return r
-}
-
-// keepRemembering rewrites the file whenever the fleet's records have changed.
-func (c *Catalog) keepRemembering(path string) {
-	for written := int64(0); c.AwaitFleet(c.life, written+1) == nil; {
-		written, _ = c.cache.revision(&c.cache.fleet)
-		r := remembered{Revision: c.FleetRevision()}
-		for _, m := range c.View().Members {
-			if m.Name != c.self.Name {
-				r.Peers = append(r.Peers, m.PeerAddr)
-			}
-		}
-		if err := os.WriteFile(path, []byte(encode(r)), 0o600); err != nil {
-			c.log.Debug("the list of peers on disk is out of date", "err", err)
-		}
-	}
 }
 
 func (c *Catalog) serveCopy(conn net.Conn, _ string) {
@@ -81,20 +52,24 @@ func (c *Catalog) serveCopy(conn net.Conn, _ string) {
 		return
 	}
 	ours := c.cache.export(has)
-	ours.Seen = c.current.furthest()
+	ours.Seen, ours.Following = c.current.furthest(), c.following.Load()
 	io.WriteString(conn, encode(ours)) // whoever misses it asks again
 }
 
 // catchUpFromPeers tries until View is loaded, from peers or from etcd, or ctx ends.
-func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string, floor int64) {
+func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string) {
 	for turn := 0; poll.Sleep(ctx, min(time.Duration(1+turn/4)*etcdHeadStart, maxPatience)); turn++ {
-		newest, err := c.pollPeers(ctx, addrs, floor)
+		newest, err := c.pollPeers(ctx, addrs)
 		if c.Registered() {
 			return
 		}
 		if err == nil {
+			var firstHand []mark
+			if !newest.Epochs.replaces(c.before.Epochs) {
+				firstHand = c.before.Commands[:min(1, len(c.before.Commands))]
+			}
 			c.current.advance(newest.Seen)
-			if c.cache.adopt(newest) {
+			if c.cache.adopt(newest, firstHand) {
 				c.log.Warn("etcd does not answer; caught up from other nodes, and only forwarding requests until it does", "revision", newest.Revision)
 			}
 			return
@@ -107,7 +82,7 @@ func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string, floor in
 
 // pollPeers returns the newest copy that any member has. Most of them must answer,
 // or this node may be among a few that have all missed a release or a deletion.
-func (c *Catalog) pollPeers(ctx context.Context, addrs []string, floor int64) (fleetCopy, error) {
+func (c *Catalog) pollPeers(ctx context.Context, addrs []string) (fleetCopy, error) {
 	p := peerPoll{catalog: c, answered: map[string]bool{}}
 	var members []Member
 	for len(addrs) > 0 { // each answer may name more
@@ -132,7 +107,7 @@ func (c *Catalog) pollPeers(ctx context.Context, addrs []string, floor int64) (f
 	switch {
 	case answers == 0 || 2*answers < others:
 		return fleetCopy{}, fmt.Errorf("%d other nodes answer, which is under half", answers)
-	case p.newest.Revision < floor:
+	case p.newest.Revision < c.before.Revision && !p.newest.Epochs.replaces(c.before.Epochs):
 		return fleetCopy{}, errors.New("the nodes that answer know less than this one did")
 	case !listed:
 		return fleetCopy{}, errors.New("they do not know this node, at this address and site")
@@ -157,7 +132,7 @@ func (p *peerPoll) ask(ctx context.Context, addrs []string) {
 			theirs, err := p.fetch(ctx, addr)
 			p.mu.Lock()
 			defer p.mu.Unlock()
-			if p.answered[addr] = err == nil; err == nil && theirs.Revision > p.newest.Revision {
+			if p.answered[addr] = err == nil; err == nil && theirs.outranks(p.newest) {
 				p.newest = theirs
 			}
 			return nil
@@ -166,13 +141,29 @@ func (p *peerPoll) ask(ctx context.Context, addrs []string) {
 	group.Wait()
 }
 
-func (p *peerPoll) fetch(ctx context.Context, addr string) (theirs fleetCopy, err error) {
-	ctx, cancel := context.WithTimeout(ctx, copyPatience)
+// outranks reports whether f is the newer of two copies of one catalog, or of one that has replaced the other's.
+func (f fleetCopy) outranks(other fleetCopy) bool {
+	return len(f.Records) > 0 && (f.Epochs.replaces(other.Epochs) || f.Epochs.continues(other.Epochs) && f.Revision > other.Revision)
+}
+
+func (p *peerPoll) fetch(ctx context.Context, addr string) (fleetCopy, error) {
+	p.mu.Lock()
+	newest := p.newest
+	p.mu.Unlock()
+	theirs, err := p.catalog.fetchCopy(ctx, addr, newest.Revision, copyPatience)
+	if err == nil && len(theirs.Records) == 0 && theirs.Epochs.replaces(newest.Epochs) { // its revisions have begun again
+		theirs, err = p.catalog.fetchCopy(ctx, addr, 0, copyPatience)
+	}
+	if known := p.catalog.before.Epochs; err == nil && !theirs.Epochs.continues(known) && !theirs.Epochs.replaces(known) {
+		err = errors.New("it has another catalog")
+	}
+	return theirs, err
+}
+
+func (c *Catalog) fetchCopy(ctx context.Context, addr string, has int64, patience time.Duration) (theirs fleetCopy, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	err = p.catalog.converse(ctx, "", addr, copyProtocol, func(conn net.Conn) error {
-		p.mu.Lock()
-		has := p.newest.Revision
-		p.mu.Unlock()
+	err = c.converse(ctx, "", addr, copyProtocol, func(conn net.Conn) error {
 		if _, err := fmt.Fprintln(conn, has); err != nil {
 			return err
 		}
@@ -204,21 +195,27 @@ func (f fleetCopy) members() (members []Member) {
 func (c *cache) export(askerHas int64) fleetCopy {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	ours := fleetCopy{Revision: c.fleet.revision, ChangedAt: c.fleet.changedAt}
+	ours := fleetCopy{Revision: c.fleet.revision, ChangedAt: c.fleet.changedAt, Epochs: c.epochs()}
 	if ours.Revision > askerHas {
 		ours.Records = slices.Collect(maps.Values(c.fleet.records))
 	}
 	return ours
 }
 
-// adopt loads the fleet's section from a peer's copy, unless etcd has begun to answer.
-func (c *cache) adopt(theirs fleetCopy) bool {
+// adopt loads the fleet's section from a peer's copy, if that is newer. A peer may be
+// in another history, so etcd must later show the last command that the node had from
+// etcd itself. Until the section is loaded, that is the one remembered.
+func (c *cache) adopt(theirs fleetCopy, remembered []mark) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.rights.revision != 0 {
+	if theirs.Revision <= c.fleet.revision || len(theirs.Records) == 0 {
 		return false
 	}
+	if c.fleet.revision == 0 {
+		c.firstHand = remembered
+	} else if len(c.firstHand) == 0 {
+		c.firstHand = c.commands()
+	}
 	c.load(&c.fleet, theirs.Revision, theirs.Records)
-	c.fleet.changedAt = theirs.ChangedAt
 	return true
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,11 @@ const (
 	// A session that has lasted this long shows that the servers are well.
 	healthyAge = 5 * time.Second
 
+	// acceptanceWait is how long a starting node that objects to the catalog waits for
+	// another, started along with it, to bring an operator's word. Its voter may be
+	// needed for that.
+	acceptanceWait = 5 * time.Second
+
 	retryPause = 20 * time.Millisecond
 )
 
@@ -51,7 +57,8 @@ type session struct {
 	// etcd says nothing of those that it had passed on to the old one.
 	term atomic.Pointer[context.Context]
 
-	checking atomic.Bool // a request of checkQuorum's is on its way
+	readTime atomic.Int64 // see ReadTime
+	checking atomic.Bool  // a request of checkQuorum's is on its way
 }
 
 // currentSession hands the working session to those who wait for one.
@@ -110,14 +117,19 @@ func (c *currentSession) furthest() voter.Seen {
 
 // stayConnected goes from server to server for the life of the catalog.
 func (c *Catalog) stayConnected() {
-	var lastLog time.Time
+	var lastLog, objected time.Time
 	for turn, failures := 0, 0; c.Err() == nil; turn++ {
 		servers := c.endpoints.count()
 		began := time.Now()
 		err := c.runSession(turn, min(maxPatience, minPatience<<min(failures/servers, 8)))
 		c.current.set(nil, err)
+		c.following.Store(false)
 		if errors.Is(err, voter.ErrRolledBack) {
-			c.end(ErrRolledBack)
+			c.end(fmt.Errorf("%w; restore etcd's disk, or start the node again to be told how to accept the loss", ErrRolledBack))
+		} else if errors.Is(err, ErrRolledBack) {
+			if objected = cmp.Or(objected, began); poll.Closed(c.cache.loaded) || time.Since(objected) > acceptanceWait {
+				c.end(err)
+			}
 		}
 		if c.Err() != nil {
 			return
@@ -160,7 +172,7 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 	server := strings.TrimPrefix(conn.Target(), targetScheme)
 	s.conn, s.kv = conn, clientv3.NewKVFromKVClient(etcdserverpb.NewKVClient(conn), nil)
 
-	first, err := s.commit(s.life, nil, gets(memberKey(c.self.Name)), nil)
+	first, err := c.vet(s)
 	if err != nil {
 		return fmt.Errorf("%s: %w", server, err)
 	}
@@ -172,6 +184,7 @@ func (c *Catalog) runSession(turn int, patience time.Duration) error {
 
 	var prober sync.WaitGroup
 	prober.Go(func() { s.end(s.probe(first.Header.RaftTerm, endTerm)) })
+	prober.Go(func() { s.end(c.audit(s)) })
 	s.end(c.follow(s))
 	prober.Wait()
 	return fmt.Errorf("%w to %s: %w", errWorked, server, context.Cause(s.life))

@@ -24,13 +24,14 @@ func (c *Catalog) follow(s *session) error {
 		return err
 	}
 	w := watcher{catalog: c, session: s, stream: stream, sections: map[int64]*section{}}
-	// The rights are few, so they are read afresh. The fleet is resumed.
-	if err := w.watch(&c.cache.rights, true); err != nil {
-		return err
+	// Both are read afresh. A resumed watch could miss a deletion at a compacted
+	// revision, or all that a recovered catalog has written at revisions used before.
+	for _, section := range []*section{&c.cache.rights, &c.cache.fleet} {
+		if err := w.watch(section); err != nil {
+			return err
+		}
 	}
-	if err := w.watch(&c.cache.fleet, false); err != nil {
-		return err
-	}
+	c.following.Store(true)
 	for {
 		if err := w.receive(); err != nil {
 			return err
@@ -47,32 +48,30 @@ type watcher struct {
 	lastID   int64
 }
 
-func (w *watcher) watch(s *section, reload bool) error {
-	revision, _ := w.catalog.cache.revision(s)
-	if reload || revision == 0 {
-		// A large fleet's records may take a while; the probe guards this wait.
-		ctx, cancel := context.WithTimeout(w.session.life, 10*maxPatience)
-		defer cancel()
-		seen := w.catalog.current.furthest() // which peers may have moved on since the session began
-		response, err := w.session.kv.Get(ctx, s.prefix, clientv3.WithPrefix())
-		if err != nil {
-			return err
-		}
-		if seen.AheadOf(position(response.Header)) {
-			return voter.ErrRolledBack
-		}
-		revision = response.Header.Revision
-		w.catalog.current.observe(response.Header)
-		w.catalog.cache.replace(s, revision, response.Kvs)
+// watch reads a section, and asks for the changes from there on.
+func (w *watcher) watch(s *section) error {
+	// A large fleet's records may take a while; the probe guards this wait.
+	ctx, cancel := context.WithTimeout(w.session.life, 10*maxPatience)
+	defer cancel()
+	seen := w.catalog.current.furthest() // which peers may have moved on since the session began
+	response, err := w.session.kv.Get(ctx, s.prefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
 	}
+	if seen.AheadOf(position(response.Header)) {
+		return voter.ErrRolledBack
+	}
+	w.catalog.current.observe(response.Header)
+	w.catalog.cache.replace(s, response.Header.Revision, response.Kvs)
 	w.lastID++
 	w.sections[w.lastID] = s
 	return w.stream.Send(&etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_CreateRequest{
 		CreateRequest: &etcdserverpb.WatchCreateRequest{
-			WatchId:       w.lastID,
-			Key:           []byte(s.prefix),
-			RangeEnd:      []byte(clientv3.GetPrefixRangeEnd(s.prefix)),
-			StartRevision: revision + 1,
+			WatchId:  w.lastID,
+			Key:      []byte(s.prefix),
+			RangeEnd: []byte(clientv3.GetPrefixRangeEnd(s.prefix)),
+			// Not the next revision: etcd 3.4 drops its deletions, unnoticed, if it is compacted meanwhile.
+			StartRevision: response.Header.Revision,
 		},
 	}})
 }
@@ -86,7 +85,7 @@ func (w *watcher) receive() error {
 	switch {
 	case s != nil && response.CompactRevision != 0:
 		delete(w.sections, response.WatchId)
-		return w.watch(s, true)
+		return w.watch(s)
 	case response.Canceled:
 		return fmt.Errorf("the server ended a watch: %s", response.CancelReason)
 	case s != nil && len(response.Events) > 0:

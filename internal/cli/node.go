@@ -141,6 +141,7 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.External.CertFile, "etcd-cert", "", "client certificate for the external etcd")
 	flags.StringVar(&c.External.KeyFile, "etcd-key", "", "its key")
 	flags.BoolVar(&c.Recover, "recover-catalog", false, "for one start, revive etcd without the voters that are lost; confirmed writes may be lost too")
+	flags.StringVar(&c.AcceptLoss, "accept-catalog-loss", "", "have all nodes follow a catalog that is empty or older than they knew it; takes the `EPOCH` that a node's refusal names")
 
 	flags.AddFlagSet(productionFlags(c, &o.logFormat))
 	flags.AddFlagSet(limitFlags(&o.limits))

@@ -45,10 +45,11 @@ type Config struct {
 	FenceAfter    time.Duration
 
 	// Where the catalog lives; see catalog.Config.
-	Join     []string
-	Voters   map[string]string
-	External catalog.External
-	Recover  bool
+	Join       []string
+	Voters     map[string]string
+	External   catalog.External
+	Recover    bool
+	AcceptLoss string
 
 	Room int // instances, of all functions together
 

@@ -60,6 +60,9 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 				locals[i].Ceiling = new(0)
 			}
 			f.pool.SetCeiling(locals[i].Ceiling)
+			if ceiling := locals[i].Ceiling; l.catalog.CutOff() && (ceiling == nil || *ceiling > local.Rights) {
+				locals[i].Ceiling = new(local.Rights) // a gift would not reach it
+			}
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -169,9 +170,10 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	if isLoopback(n.ControlListen) {
 		self.ControlURL = "http://" + n.ControlListen
 	}
+	stored, _ := fs.Glob(os.DirFS(n.Dir), "snapshots/*.snap") // fails only for a bad pattern
 	return catalog.Open(ctx, catalog.Config{
 		Self: self, Dir: filepath.Join(n.Dir, "catalog"), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
-		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, Log: n.Log,
+		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(stored) > 0, Log: n.Log,
 	})
 }
 

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	// pingTimeout is how long a gift waits to learn that the ledger is up.
+	// pingTimeout is how long a gift waits to learn that the ledger is up, beyond twice
+	// the time that a read has been taking.
 	pingTimeout = 500 * time.Millisecond
 	giftRetry   = 20 * time.Millisecond
 )
@@ -43,7 +44,7 @@ func (l *loop) startGift(f *function, to map[string]int, recall bool) {
 func (l *loop) give(f *function, to map[string]int, recall bool) {
 	// Rights that are set aside stay unusable until the ledger has answered, so
 	// an outage must not find them on their way.
-	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), pingTimeout+2*l.catalog.ReadTime())
 	defer cancel()
 	if l.catalog.Ping(ctx) == nil {
 		if gift, ok := f.pool.BeginGift(to, recall); ok && !l.commit(f, gift) {

@@ -169,11 +169,11 @@ func (f *folder) install(s *state, id uint64) error {
 func writeCheckpoint(data string, s *state) error {
 	base := *s
 	base.Entries, base.Damage = nil, ""
-	return writeSynced(filepath.Join(data, checkpointFile), base.seal())
+	return WriteSynced(filepath.Join(data, checkpointFile), base.seal())
 }
 
-// writeSynced replaces a file, all or nothing.
-func writeSynced(path string, content []byte) error {
+// WriteSynced replaces a file, all or nothing.
+func WriteSynced(path string, content []byte) error {
 	file, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -73,7 +73,7 @@ func (m *member) keepReceived(body []byte) error {
 	if err != nil {
 		return err
 	}
-	return writeSynced(receivedPath(m.Data, message.GetSnapshot().GetMetadata().GetIndex()), s.seal())
+	return WriteSynced(receivedPath(m.Data, message.GetSnapshot().GetMetadata().GetIndex()), s.seal())
 }
 
 func receivedPath(data string, index uint64) string {

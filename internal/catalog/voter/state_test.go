@@ -143,7 +143,7 @@ func TestEntriesBeforeALeadersDatabaseStayDead(t *testing.T) {
 		}
 		if test.received {
 			copied := with(logOf(), func(s *state) { s.DBIndex, s.DBTerm = 3, test.term })
-			must(t, writeSynced(receivedPath(f.current(), 3), copied.seal()))
+			must(t, WriteSynced(receivedPath(f.current(), 3), copied.seal()))
 		}
 		if got := f.read(); got.lastIndex() != test.wantLast || (got.Damage != "") != test.wantDamage {
 			t.Errorf("%s: read %+v", name, got)

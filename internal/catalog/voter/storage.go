@@ -110,7 +110,7 @@ func writeMember(data string, s *state, id uint64) (err error) {
 	if err := os.MkdirAll(datadir.ToSnapDir(data), 0o700); err != nil {
 		return err
 	}
-	if err := writeSynced(datadir.ToBackendFileName(data), s.DB); err != nil {
+	if err := WriteSynced(datadir.ToBackendFileName(data), s.DB); err != nil {
 		return err
 	}
 	metadata, err := proto.Marshal(&etcdserverpb.Metadata{NodeID: &id, ClusterID: &s.Cluster})

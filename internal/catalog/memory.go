@@ -1,0 +1,68 @@
+package catalog
+
+import (
+	"encoding/json"
+	"hash/crc32"
+	"os"
+	"time"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
+)
+
+// rewritePause is the wait before a file that could not be written is tried again.
+const rewritePause = 5 * time.Second
+
+// remembered is what a node keeps on disk: its past, and places to ask at its next start.
+// An old file is a lower bound. One that is lost or damaged counts as empty.
+type remembered struct {
+	Revision int64    `json:"revision"`
+	Epochs   lineage  `json:"epochs,omitempty"`
+	Commands []mark   `json:"commands,omitempty"`
+	Peers    []string `json:"peers"`
+	Sum      uint32   `json:"sum,omitempty"` // of the rest; older versions wrote none
+}
+
+func (r remembered) sum() uint32 {
+	r.Sum = 0
+	return crc32.ChecksumIEEE([]byte(encode(r)))
+}
+
+func recall(path string) (r remembered) {
+	if text, err := os.ReadFile(path); err != nil || json.Unmarshal(text, &r) != nil || r.Sum != 0 && r.Sum != r.sum() {
+		return remembered{}
+	}
+	return r
+}
+
+// keepRemembering rewrites the file whenever the fleet's records have changed, and
+// once more when the catalog ends.
+func (c *Catalog) keepRemembering(path string) {
+	for written := uint32(0); ; {
+		last, view := c.Err() != nil, c.View()
+		var again <-chan time.Time
+		if p, loaded := c.cache.past(); loaded {
+			r := remembered{Revision: p.Revision, Epochs: p.Epochs, Commands: p.Commands}
+			for _, m := range view.Members {
+				if m.Name != c.self.Name {
+					r.Peers = append(r.Peers, m.PeerAddr)
+				}
+			}
+			if r.Sum = r.sum(); r.Sum != written {
+				if err := voter.WriteSynced(path, []byte(encode(r))); err != nil {
+					c.log.Debug("the disk's note of the catalog is out of date", "err", err)
+					again = time.After(rewritePause)
+				} else {
+					written = r.Sum
+				}
+			}
+		}
+		if last {
+			return
+		}
+		select {
+		case <-view.Stale():
+		case <-again:
+		case <-c.Done():
+		}
+	}
+}
