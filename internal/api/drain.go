@@ -18,7 +18,7 @@ func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1
 	within := cmp.Or(request.Within.AsDuration(), time.Minute)
 	if request.Name == s.config.Name && !request.Force {
 		// A drain leads up to a stop. The only voter can never be spared, so that would be no news.
-		asking, cancel := context.WithTimeout(ctx, catalogPatience/2)
+		asking, cancel := context.WithTimeout(ctx, catalogPatience)
 		defer cancel()
 		if err := s.config.Catalog.CanSpare(asking, request.Name); err != nil && !errors.Is(err, catalog.ErrOnlyVoter) {
 			return nil, errorf(connect.CodeFailedPrecondition, "etcd could not spare it (%w); add --force to drain it all the same", err)

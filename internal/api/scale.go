@@ -29,7 +29,7 @@ func (s *Server) OrderScale(ctx context.Context, request *apiv1.OrderScaleReques
 
 // orderScale waits only briefly for etcd, since a scale-out must work without it.
 func (s *Server) orderScale(ctx context.Context, function string) int64 {
-	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2)
+	ctx, cancel := context.WithTimeout(ctx, catalogPatience/2+2*s.config.Catalog.ReadTime())
 	defer cancel()
 	return s.config.Catalog.OrderHold(ctx, function, func() int64 { return s.config.Backend.State().Functions[function].HoldOrder })
 }

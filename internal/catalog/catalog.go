@@ -100,6 +100,7 @@ type Catalog struct {
 	before                past   // as the disk remembered it at the start
 	newEpoch              string // the name of the one that this process may begin
 	recovers, acceptsLoss bool
+	objects               atomic.Bool // the last session found a catalog that this node must not use
 	following             atomic.Bool // a session has loaded the cache, and feeds it
 	secondHand            atomic.Bool // a peer that has etcd feeds it
 
@@ -160,7 +161,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 		}
 	})
 	if config.PeersFile != "" {
-		c.workers.Go(func() { c.keepRemembering(config.PeersFile) })
+		c.workers.Go(func() { c.keepRemembering(config.PeersFile, before) })
 	}
 	if c.transport != nil {
 		c.transport.Handle(copyProtocol, c.serveCopy)

@@ -39,7 +39,8 @@ type nodeConfig struct {
 	PeersFile                     string
 	Voters                        map[string]string
 	Join                          []string
-	Recover                       bool
+	Recover, HasData              bool
+	AcceptLoss                    string
 }
 
 func TestMain(m *testing.M) {
@@ -89,6 +90,7 @@ func (n nodeConfig) open(ctx context.Context, log *slog.Logger) (*Catalog, *tran
 	c, err := Open(ctx, Config{
 		Self: Member{Name: n.Name, Site: "site", PeerAddr: peers.Addr()},
 		Dir:  n.Dir, PeersFile: n.PeersFile, Transport: peers, Voters: n.Voters, Join: n.Join, Recover: n.Recover, Log: log,
+		HasData: n.HasData, AcceptLoss: n.AcceptLoss,
 	})
 	if err != nil {
 		peers.Close()

@@ -8,7 +8,10 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A Member is a node that has joined and has not been removed. It may be dead.
@@ -41,7 +44,11 @@ func (c *Catalog) register(ctx context.Context) error {
 			writes = append(writes, put(keys[0], c.self))
 		}
 		response, err := c.send(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
-		if err != nil {
+		if errors.Is(err, rpctypes.ErrNoSpace) { // the node can forward until there is room again
+			c.log.Warn("cannot join while etcd's database is full; still trying", "err", err)
+			poll.Sleep(ctx, maxPatience)
+			continue
+		} else if err != nil {
 			return err
 		}
 		r = readingOf(response, keys...)

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"hash/crc32"
 	"os"
 	"time"
@@ -35,28 +36,30 @@ func recall(path string) (r remembered) {
 }
 
 // keepRemembering rewrites the file whenever the fleet's records have changed, and
-// once more when the catalog ends.
-func (c *Catalog) keepRemembering(path string) {
-	for written := uint32(0); ; {
-		last, view := c.Err() != nil, c.View()
-		var again <-chan time.Time
-		if p, loaded := c.cache.past(); loaded {
-			r := remembered{Revision: p.Revision, Epochs: p.Epochs, Commands: p.Commands}
+// once more when the catalog ends. before is what the file held at the start.
+func (c *Catalog) keepRemembering(path string, before remembered) {
+	for written := before.sum(); ; {
+		ended, view := c.Err(), c.View()
+		r := before
+		// A start that is refused leaves nothing of what its peers told it, since they may be in the wrong history.
+		if p, loaded := c.cache.past(); loaded && (c.Registered() || !errors.Is(ended, ErrRolledBack)) {
+			r = remembered{Revision: p.Revision, Epochs: p.Epochs, Commands: p.Commands}
 			for _, m := range view.Members {
 				if m.Name != c.self.Name {
 					r.Peers = append(r.Peers, m.PeerAddr)
 				}
 			}
-			if r.Sum = r.sum(); r.Sum != written {
-				if err := voter.WriteSynced(path, []byte(encode(r))); err != nil {
-					c.log.Debug("the disk's note of the catalog is out of date", "err", err)
-					again = time.After(rewritePause)
-				} else {
-					written = r.Sum
-				}
+		}
+		var again <-chan time.Time
+		if r.Sum = r.sum(); r.Sum != written {
+			if err := voter.WriteSynced(path, []byte(encode(r))); err != nil {
+				c.log.Debug("the disk's note of the catalog is out of date", "err", err)
+				again = time.After(rewritePause)
+			} else {
+				written = r.Sum
 			}
 		}
-		if last {
+		if ended != nil {
 			return
 		}
 		select {

@@ -63,6 +63,9 @@ func (c *Catalog) catchUpFromPeers(ctx context.Context, addrs []string) {
 		if c.Registered() {
 			return
 		}
+		if c.objects.Load() {
+			continue
+		}
 		if err == nil {
 			var firstHand []mark
 			if !newest.Epochs.replaces(c.before.Epochs) {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -66,16 +67,27 @@ func rightsKeys(node string) []string {
 
 // takeRights moves a node's rights to this one, and lets no process write in its
 // name until one registers again.
+//
+// It is one transaction for any number of functions. etcd limits the operations at each
+// level of one, so the new parcels go in nested groups.
 func (c *Catalog) takeRights(r *reading, node string) []clientv3.Op {
-	writes := []clientv3.Op{put(holderKey(node), nobody), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix())}
+	prefix, holder := rightsPrefix(node), holderKey(node)
+	writes := []clientv3.Op{
+		put(holder, nobody), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
+		// All but the holder's key, which one transaction cannot both delete and write.
+		clientv3.OpDelete(prefix, clientv3.WithRange(holder)),
+		clientv3.OpDelete(holder+"\x00", clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix))),
+	}
 	held := map[string]int{}
-	for _, parcel := range decodeParcels(r.records[rightsPrefix(node)]) {
+	for _, parcel := range decodeParcels(r.records[prefix]) {
 		held[parcel.Function] += parcel.Count
 	}
+	var parcels []clientv3.Op
 	for function, count := range held {
-		writes = append(writes,
-			clientv3.OpDelete(parcelKey(node, function, ""), clientv3.WithPrefix()),
-			put(parcelKey(c.self.Name, function, newID()), count))
+		parcels = append(parcels, put(parcelKey(c.self.Name, function, newID()), count))
+	}
+	for group := range slices.Chunk(parcels, 100) {
+		writes = append(writes, clientv3.OpTxn(nil, group, nil))
 	}
 	return writes
 }

@@ -1,8 +1,12 @@
 package catalog
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func TestReclaimTakesOnlyTheIncarnationThatWasFenced(t *testing.T) {
@@ -72,5 +76,33 @@ func TestEtcdSparesAVoterOnlyWhileBothOthersAreSound(t *testing.T) {
 				t.Errorf("asked about %s: %v", p.config.Name, err)
 			}
 		}
+	}
+}
+
+// Each function takes operations of the transaction, of which etcd allows 1,024.
+func TestRightsOfOverAThousandFunctionsCanBeTaken(t *testing.T) {
+	t.Parallel()
+	const functions = 1500
+	c, ctx := newCluster(t, 1, 0).start(), patient(t)
+	a := c.join("a")
+	for _, node := range []string{"fenced", "removed"} {
+		c.join(node).stop()
+		var parcels []clientv3.Op
+		for i := range functions { // some sort before the holder's key, and some after
+			parcels = append(parcels, put(parcelKey(node, fmt.Sprint([]string{"a", "holder", "z"}[i%3], i), "id"), 2))
+		}
+		for batch := range slices.Chunk(parcels, 500) {
+			_, err := a.commit(ctx, nil, batch, nil)
+			must(t, err)
+		}
+	}
+	incarnation, err := a.Incarnation(ctx, "fenced")
+	must(t, err)
+	must(t, a.Reclaim(ctx, "fenced", incarnation))
+	must(t, a.RemoveNode(ctx, Command{}, "removed"))
+	holdings, err := a.Holdings(ctx)
+	must(t, err)
+	if _, total := a.parcels(); len(holdings) != 1 || total != 4*functions {
+		t.Fatalf("%d nodes hold rights, and the heir %d of %d", len(holdings), total, 4*functions)
 	}
 }

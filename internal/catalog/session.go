@@ -124,9 +124,10 @@ func (c *Catalog) stayConnected() {
 		err := c.runSession(turn, min(maxPatience, minPatience<<min(failures/servers, 8)))
 		c.current.set(nil, err)
 		c.following.Store(false)
+		c.objects.Store(errors.Is(err, ErrRolledBack))
 		if errors.Is(err, voter.ErrRolledBack) {
 			c.end(fmt.Errorf("%w; restore etcd's disk, or start the node again to be told how to accept the loss", ErrRolledBack))
-		} else if errors.Is(err, ErrRolledBack) {
+		} else if c.objects.Load() {
 			if objected = cmp.Or(objected, began); poll.Closed(c.cache.loaded) || time.Since(objected) > acceptanceWait {
 				c.end(err)
 			}

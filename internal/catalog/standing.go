@@ -11,6 +11,10 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/forktree/forktree/internal/catalog/voter"
 )
 
 // On standingProtocol a voter sends its standing, as JSON, and hangs up.
@@ -30,12 +34,32 @@ func (c *Catalog) SetLeaving(leaving bool) { c.leaving.Store(leaving) }
 
 func (c *Catalog) serveStanding(conn net.Conn, _ string) {
 	defer conn.Close()
+	s := c.standing(c.life)
 	conn.SetDeadline(time.Now().Add(maxPatience))
-	io.WriteString(conn, encode(c.standing())) // whoever misses it counts this voter out
+	io.WriteString(conn, encode(s)) // whoever misses it counts this voter out
 }
 
-func (c *Catalog) standing() standing {
-	return standing{HasLeader: c.voter.HasLeader(), Leads: c.voter.IsLeader(), Leaving: c.leaving.Load()}
+func (c *Catalog) standing(ctx context.Context) standing {
+	sound := c.voter.HasLeader() && c.proveVoter(ctx) == nil
+	return standing{HasLeader: sound, Leads: sound && c.voter.IsLeader(), Leaving: c.leaving.Load()}
+}
+
+// proveVoter has this node's own member log and apply a write that changes nothing. One
+// that is frozen, or whose disk hangs, goes on reporting the leader that it last knew.
+func (c *Catalog) proveVoter(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, maxPatience)
+	defer cancel()
+	local, err := c.voter.DialLocal(ctx, voter.Seen{})
+	if err != nil {
+		return err
+	}
+	conn, err := overConn(c.self.Name, local)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	_, err = etcdserverpb.NewKVClient(conn).DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(root)})
+	return err
 }
 
 // CanSpare says why etcd would have no quorum without a node. It is nil for one
@@ -89,7 +113,7 @@ func (c *Catalog) otherVoters(ctx context.Context, node string) ([]standing, err
 
 func (c *Catalog) askStanding(ctx context.Context, name string) (s standing, err error) {
 	if name == c.self.Name {
-		s = c.standing()
+		s = c.standing(ctx)
 	} else {
 		err = c.converse(ctx, name, c.voters[name], standingProtocol, func(conn net.Conn) error {
 			return json.NewDecoder(io.LimitReader(conn, 1<<10)).Decode(&s)

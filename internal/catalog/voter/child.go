@@ -26,6 +26,7 @@ type childConfig struct {
 	ID, Cluster uint64
 	Voters      int
 	Data        string
+	Quota       int64 // bytes
 }
 
 // A childStatus is a line of JSON on the child's output, sent when it changes.

@@ -3,6 +3,7 @@ package voter
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -16,6 +17,7 @@ import (
 //	sockets/                   the child's working directory
 //	data-<n>/checkpoint        a sealed state, without entries
 //	data-<n>/received-<index>  the same, of a leader's database (received.go)
+//	data-<n>/replacing         there until the data that this replaces is gone
 //	data-<n>/member/           etcd's own files
 //
 // The highest n counts, so one rename replaces everything. etcd's database has
@@ -26,6 +28,7 @@ const (
 	dataPrefix     = "data-"
 	incomingDir    = "incoming"
 	checkpointFile = "checkpoint"
+	replacingFile  = "replacing"
 	receivedPrefix = "received-"
 )
 
@@ -52,7 +55,7 @@ func openFolder(path string) (*folder, error) {
 	f := &folder{path: path, dir: dir}
 	sockets := filepath.Join(path, socketsDir)
 	if err = f.lock(); err == nil {
-		err = errors.Join(syncDir(filepath.Dir(path)), os.RemoveAll(sockets), os.Mkdir(sockets, 0o700))
+		err = errors.Join(f.checkUnmixed(), syncDir(filepath.Dir(path)), os.RemoveAll(sockets), os.Mkdir(sockets, 0o700))
 	}
 	if err != nil {
 		dir.Close()
@@ -72,6 +75,17 @@ func (f *folder) lock() error {
 			return fmt.Errorf("lock %s: %w; is another node using this folder?", f.path, err)
 		}
 	}
+}
+
+// checkUnmixed refuses a folder into which another has been copied, such as a backup.
+// The highest number would win, and is seldom the one that was meant.
+func (f *folder) checkUnmixed() error {
+	all, _ := fs.Glob(os.DirFS(f.path), dataPrefix+"*") // fails only for a bad pattern
+	if _, err := os.Stat(filepath.Join(f.current(), replacingFile)); len(all) < 2 || err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s holds more than one state of etcd (%s), as when a backup is copied over it; "+
+		"to restore one, first remove this folder on every voter, and then copy the backup into place", f.path, strings.Join(all, ", "))
 }
 
 func (f *folder) close() { f.dir.Close() }
@@ -148,7 +162,7 @@ func (f *folder) install(s *state, id uint64) error {
 	if err := writeMember(incoming, s, id); err != nil {
 		return err
 	}
-	if err := writeCheckpoint(incoming, s); err != nil {
+	if err := errors.Join(os.WriteFile(filepath.Join(incoming, replacingFile), nil, 0o600), writeCheckpoint(incoming, s)); err != nil {
 		return err
 	}
 	if err := os.Rename(incoming, f.data(old+1)); err != nil {
@@ -163,7 +177,10 @@ func (f *folder) install(s *state, id uint64) error {
 			err = errors.Join(err, os.RemoveAll(path))
 		}
 	}
-	return err
+	if err := errors.Join(err, f.dir.Sync()); err != nil {
+		return err
+	}
+	return os.Remove(filepath.Join(f.data(old+1), replacingFile))
 }
 
 func writeCheckpoint(data string, s *state) error {

@@ -32,8 +32,7 @@ const (
 	electionMs  = 500
 
 	quotaBytes = 1 << 30
-	// checkpointEntries is far below what etcd keeps of its log, so the log
-	// always reaches back to the checkpoint.
+	// checkpointEntries bounds the part of the log that a start has to replay.
 	checkpointEntries = 500
 	barrierKey        = "/forktree-barrier"
 )
@@ -67,11 +66,12 @@ func runMember(argument string) error {
 	}
 	m.server = etcd.Server
 	go m.yieldWhenAsked()
-	failed := make(chan error, 5)
+	failed := make(chan error, 6)
 	go func() { failed <- m.serveRaft() }()
 	go func() { failed <- m.serveClients() }()
 	go func() { failed <- m.serveCommitted() }()
 	go func() { failed <- m.keepCheckpoint() }()
+	go func() { failed <- m.keepRoom() }()
 	go func() { failed <- m.report() }()
 	select {
 	case err = <-failed:
@@ -92,7 +92,8 @@ func etcdConfig(c childConfig) *embed.Config {
 	config.ClusterState, config.InitialCluster = embed.ClusterStateFlagExisting, config.Name+"="+self.String()
 	config.TickMs, config.ElectionMs = heartbeatMs, electionMs
 	config.AutoCompactionMode, config.AutoCompactionRetention = embed.CompactorModePeriodic, "5m"
-	config.QuotaBackendBytes, config.MaxTxnOps = quotaBytes, 1024
+	config.QuotaBackendBytes, config.MaxTxnOps = c.Quota, 1024
+	config.MaxWalFiles = 0 // see purgeLog
 	// etcd's errors are mostly about peers that are down, which the node reports
 	// in its own words. Only what ends the process is let through.
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "message"})
@@ -175,7 +176,7 @@ func (m *member) keepCheckpoint() error {
 			err = writeCheckpoint(m.Data, s)
 		}
 		if err == nil {
-			err = dropReceived(m.Data, s.DBIndex)
+			err = errors.Join(dropReceived(m.Data, s.DBIndex), purgeLog(m.Data, s.DBIndex))
 		}
 		if err != nil {
 			return fmt.Errorf("write a checkpoint: %w", err)

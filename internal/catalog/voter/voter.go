@@ -8,6 +8,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Fail is called if the voter cannot go on without an operator.
 	Fail func(error)
+
+	quota int64 // for tests; see quotaBytes
 }
 
 // CheckVoters says why a set of voters cannot be used.
@@ -185,7 +188,8 @@ func (v *Voter) readDisk() (*state, error) {
 }
 
 func (v *Voter) startChild(cluster uint64) error {
-	c, err := startChild(v.folder, childConfig{ID: v.id, Cluster: cluster, Voters: len(v.names), Data: v.folder.current()}, v.config.Log)
+	config := childConfig{ID: v.id, Cluster: cluster, Voters: len(v.names), Data: v.folder.current(), Quota: cmp.Or(v.config.quota, quotaBytes)}
+	c, err := startChild(v.folder, config, v.config.Log)
 	if err != nil {
 		return fmt.Errorf("start etcd: %w", err)
 	}
