@@ -44,7 +44,7 @@ unix sockets, which are tunnelled through the peer port.
   One other is not enough, not even the last leader: it cannot know what the two did while it was cut off.
   `TestConfirmedWriteSurvivesOneBadDisk` builds that case.
 - A lone voter has nothing to compare with but its clients. It listens to them for 0.6 s before it serves, and stops if
-  one has seen more than its disk holds. A node that objects later stops itself. If no node was running, nobody can tell.
+  one has seen more than its disk holds. A node that objects later stops itself. If none was running, a node that had seen more [refuses to start](bug-c12-another-catalog.md).
 
 ## When a voter is gone for good
 
@@ -53,7 +53,8 @@ to the other voters, which takes their restart, and other nodes learn it at thei
 
 If that is not possible, or two disks are lost, start the waiting voter once with `--recover-catalog`. It takes the
 best state that it can reach, and confirmed writes may be lost. Make sure first that the missing voter is stopped, not
-merely cut off. Two voters must still run to make a quorum.
+merely cut off. Two voters must still run to make a quorum. The recovery begins a new [epoch](bug-c12-another-catalog.md):
+a node that had seen a lost command stops, and follows the recovered catalog at its next start.
 
 ## Measurements
 

@@ -6,7 +6,7 @@
 |---|---|
 | Start from a copy of the catalog on disk | The disk may be old, so the node could serve a deleted function or a withdrawn release. Not built. |
 | Copy any one peer's catalog | That peer may have been cut off during the release. Not built. |
-| **Ask every member, and take the newest copy once half of them have answered** | Chosen. The disk holds only addresses to ask, and a revision not to go below. |
+| **Ask every member, and take the newest copy once half of them have answered** | Chosen. The disk holds only addresses to ask, [which catalog it is](bug-c12-another-catalog.md), and a revision not to go below. |
 
 A node gives etcd a second's head start. Once it has a copy it plans, routes and passes on images as any node does. It has no
 rights, since a gift of its previous process may still be on its way to the ledger, and only joining through etcd rules that out. Every other call to etcd waits for
