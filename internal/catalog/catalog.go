@@ -70,7 +70,7 @@ type Config struct {
 	// may be lost. It is for one start, on an operator's word.
 	Recover bool
 	// AcceptLoss names an epoch, as a refusal does. If it is the one that the node
-	// knows, a catalog that lacks writes of it takes its place, for every node.
+	// knows, the catalog as it now is takes its place, for every node.
 	AcceptLoss string
 
 	Log *slog.Logger // default slog.Default

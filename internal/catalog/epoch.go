@@ -98,7 +98,7 @@ func (p past) objection(f finding) error {
 		return nil
 	}
 	return fmt.Errorf("%w: %s, so nothing here is served or deleted; check --etcd, --voter and --join, and etcd's disk, "+
-		"or to give up what is missing, start one node with --accept-catalog-loss=%s", ErrRolledBack, problem, p.Epochs.current())
+		"or to give up what is missing, start this node once with --accept-catalog-loss=%s", ErrRolledBack, problem, p.Epochs.current())
 }
 
 var errReplaced = fmt.Errorf("%w, and an operator has accepted that; restart the node to follow the catalog as it now is", ErrRolledBack)
@@ -135,8 +135,10 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 
 		var next lineage
 		objection := known.objection(found)
+		// The word counts even if this node has lost nothing: others may have, and it is then spent.
+		accepts := c.recovers || c.acceptsLoss && !found.epochs.replaces(known.Epochs)
 		switch {
-		case !known.running && !slices.Contains(found.epochs, c.newEpoch) && (c.recovers || objection != nil && c.acceptsLoss):
+		case accepts && !known.running && !slices.Contains(found.epochs, c.newEpoch):
 			next = found.epochs.begin(c.newEpoch, known.Epochs)
 		case objection != nil:
 			return nil, objection

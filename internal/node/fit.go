@@ -61,7 +61,7 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 			}
 			f.pool.SetCeiling(locals[i].Ceiling)
 			if ceiling := locals[i].Ceiling; l.catalog.CutOff() && (ceiling == nil || *ceiling > local.Rights) {
-				locals[i].Ceiling = new(local.Rights) // a gift would not reach it
+				locals[i].Ceiling, locals[i].Checking = new(local.Rights), true // a gift would not reach it
 			}
 		}
 	}

@@ -91,7 +91,8 @@ type Local struct {
 	// Ceiling is the most instances that it has memory for, where each needs its
 	// own, or 0 if it does not fit the snapshot. Otherwise it is nil.
 	Ceiling *int `cbor:",omitempty"`
-	// Checking says that it does not yet know whether it fits the snapshot, so Ceiling may soon rise.
+	// Checking says that it does not yet know whether it fits the snapshot, or that it alone
+	// lacks etcd and can take no rights, so Ceiling may soon rise.
 	Checking bool `cbor:",omitempty"`
 
 	Service   time.Duration // 0 if unknown

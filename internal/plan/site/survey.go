@@ -258,7 +258,10 @@ func (s *survey) summary() plan.SiteSummary {
 	if sum.Arriving = s.best(tuning.Stripes, func(n *surveyed) bool { return arriving(n) && !s.lagging(n) }, idlest); len(sum.Arriving) == 0 {
 		sum.Arriving = s.best(tuning.Few, arriving, idlest)
 	}
-	sum.Short = s.best(2*tuning.Few, func(n *surveyed) bool { return n.Ceiling == nil || *n.Ceiling > 0 }, func(n *surveyed) int {
+	takesRights := func(n *surveyed) bool {
+		return n.Ceiling == nil || *n.Ceiling > n.Rights || *n.Ceiling > 0 && !n.Checking
+	}
+	sum.Short = s.best(2*tuning.Few, takesRights, func(n *surveyed) int {
 		if n.expected() && !s.slowerThanFleet(n, tuning.BriskWithin) {
 			return n.Rights - n.room
 		}
