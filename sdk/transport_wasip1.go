@@ -68,7 +68,7 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if trace != nil && ctx.Err() == nil {
 		traceSending(trace)
 	}
-	answer, err := host.Call(ctx, host.HTTP, abi.AppendRequest(nil, method, r.URL.String(), r.Host, header, body))
+	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, abi.AppendRequest(nil, method, r.URL.String(), r.Host, header, body))
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
 	}

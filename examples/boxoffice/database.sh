@@ -24,7 +24,10 @@ as_owner() {
 	if [ "$(id -u)" = 0 ]; then runuser -u "$owner" -- "$@"; else "$@"; fi
 }
 
-if [ -e "$dir" ] && ! { [ "$(stat -c %U "$dir")" = "$owner" ] && [ -f "$dir/password" ]; }; then
+# Only this script points a server's socket at the folder above its data.
+made_here() { grep -qsxF "unix_socket_directories = '$dir'" "$dir/data/postgresql.conf"; }
+
+if [ -e "$dir" ] && ! { [ "$(stat -c %U "$dir")" = "$owner" ] && [ -f "$dir/password" ] && made_here; }; then
 	fail "$dir is not a database of $owner's that this script made; name another folder"
 fi
 cd /

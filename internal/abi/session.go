@@ -82,3 +82,11 @@ func (s *Stream) Scan(data []byte, ended func(kind, last byte)) {
 
 // InMessage reports whether a message has begun and not ended.
 func (s *Stream) InMessage() bool { return s.have > 0 }
+
+// Expected is how many bytes can come next with no message ending before the last of them.
+func (s *Stream) Expected() int {
+	if s.have < MessageHeaderBytes {
+		return MessageHeaderBytes - s.have
+	}
+	return int(min(s.left, MaxSessionBytes))
+}

@@ -1,9 +1,12 @@
 package dispatch
 
+import "github.com/forktree/forktree/internal/runtime"
+
 // A Consumer is an instance, as whoever watches the node's memory sees it.
 type Consumer struct {
 	Info
 	Budget int64 // the private bytes that are set aside for it
+	Held   int64 // the bytes that the node holds for its open calls
 	// Kill ends it at once, with its requests.
 	Kill func(why string)
 }
@@ -14,7 +17,11 @@ func (p *Pool) Consumers() (all []Consumer) {
 	defer p.mu.Unlock()
 	for _, in := range p.instances {
 		if in.process != nil {
-			all = append(all, Consumer{in.Info, in.privateBytes, func(why string) { p.kill(in, why) }})
+			consumer := Consumer{Info: in.Info, Budget: in.privateBytes, Kill: func(why string) { p.kill(in, why) }}
+			if caller, ok := in.process.(runtime.Caller); ok {
+				consumer.Held = caller.HeldBytes()
+			}
+			all = append(all, consumer)
 		}
 	}
 	return all

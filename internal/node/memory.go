@@ -39,7 +39,7 @@ func (l *loop) checkMemory() {
 	var worstOverrun, overrun, unused int64
 	for _, f := range *l.functions.Load() {
 		for _, instance := range f.pool.Consumers() {
-			over := runtime.PrivateBytes(instance.PID) - instance.Budget
+			over := runtime.PrivateBytes(instance.PID) + instance.Held - instance.Budget
 			overrun, unused = overrun+max(over, 0), unused+max(-over, 0)
 			if over > worstOverrun {
 				worst, worstOverrun = instance, over

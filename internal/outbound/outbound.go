@@ -27,6 +27,21 @@ type Rules struct {
 	// port allows only the scheme's usual port.
 	AllowHosts   []string
 	MaxBodyBytes int64
+	// Hold, if set, is told of a response's body as it arrives, and may end the call.
+	Hold func(bytes int) error
+}
+
+type heldReader struct {
+	io.Reader
+	hold func(bytes int) error
+}
+
+func (r heldReader) Read(into []byte) (int, error) {
+	n, err := r.Reader.Read(into)
+	if r.hold != nil {
+		err = cmp.Or(r.hold(n), err)
+	}
+	return n, err
 }
 
 // Do makes one round trip, with request and response in package abi's format, and
@@ -48,7 +63,7 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	if resp.StatusCode < 200 || resp.StatusCode > 599 {
 		return nil, fmt.Errorf("the host answered with status %d, which cannot be passed on; protocol upgrades are not allowed", resp.StatusCode)
 	}
-	body, err := io.ReadAll(io.LimitReader(resp.Body, rules.MaxBodyBytes+1))
+	body, err := io.ReadAll(io.LimitReader(heldReader{resp.Body, rules.Hold}, rules.MaxBodyBytes+1))
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,9 @@ package pgpool
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -138,6 +140,23 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 	abandoned := time.AfterFunc(math.MaxInt64, func() { c.end(call.Loan) })
 	c.loans[call.Loan] = &loan{pool: pool, slot: s, conn: s.session.Conn(), abandoned: abandoned}
 	return nil
+}
+
+// Held names something that an open loan holds, and that the guest may rely on without
+// another word to the database. It is empty if there is none. The guest must be stopped.
+func (c *Client) Held() (what, database string) {
+	c.mu.Lock()
+	numbers := slices.Sorted(maps.Keys(c.loans))
+	c.mu.Unlock()
+	for _, number := range numbers {
+		if l := c.enter(number); l != nil {
+			what = l.held()
+			if l.calls.Done(); what != "" {
+				return what, l.pool.database
+			}
+		}
+	}
+	return "", ""
 }
 
 // enter counts a call among the loan's. It returns nil if there is no such loan.

@@ -80,6 +80,31 @@ func (l *loan) serverWillGiveUp() bool {
 	return l.slot.session.guard != "" && l.received.inTransaction()
 }
 
+// held takes a session that it cannot ask to hold something.
+func (l *loan) held() string {
+	const unfinished = "an unfinished statement"
+	if !l.sendMu.TryLock() {
+		return unfinished
+	}
+	defer l.sendMu.Unlock()
+	if !l.receiveMu.TryLock() {
+		return unfinished
+	}
+	defer l.receiveMu.Unlock()
+	switch conditionAfter(l.sent, l.received) {
+	case inDoubt:
+		return unfinished
+	case inTransaction:
+		return "a transaction"
+	}
+	what, err := l.slot.session.holdings()
+	if err != nil {
+		l.broken.Store(true)
+		return "a Conn"
+	}
+	return what
+}
+
 // end interrupts the loan's calls, of which no more may begin, and gives the
 // session back once they have returned.
 func (l *loan) end() {

@@ -3,8 +3,6 @@ package pgpool
 import (
 	"bytes"
 	"encoding/hex"
-	"errors"
-	"slices"
 	"unicode"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -64,26 +62,6 @@ func conditionAfter(sent sentStream, received receivedStream) condition {
 func beginsTransaction(data []byte) bool {
 	const begin, text = "begin", abi.MessageHeaderBytes
 	return len(data) > text+len(begin) && data[0] == 'Q' && bytes.EqualFold(data[text:text+len(begin)], []byte(begin))
-}
-
-// faultClasses are the SQLSTATE classes that blame the connection, the server, the
-// schema or the role, and not the data.
-var faultClasses = []string{"08", "28", "3D", "3F", "42", "53", "57", "58", "XX"}
-
-// Fault returns the first such error in an answer of Do. It finds none in an answer
-// that begins inside a message.
-func Fault(answer []byte) error {
-	messages := pgproto3.NewFrontend(bytes.NewReader(answer), nil)
-	messages.SetMaxBodyLen(len(answer))
-	for {
-		message, err := messages.Receive()
-		if err != nil {
-			return nil
-		}
-		if e, ok := message.(*pgproto3.ErrorResponse); ok && len(e.Code) == 5 && slices.Contains(faultClasses, e.Code[:2]) {
-			return errors.New("SQLSTATE " + e.Code)
-		}
-	}
 }
 
 // ping is the statement with which pgx checks a connection.

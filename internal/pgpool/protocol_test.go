@@ -3,8 +3,6 @@ package pgpool
 import (
 	"slices"
 	"testing"
-
-	"github.com/jackc/pgx/v5/pgproto3"
 )
 
 func TestOnlyASessionBetweenStatementsIsKept(t *testing.T) {
@@ -38,16 +36,6 @@ func TestOnlyASessionBetweenStatementsIsKept(t *testing.T) {
 			if got := conditionAfter(sent, received); got != c.want {
 				t.Errorf("%q and %q, in pieces of %d: got %d", c.sent, c.received, size, got)
 			}
-		}
-	}
-}
-
-func TestFaultsAreToldFromRefusalsOfData(t *testing.T) {
-	for code, fault := range map[string]bool{"42P01": true, "57P01": true, "23505": false, "55P03": false} {
-		answer, _ := (&pgproto3.ParseComplete{}).Encode(nil)
-		answer, _ = (&pgproto3.ErrorResponse{Code: code}).Encode(answer)
-		if err := Fault(answer); (err != nil) != fault {
-			t.Errorf("%s: got %v", code, err)
 		}
 	}
 }

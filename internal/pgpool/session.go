@@ -85,7 +85,30 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 	if len(set.Rows) > 0 {
 		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
 	}
-	return set.Err
+	if set.Err != nil {
+		return set.Err
+	}
+	return s.handOver(ctx)
+}
+
+// handOver must follow each use of pgconn, since a borrower reads the socket itself. After
+// a slow write pgconn starts a reader of its own, which would take the borrower's answer.
+func (s *session) handOver(ctx context.Context) error { return s.SyncConn(ctx) }
+
+// holdings names what the session holds that others can tell, or is empty.
+func (s *session) holdings() (string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
+	defer cancel()
+	const query = `SELECT 'an advisory lock' FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+		UNION ALL SELECT 'a LISTEN' FROM pg_listening_channels() LIMIT 1`
+	result := s.ExecParams(ctx, query, nil, nil, nil, nil).Read()
+	if result.Err != nil {
+		return "", result.Err
+	}
+	if err := s.handOver(ctx); err != nil || len(result.Rows) == 0 {
+		return "", err
+	}
+	return string(result.Rows[0][0]), nil
 }
 
 // clean makes a session that is between statements as it was when it was opened,
@@ -117,7 +140,7 @@ func (s *session) clean(inTransaction bool) error {
 			left--
 		}
 	}
-	if err := s.SyncConn(ctx); err != nil { // the next borrower reads the socket itself
+	if err := s.handOver(ctx); err != nil {
 		return err
 	}
 	return s.Conn().SetDeadline(time.Time{})
@@ -126,7 +149,7 @@ func (s *session) clean(inTransaction bool) error {
 func (s *session) alive() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
 	defer cancel()
-	return s.Ping(ctx) == nil && s.SyncConn(ctx) == nil
+	return s.Ping(ctx) == nil && s.handOver(ctx) == nil
 }
 
 // close returns once the server has let go of the session, or has had time to,

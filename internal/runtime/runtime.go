@@ -74,6 +74,11 @@ type Instance interface {
 	PID() int
 }
 
+// A Caller is an Instance for whose open calls the node holds memory.
+type Caller interface {
+	HeldBytes() int64
+}
+
 // A Rester is an Instance that sometimes needs a moment after a request. Invoke
 // is allowed meanwhile, but waits.
 type Rester interface {

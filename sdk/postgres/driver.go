@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql/driver"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/stdlib"
@@ -38,32 +39,134 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return conn{opened.(*pgxConn)}, nil
+	return &conn{pgxConn: opened.(*pgxConn)}, nil
 }
 
 // pgxConn is embedded under this name so as not to hide its method Conn.
 type pgxConn = stdlib.Conn
 
 // A conn holds no session while it is idle, so it is as good in a clone as in
-// the snapshot.
-type conn struct{ *pgxConn }
+// the snapshot. database/sql never uses one from two goroutines at once.
+type conn struct {
+	*pgxConn
+	// validated means that IsValid reaches it. Many wrappers of drivers leave that
+	// out, so until then it gives its session back by itself, as each use ends.
+	validated bool
+	reserved  bool // by a sql.Conn, whose end it cannot see
+	inTx      bool
+}
 
 // IsValid is called whenever database/sql takes a connection back.
-func (c conn) IsValid() bool { return giveBack(c.Conn()) }
+func (c *conn) IsValid() bool {
+	c.validated = true
+	return giveBack(c.Conn())
+}
+
+// ResetSession is called before database/sql uses a connection again.
+func (c *conn) ResetSession(ctx context.Context) error {
+	c.reserved = false
+	c.endUse()
+	return c.pgxConn.ResetSession(ctx)
+}
+
+// users are the ways into a driver. A transaction and a prepared statement
+// stay with whoever began or prepared them.
+var users = []string{
+	"sql.(*DB).ExecContext", "sql.(*DB).QueryContext", "sql.(*DB).PingContext", "sql.(*DB).PrepareContext", "sql.(*DB).BeginTx",
+	"sql.(*Conn).ExecContext", "sql.(*Conn).QueryContext", "sql.(*Conn).PingContext", "sql.(*Conn).PrepareContext", "sql.(*Conn).BeginTx", "sql.(*Conn).Raw",
+	"sql.(*Stmt).ExecContext", "sql.(*Stmt).QueryContext",
+}
+
+// beginUse finds out whether a sql.Conn has the connection. If it cannot tell, one has.
+func (c *conn) beginUse() {
+	if c.validated || c.inTx {
+		return
+	}
+	if caller := nearestCaller(users...); !strings.HasPrefix(caller, "sql.(*Stmt)") {
+		c.reserved = !strings.HasPrefix(caller, "sql.(*DB)")
+	}
+	c.endUse() // of a sql.Conn that has since been closed
+}
+
+func (c *conn) endUse() {
+	if !c.validated && !c.reserved && !c.inTx && !giveBack(c.Conn()) {
+		c.Close() // so that database/sql is told at the next use that it is bad
+	}
+}
 
 // Ping says why it failed. pgx's own leaves that to the next Connect, which here
 // would not reach the database.
-func (c conn) Ping(ctx context.Context) error { return c.Conn().Ping(ctx) }
+func (c *conn) Ping(ctx context.Context) error {
+	if c.beginUse(); c.Conn().IsClosed() {
+		return driver.ErrBadConn
+	}
+	defer c.endUse()
+	return c.Conn().Ping(ctx)
+}
 
-func (c conn) Prepare(text string) (driver.Stmt, error) {
+func (c *conn) ExecContext(ctx context.Context, text string, arguments []driver.NamedValue) (driver.Result, error) {
+	c.beginUse()
+	defer c.endUse()
+	return c.pgxConn.ExecContext(ctx, text, arguments)
+}
+
+func (c *conn) QueryContext(ctx context.Context, text string, arguments []driver.NamedValue) (driver.Rows, error) {
+	c.beginUse()
+	result, err := c.pgxConn.QueryContext(ctx, text, arguments)
+	if err != nil {
+		c.endUse()
+		return nil, err
+	}
+	return rows{result.(*stdlib.Rows), c}, nil
+}
+
+type rows struct {
+	*stdlib.Rows
+	conn *conn
+}
+
+func (r rows) Close() error {
+	defer r.conn.endUse()
+	return r.Rows.Close()
+}
+
+func (c *conn) Begin() (driver.Tx, error) { return c.BeginTx(context.Background(), driver.TxOptions{}) }
+
+func (c *conn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
+	c.beginUse()
+	begun, err := c.pgxConn.BeginTx(ctx, options)
+	if err != nil {
+		c.endUse()
+		return nil, err
+	}
+	c.inTx = true
+	return transaction{begun, c}, nil
+}
+
+type transaction struct {
+	driver.Tx
+	conn *conn
+}
+
+func (t transaction) Commit() error   { return t.end(t.Tx.Commit()) }
+func (t transaction) Rollback() error { return t.end(t.Tx.Rollback()) }
+
+func (t transaction) end(outcome error) error {
+	t.conn.inTx = false
+	t.conn.endUse()
+	return outcome
+}
+
+func (c *conn) Prepare(text string) (driver.Stmt, error) {
 	return c.PrepareContext(context.Background(), text)
 }
 
 // PrepareContext has the server check the statement, and leaves nothing there.
-func (c conn) PrepareContext(ctx context.Context, text string) (driver.Stmt, error) {
-	if c.Conn().IsClosed() {
+func (c *conn) PrepareContext(ctx context.Context, text string) (driver.Stmt, error) {
+	if c.beginUse(); c.Conn().IsClosed() {
 		return nil, driver.ErrBadConn
 	}
+	defer c.endUse()
 	description, err := c.Conn().Prepare(ctx, "", text)
 	if err != nil {
 		return nil, err
@@ -74,7 +177,7 @@ func (c conn) PrepareContext(ctx context.Context, text string) (driver.Stmt, err
 
 // A statement is sent afresh each time, since any session may run it.
 type statement struct {
-	conn   conn
+	conn   *conn
 	text   string
 	inputs int
 	// needsTx means that it leaves state in its session, and belongs to no Conn.

@@ -39,8 +39,28 @@ func (guard) TracePrepareStart(ctx context.Context, conn *pgx.Conn, prepare pgx.
 	return admit(ctx, conn)
 }
 
-func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceBatchStartData) context.Context {
+func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, batch pgx.TraceBatchStartData) context.Context {
+	if leavesState(batch.Batch) && calledOnPool() {
+		socketOf(conn).fail(errBare)
+	}
 	return admit(ctx, conn)
+}
+
+// leavesState lets a batch's statements prepare their session for each other, but not for a later one.
+func leavesState(batch *pgx.Batch) (leaves bool) {
+	if batch == nil {
+		return false
+	}
+	locked := false
+	for _, query := range batch.QueuedQueries {
+		leaves = sqltext.LeavesState(query.SQL)
+		if text := strings.ToLower(query.SQL); strings.Contains(text, "advisory_unlock") {
+			locked = false
+		} else if leaves && strings.Contains(text, "advisory_lock") {
+			locked = true
+		}
+	}
+	return leaves || locked
 }
 
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
@@ -82,13 +102,14 @@ func admit(ctx context.Context, conn *pgx.Conn) context.Context {
 // *pgxpool.Pool, and not to a transaction or a Conn. Neither tells its driver.
 func calledOnPool() bool {
 	const hook = "pgxpool.(*Pool).Acquire" // which prepares the session for a statement
-	caller := nearestCaller(hook, "sql.(*DB).ExecContext", "sql.(*DB).QueryContext", "pgxpool.(*Pool).Exec", "pgxpool.(*Pool).Query", "pgxpool.(*Pool).QueryRow")
+	caller := nearestCaller(hook, "sql.(*DB).ExecContext", "sql.(*DB).QueryContext", "pgxpool.(*Pool).Exec", "pgxpool.(*Pool).Query", "pgxpool.(*Pool).QueryRow",
+		"pgxpool.(*Pool).SendBatch")
 	return caller != "" && caller != hook
 }
 
 // nearestCaller returns the first of these functions that is up the stack, or "".
 func nearestCaller(functions ...string) string {
-	var callers [32]uintptr
+	var callers [64]uintptr
 	frames := runtime.CallersFrames(callers[:runtime.Callers(2, callers[:])])
 	for {
 		frame, more := frames.Next()

@@ -30,7 +30,7 @@ var (
 
 func TestMain(m *testing.M) {
 	identity = func() string { return fmt.Sprint(clones.Load()) }
-	callNode = func(ctx context.Context, _ host.Service, payload []byte) ([]byte, error) {
+	callNode = func(ctx context.Context, _ host.Service, _ string, payload []byte) ([]byte, error) {
 		call, _ := abi.ParseSessionCall(payload)
 		found, _ := lives.Load(call.Database)
 		l := found.(*life)

@@ -89,7 +89,8 @@ func (s *socket) Write(message []byte) (written int, err error) {
 		if s.loan == 0 {
 			s.loan, steps = lastLoan.Add(1), steps|abi.Borrow
 		}
-		if written == len(message) && getsAnswer(message) && s.open&abi.Receive == 0 && len(s.unread) == 0 {
+		// A later piece may wait until the server's answers so far are read, so it must not hold the Receive.
+		if len(piece) == len(message) && getsAnswer(message) && s.open&abi.Receive == 0 && len(s.unread) == 0 {
 			steps |= abi.Receive // which saves Read a call
 		}
 		s.start(steps, piece)
@@ -142,8 +143,13 @@ func (s *socket) interrupted() error {
 func (s *socket) start(steps abi.Step, data []byte) {
 	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
 	s.open |= steps
+	// Calls that wait for a session must not hold up those that have one.
+	to := "sessions of " + s.database
+	if steps&(abi.Greet|abi.Borrow) != 0 {
+		to = "the queue for " + s.database
+	}
 	go func() {
-		answer, err := callNode(s.ctx, host.Database, payload)
+		answer, err := callNode(s.ctx, host.Database, to, payload)
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.open &^= steps
@@ -195,7 +201,7 @@ func (s *socket) giveBack() bool {
 func (s *socket) endLoan() {
 	if s.loan != 0 {
 		// If this fails, the node takes the session back when this life ends.
-		_, _ = callNode(context.Background(), host.Database, abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: s.loan, Database: s.database}))
+		_, _ = callNode(context.Background(), host.Database, "the node", abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: s.loan, Database: s.database}))
 		s.loan = 0
 	}
 }

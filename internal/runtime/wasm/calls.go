@@ -9,9 +9,12 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -24,7 +27,30 @@ type callSocket struct {
 
 	mu   sync.Mutex
 	open map[wire.CallID]context.CancelFunc
+
+	held atomic.Int64 // bytes of the open calls' payloads and answers
 }
+
+// maxHeldBytes bounds what the node holds for one instance's open calls, unless
+// its memory limit is lower or one call's bodies are larger.
+const maxHeldBytes = 128 << 20
+
+// account returns the means to count one call's bytes against that bound, and to end it.
+func (s *callSocket) account(fn *manifest.Function) (hold func(bytes int) error, release func()) {
+	limit, own := max(min(maxHeldBytes, fn.MemoryLimitBytes), 2*int64(fn.MaxMessageBytes())), int64(0)
+	hold = func(bytes int) error {
+		if s.held.Add(int64(bytes)) > limit {
+			s.held.Add(-int64(bytes))
+			return fmt.Errorf("the bodies of the function's open calls are over %d MB together; make fewer large calls at once", limit>>20)
+		}
+		own += int64(bytes)
+		return nil
+	}
+	return hold, func() { s.held.Add(-own) }
+}
+
+// HeldBytes implements runtime.Caller.
+func (in *instance) HeldBytes() int64 { return in.calls.held.Load() }
 
 func newCallSocket() (_ *callSocket, theirs *os.File, err error) {
 	ours, theirs, err := socketPair()
@@ -131,10 +157,24 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 			cancel()
 			break
 		}
-		payload := bytes.Clone(message[wire.CallIDBytes+wire.TimeoutBytes:])
+		payload := message[wire.CallIDBytes+wire.TimeoutBytes:]
+		hold, release := in.calls.account(&in.fn)
+		// A session's calls are small, and one that failed here would leave its loan in doubt.
+		if kind == wire.HTTP || len(payload) > 2*abi.MaxSessionBytes {
+			if err := hold(len(payload)); err != nil {
+				current.noteOutcome(kind, payload, nil, err)
+				go func() {
+					defer cancel()
+					in.calls.reply(id, nil, err)
+				}()
+				return nil
+			}
+		}
+		payload = bytes.Clone(payload)
 		go func() {
 			defer cancel()
-			answer, err := current.call(ctx, kind, payload)
+			defer release()
+			answer, err := current.call(ctx, kind, payload, hold)
 			in.calls.reply(id, answer, err)
 		}()
 		return nil

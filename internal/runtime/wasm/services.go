@@ -1,11 +1,9 @@
 package wasm
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -22,10 +20,8 @@ type life struct {
 	rules    outbound.Rules
 	database *pgpool.Client // nil if the node has no databases
 
-	mu sync.Mutex
-	// failures is nil but while the life catches up. It holds an error for each
-	// database that gave one, and for each URL whose latest call failed.
-	failures map[string]error
+	mu       sync.Mutex
+	outcomes *outcomes // nil but while the life catches up
 }
 
 func (in *instance) newLife() *life {
@@ -47,6 +43,18 @@ func (l *life) end() {
 	}
 }
 
+// checkNothingIsHeld is for the moment of a snapshot. The life may be nil.
+func (l *life) checkNothingIsHeld() error {
+	if l == nil || l.database == nil {
+		return nil
+	}
+	if what, database := l.database.Held(); what != "" {
+		return fmt.Errorf("at the snapshot the function still has %s in the database %s. Every clone would believe that it has it too, and none would. "+
+			"End each Tx, Rows and Conn before start-up is over. Take a lock for each round of work, as with pg_try_advisory_xact_lock in a transaction", what, database)
+	}
+	return nil
+}
+
 // endExport rolls back what the import "sql" has left open.
 func (l *life) endExport() {
 	if l.database != nil {
@@ -56,7 +64,7 @@ func (l *life) endExport() {
 
 var errHeldBack = errors.New("the call was held back, because this clone is only a trial")
 
-func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte) (answer []byte, err error) {
+func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold func(bytes int) error) (answer []byte, err error) {
 	if kind == wire.Secret {
 		return l.in.lookUpSecret(string(payload))
 	}
@@ -69,7 +77,9 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte) (answer
 	}
 	switch {
 	case kind == wire.HTTP:
-		answer, err = l.in.outbound.Do(ctx, l.rules, payload)
+		rules := l.rules
+		rules.Hold = hold
+		answer, err = l.in.outbound.Do(ctx, rules, payload)
 	case l.database == nil:
 		err = errors.New("this node has no databases")
 	case kind == wire.BlockingSQL:
@@ -92,45 +102,6 @@ func describe(kind wire.Kind, payload []byte) preflight.Call {
 	}
 	database, sent, idle := pgpool.Describe(payload)
 	return preflight.Call{To: database, Database: true, Bytes: sent, Idle: idle}
-}
-
-// noteFailures starts to keep what failedCall reports. A guest with no scheduler
-// has no timers to catch up with.
-func (l *life) noteFailures() {
-	if l.in.state.Schedules {
-		l.failures = map[string]error{}
-	}
-}
-
-func (l *life) noteOutcome(kind wire.Kind, payload, answer []byte, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.failures == nil {
-		return
-	}
-	call := describe(kind, payload)
-	subject := call.Subject()
-	if call.Database {
-		subject, err = call.To, cmp.Or(err, pgpool.Fault(answer))
-	} else if response, _ := abi.ParseResponse(answer); abi.IsFailure(response.Status) {
-		err = fmt.Errorf("status %d", response.Status)
-	}
-	if err != nil {
-		l.failures[subject] = fmt.Errorf("%s: %w", call.To, err)
-	} else if !call.Database {
-		delete(l.failures, subject)
-	}
-}
-
-// failedCall ends the catching up, and returns a failure that no later call made good.
-func (l *life) failedCall() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	failures := l.failures
-	if l.failures = nil; len(failures) == 0 {
-		return nil
-	}
-	return failures[slices.Min(slices.Collect(maps.Keys(failures)))]
 }
 
 func (in *instance) lookUpSecret(name string) ([]byte, error) {

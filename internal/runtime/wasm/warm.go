@@ -143,6 +143,9 @@ func (w *warmup) capture(in *instance, deadline time.Time) error {
 	if w.state.MemoryBytes <= 0 || w.state.MemoryBytes > w.fn.MemoryLimitBytes {
 		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", w.state.MemoryBytes)
 	}
+	if err := in.life.Load().checkNothingIsHeld(); err != nil {
+		return err
+	}
 	w.warning, w.state.Warning = in.quote([]byte(w.state.Warning)), ""
 	in.end() // its mapping is the last way to change the file
 	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {

@@ -7,6 +7,6 @@ import (
 	"errors"
 )
 
-func call(context.Context, Service, []byte) ([]byte, error) {
+func call(context.Context, Service, string, []byte) ([]byte, error) {
 	return nil, errors.New("this works only inside forktree")
 }

@@ -27,15 +27,18 @@ type reply struct {
 	err    error
 }
 
+type openCall struct {
+	replied chan reply
+	lane    *lane
+}
+
 // These are changed only while pinned. A call is open until its reply has come,
 // even if its caller has left.
 var (
-	openCalls = map[uint32]chan reply{}
+	openCalls = map[uint32]openCall{}
+	callSlots = slots{free: hostcall.MaxOpenCalls}
 	lastCall  uint32
 )
-
-// callSlots holds one value for each open call.
-var callSlots = make(chan struct{}, hostcall.MaxOpenCalls)
 
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }
@@ -43,22 +46,27 @@ func OpenCalls() int { return len(openCalls) }
 // CallsMade counts all calls so far. It wraps around.
 func CallsMade() uint32 { return lastCall }
 
-func call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
-	select {
-	case callSlots <- struct{}{}:
-	case <-ctx.Done():
-		return nil, ctx.Err()
+func call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
+	goruntime.Pin()
+	lane, turn := callSlots.take(to)
+	goruntime.Unpin()
+	if turn != nil {
+		select {
+		case <-turn:
+		case <-ctx.Done():
+		}
 	}
 	timeoutMillis, err := timeLeft(ctx)
-	if err != nil {
-		<-callSlots
-		return nil, err
-	}
 	replied := make(chan reply, 1)
 	goruntime.Pin()
+	if err != nil {
+		callSlots.leave(lane, turn)
+		goruntime.Unpin()
+		return nil, err
+	}
 	lastCall++
 	id := lastCall
-	openCalls[id] = replied
+	openCalls[id] = openCall{replied, lane}
 	startCall(id, service, unsafe.Pointer(unsafe.SliceData(payload)), uint32(len(payload)), timeoutMillis)
 	if !looping {
 		looping = true
@@ -95,9 +103,10 @@ func timeLeft(ctx context.Context) (millis uint32, err error) {
 
 // deliver ends a call. The caller is pinned.
 func deliver(id uint32, r reply) {
-	openCalls[id] <- r
+	c := openCalls[id]
 	delete(openCalls, id)
-	<-callSlots
+	c.replied <- r
+	callSlots.release(c.lane)
 }
 
 // Secret reads a secret from the node, which answers from its own memory.

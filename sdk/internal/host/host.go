@@ -20,9 +20,9 @@ const (
 
 // Call sends the node a payload and waits for its answer. It sends nothing if ctx
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
-// returns ctx's error at once.
-func Call(ctx context.Context, service Service, payload []byte) ([]byte, error) {
-	answer, err := call(ctx, service, payload)
+// returns ctx's error at once. Calls that may all stall together have the same to.
+func Call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
+	answer, err := call(ctx, service, to, payload)
 	if err != nil && err != context.Canceled {
 		NoteFailure()
 	}

@@ -1,0 +1,77 @@
+// Caller is a function for tests of calls to hosts and databases.
+//
+// START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
+// steps with "|" between them: URLs to get, each perhaps with a header's name and
+// value after spaces, or else statements.
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+
+	"github.com/forktree/forktree/sdk"
+	"github.com/forktree/forktree/sdk/postgres"
+)
+
+var db = postgres.Open("orders")
+
+func step(text string) {
+	words := strings.Fields(text)
+	if !strings.HasPrefix(text, "http:") {
+		db.Exec(text)
+		return
+	}
+	request, _ := http.NewRequest(http.MethodGet, words[0], nil)
+	if len(words) == 3 {
+		request.Header.Set(words[1], words[2])
+	}
+	http.DefaultClient.Do(request)
+}
+
+// many makes ?n= calls at once, to ?url= with a body of ?kb=, or to the database.
+// It answers with the first error. With ?leave= it waits for none.
+func many(w http.ResponseWriter, r *http.Request) {
+	count, _ := strconv.Atoi(r.FormValue("n"))
+	kb, _ := strconv.Atoi(r.FormValue("kb"))
+	url, body, errs := r.FormValue("url"), make([]byte, kb<<10), make(chan error, count)
+	for range count {
+		go func() {
+			if url == "" {
+				errs <- db.QueryRow("SELECT $1::int", 1).Scan(new(int))
+				return
+			}
+			_, err := http.Post(url, "text/plain", bytes.NewReader(body))
+			errs <- err
+		}()
+	}
+	var err error
+	for ; count > 0 && err == nil && r.FormValue("leave") == ""; count-- {
+		err = <-errs
+	}
+	fmt.Fprint(w, err)
+}
+
+func init() {
+	if text := os.Getenv("START"); text != "" {
+		conn, err := db.Conn(context.Background())
+		if err == nil {
+			_, err = conn.ExecContext(context.Background(), text)
+		}
+		if err != nil {
+			panic(err)
+		}
+	}
+	sdk.AfterClone(func() {
+		for text := range strings.FieldsFuncSeq(os.Getenv("EACH_LIFE"), func(r rune) bool { return r == '|' }) {
+			step(text)
+		}
+	})
+	sdk.Handle(http.HandlerFunc(many))
+}
+
+func main() {}

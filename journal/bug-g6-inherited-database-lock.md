@@ -1,0 +1,11 @@
+# G6: a lock taken at start-up made every clone the leader
+
+**How it showed.** `init` took `pg_try_advisory_lock` on a `Conn`, and only the winner paid refunds. Six clones paid 8 refunds 48 times, while no session held the lock.
+
+**Cause.** The snapshot kept the belief, and the node took the session back. A held `Conn` fails only if it is used again, and a leader never needs to use it.
+
+**Fix.** A refusal. The lock cannot be made true: one clone could be given it, but all have the branch that was taken. At each capture, a refresh's too, the node looks at the loans that are still open. One that is in a transaction or a statement, or whose session says that it has an advisory lock or a `LISTEN`, fails the deploy with what to do instead. A `Conn` that holds none of these is no reason to refuse.
+
+**Test.** `TestCallsToHostsAndDatabases`, which also deploys the advised form, and `TestWhatALoanHoldsIsNamed`.
+
+**Cost and limits.** One query for each open loan at a deploy. A lock that was left in a `Conn` which has been closed, and a lease that is only a row or a call to a host, are not seen.
