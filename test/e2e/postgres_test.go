@@ -163,11 +163,12 @@ func TestPostgres(t *testing.T) {
 	db.exec("CREATE TABLE notes (note text PRIMARY KEY)")
 	_, cluster := sh.up(1, 2)
 	sh.setSecret("db", db.address)
-	sh.run("deploy", sh.curious("quota: 6\ntimeout: 5s\ndirty_budget_mb: 16\ndatabases: [db]\ndatabase_connections: 2\nenv: {LEAVE_OPEN: 1}\n"))
+	sh.fails("still has a transaction", "deploy", sh.curious("databases: [db]\nenv: {LEAVE_OPEN: tx}\n"))
+	sh.run("deploy", sh.curious("quota: 6\ntimeout: 5s\ndirty_budget_mb: 16\ndatabases: [db]\ndatabase_connections: 2\nenv: {LEAVE_OPEN: conn}\n"))
 	sh.run("scale", "curious", "1", "--nodes", "s0-n1")
 	c := clerk{sh, db, cluster.Node("s0-n1")}
 
-	c.expect(500, "open at the snapshot", "/commit-kept", "", "") // the one in the snapshot
+	c.expect(500, "open at the snapshot", "/ping-kept", "", "") // the one in the snapshot
 	c.checkStatements()
 	c.expect(200, "", "/insert", "kept", "keep")
 	c.expect(200, "", "/commit-kept", "", "") // a transaction may outlive its request

@@ -23,8 +23,9 @@ var (
 	// early holds all that asking for the secret before a snapshot gave.
 	early []string
 	// kept is a transaction from the warm-up, or from an earlier request.
-	kept    *sql.Tx
-	garbage []byte
+	kept     *sql.Tx
+	keptConn *sql.Conn // from the warm-up
+	garbage  []byte
 )
 
 func askEarly() {
@@ -37,13 +38,11 @@ func init() {
 	askEarly()
 	sdk.BeforeSnapshot(askEarly)
 	sdk.OnRefresh(func([]byte) error { return nil })
-	if os.Getenv("LEAVE_OPEN") != "" {
-		sdk.BeforeSnapshot(func() {
-			if _, err := insert("warm-up", "keep"); err != nil {
-				panic(err)
-			}
-		})
-	}
+	sdk.BeforeSnapshot(func() {
+		if err := leaveOpen(os.Getenv("LEAVE_OPEN")); err != nil {
+			panic(err)
+		}
+	})
 	sdk.Handle(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if sdk.IsSample(r) {
 			askEarly()
@@ -59,6 +58,18 @@ func init() {
 }
 
 func main() {}
+
+func leaveOpen(what string) (err error) {
+	switch what {
+	case "tx":
+		_, err = insert("warm-up", "keep")
+	case "conn":
+		if keptConn, err = db.Conn(context.Background()); err == nil {
+			err = keptConn.PingContext(context.Background())
+		}
+	}
+	return err
+}
 
 func answer(path, q, then string) (any, error) {
 	switch path {
@@ -91,6 +102,8 @@ func answer(path, q, then string) (any, error) {
 		return insert(q, then)
 	case "/commit-kept":
 		return "", kept.Commit()
+	case "/ping-kept":
+		return "", keptConn.PingContext(context.Background())
 	case "/values":
 		return "", roundTrips()
 	}
