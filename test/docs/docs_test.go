@@ -109,3 +109,26 @@ func TestLinksLeadSomewhere(t *testing.T) {
 		}
 	}
 }
+
+var (
+	expectedFailure = regexp.MustCompile(`KnownBug\(\w+, "(\w+)"\)`)
+	knownIssue      = regexp.MustCompile(`(?m)^- \*\*([A-Z]\d+)\.\*\* .*(?:\n  .*)*`)
+)
+
+func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
+	unlisted := map[string]bool{}
+	for _, text := range files(t, "_test.go") {
+		for _, match := range expectedFailure.FindAllStringSubmatch(text, -1) {
+			unlisted[match[1]] = true
+		}
+	}
+	for _, issue := range knownIssue.FindAllStringSubmatch(documents(t)["README.md"], -1) {
+		if !unlisted[issue[1]] || !testName.MatchString(issue[0]) {
+			t.Errorf("the known issue %s has no expected failure, does not name it, or is listed twice", issue[1])
+		}
+		delete(unlisted, issue[1])
+	}
+	for id := range unlisted {
+		t.Errorf("%s is an expected failure, and not among the README's known issues", id)
+	}
+}
