@@ -24,6 +24,8 @@ const (
 	// sampleTries is how often a clone with its whole image may miss the deadline,
 	// and how often any clone may answer 5xx.
 	sampleTries = 5
+	// samplePause is how much longer a server is left alone after each further failure.
+	samplePause = 500 * time.Millisecond
 	// After a fork fails, the next waits, longer each time.
 	minBackoff, maxBackoff = 50 * time.Millisecond, 5 * time.Second
 )
@@ -118,7 +120,9 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	if err == nil {
 		err = p.awaitPages(ctx, in)
 	}
-	if err != nil {
+	if err != nil && fn.Runtime == manifest.RuntimeProcess && len(fn.AllowHosts) > 0 {
+		process.Stop() // its hook or a timer may have taken work from a host
+	} else if err != nil {
 		process.Kill()
 	} else {
 		p.admit(in, sample, wholeAtBirth)
@@ -177,6 +181,9 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
 			if failures++; failures == sampleTries {
 				return 0, fmt.Errorf("the sample request was answered with %d", answer.Status)
+			}
+			if fn.Runtime == manifest.RuntimeProcess { // which may be shedding load, or about to reconnect
+				poll.Sleep(ctx, time.Duration(failures-1)*samplePause)
 			}
 			continue
 		}

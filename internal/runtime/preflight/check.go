@@ -36,13 +36,23 @@ func Step(fn manifest.Function) string {
 // after another, and more only if those are slow and soon worn.
 func Check(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
 	// This comes first, because the other two clones' calls reach their hosts.
+	if err := CheckBackground(ctx, fn, start, warn); err != nil {
+		return err
+	}
+	return CheckSamples(ctx, fn, start, warn)
+}
+
+// CheckBackground is the part of Check in which no call reaches its host.
+func CheckBackground(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
 	calls, err := watchBackground(ctx, start)
 	if err != nil {
 		return fmt.Errorf("watching a trial clone's background calls: %w", err)
 	}
-	if err := judgeBackground(fn, calls).report(warn); err != nil {
-		return err
-	}
+	return judgeBackground(fn, calls).report(warn)
+}
+
+// CheckSamples is the rest of Check.
+func CheckSamples(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) (err error) {
 	// The clones do not overlap, so what comes from the clock cannot repeat.
 	var clones [2][]exchange
 	for i := range clones {
@@ -144,8 +154,12 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 	if err != nil {
 		return nil, err
 	}
-	defer end(clone)
-	defer context.AfterFunc(ctx, clone.Kill)()
+	dismiss, grace := clone.Kill, time.Duration(0)
+	if len(fn.AllowHosts)+len(fn.Databases) > 0 { // it may have taken work from a host
+		dismiss, grace = clone.Stop, fn.Grace
+	}
+	defer func() { dismiss(); <-clone.Gone() }()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(grace, clone.Kill) })()
 	for began := time.Now(); len(exchanges) < leastSamples || len(exchanges) < mostSamples && time.Since(began) < samplingTime; {
 		sent := time.Now()
 		answer, err := clone.Invoke(ctx, nil, fn.SampleRequest())

@@ -12,7 +12,7 @@ import (
 )
 
 // A Starter starts a trial clone of the snapshot under examination. The caller
-// kills the clone, and waits until it is gone.
+// ends the clone, and waits until it is gone.
 type Starter func(ctx context.Context, trial Trial) (runtime.Instance, error)
 
 // A Trial says how a trial clone differs from one that serves.

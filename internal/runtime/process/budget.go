@@ -25,7 +25,8 @@ func (w *warmup) weigh(clone *instance) error {
 		}
 		p.CopyBytes = max(p.CopyBytes, clone.cell.PrivateBytes())
 	}
-	p.Concurrency = w.concurrency
+	w.sources.allow(clone.polls)
+	p.Concurrency, p.Sources = w.concurrency, w.sources
 	var err error
 	w.state, err = json.Marshal(p)
 	return err

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -65,25 +67,54 @@ type birth struct {
 	whileStopped func()
 }
 
-// start returns once the clone has had its hook and run its overdue timers, so that
-// no request finds what they were to replace. After an error no process is left.
+// start returns once the clone has had its hook, has run its overdue timers and says that
+// it is ready, so that no request finds what they were to replace. After an error no
+// process is left.
 func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	supervised := false
-	if in.fn.AfterClone != "" && len(t.checkpoint.Extents) > 1 { // which has an entry for each process
-		b.whileStopped = func() { supervised = in.listeners().supervised(in.cell) }
+	if first := b.whileStopped; in.fn.AfterClone != "" && len(t.checkpoint.Extents) > 1 { // which has an entry for each process
+		b.whileStopped = func() {
+			if first != nil {
+				first()
+			}
+			supervised = in.listeners().supervised(in.cell)
+		}
 	}
 	if err := in.restore(ctx, t, b); err != nil {
 		return err
 	}
-	defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })()
+	in.sources = t.sources
+	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
 	err := in.afterClone(ctx, supervised)
 	if err == nil {
 		err = in.catchUp(ctx)
+	}
+	if err == nil {
+		var waited bool
+		if waited, err = in.awaitReady(ctx, readyLimit); waited && err == nil && !in.restless {
+			err = in.catchUp(ctx) // for what follows a reconnection
+		}
 	}
 	if err != nil {
 		return in.postMortem("starting a clone", err)
 	}
 	return nil
+}
+
+// awaitReady asks at the manifest's ready path until the answer says so.
+func (in *instance) awaitReady(ctx context.Context, limit time.Duration) (waited bool, err error) {
+	until, last := time.Now().Add(limit), "no answer"
+	for pause := readyPeriod; ; pause, waited = min(2*pause, longestReadyPeriod), true {
+		response, _, _ := in.client.do(ctx, nil, in.readyRequest(), until)
+		if answer, err := abi.ParseResponse(response); err == nil && in.fn.MeansReady(answer.Status) {
+			return waited, nil
+		} else if err == nil {
+			last = fmt.Sprint("the answer ", answer.Status)
+		}
+		if in.cell.Err() != nil || time.Until(until) <= pause || !poll.Sleep(ctx, pause) {
+			return true, cmp.Or(in.cell.Err(), context.Cause(ctx), fmt.Errorf("it was not ready after %v: GET %s got %s", limit, in.fn.ReadyPath(), last))
+		}
+	}
 }
 
 // Settle lets a cache that answered the sample with an old value fetch the new one.
@@ -97,16 +128,28 @@ func (in *instance) Settle(ctx context.Context) error {
 	return in.catchUp(ctx)
 }
 
-// catchUp waits for rest, and returns an error if a call has failed for good.
+// catchUp waits for rest, and returns an error if a call has failed for good, or
+// if one that may be a reload gets no answer.
 func (in *instance) catchUp(ctx context.Context) error {
-	if in.restless = !in.awaitRest(ctx, restLimit); in.restless {
+	const stale = "while the clone caught up, so it might serve the data of its deploy"
+	began := time.Now()
+	early := began.Add(restLimit - restLimit/5) // a later call is no overdue timer's
+	for in.restless = !in.awaitRest(ctx, restLimit); in.restless; in.restless = !in.awaitRest(ctx, time.Second) {
 		if err := cmp.Or(in.cell.Err(), context.Cause(ctx)); err != nil {
 			return err
 		}
-		fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
+		in.polls = in.calls.Unanswered(early)
+		host := in.sources.overdue(in.polls)
+		if host == "" {
+			fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
+			break
+		}
+		if time.Since(began) > answerLimit {
+			return fmt.Errorf("a call to %s got no answer within %v %s", host, answerLimit, stale)
+		}
 	}
 	if failure := in.calls.Failure(); failure != nil {
-		return fmt.Errorf("%w while the clone caught up, so it might serve the data of its deploy", failure)
+		return fmt.Errorf("%w %s", failure, stale)
 	}
 	return nil
 }

@@ -58,7 +58,9 @@ func (in *instance) terminate() {
 		}
 		in.cell.Kill(errGraceOver)
 	}).Stop()
+	in.ordering.Lock()
 	_, _ = in.cell.Run(in.runtime.ctx, warden.Order{Terminate: true}) // fails only if the cell is gone
+	in.ordering.Unlock()
 	<-in.gone
 }
 
@@ -75,6 +77,29 @@ func (in *instance) Gone() <-chan struct{}     { return in.gone }
 
 func (in *instance) end() {
 	in.Kill()
+	<-in.gone
+}
+
+// dismiss ends an instance that is of no further use, without waiting. One that can reach
+// a host may have taken work from it, and so gets SIGTERM and its grace.
+func (in *instance) dismiss(cause error) {
+	if len(in.fn.AllowHosts) == 0 {
+		in.cell.Kill(cause)
+		return
+	}
+	in.dismissal.CompareAndSwap(nil, &cause)
+	in.Stop()
+}
+
+// letFinish is dismiss, and returns once no process is left. It also suits a parent
+// that its checkpoint has left stopped.
+func (in *instance) letFinish() {
+	if len(in.fn.AllowHosts) > 0 && in.cell.Err() == nil {
+		in.ordering.Lock()
+		_, _ = in.cell.Run(in.runtime.ctx, warden.Order{Resume: true}) // fails only if the cell is gone
+		in.ordering.Unlock()
+	}
+	in.dismiss(errKilled)
 	<-in.gone
 }
 

@@ -34,10 +34,13 @@ func TestStoppedCloneFinishesItsWork(t *testing.T) {
 			fn.Command, fn.AllowHosts, fn.Grace = command, []string{host}, 20*time.Second
 			fn.Env["BEFORE"] = fmt.Sprintf(`import signal
 def flush(*_):
-    time.sleep(0.3); socket.create_connection(("localhost", %d)).sendall(b"receipt"); os._exit(0)
+    if sold: time.sleep(0.3); socket.create_connection(("localhost", %d)).sendall(b"receipt")
+    os._exit(0)
+sold = []
 signal.signal(signal.SIGTERM, flush)`, port)
 			s := warm(t, fn, artifact)
 			in := s.clone(s.whole())
+			expect(t, in, "sold.append(1)", "")
 			in.Stop()
 			in.Stop()
 			if _, err := in.Invoke(t.Context(), nil, python("")); !errors.Is(err, runtime.ErrNotStarted) {

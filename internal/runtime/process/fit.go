@@ -31,6 +31,8 @@ type platform struct {
 
 	Image bool // its files are a container image's
 
+	Sources sources `json:",omitempty"`
+
 	// See runtime.Fit.
 	CopyBytes   int64
 	Concurrency float64 `json:",omitempty"`

@@ -27,7 +27,7 @@ def kept(retry):
         except OSError: retry()
     load(); conn = dial(); threading.Timer(3600, reload).start()
 def at_the_end(line, token):
-    import signal; signal.signal(signal.SIGTERM, lambda *_: dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token()}\r\n\r\n".encode()))
+    import signal; signal.signal(signal.SIGTERM, lambda *_: (dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {token()}\r\n\r\n".encode()), os._exit(0)))
 `
 	for name, c := range map[string]struct{ code, refusal, warning string }{
 		"a leader":              {code: `db = session(b"select pg_try_advisory_lock(7)")`, refusal: "advisory lock"},

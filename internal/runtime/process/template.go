@@ -36,6 +36,7 @@ type template struct {
 	cloneBytes int64      // see runtime.Fit.CopyBytes
 	secrets    *secretFiles
 	names      []string
+	sources    sources
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -60,7 +61,9 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				forget()
 				return nil, err
 			}
-			t.cloneBytes = fit.CopyBytes
+			var p platform
+			_ = json.Unmarshal(img.Manifest().State, &p) // fit has read it
+			t.cloneBytes, t.sources = fit.CopyBytes, p.Sources
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

@@ -39,22 +39,20 @@ const (
 	flushTime = 500 * time.Millisecond
 	// manyCalls in watchTime are more than any timer's period explains.
 	manyCalls = 15
+	// realTrials is how many trial clones reach their hosts, and so may use their grace.
+	realTrials = 3
 )
 
 // tryClones shows that the snapshot works, and that its clones will behave as
 // replicas do, before anyone relies on it. It also finds the memory that a new
 // clone needs first.
 func (w *warmup) tryClones(ctx context.Context) error {
-	var files io.ReaderAt
-	if w.container != nil {
-		files = &w.container.clonesRead
-	}
-	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()), files)
+	t, err := w.trialTemplate()
 	if err != nil {
 		return err
 	}
 	defer t.jail.Close()
-	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout)
+	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout+realTrials*w.fn.Grace)
 	defer cancel()
 	w.progress(preflight.Step(w.fn))
 	var due transcript
@@ -64,7 +62,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		}
 		return w.startTrial(ctx, t, egress.Tap{Copy: func(target string, sent []byte) { trial.Observe(preflight.Call{To: target, Bytes: sent}) }})
 	}
-	if err := preflight.Check(ctx, w.fn, start, w.warn); err != nil {
+	if err := preflight.CheckBackground(ctx, w.fn, start, w.warn); err != nil {
 		return err
 	}
 	if err := w.judgeStaleness(slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return c.Idle })); err != nil {
@@ -81,6 +79,10 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err := preflight.CheckBuffered(w.fn, due.all(), again, w.isConstant); err != nil {
 		return err
 	}
+	// Only from here on do trial clones' calls reach their hosts.
+	if err := preflight.CheckSamples(ctx, w.fn, start, w.warn); err != nil {
+		return err
+	}
 
 	w.progress("trying a clone")
 	w.takeHot()
@@ -88,7 +90,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("trying a clone: %w", err)
 	}
-	defer clone.end()
+	defer clone.letFinish()
 	if err = clone.sample(w.fn.SampleRequest()); err == nil {
 		err = clone.Settle(ctx)
 	}
@@ -100,6 +102,33 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return clone.postMortem("trying a clone", err)
 	}
 	return nil
+}
+
+// trialTemplate unpacks the snapshot, and first has a clone of it end as the parent would have.
+func (w *warmup) trialTemplate() (*template, error) {
+	var files io.ReaderAt
+	if w.container != nil {
+		files = &w.container.clonesRead
+	}
+	t, err := w.runtime.unpack(bytes.NewReader(w.code.Bytes()), files)
+	if err == nil {
+		w.finishParentsWork(t)
+	}
+	return t, err
+}
+
+// finishParentsWork gives SIGTERM and its grace to a clone that has had neither hook nor
+// request. A job that the parent had taken is then done, also if the deploy is refused or cancelled.
+func (w *warmup) finishParentsWork(t *template) {
+	if len(w.fn.AllowHosts) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(w.runtime.ctx, w.fn.WarmupTimeout)
+	defer cancel()
+	heir := w.runtime.newInstance("warm-up", w.fn)
+	if heir.restore(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}}) == nil { // or the next trial clone says why not
+		heir.letFinish()
+	}
 }
 
 // callsAhead returns the calls of a further clone whose timers are due. Of the
@@ -177,6 +206,12 @@ func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duratio
 	}
 	if err := in.cell.Err(); err != nil {
 		return nil, in.postMortem("with its clock moved a month ahead, as an old snapshot's is", err)
+	}
+	if !mayCall && w.fn.AfterClone == "" { // nothing that it could be waiting for has been withheld
+		if _, err := in.awaitReady(ctx, restLimit); err != nil {
+			w.warn(fmt.Sprintf("with its clock moved a month ahead, a trial clone stayed out of service (%v). If the server takes the snapshot's age for lag and sheds load, "+
+				"clones of an old snapshot start late, or not at all; reset that measure in the after_clone hook", err))
+		}
 	}
 	if !rested && w.rested || calls.Load() > manyCalls {
 		w.warn("with its clock moved a month ahead, a trial clone kept working or calling without a pause. A schedule that makes up for every missed period " +

@@ -39,14 +39,14 @@ def ticking(work): threading.Thread(target=lambda: (time.sleep(3600), [time.slee
 `
 	for name, c := range map[string]struct {
 		code, refusal, warning string
-		listed                 bool
+		listed, really         bool // really means that instances end with real calls
 	}{
 		"an outbox":                   {code: `hourly(lambda: dial().sendall(b"refund"))`, refusal: "background_hosts: ["},
 		"one that is listed":          {code: `hourly(lambda: dial().sendall(b"refund"))`, listed: true},
 		"one on an old connection":    {code: `old = dial(); hourly(lambda: (query(old, b"BEGIN"), query(old, b"DELETE FROM outbox")))`, refusal: "background_hosts: ["},
 		"a ping on an old one":        {code: `old = dial(); hourly(lambda: query(old, b"SELECT 1"))`, warning: "opened or checked"},
 		"an old one that is not used": {code: `old = dial()`, warning: "dead in every clone"},
-		"a buffer sent at the end":    {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: dial().sendall(b"started"))`, warning: "on SIGTERM"},
+		"a buffer sent at the end":    {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: (dial().sendall(b"started"), os._exit(0)))`, warning: "on SIGTERM", really: true},
 		"a call after some jitter":    {code: `hourly(lambda: threading.Timer(3, send, ["POST /payout"]).start())`, refusal: "background_hosts: ["},
 		"a call after short sleeps":   {code: `ticking(lambda: send("POST /payout"))`, refusal: "background_hosts: ["},
 		"a late one that is listed":   {code: `ticking(lambda: send("POST /beat"))`, listed: true, warning: "only some time after"},
@@ -86,7 +86,7 @@ Handler.do_GET = lambda self: self.wfile.write(b"HTTP/1.1 200 OK\r\nSet-Cookie: 
 			if said := strings.Join(warnings, "\n"); err == nil && (said != "") != (c.warning != "") || !strings.Contains(said, c.warning) {
 				t.Errorf("got %q, want the warning %q", said, c.warning)
 			}
-			if received.Load() > 0 {
+			if (received.Load() > 0) != c.really {
 				t.Errorf("the host was sent %d bytes", received.Load())
 			}
 		})

@@ -65,13 +65,15 @@ type warmup struct {
 	answered    int     // samples, by the parent
 	concurrency float64 // see runtime.Fit
 
-	rested      bool              // the parent was at rest at its checkpoint
-	connections []heldConnection  // that it held then
-	held        []warden.HeldFile // the files that it held then
-	holds       []egress.Hold     // that hosts kept for it
-	schedulers  []string          // libraries that it had loaded, and that skip overdue jobs
-	sent        *transcript       // by the parent
-	startUp     []preflight.Call  // the part of that from before it was ready
+	rested      bool                   // the parent was at rest at its checkpoint
+	connections []heldConnection       // that it held then
+	held        []warden.HeldFile      // the files that it held then
+	holds       []egress.Hold          // that hosts kept for it
+	hosts       map[string]egress.Host // that had answered it
+	sources     sources
+	schedulers  []string         // libraries that it had loaded, and that skip overdue jobs
+	sent        *transcript      // by the parent
+	startUp     []preflight.Call // the part of that from before it was ready
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -144,7 +146,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
-	defer parent.end()
+	defer parent.letFinish()
 	w.startUp = w.sent.all()
 	files := writtenFiles(parent.cell)
 	if err = w.exercise(ctx, parent); err == nil {
@@ -160,7 +162,8 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		w.warn(fmt.Sprintf("clones will not have the processes that have left the server's (%s); start them in the foreground, and not as daemons", strings.Join(names, ", ")))
 	}
 	w.progress("checkpointing")
-	defer w.limit(ctx, parent, "see whether the machine is short of memory")()
+	ctx, cancel := w.within(ctx, "see whether the machine is short of memory")
+	defer cancel()
 	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, !w.fn.CopyMemory)
 	if err != nil {
 		return err
@@ -188,6 +191,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err := j.Root.WriteFile(namesPath, []byte(strings.Join(parent.calls.Names(), "\n")), 0o600); err != nil {
 		return err
 	}
+	defer parent.end() // its work is in the snapshot, and finishParentsWork sees to it
 	return w.packCode(j, parent.cell, checkpoint)
 }
 
@@ -274,8 +278,8 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
-	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
 	pid, err = parent.cell.Run(ctx, order)
+	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
 	status := 0
 	for ; err == nil; err = parent.cell.Err() {
 		if status = cmp.Or(parent.readyStatus(), status); w.fn.MeansReady(status) {
@@ -289,11 +293,16 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	return nil, 0, w.adviseOnSecrets(parent.postMortem("starting the server", err))
 }
 
-// limit kills the instance if a step outlasts ctx or the manifest's timeout.
-func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done func()) {
-	ctx, cancel := context.WithTimeoutCause(ctx, w.fn.WarmupTimeout,
+// within returns a context for one step.
+func (w *warmup) within(ctx context.Context, advice string) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, w.fn.WarmupTimeout,
 		fmt.Errorf("it had not finished after %v; %s, or raise warmup_timeout in the manifest", w.fn.WarmupTimeout, advice))
-	stop := context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })
+}
+
+// limit ends the instance if a step outlasts ctx or the manifest's timeout.
+func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done func()) {
+	ctx, cancel := w.within(ctx, advice)
+	stop := context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })
 	return func() { stop(); cancel() }
 }
 
@@ -312,6 +321,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		return err
 	}
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
+	polls := parent.calls.Unanswered(time.Now())
 	if err := w.noteHolds(parent); err != nil {
 		return err
 	}
@@ -327,6 +337,13 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		if w.connections = heldConnections(parent.cell, parent.calls.Routes()); len(w.connections) == 0 || !w.rested {
 			break
 		}
+	}
+	if cause := parent.dismissal.Load(); cause != nil {
+		return *cause
+	}
+	w.hosts, w.sources = parent.calls.Hosts(), sources{}
+	for host := range w.hosts {
+		w.sources[host] = polls[host]
 	}
 	if !w.rested {
 		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
@@ -356,7 +373,10 @@ func (in *instance) sample(request []byte) error {
 
 // postMortem ends the instance, and adds what it last printed to an error.
 func (in *instance) postMortem(step string, err error) error {
-	if in.end(); in.output.LastWords() != "" {
+	if cause := in.dismissal.Load(); cause != nil {
+		err = *cause // err only follows from that
+	}
+	if in.letFinish(); in.output.LastWords() != "" {
 		return fmt.Errorf("%s: %w; it printed: %s", step, err, in.output.LastWords())
 	}
 	return fmt.Errorf("%s: %w", step, err)

@@ -29,6 +29,7 @@ type connection struct {
 	dialogue   dialogue
 	tls        bool
 	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
+	since      time.Time // when the server opened it, or last spoke while its calls were followed
 	asked      bool      // the server has spoken last
 	delivering bool      // the host's bytes are on their way to the server
 	delivered  time.Time // when some last arrived, if the server may want more
@@ -93,7 +94,7 @@ func (c *connection) carry(sent func([]byte)) {
 	var refused atomic.Bool
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
-			c.follow(func(d *dialogue) { d.received(data, c.report) })
+			c.follow(func(d *dialogue) { d.received(data, c.report); c.outcomes.answered(c.target, d) })
 			c.note(func() { c.asked, c.delivering = false, true })
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
@@ -108,7 +109,7 @@ func (c *connection) carry(sent func([]byte)) {
 			c.tls = c.tls || c.taken == 0 && data[0] == tlsHandshake
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
-		c.follow(func(d *dialogue) { d.sent(data) })
+		c.follow(func(d *dialogue) { d.sent(data); c.since = time.Now() })
 		sent(data)
 		_, err := outside.Write(data)
 		return err

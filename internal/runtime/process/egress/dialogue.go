@@ -2,9 +2,8 @@ package egress
 
 import (
 	"bytes"
-	"encoding/binary"
 	"regexp"
-	"strings"
+	"slices"
 )
 
 // A Hold is something that a host keeps for a connection, and drops with it.
@@ -22,18 +21,25 @@ const (
 	Subscription HoldKind = "a subscription"
 )
 
+// A Protocol is what a connection's first bytes show it to speak.
+type Protocol int
+
+const (
+	Unknown Protocol = iota
+	HTTP
+	Postgres
+	Redis
+)
+
 var (
 	httpRequest = regexp.MustCompile(`^([A-Z]+ [^ ?]+)\S* HTTP/1\.`)
 	httpStatus  = regexp.MustCompile(`^http/1\.\d (\d{3})`)
 	// These say nothing of the data that was asked for.
 	httpFailure = regexp.MustCompile(`^(5..|401|403|408|429)$`)
-	// An error's SQLSTATE. Classes 22, 23 and P0 are about the data.
-	postgresError = regexp.MustCompile(`(?s)S(?:ERROR|FATAL|PANIC)\x00(?:V[A-Z]+\x00)?C([0-9A-Z]{5})\x00M`)
-	postgresReady = regexp.MustCompile(`Z\x00\x00\x00\x05[ITE]`)
-	postgresData  = regexp.MustCompile(`^(22|23|P0)`)
 
-	postgresHold   = regexp.MustCompile(`(?i)\bpg_(?:try_)?advisory_(lock|unlock|unlock_all)(?:_shared)?\s*\(|(?:^|;)\s*(listen\b|unlisten\s*\*|unlisten\b|discard all)`)
 	redisSubscribe = regexp.MustCompile(`(?i)\*\d+\r\n\$\d+\r\n[ps]?subscribe\r\n`)
+	// No data is lost with the answer to one of these, or it may rightly never come.
+	redisUnhurried = regexp.MustCompile(`^(B[LRZ]M?POP|BLMOVE|XREAD|WAIT|QUIT)`)
 )
 
 // Subject returns the method and path of the HTTP request that sent begins with, if any.
@@ -47,26 +53,40 @@ func Subject(sent []byte) string {
 // A dialogue follows what can be read of one connection: HTTP/1, PostgreSQL and
 // Redis, without TLS.
 type dialogue struct {
-	begun, postgres bool
-	unread          int    // bytes of a PostgreSQL message that are still to come
-	header          []byte // the start of one whose length has not all come
-	querying        bool   // PostgreSQL has yet to say that it is ready again
+	begun    bool
+	protocol Protocol
+	tls      bool // from the first byte on
 
-	answer httpAnswer // to the latest HTTP request
-	redis  *redisDialogue
-	left   bool // the server has closed its side
-	holds  map[HoldKind]int
+	answer   httpAnswer // to the latest HTTP request
+	postgres *postgresDialogue
+	redis    *redisDialogue
+	left     bool // the server has closed its side
+	holds    map[HoldKind]int
+}
+
+func (d *dialogue) begin(data []byte) {
+	d.begun, d.tls, d.holds = true, data[0] == tlsHandshake, map[HoldKind]int{}
+	switch {
+	case beginsPostgres(data):
+		d.protocol, d.postgres = Postgres, &postgresDialogue{prepared: map[string]string{}}
+	case redisCommand.Match(data):
+		d.protocol, d.redis = Redis, &redisDialogue{}
+	case Subject(data) != "", d.tls && (bytes.Contains(data, []byte("\x08http/1.1")) || bytes.Contains(data, []byte("\x00\x03\x02h2"))): // its ALPN
+		d.protocol = HTTP
+	}
+}
+
+// unread reports whether the outcomes of its calls cannot be told.
+func (d *dialogue) unread() bool {
+	return d.protocol == Unknown || d.tls || d.postgres != nil && d.postgres.encrypted
 }
 
 func (d *dialogue) sent(data []byte) {
 	if !d.begun {
-		d.begun, d.postgres, d.holds = true, len(data) >= 8 && data[0] == 0 && data[1] == 0 && (data[4] == 4 || data[4] == 0 && data[5] == 3), map[HoldKind]int{}
-		if redisCommand.Match(data) {
-			d.redis = &redisDialogue{}
-		}
+		d.begin(data)
 	}
-	if d.postgres {
-		d.sentToPostgres(data)
+	if d.postgres != nil {
+		d.postgres.sent(data, d.holds)
 	} else if d.redis != nil {
 		if d.redis.sent(data); redisSubscribe.Match(data) {
 			d.holds[Subscription] = 1
@@ -76,69 +96,13 @@ func (d *dialogue) sent(data []byte) {
 	}
 }
 
-// sentToPostgres reads as much of each statement as came with its header.
-func (d *dialogue) sentToPostgres(data []byte) {
-	const headerBytes = 5
-	data, d.header = append(d.header, data...), nil
-	for d.unread < len(data) {
-		if data, d.unread = data[d.unread:], 0; len(data) < headerBytes {
-			d.header = bytes.Clone(data)
-			return
-		}
-		switch kind := data[0]; {
-		case kind == tlsHandshake:
-			d.postgres = false
-			return
-		case kind == 0: // the first messages have no type
-			d.unread = max(int(binary.BigEndian.Uint32(data)), headerBytes)
-		default:
-			d.unread = max(1+int(binary.BigEndian.Uint32(data[1:])), headerBytes)
-			text := data[headerBytes:min(d.unread, len(data))]
-			d.querying = d.querying || kind == 'Q' || kind == 'S'
-			if kind == 'P' {
-				_, text, _ = bytes.Cut(text, []byte{0}) // after its name
-			}
-			if kind == 'P' || kind == 'Q' {
-				d.statement(text)
-			}
-		}
-	}
-	d.unread -= len(data)
-}
-
-func (d *dialogue) statement(text []byte) {
-	for _, found := range postgresHold.FindAllSubmatch(text, -1) {
-		switch strings.ToLower(string(found[1]) + string(found[2])) {
-		case "lock":
-			d.holds[Lock]++
-		case "unlock":
-			d.holds[Lock] = max(d.holds[Lock]-1, 0)
-		case "unlock_all":
-			d.holds[Lock] = 0
-		case "listen":
-			d.holds[Listen]++
-		case "unlisten":
-			d.holds[Listen] = max(d.holds[Listen]-1, 0)
-		case "discard all":
-			clear(d.holds)
-		default:
-			d.holds[Listen] = 0
-		}
-	}
-}
-
 // A reporter is told how a call ended. An empty failure is a success.
 type reporter func(subject, failure string)
 
-const postgresSubject, postgresReadyBytes = "a statement", 6
-
 func (d *dialogue) received(data []byte, report reporter) {
 	switch {
-	case d.postgres:
-		if found := postgresError.FindSubmatch(data); found != nil && !postgresData.Match(found[1]) {
-			report(postgresSubject, "was answered with SQLSTATE "+string(found[1]))
-		}
-		d.querying = d.querying && !postgresReady.Match(data[max(len(data)-postgresReadyBytes, 0):])
+	case d.postgres != nil:
+		d.postgres.received(data, report)
 	case d.redis != nil:
 		d.redis.received(data, report)
 	case !d.answer.read(data):
@@ -149,18 +113,23 @@ func (d *dialogue) received(data []byte, report reporter) {
 	}
 }
 
+// blocks reports whether the server waits in Redis for something to happen.
+func (d *dialogue) blocks() bool {
+	return d.redis != nil && slices.ContainsFunc(d.redis.waiting, redisUnhurried.MatchString)
+}
+
 // hostEnded reports the call that the end of the host's side leaves unfinished.
 func (d *dialogue) hostEnded(clean bool, report reporter) {
 	const none = "got no answer"
 	switch {
 	case d.answer.stage == inHeader:
 		report(d.answer.subject, none)
+	case d.postgres != nil && len(d.postgres.waiting) > 0 && !d.postgres.failed:
+		report(d.postgres.waiting[0], none)
+	case d.redis != nil && len(d.redis.waiting) > 0 && !(d.left && d.blocks()):
+		report(d.redis.waiting[0], none)
 	case d.left: // it may not have wanted the rest
 	case d.answer.partial(), d.answer.stage == untilClosed && !clean:
 		report(d.answer.subject, "got only a part of its answer")
-	case d.querying:
-		report(postgresSubject, none)
-	case d.redis != nil && len(d.redis.waiting) > 0:
-		report(d.redis.waiting[0], none)
 	}
 }

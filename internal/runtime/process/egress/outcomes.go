@@ -15,6 +15,7 @@ type outcomes struct {
 
 	mu     sync.Mutex
 	failed map[call]string
+	hosts  map[string]Host
 }
 
 type call struct{ target, subject string }

@@ -110,7 +110,7 @@ type ends struct{ from, to netip.AddrPort }
 // NewSession returns one that lasts until ctx ends. So does what it has opened before an error.
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
-	s.outcomes.failed = map[call]string{}
+	s.outcomes.failed, s.outcomes.hosts = map[call]string{}, map[string]Host{}
 	s.afterDrain(func() { s.each((*connection).close) })
 	return s, s.open()
 }
@@ -161,7 +161,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		}
 		dials++
 		places <- struct{}{}
-		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), outcomes: &s.outcomes}
+		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), outcomes: &s.outcomes, since: time.Now()}
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
