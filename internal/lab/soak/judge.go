@@ -23,7 +23,7 @@ type Result struct {
 	// Rounds are counted as recovered if 99% of their last second was good.
 	Rounds    int `json:"rounds"`
 	Recovered int `json:"recovered"`
-	// Failures are why the soak did not pass. Slowness is not among them.
+	// Failures are why the soak did not pass. Slowness is among them only if it hardly ever ends.
 	Failures []string `json:"failures"`
 }
 
@@ -69,6 +69,9 @@ func Judge(r *report.Report) Result {
 	// A fleet that refuses everything breaks no promise, and proves nothing.
 	if result.Good*10 < result.Requests {
 		result.Failures = append(result.Failures, "under a tenth of the requests got a good answer")
+	}
+	if result.Recovered < result.Rounds/3 {
+		result.Failures = append(result.Failures, "under a third of the rounds recovered")
 	}
 	return result
 }

@@ -59,3 +59,18 @@ func TestJudge(t *testing.T) {
 		}
 	}
 }
+
+func TestSoakThatHardlyRecoversFails(t *testing.T) {
+	const rounds, seconds = 10, int(Round / time.Second)
+	for recovered, passes := range map[int]bool{1: false, 3: true} {
+		f := &report.Function{Offered: 100, Good: 90, Seconds: make([]report.Second, rounds*seconds)}
+		for round := recovered; round < rounds; round++ {
+			f.Seconds[(round+1)*seconds-1] = report.Second{Offered: 100, Good: 50}
+		}
+		r := report.Report{Functions: map[string]*report.Function{"checkout": f}}
+		r.DurationS = report.Seconds(rounds * Round)
+		if result := Judge(&r); result.Recovered != recovered || (len(result.Failures) == 0) != passes {
+			t.Errorf("with %d rounds recovered: %+v", recovered, result)
+		}
+	}
+}
