@@ -73,15 +73,14 @@ func finish(graceMillis, isLast uint32) {
 			return
 		}
 	}
-	grace := time.Duration(graceMillis) * time.Millisecond
-	switch finished := finishWork(deadlineIn(grace), isLast != 0); {
-	case isLast == 0:
-	case finished:
-		logAbandonedTickers()
-	default:
+	grace = time.Duration(graceMillis) * time.Millisecond
+	if finished := finishWork(grace, isLast != 0); !finished && isLast != 0 {
 		host.Respond([]byte(describeWork(true)))
 	}
 }
+
+// grace is kept from the deploy, for a refresh.
+var grace time.Duration
 
 //go:wasmexport forktree_snapshot
 func beforeSnapshot() {
@@ -92,6 +91,7 @@ func beforeSnapshot() {
 	goruntime.StopCollecting()
 	restOrFail("the sample request")
 	background.addPresent()
+	clockOffset = readClockOffset()
 	goruntime.EmptyPools() // again, since other goroutines have run
 	goruntime.PlugHoles()
 }
@@ -106,11 +106,16 @@ func warn() {
 
 //go:wasmexport forktree_refresh
 func refresh(size uint32) {
-	goruntime.Reseed()
+	goruntime.Reseed(false)
 	input := host.Take(nil, size)
+	goruntime.Pin()
+	followClock()
 	release := holdTimers() // they fire in the clones, as they would have
+	goruntime.Unpin()
 	var err error
-	run(func() { err = runRefreshHooks(input) })
+	if run(func() { err = runRefreshHooks(input) }); err == nil {
+		flushRefresh(grace)
+	}
 	restOrFail("its refresh hooks")
 	release()
 	background.addPresent()
@@ -120,14 +125,23 @@ func refresh(size uint32) {
 	}
 }
 
+//go:wasmexport forktree_survey
+func surveyLoops() {
+	host.Respond(survey.take())
+}
+
+//go:wasmexport forktree_loops
+func learnLoops(size uint32) { roles = hostcall.ParseRoles(host.Take(nil, size)) }
+
 //go:wasmexport forktree_clone
 func afterClone(size uint32) {
-	goruntime.Reseed()
+	goruntime.Reseed(true)
 	function.identity = string(host.Take(nil, size))
 	const mostProcessIDs = 1 << 22 // as on Linux
 	goruntime.NameProcess(strings.ReplaceAll(function.identity, "/", "-"), 2+rand.IntN(mostProcessIDs-2))
 	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
+	followClock()
 	if len(function.afterClone) > 0 {
 		release := holdTimers() // the hooks renew what timers may use
 		goruntime.Unpin()
@@ -137,9 +151,9 @@ func afterClone(size uint32) {
 		goruntime.Pin()
 		release()
 	}
-	makeOverdueTimersDue()
+	c := beginCatchUp()
 	goruntime.Unpin()
-	catchUp(deadlineIn(hostcall.CatchUpLimit))
+	c.run()
 }
 
 // A server runs the handler for one request after another, in one goroutine,

@@ -13,10 +13,10 @@
 // its work first, and then forgets what requests left in memory.
 // docs/differences.md lists all that differs from a normal server.
 //
-// Each life gets new values from crypto/rand and from the top-level functions
-// of math/rand and math/rand/v2, and starts with every sync.Pool empty. Other
-// generators and ids that the function made itself are copied with the rest of
-// memory, so renew them in AfterClone.
+// Each life gets new values from crypto/rand, math/rand and math/rand/v2, also from
+// generators of its own that were not seeded with a constant, and starts with every
+// sync.Pool empty. Other generators and ids that the function made itself are
+// copied with the rest of memory, so renew them in AfterClone.
 //
 // The package compiles for any platform, so handlers can be tested as usual.
 package sdk
@@ -24,6 +24,7 @@ package sdk
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -33,8 +34,13 @@ var function struct {
 	handler        http.Handler
 	beforeSnapshot []func()
 	afterClone     []func()
-	flush          []func(context.Context)
+	flush          []*flushHook
 	identity       string
+}
+
+type flushHook struct {
+	run     func(context.Context)
+	running atomic.Bool
 }
 
 // Handle sets the function's handler. Call it from an init function. Request
@@ -47,9 +53,11 @@ func BeforeSnapshot(hook func()) {
 }
 
 // OnFlush adds a hook that sends on whatever the function has buffered. It runs
-// before the snapshot and before each life ends, perhaps more than once, and must
-// leave the function working. ctx ends with the manifest's grace.
-func OnFlush(hook func(ctx context.Context)) { function.flush = append(function.flush, hook) }
+// before each snapshot and before each life ends, perhaps more than once and beside
+// other work, and must leave the function working. ctx ends with the manifest's grace.
+func OnFlush(hook func(ctx context.Context)) {
+	function.flush = append(function.flush, &flushHook{run: hook})
+}
 
 // AfterClone adds a hook that runs at the start of every life of every clone,
 // before its overdue timers. Requests wait for it, so keep it short.

@@ -25,10 +25,13 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 	sh := newShell(t)
 	sh.up(1, 2)
 	module := withLibraries(t, "ids")
-	const settings = "name: ids\nmodule: module.wasm\ndeadline: 5s\n"
+	const plain = "name: ids\nmodule: module.wasm\ndeadline: 5s\n"
+	const libraries = `shared_generators: ["github.com/rs/xid", "github.com/oklog/ulid", "github.com/google/uuid.EnableRandPool"]`
+	sh.fails(libraries, "deploy", sh.function(plain, module), "--env", "ID=uuid") // the sample reaches none of them
+	const settings = plain + libraries + "\n"
 	folder := sh.function(settings, module)
 
-	for _, generator := range []string{"xid", "ulid", "pooled uuid", "own source"} {
+	for _, generator := range []string{"xid", "ulid", "pooled uuid", "constant seed"} {
 		_, said := sh.exits(1, "deploy", folder, "--env", "ID="+generator)
 		mustContain(t, said, `the field "order_id" of the answer`, "crypto/rand", "repeating_ids: [order_id]", "GET /")
 	}
@@ -37,10 +40,10 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 		answer, said := sh.exits(0, "deploy", folder, "--env", "ID="+generator, "--wait", "0", "--json")
 		decode(t, answer, &published)
 		mustContain(t, said, published.Warnings...)
-		mustContain(t, strings.Join(published.Warnings, "\n"), "github.com/rs/xid", "github.com/oklog/ulid", "os.Hostname") // xid reads it as it starts
-		return published.Warnings[3:]
+		mustContain(t, strings.Join(published.Warnings, "\n"), "os.Hostname") // xid reads it as it starts
+		return published.Warnings[1:]
 	}
-	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand"} {
+	for _, generator := range []string{"uuid", "uuid v7", "secure ulid", "crypto/rand", "math/rand", "own source"} {
 		if warnings := deploy(folder, generator); len(warnings) > 0 {
 			t.Errorf("%s: %q", generator, warnings)
 		}

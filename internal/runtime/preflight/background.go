@@ -40,16 +40,20 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 			v.warnings = append(v.warnings, fmt.Sprintf("with no request open, a trial clone opened or checked a connection to %s. Every clone will do the same. Listing it under background_hosts ends this warning", name))
 		}
 	}
-	for _, name := range calledOnlyLater(fn, calls) {
-		v.warnings = append(v.warnings, fmt.Sprintf("a background loop calls %s only on some of its rounds. A new clone runs one round before it serves, "+
-			"so if that call reloads data, the clone starts with the data of its deploy; give the reload a ticker of its own", name))
+	for _, call := range calledOnlyLater(calls) {
+		const only = "a background loop calls %s only on some of its rounds. A new clone runs one round before it serves, %s; give the reload a ticker of its own"
+		if call.Reloads {
+			v.refusal = fmt.Errorf(only, spelling(fn, call), "and that call reloads what start-up read, so every clone would start with the data of its deploy")
+		} else {
+			v.warnings = appendNew(v.warnings, fmt.Sprintf(only, spelling(fn, call), "so if that call reloads data, the clone starts with the data of its deploy"))
+		}
 	}
 	if len(worked) == 0 {
 		return v
 	}
 	meaning := "Adding it means that every clone makes such calls for as long as it runs: up to " + strconv.Itoa(fn.Quota) + " clones at once, and none while the function is scaled to zero."
 	if fn.Runtime == manifest.RuntimeWasm {
-		meaning += " Each new clone also makes its overdue calls before it serves, and cannot start while they fail. A job for a time of day is overdue, and runs, in every clone that starts after that time."
+		meaning += " Each new clone also makes its overdue calls before it serves, and cannot start while they fail. A timer that fires once is overdue, and fires, in every clone that starts after its time. An ending clone gives each loop one more round."
 	}
 	v.refusal = errors.New(strings.Join([]string{
 		fmt.Sprintf("with its timers made due and no request open, a trial clone called %s. The calls were held back.", strings.Join(worked, " and ")),
@@ -61,17 +65,17 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 	return v
 }
 
-// calledOnlyLater names the destinations of calls that the first round of timers did not make.
-func calledOnlyLater(fn manifest.Function, calls []Call) (names []string) {
+// calledOnlyLater returns the calls that the first round of timers did not make.
+func calledOnlyLater(calls []Call) (later []Call) {
 	first := map[string]bool{}
 	for _, call := range calls {
 		if !call.Later {
 			first[call.Subject()] = true
 		} else if !call.Idle && call.To != "" && !first[call.Subject()] {
-			names = appendNew(names, spelling(fn, call))
+			later = append(later, call)
 		}
 	}
-	return names
+	return later
 }
 
 // spelling returns a call's destination as the manifest spells it.

@@ -37,6 +37,8 @@ type Call struct {
 	Idle bool
 	// Later means that the clone's timers had been made due more than once.
 	Later bool
+	// Reloads means that the function read the same as it started.
+	Reloads bool
 	// Inherited means that the connection was opened before the snapshot.
 	Inherited bool
 }

@@ -35,13 +35,15 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err := os.WriteFile(script, goProcessScript, 0o600); err != nil {
 		return nil, err
 	}
+	edition := sha256.Sum256(goProcessScript)
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
 	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
 		// Go's cache knows nothing of the script, so a flag with no effect keeps its results apart.
-		"-toolexec=/bin/sh '"+script+"'", fmt.Sprintf("-gcflags=syscall=-env=FORKTREE=%x", sha256.Sum256(goProcessScript)),
+		"-toolexec=/bin/sh '"+script+"'", fmt.Sprintf("-gcflags=syscall=-env=FORKTREE=%x", edition),
+		fmt.Sprintf("-gcflags=math/rand/...=-env=FORKTREE=%x", edition),
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")

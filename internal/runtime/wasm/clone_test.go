@@ -83,6 +83,7 @@ func TestEachLifeStartsFromTheSnapshot(t *testing.T) {
 
 func TestClocksNeverGoBack(t *testing.T) {
 	fn, module := wasmtest.Unruly(t)
+	began := time.Now()
 	contents := wasmtest.Warm(t, fn, module)
 	// Pretend that the snapshot came from a machine whose clock is an hour ahead.
 	var state wire.State
@@ -93,17 +94,20 @@ func TestClocksNeverGoBack(t *testing.T) {
 	ahead := contents
 	ahead.State, _ = json.Marshal(state)
 
-	for leastWall, contents := range map[time.Duration]snapshot.Contents{0: contents, time.Hour: ahead} {
+	for _, contents := range []snapshot.Contents{contents, ahead} {
 		clone := subject{fn, imagetest.New(t, contents)}.clone(t)
-		var leastMonotonic time.Duration
+		var leastMonotonic, leastWall time.Duration
 		for range 3 {
 			var monotonic, wall time.Duration // both since the snapshot
 			scan(t, clone, "/clock", &monotonic, &wall)
 			if monotonic < leastMonotonic || wall < leastWall {
 				t.Fatalf("the clocks read %v and %v, want at least %v and %v", monotonic, wall, leastMonotonic, leastWall)
 			}
+			if age := time.Since(began); wall > age {
+				t.Fatalf("the wall clock is %v ahead of this machine's", wall-age)
+			}
 			get(t, clone, "/sleep?ms=20")
-			leastMonotonic, leastWall = monotonic+20*time.Millisecond, wall
+			leastMonotonic, leastWall = monotonic+20*time.Millisecond, wall+19*time.Millisecond
 			wearOut(t, clone)
 		}
 	}

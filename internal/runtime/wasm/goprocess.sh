@@ -1,27 +1,95 @@
-# "go build -toolexec" runs each of Go's tools through this. On WebAssembly, package
-# syscall gives constants for the host name and the process id. This compiles it from
-# a copy that reads them from a variable, which sdk/internal/goruntime sets in each life.
-# An overlay would do the same, but Go refuses one for a toolchain in its module cache.
+# "go build -toolexec" runs each of Go's tools through this. It compiles a few files of the
+# standard library from edited copies, so that each life has what each process has elsewhere.
+# sdk/internal/goruntime sets the variables that they add. An overlay would do the same, but
+# Go refuses one for a toolchain in its module cache.
 set -e
-if [ "$TOOLEXEC_IMPORTPATH" = syscall ]; then
+
+# On WebAssembly, package syscall gives constants for the host name and the process id.
+edit_syscall() {
+	sed -e 's/return "wasip1", nil$/return askProcess().host, nil/' \
+		-e '/^func Getpid/,/^}/s/return 3$/return askProcess().id/' "$1"
+	cat <<-'END'
+		type process struct { host string; id int; asked bool }
+		var thisProcess process
+		func askProcess() process {
+			if thisProcess.asked = true; thisProcess.id == 0 { return process{host: "snapshot", id: 3} }
+			return thisProcess
+		}
+	END
+}
+
+# A generator that is seeded before a snapshot, and not with a constant, notes the generation
+# that will have to renew it. That is 0 in one that nobody renews.
+lineage() {
+	cat <<-'END'
+		var thisLineage struct { generation uint32; isClone bool }
+		//go:wasmimport forktree go_constant
+		//go:noescape
+		func isConstant(seed unsafe.Pointer, size uint32) bool
+		func heirOf[Seed any](seeds ...Seed) uint32 {
+			for i := range seeds {
+				if !thisLineage.isClone && !isConstant(unsafe.Pointer(&seeds[i]), uint32(unsafe.Sizeof(seeds[i]))) {
+					return thisLineage.generation + 1
+				}
+			}
+			return 0
+		}
+		func isInherited(heir uint32) bool { return heir != 0 && heir <= thisLineage.generation }
+	END
+}
+
+edit_rand() {
+	sed -e 's/^._ "unsafe".*/"unsafe"/' "$1"
+	lineage
+}
+
+edit_rng() {
+	sed -e 's/^type rngSource struct {$/& heir uint32/' \
+		-e 's/^func (rng \*rngSource) Seed(seed int64) {$/& rng.heir = heirOf(seed)/' \
+		-e 's/^func (rng \*rngSource) Uint64() uint64 {$/& if isInherited(rng.heir) { rng.renew() }/' "$1"
+	echo 'func (rng *rngSource) renew() {'
+	echo '	for i := range rng.vec { rng.vec[i] = int64(runtime_rand()) }'
+	echo '	rng.heir = thisLineage.generation + 1'
+	echo '}'
+}
+
+edit_pcg() {
+	sed -e 's/^type PCG struct {$/& heir uint32/' \
+		-e 's/return &PCG{seed1, seed2}$/return \&PCG{heirOf(seed1, seed2), seed1, seed2}/' \
+		-e 's/^func (p \*PCG) Seed(seed1, seed2 uint64) {$/& p.heir = heirOf(seed1, seed2)/' \
+		-e 's/^func (p \*PCG) UnmarshalBinary(.*{$/& p.heir = 0/' \
+		-e 's/^func (p \*PCG) AppendBinary(.*{$/& if isInherited(p.heir) { p.renew() }/' \
+		-e 's/^func (p \*PCG) Uint64(.*{$/& if isInherited(p.heir) { p.renew() }/' "$1"
+	echo 'func (p *PCG) renew() { *p = PCG{thisLineage.generation + 1, runtime_rand(), runtime_rand()} }'
+}
+
+edit_chacha8() {
+	sed -e 's/^type ChaCha8 struct {$/& heir uint32/' \
+		-e 's/^.c.state.Init(seed)$/&; c.heir = heirOf(seed)/' \
+		-e 's/^func (c \*ChaCha8) UnmarshalBinary(.*{$/& c.heir = 0/' \
+		-e 's/^func (c \*ChaCha8) AppendBinary(.*{$/& if isInherited(c.heir) { c.renew() }/' \
+		-e 's/^func (c \*ChaCha8) Read(.*{$/& if isInherited(c.heir) { c.renew() }/' \
+		-e 's/^func (c \*ChaCha8) Uint64(.*{$/& if isInherited(c.heir) { c.renew() }/' "$1"
+	echo 'func (c *ChaCha8) renew() {'
+	echo '	*c = ChaCha8{heir: thisLineage.generation + 1}'
+	echo '	c.state.Init64([4]uint64{runtime_rand(), runtime_rand(), runtime_rand(), runtime_rand()})'
+	echo '}'
+}
+
+case $TOOLEXEC_IMPORTPATH in syscall | math/rand | math/rand/v2)
 	for argument; do
 		shift
-		case $argument in */syscall_wasip1.go)
-			copy=${0%/*}/syscall_wasip1.go
+		file=${argument##*/}
+		case $TOOLEXEC_IMPORTPATH/$file in
+		syscall/syscall_wasip1.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
-				echo '//line syscall/syscall_wasip1.go:1'
-				sed -e 's/return "wasip1", nil$/return askProcess().host, nil/' \
-					-e '/^func Getpid/,/^}/s/return 3$/return askProcess().id/' "$argument"
-				echo 'type process struct { host string; id int; asked bool }'
-				echo 'var thisProcess process'
-				echo 'func askProcess() process {'
-				echo '	if thisProcess.asked = true; thisProcess.id == 0 { return process{host: "snapshot", id: 3} }'
-				echo '	return thisProcess'
-				echo '}'
-			} >"$copy"
-			argument=$copy
+				echo "//line $TOOLEXEC_IMPORTPATH/$file:1"
+				"edit_${file%%[_.]*}" "$argument"
+			} >"$copy.go"
+			argument=$copy.go
 		esac
 		set -- "$@" "$argument"
 	done
-fi
+esac
 exec "$@"

@@ -39,7 +39,7 @@ type instance struct {
 	services *Services
 	serves   bool             // its memory will never be captured, so it may know secrets
 	traced   bool             // its first life is to show what it touches
-	trial    *preflight.Trial // nil unless it is a deploy's trial clone
+	trial    *preflight.Trial // nil unless a deploy watches its calls
 	state    wire.State       // of its snapshot; set before its first order
 
 	life       atomic.Pointer[life]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -31,6 +32,9 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 		warn(w.warning)
 	}
 	err := secrets.RedactError(preflight.Check(w.ctx, w.fn, w.startTrial, warn))
+	if err == nil {
+		err = preflight.CheckSchedules(w.fn, w.sightings)
+	}
 	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
 		err = cmp.Or(w.inNewProcess(w.findHotMemory), err)
 	}
@@ -60,26 +64,41 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, in.Kill)()
+	observe := trial.Observe
+	trial.Observe = func(call preflight.Call) {
+		call.Reloads = w.reads.Has(call)
+		observe(call)
+	}
 	in.serves, in.trial = true, &trial
 	// One whose calls are held back may fail for just that reason.
 	if err := in.restore(w.code, w.memory, w.state); err != nil && (!trial.TimersDue || ctx.Err() != nil) {
 		return nil, in.postMortem(err)
 	}
 	if trial.TimersDue && in.state.Schedules {
-		in.tickOn()
+		w.sightings = in.tickOn()
+		w.state.Loops = hostcall.AppendRoles(nil, preflight.RolesOf(w.sightings))
 	}
 	return in, nil
 }
 
 // tickOn makes a trial clone's timers due again and again, to find the calls that a
-// loop makes only on some of its rounds. It gives up on a clone that is slow or dead.
-func (in *instance) tickOn() {
-	const rounds, patience = 64, 2 * time.Second
+// loop makes only on some of its rounds, and returns what the guest saw of its loops
+// in each. It gives up on a clone that is slow or dead.
+func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
+	const mostRounds, patience = 64, 2 * time.Second
 	in.laterTicks.Store(true)
-	deadline := time.Now().Add(patience)
-	for range rounds {
+	for began := time.Now(); ; {
+		deadline := time.Now().Add(hostcall.CatchUpLimit)
+		seen, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.Survey, nil)
+		if err != nil {
+			return rounds
+		}
+		rounds = append(rounds, hostcall.ParseSightings(seen))
+		if len(rounds) > mostRounds || len(rounds) > 2*preflight.LeastSightings && time.Since(began) > patience {
+			return rounds
+		}
 		if _, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.SkipAgain, nil); err != nil {
-			return
+			return rounds
 		}
 	}
 }

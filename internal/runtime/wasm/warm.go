@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
@@ -31,8 +32,10 @@ type warmup struct {
 	code, memory *os.File
 	state        wire.State
 	hot          []int64
-	warning      string       // the guest's own
-	trials       atomic.Int32 // clones started so far
+	warning      string                // the guest's own
+	trials       atomic.Int32          // clones started so far
+	reads        preflight.Reads       // of the cold start
+	sightings    [][]hostcall.Sighting // of the first trial clone, by round
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
@@ -41,6 +44,9 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 	}
 	if progress == nil {
 		progress = func(string) {}
+	}
+	if err := checkGoProgram(fn, module); err != nil {
+		return snapshot.Contents{}, nil, err
 	}
 	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}}
 	steps := []struct {
@@ -57,7 +63,6 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", strings.Split(step.name, ",")[0], err)
 		}
 	}
-	preflight.WarnOfLibraries(module, runtime.Warner(progress))
 	contents, err := w.examine(progress)
 	if err != nil {
 		w.Close()
@@ -106,6 +111,7 @@ func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload
 // first, so that whatever it sets up on first use is in the snapshot too.
 func (w *warmup) coldStart(in *instance) error {
 	deadline := time.Now().Add(w.fn.WarmupTimeout)
+	in.trial = &preflight.Trial{Observe: w.reads.Add}
 	err := w.boot(in, deadline)
 	if err == nil {
 		err = w.sample(in, deadline)

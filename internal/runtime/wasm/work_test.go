@@ -89,7 +89,7 @@ const wear = "/garbage?kb=100000"
 func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "")
-	for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline", "/after-polls"} {
+	for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline", "/after-polls", "/after-ticks"} {
 		for ending, end := range map[string]func(runtime.Instance){
 			"stopped": runtime.Instance.Stop,
 			"worn":    func(clone runtime.Instance) { get(t, clone, wear) },
@@ -124,6 +124,7 @@ func TestWorkBeyondTheGraceIsCutOffAndNamed(t *testing.T) {
 		"/after?ms=3600000":        "1 x timer for main.",
 		"/after-sleep?ms=3600000":  "1 x goroutine that waits for a timer from main.",
 		"/after?ms=0&url=" + u.URL: "1 x open call",
+		"/janitor":                 "1 x goroutine that waits for a ticker from main.",
 	} {
 		clone := s.clone(t)
 		get(t, clone, uri)
@@ -184,18 +185,10 @@ func TestOverdueTimerTellsThePresentTime(t *testing.T) {
 	}
 }
 
-func TestTickerThatARequestLeftHoldsNothingUpIfItCallsNobody(t *testing.T) {
-	clone := newUpstream(t).subject(t, "").clone(t)
-	get(t, clone, "/janitor")
-	if cutOff := stop(t, clone); cutOff != "" {
-		t.Errorf("%q was cut off", cutOff)
-	}
-}
-
 func TestTimerBeyondTheGraceIsNotWaitedFor(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "ticker") // which shows for how long the instance goes on
-	for _, uri := range []string{"/after?ms=3600000", "/after-sleep?ms=3600000"} {
+	for _, uri := range []string{"/after?ms=3600000", "/after-sleep?ms=3600000", "/after-select?ms=3600000"} {
 		clone := s.clone(t)
 		get(t, clone, uri)
 		u.take()
@@ -207,7 +200,6 @@ func TestTimerBeyondTheGraceIsNotWaitedFor(t *testing.T) {
 
 func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
 	for uri, says := range map[string]string{
-		"/janitor":                          "tickers that requests left, such as that of a goroutine from main.",
 		"/dial-quietly?to=127.0.0.1:5432":   "has no sockets",
 		"/dial-quietly?to=sentry.example:1": "has no sockets",
 	} {

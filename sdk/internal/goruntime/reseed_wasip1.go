@@ -24,8 +24,24 @@ func mrandinit(*thread)
 //go:linkname getm runtime.getm
 func getm() *thread
 
-// Reseed repeats the runtime's own start-up, which asks the host for a seed.
-func Reseed() {
+// A lineage mirrors a variable that forktree's build adds to math/rand and math/rand/v2.
+// A generator of the program's own that finds another generation there renews itself.
+type lineage struct {
+	generation uint32
+	isClone    bool
+}
+
+//go:linkname oldLineage math/rand.thisLineage
+var oldLineage lineage
+
+//go:linkname newLineage math/rand/v2.thisLineage
+var newLineage lineage
+
+// Reseed repeats the runtime's own start-up, which asks the host for a seed. The caller
+// is a clone, or will become another snapshot.
+func Reseed(isClone bool) {
+	oldLineage = lineage{oldLineage.generation + 1, isClone}
+	newLineage = oldLineage
 	globalRand.init = false
 	randinit()
 	mrandinit(getm()) // WebAssembly has one thread

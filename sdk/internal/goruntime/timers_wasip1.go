@@ -3,6 +3,7 @@ package goruntime
 import (
 	"errors"
 	"iter"
+	"math/bits"
 	"reflect"
 	"runtime"
 	"time"
@@ -75,6 +76,9 @@ func (t *Timer) When() int64 { return t.when }
 // Repeats reports whether it is a time.Ticker's.
 func (t *Timer) Repeats() bool { return t.period != 0 }
 
+// Period is a ticker's.
+func (t *Timer) Period() time.Duration { return time.Duration(t.period) }
+
 // Move changes when it fires next.
 func (t *Timer) Move(when int64) { resetTimer(t, when, t.period) }
 
@@ -82,22 +86,58 @@ func (t *Timer) Move(when int64) { resetTimer(t, when, t.period) }
 // loop that makes a new timer each time.
 type Owner struct {
 	Goroutine uint64 // 0 for time.AfterFunc
-	Sleeps    bool   // the goroutine is in time.Sleep, not at a channel
 	Function  uintptr
+	Repeats   bool
 }
 
 // Owner returns the zero Owner for the runtime's own timers.
 func (t *Timer) Owner() Owner {
-	pointer := (*[2]unsafe.Pointer)(unsafe.Pointer(&t.argument))[1]
-	switch function, isFunction := t.argument.(func()); {
-	case isFunction:
+	if function, isFunction := t.argument.(func()); isFunction {
 		return Owner{Function: reflect.ValueOf(function).Pointer()}
-	case t.hasChannel && (*channel)(pointer).receiver != nil:
-		return Owner{Goroutine: (*channel)(pointer).receiver.goroutine.id}
-	case reflect.TypeOf(t.argument) == goroutineType:
-		return Owner{Goroutine: (*goroutine)(pointer).id, Sleeps: true}
+	}
+	if waiter := t.waiter(); waiter != nil {
+		return Owner{Goroutine: waiter.id, Repeats: t.Repeats()}
 	}
 	return Owner{}
+}
+
+func (t *Timer) waiter() *goroutine {
+	switch pointer := (*[2]unsafe.Pointer)(unsafe.Pointer(&t.argument))[1]; {
+	case t.hasChannel && (*channel)(pointer).receiver != nil:
+		return (*channel)(pointer).receiver.goroutine
+	case reflect.TypeOf(t.argument) == goroutineType:
+		return (*goroutine)(pointer)
+	}
+	return nil
+}
+
+//go:linkname callersOf runtime.gcallers
+//go:noescape
+func callersOf(g *goroutine, skip int, callers []uintptr) int
+
+var stackBuffer [64]uintptr
+
+// Stack returns the calls in which the timer's goroutine waits, as runtime.Callers would,
+// or else its function. The caller is pinned, and the result is valid until the next call.
+func (t *Timer) Stack() []uintptr {
+	if waiter := t.waiter(); waiter != nil {
+		return stackBuffer[:callersOf(waiter, 0, stackBuffer[:])]
+	}
+	stackBuffer[0] = t.Owner().Function + 1 // like a return address
+	return stackBuffer[:1]
+}
+
+// Place tells where in the program a timer is waited for, and whether it repeats. It
+// is the same in every clone of a snapshot. The caller is pinned.
+func (t *Timer) Place() (place uint64) {
+	if t.Repeats() {
+		place = 1
+	}
+	for _, address := range t.Stack() {
+		const odd = 0x9e3779b97f4a7c15
+		place = bits.RotateLeft64((place^uint64(address))*odd, 31)
+	}
+	return place
 }
 
 // Check compares the mirrored types with the runtime's, and must come before any
@@ -132,13 +172,13 @@ func timersAreAsMirrored() bool {
 			goroutineType = kind
 		}
 	}
-	missing := map[Owner]bool{ // and whether it repeats
-		{Function: reflect.ValueOf(function).Pointer()}: false,
-		{Goroutine: sleeper, Sleeps: true}:              false,
-		{Goroutine: receiver}:                           true,
+	missing := map[Owner]bool{
+		{Function: reflect.ValueOf(function).Pointer()}: true,
+		{Goroutine: sleeper}:                            true,
+		{Goroutine: receiver, Repeats: true}:            true,
 	}
 	for t := range Timers() {
-		if repeats, ours := missing[t.Owner()]; ours && t.Repeats() == repeats {
+		if missing[t.Owner()] && len(t.Stack()) > 0 {
 			delete(missing, t.Owner())
 			t.Move(1)
 		}

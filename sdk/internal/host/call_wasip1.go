@@ -43,9 +43,6 @@ var (
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }
 
-// CallsMade counts all calls so far. It wraps around.
-func CallsMade() uint32 { return lastCall }
-
 func call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
 	goruntime.Pin()
 	lane, turn := callSlots.take(to)

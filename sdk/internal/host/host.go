@@ -22,12 +22,18 @@ const (
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once. Calls that may all stall together have the same to.
 func Call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
+	if observe := Observe; observe != nil {
+		observe(service, payload)
+	}
 	answer, err := call(ctx, service, to, payload)
 	if err != nil && err != context.Canceled {
 		NoteFailure()
 	}
 	return answer, err
 }
+
+// Observe, if set, hears of each call in its caller's goroutine.
+var Observe func(service Service, payload []byte)
 
 var failures atomic.Uint32
 

@@ -43,7 +43,8 @@ const (
 	Invoke                    // a request; Done holds the response and a Ticket
 	Refresh                   // the hook's input; in place of Boot, for a memory file that holds a snapshot
 	Finish                    // ends the life's work. It may also come during an Invoke that has run too long
-	SkipAgain                 // moves the clocks ahead by the Life's Skip once more, and has the guest catch up
+	SkipAgain                 // moves the clocks ahead by the Life's Skip and an odd part of a day, and has the guest catch up
+	Survey                    // Done holds what a trial clone has seen of its loops since the last Survey
 )
 
 // Reports, from the worker.
@@ -112,6 +113,8 @@ type State struct {
 
 	// Schedules says that the guest runs between requests, and can be asked to finish.
 	Schedules bool `json:",omitempty"`
+	// Loops is what the deploy's trial found out about the guest's loops. Each life is told.
+	Loops []byte `json:",omitempty"`
 	// Release names the deploy that the snapshot comes from; a refresh keeps it.
 	// Only the node uses it.
 	Release string `json:",omitempty"`

@@ -60,7 +60,7 @@ func (w *worker) sendNotices() error {
 		return w.conn.Send(wire.Finishing, nil)
 	}
 	if w.serving && w.ranAlone && !w.requestOpen && !w.worn && !w.saidWorn {
-		if w.ranAlone, w.saidWorn = false, w.meter.overBudget(); w.saidWorn {
+		if w.ranAlone, w.saidWorn = false, w.isWorn(); w.saidWorn {
 			return w.calls.Send(wire.Worn, nil)
 		}
 	}

@@ -27,6 +27,8 @@ const (
 	startExport  = "forktree_start"
 	serveExport  = "forktree_serve"
 	finishExport = "forktree_finish"
+	surveyExport = "forktree_survey"
+	loopsExport  = "forktree_loops"
 )
 
 const (
@@ -48,6 +50,7 @@ type guest struct {
 	handle   *wasmtime.Func
 	serve    *wasmtime.Func
 	view     []byte // the memory, at the size it had when last asked
+	wornSize int64  // the size of memory that ends a life; 0 unless this is a clone
 
 	// faults is the userfaultfd of a lazy or traced clone. It must outlive the mapping:
 	// once no process holds it, missing pages read as zeros.

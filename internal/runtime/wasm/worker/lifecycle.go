@@ -1,11 +1,13 @@
 package worker
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -27,6 +29,7 @@ func (w *worker) boot(module []byte) (err error) {
 		return err
 	}
 	g := w.guest
+	w.source = bytes.Clone(module) // the next order takes its buffer
 	if err := w.shareMemory(); err != nil {
 		return err
 	}
@@ -131,13 +134,19 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 		return nil, err
 	}
 	old := w.guest
-	w.guest, w.input, w.skip, w.clock.skipped = g, []byte(life.Identity), life.Skip, life.Skip
+	w.guest, w.skip, w.clock.skipped = g, life.Skip, life.Skip
 	w.preempter.disallow()
 	w.serving, w.unannounced, w.saidWorn = false, false, false
 	before := w.meter.beforeBirth()
+	if err := w.tellOfLoops(); err != nil {
+		return nil, err
+	}
+	w.input = []byte(life.Identity)
 	if _, err := w.callHook(cloneExport, int32(len(w.input))); err != nil {
 		return nil, err
 	}
+	// The other half is for the last request, and for the work that the life then finishes.
+	g.wornSize = (int64(g.memory.DataSize(g.store)) + w.setup.MemoryLimitBytes) / 2
 	w.meter.afterBirth(before, w.setup.DirtyBudgetBytes)
 	if w.serving = g.serve != nil; old != nil {
 		w.meter.suspendDuring(old.discard)
@@ -145,9 +154,20 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 	return base, nil
 }
 
-// skipAgain is for a trial clone, whose calls are held back.
+// tellOfLoops has a trial clone survey its loops, and tells any other life what that found.
+func (w *worker) tellOfLoops() (err error) {
+	if w.input = w.setup.State.Loops; w.skip > 0 {
+		_, err = w.callHook(surveyExport)
+	} else if len(w.input) > 0 {
+		_, err = w.callHook(loopsExport, int32(len(w.input)))
+	}
+	return err
+}
+
+// skipAgain is for a trial clone, whose calls are held back. The odd part shows which
+// timers follow the time of day.
 func (w *worker) skipAgain() error {
-	w.clock.skipped += w.skip
+	w.clock.skipped += w.skip + rand.N(24*time.Hour)
 	w.serving, w.input = false, nil
 	_, err := w.callHook(cloneExport, int32(0))
 	return err

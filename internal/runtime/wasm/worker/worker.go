@@ -66,6 +66,8 @@ type worker struct {
 	memory *os.File
 	clock  *clock
 
+	source   []byte // the module, after a cold start
+	searches int    // of source, for seeds
 	guest    *guest
 	input    []byte // what the guest's next call of "take" gets
 	response []byte
@@ -126,6 +128,8 @@ func (w *worker) obeyNext() error {
 		result, err = w.finish()
 	case wire.SkipAgain:
 		err = w.skipAgain()
+	case wire.Survey:
+		result, err = w.callHook(surveyExport)
 	case wire.Compile:
 		result, err = w.compile(payload)
 	case wire.Load:
@@ -189,13 +193,20 @@ func (w *worker) invoke(request []byte) error {
 // answer ends the present request with w.response.
 func (w *worker) answer() error {
 	report := wire.Done
-	if w.worn = w.meter.overBudget(); w.worn {
+	if w.worn = w.isWorn(); w.worn {
 		report = wire.DoneAndWorn
 	}
 	w.requestOpen, w.ranAlone = false, false
 	w.answered++
 	w.response = append(w.response, w.ticket[:]...)
 	return w.conn.Send(report, w.response)
+}
+
+// isWorn reports whether the life should end. Memory that is taken and never written to
+// is not on the meter, and yet counts against the limit.
+func (w *worker) isWorn() bool {
+	g := w.guest
+	return w.meter.overBudget() || g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
 }
 
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,

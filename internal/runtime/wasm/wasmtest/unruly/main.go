@@ -4,12 +4,12 @@
 //	/trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //	/forge (the platform's headers; its body shows the request's)
 //
-// These report or act: /random, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
+// These report or act: /random, /generators, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
 // /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
-// work.go has the paths that leave work behind, and background work.
+// work.go has the paths that leave work behind. It and loops.go have background work.
 //
 // START=panic, spin or hog spoils the warm-up, START=bad-clone the after-clone
 // hook, and START=holes leaves a heap full of small gaps.
@@ -110,6 +110,10 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	switch name := strings.TrimPrefix(r.URL.Path, "/"); name {
 	case "random":
 		fmt.Fprintln(w, oldrand.Uint64(), rand.Uint64(), cryptorand.Text(), maphash.String(maphash.MakeSeed(), ""))
+	case "generators":
+		for _, generator := range generators {
+			fmt.Fprintln(w, generator.Uint64())
+		}
 	case "clock":
 		fmt.Fprintln(w, int64(time.Since(snapshotAt)), time.Now().UnixNano()-snapshotAt.UnixNano())
 	case "life":

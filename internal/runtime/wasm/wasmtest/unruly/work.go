@@ -42,6 +42,20 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		}(r.FormValue("url"))
 	},
 
+	"after-ticks": func(r *http.Request, wait time.Duration) {
+		go func(url string) {
+			ticker := time.NewTicker(wait / 4)
+			defer ticker.Stop()
+			for range 4 {
+				<-ticker.C
+			}
+			call(url)
+		}(r.FormValue("url"))
+	},
+
+	"order":   func(r *http.Request, _ time.Duration) { orders <- r.FormValue("buyer") },
+	"query":   func(*http.Request, time.Duration) { database.Ping() },
+	"reserve": func(*http.Request, time.Duration) { garbage = make([]byte, 4<<20) }, // and never writes to it
 	"janitor": func(*http.Request, time.Duration) {
 		go func() {
 			for range time.Tick(period) {
@@ -159,6 +173,9 @@ func startBackground(kind, url string) {
 				call(url + "?at=" + strconv.FormatInt(now.UnixNano(), 10))
 			}
 		}()
+	case "tenth reload":
+		reload()
+		fallthrough
 	case "tenth":
 		rounds := 0
 		forever(tick(time.Hour), func() {
@@ -206,5 +223,9 @@ func startBackground(kind, url string) {
 		reload()
 	case "signal":
 		signal.Notify(make(chan os.Signal, 1), os.Interrupt)
+	default:
+		if start := loops[kind]; start != nil {
+			start(url)
+		}
 	}
 }

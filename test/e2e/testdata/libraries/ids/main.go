@@ -21,19 +21,23 @@ import (
 )
 
 var generators = map[string]func() string{
-	"xid":         func() string { return xid.New().String() },
-	"ulid":        func() string { return ulid.Make().String() },
-	"secure ulid": func() string { return ulid.MustNew(ulid.Now(), rand.Reader).String() },
-	"pooled uuid": uuid.NewString,
-	"uuid":        uuid.NewString,
-	"uuid v1":     func() string { return uuid.Must(uuid.NewUUID()).String() },
-	"uuid v7":     func() string { return uuid.Must(uuid.NewV7()).String() },
-	"crypto/rand": rand.Text,
-	"math/rand":   func() string { return fmt.Sprintf("%016x %016x", oldrand.Uint64(), mathrand.Uint64()) },
-	"own source":  func() string { return fmt.Sprintf("%016x", ownSource.Uint64()) },
+	"xid":           func() string { return xid.New().String() },
+	"ulid":          func() string { return ulid.Make().String() },
+	"secure ulid":   func() string { return ulid.MustNew(ulid.Now(), rand.Reader).String() },
+	"pooled uuid":   uuid.NewString,
+	"uuid":          uuid.NewString,
+	"uuid v1":       func() string { return uuid.Must(uuid.NewUUID()).String() },
+	"uuid v7":       func() string { return uuid.Must(uuid.NewV7()).String() },
+	"crypto/rand":   rand.Text,
+	"math/rand":     func() string { return fmt.Sprintf("%016x %016x", oldrand.Uint64(), mathrand.Uint64()) },
+	"own source":    func() string { return fmt.Sprintf("%016x", ownSource.Uint64()) },
+	"constant seed": func() string { return fmt.Sprintf("%016x", constantSource.Uint64()) },
 }
 
-var ownSource = oldrand.New(oldrand.NewSource(mathrand.Int64()))
+var (
+	ownSource      = oldrand.New(oldrand.NewSource(mathrand.Int64()))
+	constantSource = oldrand.New(oldrand.NewSource(1))
+)
 
 var db = postgres.Open("db")
 

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"database/sql"
+	"database/sql/driver"
+	oldrand "math/rand"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/sdk"
+)
+
+// orders gets the buyer of each request to /order.
+var orders = make(chan string, 1000)
+
+// loops are further kinds of background work. Those that take orders pass them on as ?buyers=A,B.
+var loops = map[string]func(url string){
+	"paced with a ticker": func(url string) {
+		ticker := time.NewTicker(time.Minute)
+		go sendPaced(url, func() <-chan time.Time { return ticker.C })
+	},
+	"paced with a timer": func(url string) {
+		go sendPaced(url, func() <-chan time.Time { return time.After(time.Minute) })
+	},
+	"one each tick": func(url string) {
+		go func() {
+			for range time.Tick(period) {
+				if len(orders) > 0 {
+					call(url + "?buyers=" + <-orders)
+				}
+			}
+		}()
+	},
+	"slow ticker": func(url string) {
+		go func() {
+			for range time.Tick(time.Hour) {
+				sendOrders(url)
+			}
+		}()
+	},
+	"slow sleep": func(url string) {
+		go func() {
+			for {
+				time.Sleep(time.Hour)
+				sendOrders(url)
+			}
+		}()
+	},
+	"slow function": func(url string) {
+		var again func()
+		again = func() { sendOrders(url); time.AfterFunc(time.Hour, again) }
+		again()
+	},
+	"hook": func(url string) {
+		sdk.OnFlush(func(context.Context) { sendOrders(url) })
+		sdk.OnRefresh(func([]byte) error { orders <- "refresh"; return nil })
+	},
+	"stuck hook": func(url string) {
+		sdk.OnFlush(func(context.Context) {
+			if len(orders) > 0 {
+				select {}
+			}
+		})
+		sdk.OnFlush(func(context.Context) { sendOrders(url) })
+	},
+	"refreshed batch": func(url string) {
+		sdk.OnRefresh(func([]byte) error { orders <- "refresh"; return nil })
+		go func() {
+			for range time.Tick(time.Second) {
+				sendOrders(url)
+			}
+		}()
+	},
+	"full batches": func(url string) {
+		go func() {
+			for {
+				call(url + "?buyers=" + <-orders + "," + <-orders)
+			}
+		}()
+	},
+
+	"short jitter": func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
+	"long jitter":  func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
+	"two pauses": func(url string) {
+		go reloadAfter(url, func() { time.Sleep(period); time.Sleep(period) })
+	},
+	"detached jitter": func(url string) {
+		go func() {
+			for range time.Tick(6 * time.Second) {
+				time.AfterFunc(time.Minute+rand.N(time.Minute), func() { call(url) })
+			}
+		}()
+	},
+	"heartbeat": func(url string) {
+		go func() {
+			for now := range time.Tick(time.Hour) {
+				call(url + "?at=" + now.Format("150405.000000000"))
+			}
+		}()
+	},
+	"sale": func(url string) { // it opens in an hour, and closes a day later
+		go func() {
+			time.Sleep(time.Hour)
+			time.Sleep(24 * time.Hour)
+			call(url + "?closed")
+		}()
+	},
+	"midnight": func(string) { go atMidnight() },
+	"jittered sleep": func(string) {
+		go func() {
+			for {
+				time.Sleep(time.Minute + rand.N(time.Minute))
+			}
+		}()
+	},
+}
+
+func sendPaced(url string, idle func() <-chan time.Time) {
+	for {
+		select {
+		case buyer := <-orders:
+			<-time.After(period)
+			call(url + "?buyers=" + buyer)
+		case <-idle():
+		}
+	}
+}
+
+func sendOrders(url string) {
+	var buyers []string
+	for len(orders) > 0 {
+		buyers = append(buyers, <-orders)
+	}
+	if buyers != nil {
+		call(url + "?buyers=" + strings.Join(buyers, ","))
+	}
+}
+
+func reloadAfter(url string, pause func()) {
+	for range time.Tick(6 * time.Second) {
+		pause()
+		call(url)
+	}
+}
+
+func atMidnight() {
+	const day = 24 * time.Hour
+	for {
+		time.Sleep(time.Until(time.Now().Truncate(day).Add(day)))
+	}
+}
+
+// generators has four that differ on each replica, and then three that do not.
+var generators = []rand.Source{
+	oldrand.New(oldrand.NewSource(time.Now().UnixNano())),
+	oldrand.New(oldrand.NewSource(time.Now().Unix())),
+	rand.NewPCG(rand.Uint64(), 1),
+	rand.NewChaCha8([32]byte([]byte(cryptorand.Text() + "......"))),
+	oldrand.New(oldrand.NewSource(20270105)),
+	rand.NewPCG(1, 0xdecafbadc0ffee),
+	rand.NewChaCha8([32]byte([]byte("the same seat map on each server"))),
+}
+
+// database has connections that do nothing, and last for half an hour.
+var database = func() *sql.DB {
+	db := sql.OpenDB(nothing{})
+	db.SetConnMaxLifetime(30 * time.Minute)
+	return db
+}()
+
+type nothing struct{ driver.Conn }
+
+func (nothing) Connect(context.Context) (driver.Conn, error) { return nothing{}, nil }
+func (nothing) Driver() driver.Driver                        { return nil }
+func (nothing) Close() error                                 { return nil }
