@@ -21,6 +21,10 @@ fetch the whole image one fault at a time.
 We took the last. Its price is that a function cannot rely on memory from one request to the next, which a function
 that may be scaled to zero cannot do anyway.
 
+Weighed again when rebirths were found to lose work: a worn life could collect and go on. It was not built, and not measured anew.
+On the large heap the figures above rule it out. On a small one it would make rebirths rare, but scale-in, releases and new instances
+end and begin lives all the same, so each of those faults needed its own fix, and would only have been harder to see.
+
 ## How it is done
 
 - The worker reads its private memory from the kernel after each request. That counts garbage and copied pages alike, in

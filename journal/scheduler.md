@@ -93,6 +93,9 @@ A third check found these:
 | Two batchers in a chain lost their contents | Tickers get one last round for each of them, three at most |
 | sentry-go has its own transport and drops its errors: 0 of 5 events, and no word | Each refused connection is logged |
 
+Later findings changed several of these answers: [where a loop waits](bug-g2-worker-with-a-ticker.md), [far tickers](bug-g3-slow-batcher.md),
+[a request's ticker](bug-g17-countdown.md), [jitter](bug-g10-reload-with-jitter.md) and [times of day](bug-g7-time-of-day.md).
+
 ## A catch-up that fails
 
 If the price service is down, a new life's reload fails and it has only the deploy's prices. A normal server would have had the last

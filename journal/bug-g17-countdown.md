@@ -1,0 +1,13 @@
+# G17: A countdown on a request's ticker was dropped
+
+**How it showed.** A goroutine counted ten ticks and then captured the payment. Of 1,000 orders as few as 594 were captured. It was logged,
+and not counted.
+
+**Cause.** An ending life gave up on such a ticker at its first tick with no call.
+
+**Fix.** A ticker that a request left is work like any timer: it is waited for through the grace, and then counted as cut off.
+
+**Tests.** `TestWorkThatARequestLeftIsFinishedBeforeTheEnd`, `TestWorkBeyondTheGraceIsCutOffAndNamed`.
+
+**Cost and limits.** An endless loop that a request starts cannot be told from a countdown. It holds each life, and its share of the quota,
+for the whole grace. The cut-off names it and says to start it in `init`.
