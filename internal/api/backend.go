@@ -6,6 +6,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/readiness"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A Backend is the running node, as far as the API needs it beyond the
@@ -54,6 +55,10 @@ type FunctionState struct {
 	Ceiling        *int   // the most instances that memory and fitness allow; nil if no limit is known
 	LastFailure    string // of the last fork, if it failed
 	Readiness      readiness.Node
+	// Heard is the catalog.Function.Written of the record that the node goes by, and
+	// Serves the snapshots that may yet be given a request.
+	Heard  int64
+	Serves []snapshot.ID
 	// The last scale-out request that the node has heard of, from the catalog or from
 	// other nodes: its total, or zero once its hold has ended, and its order.
 	Held      int

@@ -103,6 +103,7 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 	now := cmp.Or(agreedTime(status.Nodes, len(view.Members)), time.Now())
 	fleet := census{view, status, now}
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
+	status.Laggards = fleet.laggards()
 	return status, nil
 }
 

@@ -45,6 +45,10 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 			Offered: f.Offered, Answered: f.Answered, Refused: f.Refused, Failed: f.Failed,
 			Spilled: f.Spilled, Executed: f.Executed, RequestSeconds: f.RequestSeconds,
 			LastFailure: f.LastFailure, Held: int32(f.Held), HoldOrder: f.HoldOrder, Readiness: describeReadiness(f.Readiness),
+			Heard: f.Heard,
+		}
+		for _, id := range f.Serves {
+			status.Functions[name].Serves = append(status.Functions[name].Serves, id.String())
 		}
 		if f.Ceiling != nil {
 			status.Functions[name].Ceiling = new(int32(*f.Ceiling))

@@ -83,7 +83,7 @@ func (s *Server) writeFunction(ctx context.Context, given *apiv1.Command, functi
 
 func (s *Server) describeRevisions(ctx context.Context, fn catalog.Function) *apiv1.RevisionsResponse {
 	ready := map[string]int32{}
-	nodes, _ := s.statuses(ctx, s.config.Catalog.View().Members)
+	nodes, silent := s.statuses(ctx, s.config.Catalog.View().Members)
 	for _, node := range nodes {
 		for _, instance := range node.Instances {
 			if instance.Ready && instance.Function == fn.Spec.Name {
@@ -93,6 +93,7 @@ func (s *Server) describeRevisions(ctx context.Context, fn catalog.Function) *ap
 	}
 	back, _ := fn.RollbackTo()
 	response := &apiv1.RevisionsResponse{Function: fn.Spec.Name, RollbackTo: int32(back)}
+	response.Laggards = append(laggardsOf(fn, nodes), s.silentLaggards(ctx, fn.Spec.Name, silent)...)
 	for _, r := range fn.Revisions() {
 		id := r.Snapshot.ID().String()
 		described := &apiv1.Revision{

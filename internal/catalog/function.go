@@ -44,6 +44,9 @@ type Function struct {
 
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
 	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
+
+	// Written is the catalog's revision at which the record last changed. It is set only on one that was read.
+	Written int64 `json:"-"`
 }
 
 // A Publication is a revision other than the main one.
@@ -77,6 +80,7 @@ func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
 		decoded.Snapshot.Hot = decoded.Hot
 	}
+	decoded.Written = record.GetModRevision()
 	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
 	decoded.Code = cmp.Or(decoded.Code, decoded.Main)
 	return decoded.Function, err
@@ -139,11 +143,15 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if slices.ContainsFunc(fences, func(fence string) bool { return r.get(fence).GetModRevision() > since }) {
 			return nil, ErrFenced
 		}
-		if err := errors.Join(c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
-			return nil, err
-		}
 		old, err := r.function(spec.Name)
 		if err != nil && !errors.Is(err, ErrNotFound) {
+			return nil, err
+		}
+		spec := spec
+		if rollout.Base != (snapshot.ID{}) && err == nil {
+			spec.TakeScaling(old.Spec) // only a deploy sets these, and one may have come since the refresh began
+		}
+		if err := errors.Join(c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
 			return nil, err
 		}
 		if old.Deleted {

@@ -81,3 +81,23 @@ func TestTombstoneNamesThePatchesToo(t *testing.T) {
 		}
 	}
 }
+
+// A deploy and a rollback both come while a secret's republish is under way.
+func TestRefreshKeepsTheFunctionsLatestSettings(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	before, after := spec(8), spec(2)
+	before.Min, before.Hosts, after.Hosts = 6, []string{"old.example.com"}, []string{"new.example.com"}
+	first, err := a.Publish(ctx, before, newSnapshot(), twoNodes)
+	must(t, err)
+	since, err := a.Begin(ctx)
+	must(t, err)
+	_, err = a.Publish(ctx, after, newSnapshot(), twoNodes)
+	must(t, err)
+	must(t, a.Rollback(ctx, Command{}, "f"))
+
+	f, err := a.PublishSince(ctx, math.MaxInt64, before, newSnapshot(), twoNodes, Rollout{Since: since, Base: first.Snapshot.ID(), Automatic: true})
+	if must(t, err); encode(f.Spec) != encode(after) {
+		t.Errorf("the settings are %s, and the last deploy's were %s", encode(f.Spec), encode(after))
+	}
+}

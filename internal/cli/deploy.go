@@ -28,8 +28,8 @@ registry's, an OCI layout or an archive from docker save. The node pulls it with
 this machine's Docker credentials. FOLDER may then be left out.
 
 Each deploy makes a numbered revision. On every node it takes over from the old
-one once it has as many instances ready. The command waits for that, and warns if
-it takes longer than --wait.`,
+one once it has as many instances ready. The command waits for that, and warns of
+each node that is still behind after --wait, or does not answer.`,
 		Example: `  forktree deploy examples/checkout
   forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8
   forktree deploy examples/checkout --traffic 10

@@ -1,8 +1,8 @@
 package cli
 
 import (
+	"context"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -42,7 +42,8 @@ function's quota. A revision with 0% has its image brought to the nodes, so that
 can take over at once.
 
 A node goes on serving as before until it has a revision's image and instances.
-The command returns when no other revision has an instance left.`,
+The command returns when no other revision has an instance left. It fails, and names
+the node, if one is still behind after --wait, or may run instances and does not answer.`,
 		Example: `  forktree traffic checkout 4=90 5=10
   forktree traffic checkout 5=100`,
 		Args: cobra.RangeArgs(2, 3),
@@ -83,7 +84,8 @@ with it; quota, min, idle, every_site and the schedule stay as they are.
 To undo only a refresh, name the revision before it. A function that has never had
 other code goes back to that one by itself.
 
-The command returns when no other revision has an instance left.`,
+The command returns when no other revision has an instance left. It fails, and names
+the node, if one is still behind after --wait, or may run instances and does not answer.`,
 		Example: `  forktree rollback checkout
   forktree rollback checkout 3`,
 		Args: cobra.RangeArgs(1, 2),
@@ -120,25 +122,25 @@ func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string,
 		} else {
 			revisions, err = cluster.SetTraffic(cmd.Context(), function, percents)
 		}
-		following := func() bool {
-			return *wait > 0 && (revisions.CatalogError != "" || slices.ContainsFunc(revisions.Revisions, lingers))
-		}
-		for deadline := time.Now().Add(*wait); err == nil && following() && time.Now().Before(deadline); {
-			time.Sleep(movePoll)
-			revisions, err = cluster.Revisions(cmd.Context(), function)
-		}
 		if err != nil {
 			return err
 		}
-		if err := printRevisions(cmd, revisions, *asJSON); err != nil || !following() {
+		revisions, lost := awaitMove(cmd.Context(), revisions, *wait, func(ctx context.Context) (*apiv1.RevisionsResponse, error) {
+			return cluster.Revisions(ctx, function)
+		})
+		if err := printRevisions(cmd, revisions, *asJSON); err != nil || *wait <= 0 || moved(revisions) {
 			return err
 		}
-		return fmt.Errorf("the change is recorded, but after %v other revisions still run; `forktree tree %s` shows where", *wait, function)
+		if lost != nil {
+			return fmt.Errorf("the change is recorded, but it is not known whether the nodes have followed: %w", lost)
+		}
+		return fmt.Errorf("the change is recorded, but after %v other revisions may still run%s", *wait, where(revisions))
 	}
 }
 
 func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bool) error {
 	warnOutOfDate(cmd, list.CatalogError)
+	printLaggards(cmd, list)
 	if asJSON {
 		return printJSON(cmd.OutOrStdout(), list)
 	}

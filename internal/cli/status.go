@@ -124,7 +124,7 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	if status.CatalogError != "" {
 		fmt.Fprintf(w, "\netcd does not answer: %s\nFunctions keep serving, but nothing can be deployed and no quota can move.\n", status.CatalogError)
 	}
-	if len(status.Unreachable)+len(status.Shortfalls) > 0 {
+	if len(status.Unreachable)+len(status.Shortfalls)+len(status.Laggards) > 0 {
 		fmt.Fprintln(w)
 	}
 	for _, shortfall := range status.Shortfalls {
@@ -132,6 +132,9 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	for _, node := range status.Unreachable {
 		fmt.Fprintf(w, "%s does not answer: %s\n", node.Node, node.Error)
+	}
+	for _, laggard := range status.Laggards {
+		fmt.Fprintf(w, "%s.\n", laggard.Text)
 	}
 	for _, node := range status.Nodes {
 		if node.Unconfirmed {

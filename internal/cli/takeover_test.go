@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 )
@@ -19,5 +22,20 @@ func TestTakeoverEndsWhenNoReplacedRevisionRuns(t *testing.T) {
 		if got := tookOver(c.list, 2); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
+	}
+}
+
+func TestWaitForAMoveOutlastsNodesThatDoNotAnswer(t *testing.T) {
+	behind := &apiv1.RevisionsResponse{Laggards: []*apiv1.Laggard{{Node: "a", MayServe: true}}}
+	harmless := &apiv1.RevisionsResponse{Laggards: []*apiv1.Laggard{{Node: "a", Silent: true}}}
+	answers := []*apiv1.RevisionsResponse{nil, behind, nil, harmless}
+	list, err := awaitMove(t.Context(), behind, time.Minute, func(context.Context) (next *apiv1.RevisionsResponse, err error) {
+		if next, answers = answers[0], answers[1:]; next == nil {
+			err = errors.New("no node of the cluster answers")
+		}
+		return next, err
+	})
+	if list != harmless || err != nil {
+		t.Errorf("the wait ended with %v, %v", list, err)
 	}
 }

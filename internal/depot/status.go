@@ -115,6 +115,15 @@ type Stats struct {
 	Orphans                  Orphans
 }
 
+// Available is the memory that an image could have if every idle one were evicted. It is
+// less than nothing on a node that is over its limit.
+func (d *Depot) Available() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	free, idle := d.memoryLocked()
+	return free + idle
+}
+
 // Stats returns the depot's present figures.
 func (d *Depot) Stats() Stats {
 	s := Stats{

@@ -55,6 +55,7 @@ type instance struct {
 	idempotent   bool    // as its own revision says
 	held         bool    // ready, but waiting for the rest of its revision
 	retired      string  // why; it takes no further request
+	withdrawn    string  // why it is to be retired as soon as it has started
 	traced       bool    // it shows, or will, what requests read
 	unseen       int     // requests that it has served since its trace was looked at
 }
@@ -230,6 +231,8 @@ func (p *Pool) admit(in *instance, sample time.Duration, wholeAtBirth bool) {
 	}
 	if p.stopping {
 		p.retire(in, nodeStops)
+	} else if in.withdrawn != "" {
+		p.retire(in, in.withdrawn)
 	} else if in.held = p.mustWait(in); in.held {
 		p.reconcile()
 	} else {

@@ -182,7 +182,8 @@ func (p *Pool) SetKeep(instances int) {
 }
 
 // SetSource says what the node has of the newest snapshot; nil is nothing that
-// can be forked yet. An older one stays in use until then, if it has instances.
+// can be forked yet. An older one stays in use until then, if it has instances
+// and is not withdrawn.
 func (p *Pool) SetSource(newest snapshot.ID, source *Source) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/readiness"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -27,6 +28,7 @@ type function struct {
 	knownCeiling atomic.Pointer[int]
 	hold         atomic.Pointer[plan.Hold]      // nil at first
 	published    atomic.Pointer[readiness.Node] // nil at first
+	heard        atomic.Int64                   // the Written of the last record that the pool has been set to
 
 	// The rest belongs to the loop.
 	record   catalog.Function
@@ -43,6 +45,7 @@ type function struct {
 	canary    *canary       // nil unless the traffic is split
 	wholeAt   time.Time     // since when the node has served from a whole image; zero if it does not
 	changedAt time.Time     // when the revisions in use last changed
+	takeover  takeover.Tracker[snapshot.ID]
 	scheduled calendar.Demand
 
 	copySearch copySearch
@@ -89,6 +92,9 @@ func (l *loop) syncCatalog() {
 	l.functions.Store(&functions)
 	l.syncPlanned()
 	l.syncImages()
+	for _, f := range functions {
+		f.heard.Store(f.record.Written)
+	}
 	l.scaleOuts.sync(view)
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/plan/workset"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -19,11 +20,12 @@ import (
 // A holding is what the node has of one snapshot.
 type holding struct {
 	copy      plan.Copy
-	parents   []string     // while the image arrives
-	filling   bool         // a standby copy is on its way, which copy does not show
-	preloaded bool         // the stored copy has been brought into memory once
-	readied   *image.Image // the one that the runtime was last told of
-	inMemory  float64      // the share of the image; 0 while filling
+	parents   []string       // while the image arrives
+	filling   bool           // a standby copy is on its way, which copy does not show
+	preloaded bool           // the stored copy has been brought into memory once, unasked
+	reload    takeover.Retry // of the stored copy, while it is needed
+	readied   *image.Image   // the one that the runtime was last told of
+	inMemory  float64        // the share of the image; 0 while filling
 
 	// What a chunk took when demand last brought an image from other nodes, and from the disk.
 	chunkCopy, chunkLoad time.Duration
@@ -87,11 +89,14 @@ func (l *loop) syncImages() {
 			from.CopyBytes, from.Concurrency, from.CostlyForks = f.fit.CopyBytes, f.fit.Concurrency, f.fit.CostlyForks
 		}
 		l.makeReady(f)
-		l.syncCanary(f, images, stored)
+		l.syncCanary(f, status, images, stored)
 		l.syncKeep(f)
 		f.pool.SetSource(f.snapshot, from)
+		l.endOverdue(f)
 		if f.copy == plan.Stored && !f.preloaded {
 			l.preload(f)
+		} else {
+			l.loadSuccessor(f, status)
 		}
 		l.paceImages(f)
 		l.dropRetired(f)

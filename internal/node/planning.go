@@ -28,7 +28,7 @@ func (l *loop) observe() plan.Observation {
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
 			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
 			Service: status.Service, StartTime: status.StartTime,
-			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites,
+			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites, Urgent: f.takeover.Urgent(l.now()),
 		})
 		if f.canary != nil {
 			seen.Functions = append(seen.Functions, f.canary.local(f, status.Live))
@@ -101,7 +101,7 @@ func (l *loop) fetch(f *function, feed source.Feed) {
 		refusal = "the node has no room"
 	} else if f.fit.Err != nil {
 		refusal = f.fit.Err.Error()
-	} else if err := l.depot.Fetch(f.record.Snapshot, feed); err != nil {
+	} else if err := l.fetchMain(f, feed); err != nil {
 		refusal = err.Error()
 	}
 	if refusal != "" {

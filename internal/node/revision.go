@@ -8,7 +8,6 @@ import (
 	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan"
-	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -59,7 +58,7 @@ func (l *loop) syncRevisions(f *function, record catalog.Function) {
 func (l *loop) paceImages(f *function) {
 	if f.copy != plan.Whole && !f.filling {
 		status := f.pool.Status()
-		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow)
+		l.depot.SetUnhurried(f.snapshot, status.Serving && !status.Slow && !f.takeover.Urgent(l.now()))
 	}
 	if f.canary != nil {
 		l.depot.SetUnhurried(f.canary.snapshot, true)
@@ -83,7 +82,7 @@ func (f *function) patchesFrom(id snapshot.ID) bool {
 }
 
 // syncCanary tells the pool whether it can fork the second revision.
-func (l *loop) syncCanary(f *function, images []depot.ImageStatus, stored []snapshot.ID) {
+func (l *loop) syncCanary(f *function, main depot.ImageStatus, images []depot.ImageStatus, stored []snapshot.ID) {
 	if f.copy != plan.Whole || !l.ReserveOnly && !f.use.Recent(l.now()) { // standby is for the main revision alone
 		f.wholeAt = time.Time{}
 	} else if f.wholeAt.IsZero() {
@@ -95,14 +94,12 @@ func (l *loop) syncCanary(f *function, images []depot.ImageStatus, stored []snap
 		return
 	}
 	var from *dispatch.Source
-	if status := c.holding.update(c.snapshot, images, stored); status.Whole {
+	status := c.holding.update(c.snapshot, images, stored)
+	if status.Whole {
 		from = memorySource(c.Spec, status)
 	}
 	f.pool.SetCanary(from, c.Percent)
-	if c.copy == plan.Stored && f.wantsCanary() && !c.preloaded {
-		c.preloaded = true
-		l.depot.Fetch(c.Snapshot, source.Feed{}) // without it, the main revision serves alone here
-	}
+	l.loadCanary(f, main, status)
 }
 
 func (f *function) wantsCanary() bool {

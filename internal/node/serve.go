@@ -152,6 +152,7 @@ func (n *node) State() api.NodeState {
 		ControlMessages: n.controlMessages.Load(), ControlBytes: n.controlBytes.Load(),
 	}
 	for _, f := range *n.loop.functions.Load() {
+		heard := f.heard.Load() // first, so that the pool is no older
 		status, counters := f.pool.Status(), f.front.Counters()
 		hold := cmp.Or(f.hold.Load(), &plan.Hold{})
 		state.Functions[f.name] = api.FunctionState{
@@ -159,7 +160,7 @@ func (n *node) State() api.NodeState {
 			Offered: counters.Entered, Answered: counters.Answered, Refused: counters.Refused, Failed: counters.Failed,
 			Spilled: counters.Spilled, RequestSeconds: counters.RequestTime.Seconds(),
 			Ceiling: f.knownCeiling.Load(), LastFailure: status.LastFailure, Held: hold.Instances, HoldOrder: hold.Order,
-			Readiness: f.readiness(),
+			Readiness: f.readiness(), Heard: heard, Serves: f.pool.Serves(),
 		}
 		state.Instances = append(state.Instances, f.pool.Instances()...)
 	}

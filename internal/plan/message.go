@@ -80,6 +80,7 @@ type Local struct {
 	Serving  bool            // it can fork now, perhaps from an older snapshot
 	Slow     bool            // but its clones would wait for pages
 	Speed    float64         // of its clones then, from 0 to 1
+	Urgent   bool            `cbor:",omitempty"` // it must soon stop the older snapshot, so its copy cannot wait its turn
 
 	Ready    int // instances
 	Outgoing int `cbor:",omitempty"` // of those, the ones that another snapshot's are replacing now

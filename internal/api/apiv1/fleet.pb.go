@@ -1516,7 +1516,9 @@ type StatusResponse struct {
 	Stranded   []*StrandedRights `protobuf:"bytes,6,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	Shortfalls []*Shortfall      `protobuf:"bytes,7,rep,name=shortfalls,proto3" json:"shortfalls,omitempty"`
 	// One for each function.
-	Readiness     []*Readiness `protobuf:"bytes,8,rep,name=readiness,proto3" json:"readiness,omitempty"`
+	Readiness []*Readiness `protobuf:"bytes,8,rep,name=readiness,proto3" json:"readiness,omitempty"`
+	// Among the nodes that answered.
+	Laggards      []*Laggard `protobuf:"bytes,30,rep,name=laggards,proto3" json:"laggards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1607,6 +1609,93 @@ func (x *StatusResponse) GetReadiness() []*Readiness {
 	return nil
 }
 
+func (x *StatusResponse) GetLaggards() []*Laggard {
+	if x != nil {
+		return x.Laggards
+	}
+	return nil
+}
+
+// A Laggard is a node that is not known to serve a function as the catalog says.
+type Laggard struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Node     string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Function string                 `protobuf:"bytes,2,opt,name=function,proto3" json:"function,omitempty"`
+	// For people to read.
+	Text string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	// It did not answer.
+	Silent bool `protobuf:"varint,4,opt,name=silent,proto3" json:"silent,omitempty"`
+	// False for a silent node that has none of the function's rights.
+	MayServe      bool `protobuf:"varint,5,opt,name=may_serve,json=mayServe,proto3" json:"may_serve,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Laggard) Reset() {
+	*x = Laggard{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Laggard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Laggard) ProtoMessage() {}
+
+func (x *Laggard) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
+func (*Laggard) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Laggard) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Laggard) GetFunction() string {
+	if x != nil {
+		return x.Function
+	}
+	return ""
+}
+
+func (x *Laggard) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Laggard) GetSilent() bool {
+	if x != nil {
+		return x.Silent
+	}
+	return false
+}
+
+func (x *Laggard) GetMayServe() bool {
+	if x != nil {
+		return x.MayServe
+	}
+	return false
+}
+
 // Readiness estimates what a function would get if it needed its whole quota now.
 type Readiness struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1632,7 +1721,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1733,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1746,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Readiness) GetFunction() string {
@@ -1751,7 +1840,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1852,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1865,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Shortfall) GetFunction() string {
@@ -1811,7 +1900,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1912,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1925,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -1870,7 +1959,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1971,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1984,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -1920,7 +2009,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2021,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2034,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 type DashboardRequest struct {
@@ -1956,7 +2045,7 @@ type DashboardRequest struct {
 
 func (x *DashboardRequest) Reset() {
 	*x = DashboardRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2057,7 @@ func (x *DashboardRequest) String() string {
 func (*DashboardRequest) ProtoMessage() {}
 
 func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2070,7 @@ func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
 func (*DashboardRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 type DashboardResponse struct {
@@ -1993,7 +2082,7 @@ type DashboardResponse struct {
 
 func (x *DashboardResponse) Reset() {
 	*x = DashboardResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2094,7 @@ func (x *DashboardResponse) String() string {
 func (*DashboardResponse) ProtoMessage() {}
 
 func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2107,7 @@ func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
 func (*DashboardResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DashboardResponse) GetPath() string {
@@ -2138,7 +2227,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
 	"answeredBy\"\x0f\n" +
-	"\rStatusRequest\"\xb3\x03\n" +
+	"\rStatusRequest\"\xe5\x03\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.forktree.v1.NodeStatusResponseR\x05nodes\x12:\n" +
@@ -2149,7 +2238,14 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\n" +
 	"shortfalls\x18\a \x03(\v2\x16.forktree.v1.ShortfallR\n" +
 	"shortfalls\x124\n" +
-	"\treadiness\x18\b \x03(\v2\x16.forktree.v1.ReadinessR\treadiness\"\xbf\x02\n" +
+	"\treadiness\x18\b \x03(\v2\x16.forktree.v1.ReadinessR\treadiness\x120\n" +
+	"\blaggards\x18\x1e \x03(\v2\x14.forktree.v1.LaggardR\blaggards\"\x82\x01\n" +
+	"\aLaggard\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
+	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\x12\x16\n" +
+	"\x06silent\x18\x04 \x01(\bR\x06silent\x12\x1b\n" +
+	"\tmay_serve\x18\x05 \x01(\bR\bmayServe\"\xbf\x02\n" +
 	"\tReadiness\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -2206,7 +2302,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2233,74 +2329,76 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*MembersResponse)(nil),       // 22: forktree.v1.MembersResponse
 	(*StatusRequest)(nil),         // 23: forktree.v1.StatusRequest
 	(*StatusResponse)(nil),        // 24: forktree.v1.StatusResponse
-	(*Readiness)(nil),             // 25: forktree.v1.Readiness
-	(*Shortfall)(nil),             // 26: forktree.v1.Shortfall
-	(*StrandedRights)(nil),        // 27: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 28: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 29: forktree.v1.RemoveNodeResponse
-	(*DashboardRequest)(nil),      // 30: forktree.v1.DashboardRequest
-	(*DashboardResponse)(nil),     // 31: forktree.v1.DashboardResponse
-	(*durationpb.Duration)(nil),   // 32: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 33: google.protobuf.Timestamp
-	(*Instance)(nil),              // 34: forktree.v1.Instance
-	(*Image)(nil),                 // 35: forktree.v1.Image
-	(*Event)(nil),                 // 36: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 37: forktree.v1.NodeStatusResponse
+	(*Laggard)(nil),               // 25: forktree.v1.Laggard
+	(*Readiness)(nil),             // 26: forktree.v1.Readiness
+	(*Shortfall)(nil),             // 27: forktree.v1.Shortfall
+	(*StrandedRights)(nil),        // 28: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 29: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 30: forktree.v1.RemoveNodeResponse
+	(*DashboardRequest)(nil),      // 31: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 32: forktree.v1.DashboardResponse
+	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
+	(*Instance)(nil),              // 35: forktree.v1.Instance
+	(*Image)(nil),                 // 36: forktree.v1.Image
+	(*Event)(nil),                 // 37: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 38: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	32, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	32, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	33, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	33, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	32, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	33, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	33, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	34, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	34, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	35, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	35, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	36, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	36, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	34, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	37, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	35, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
 	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	37, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	38, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	27, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	26, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
-	25, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
-	0,  // 23: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 24: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 25: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 26: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 27: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 28: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 29: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 30: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 31: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 32: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 33: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	30, // 34: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	28, // 35: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 36: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 37: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 38: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 39: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 40: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 41: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 42: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 43: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 44: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 45: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	31, // 46: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	29, // 47: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	36, // [36:48] is the sub-list for method output_type
-	24, // [24:36] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	28, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	27, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	26, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
+	25, // 23: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
+	0,  // 24: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 25: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 26: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 27: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 28: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 29: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 30: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 31: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 32: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 33: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 34: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	31, // 35: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	29, // 36: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 37: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 38: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 39: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 40: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 41: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 42: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 43: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 44: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 45: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 46: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	32, // 47: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	30, // 48: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	37, // [37:49] is the sub-list for method output_type
+	25, // [25:37] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2316,7 +2414,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

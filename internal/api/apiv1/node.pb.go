@@ -452,9 +452,13 @@ type FunctionState struct {
 	LastFailure string `protobuf:"bytes,12,opt,name=last_failure,json=lastFailure,proto3" json:"last_failure,omitempty"`
 	// The total of the last scale request that the node has heard of, or 0 once its
 	// hold has ended, and that request's order.
-	Held          int32          `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
-	HoldOrder     int64          `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
-	Readiness     *NodeReadiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	Held      int32          `protobuf:"varint,13,opt,name=held,proto3" json:"held,omitempty"`
+	HoldOrder int64          `protobuf:"varint,14,opt,name=hold_order,json=holdOrder,proto3" json:"hold_order,omitempty"`
+	Readiness *NodeReadiness `protobuf:"bytes,15,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	// The catalog's revision at which the function's record, as the node goes by it, was written.
+	Heard int64 `protobuf:"varint,30,opt,name=heard,proto3" json:"heard,omitempty"`
+	// The snapshots that may yet be given a request here.
+	Serves        []string `protobuf:"bytes,31,rep,name=serves,proto3" json:"serves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +594,20 @@ func (x *FunctionState) GetHoldOrder() int64 {
 func (x *FunctionState) GetReadiness() *NodeReadiness {
 	if x != nil {
 		return x.Readiness
+	}
+	return nil
+}
+
+func (x *FunctionState) GetHeard() int64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
+}
+
+func (x *FunctionState) GetServes() []string {
+	if x != nil {
+		return x.Serves
 	}
 	return nil
 }
@@ -1865,7 +1883,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x03pid\x18\b \x01(\x05R\x03pid\x12\x14\n" +
 	"\x05ready\x18\t \x01(\bR\x05ready\x124\n" +
 	"\astarted\x18\n" +
-	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\xe8\x03\n" +
+	" \x01(\v2\x1a.google.protobuf.TimestampR\astarted\"\x96\x04\n" +
 	"\rFunctionState\x12\x16\n" +
 	"\x06rights\x18\x01 \x01(\x05R\x06rights\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\x05R\x06queued\x12\x18\n" +
@@ -1883,7 +1901,9 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x04held\x18\r \x01(\x05R\x04held\x12\x1d\n" +
 	"\n" +
 	"hold_order\x18\x0e \x01(\x03R\tholdOrder\x128\n" +
-	"\treadiness\x18\x0f \x01(\v2\x1a.forktree.v1.NodeReadinessR\treadinessB\n" +
+	"\treadiness\x18\x0f \x01(\v2\x1a.forktree.v1.NodeReadinessR\treadiness\x12\x14\n" +
+	"\x05heard\x18\x1e \x01(\x03R\x05heard\x12\x16\n" +
+	"\x06serves\x18\x1f \x03(\tR\x06servesB\n" +
 	"\n" +
 	"\b_ceiling\"\x83\x02\n" +
 	"\rNodeReadiness\x12\x14\n" +

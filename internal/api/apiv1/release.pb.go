@@ -74,6 +74,8 @@ type RevisionsResponse struct {
 	Revisions []*Revision `protobuf:"bytes,2,rep,name=revisions,proto3" json:"revisions,omitempty"`
 	// The revision that a rollback would give all traffic; 0 if there is none.
 	RollbackTo int32 `protobuf:"varint,3,opt,name=rollback_to,json=rollbackTo,proto3" json:"rollback_to,omitempty"`
+	// The nodes that are silent, have not heard of the last change, or serve a replaced revision.
+	Laggards []*Laggard `protobuf:"bytes,4,rep,name=laggards,proto3" json:"laggards,omitempty"`
 	// If set, etcd did not answer, and the list may lack confirmed changes.
 	CatalogError  string `protobuf:"bytes,14,opt,name=catalog_error,json=catalogError,proto3" json:"catalog_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -129,6 +131,13 @@ func (x *RevisionsResponse) GetRollbackTo() int32 {
 		return x.RollbackTo
 	}
 	return 0
+}
+
+func (x *RevisionsResponse) GetLaggards() []*Laggard {
+	if x != nil {
+		return x.Laggards
+	}
+	return nil
 }
 
 func (x *RevisionsResponse) GetCatalogError() string {
@@ -762,12 +771,13 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\n" +
 	"\x19forktree/v1/release.proto\x12\vforktree.v1\x1a\x17forktree/v1/fleet.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\".\n" +
 	"\x10RevisionsRequest\x12\x1a\n" +
-	"\bfunction\x18\x01 \x01(\tR\bfunction\"\xaa\x01\n" +
+	"\bfunction\x18\x01 \x01(\tR\bfunction\"\xdc\x01\n" +
 	"\x11RevisionsResponse\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x123\n" +
 	"\trevisions\x18\x02 \x03(\v2\x15.forktree.v1.RevisionR\trevisions\x12\x1f\n" +
 	"\vrollback_to\x18\x03 \x01(\x05R\n" +
-	"rollbackTo\x12#\n" +
+	"rollbackTo\x120\n" +
+	"\blaggards\x18\x04 \x03(\v2\x14.forktree.v1.LaggardR\blaggards\x12#\n" +
 	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError\"\xc0\x02\n" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x1a\n" +
@@ -854,41 +864,43 @@ var file_forktree_v1_release_proto_goTypes = []any{
 	(*WindowsRequest)(nil),        // 9: forktree.v1.WindowsRequest
 	(*WindowsResponse)(nil),       // 10: forktree.v1.WindowsResponse
 	nil,                           // 11: forktree.v1.SetTrafficRequest.PercentsEntry
-	(*timestamppb.Timestamp)(nil), // 12: google.protobuf.Timestamp
-	(*Command)(nil),               // 13: forktree.v1.Command
-	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
-	(*DeployResponse)(nil),        // 15: forktree.v1.DeployResponse
+	(*Laggard)(nil),               // 12: forktree.v1.Laggard
+	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
+	(*Command)(nil),               // 14: forktree.v1.Command
+	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*DeployResponse)(nil),        // 16: forktree.v1.DeployResponse
 }
 var file_forktree_v1_release_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.RevisionsResponse.revisions:type_name -> forktree.v1.Revision
-	12, // 1: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
-	11, // 2: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
-	13, // 3: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
-	13, // 4: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
-	12, // 5: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
-	12, // 6: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
-	14, // 7: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
-	5,  // 8: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
-	13, // 9: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
-	13, // 10: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
-	5,  // 11: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
-	0,  // 12: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
-	3,  // 13: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
-	4,  // 14: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
-	6,  // 15: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
-	7,  // 16: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
-	9,  // 17: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
-	1,  // 18: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
-	1,  // 19: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
-	15, // 20: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
-	5,  // 21: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
-	8,  // 22: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
-	10, // 23: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 1: forktree.v1.RevisionsResponse.laggards:type_name -> forktree.v1.Laggard
+	13, // 2: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
+	11, // 3: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
+	14, // 4: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
+	14, // 5: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
+	13, // 6: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
+	13, // 7: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
+	15, // 8: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
+	5,  // 9: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
+	14, // 10: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
+	14, // 11: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
+	5,  // 12: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
+	0,  // 13: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
+	3,  // 14: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
+	4,  // 15: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
+	6,  // 16: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
+	7,  // 17: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
+	9,  // 18: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
+	1,  // 19: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
+	1,  // 20: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
+	16, // 21: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
+	5,  // 22: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
+	8,  // 23: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
+	10, // 24: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_release_proto_init() }

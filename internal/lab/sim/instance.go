@@ -25,6 +25,7 @@ type instance struct {
 	ready, killed bool
 	held          bool // ready, but waiting for the rest of its revision
 	retiredFor    string
+	withdrawn     string // why it is to be retired as soon as it has started
 	frozen        bool
 	overdue       bool // its next step came while it was frozen
 	runs          int
@@ -209,7 +210,9 @@ func (in *instance) admit(sample time.Duration) {
 		d.firstAt = d.now
 	}
 	d.sizer.Started(took, sample, in.wholeAtBirth)
-	if in.held = d.mustWait(in); in.held {
+	if in.withdrawn != "" {
+		in.retire(in.withdrawn)
+	} else if in.held = d.mustWait(in); in.held {
 		d.releasing = true
 		d.reconcile()
 	} else {

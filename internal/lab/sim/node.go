@@ -219,9 +219,12 @@ func (n *node) syncImages() {
 			from = forkSource{}
 		}
 		d.setSource(from)
+		d.endOverdue()
 		if d.copy == plan.Stored && !d.preloaded {
 			d.preloaded = true
 			_ = n.fetch(d.newest, source.Feed{}) // as on a real node, a first request would try again
+		} else {
+			d.loadSuccessor()
 		}
 		d.paceImage()
 		d.dropRetired()
@@ -238,7 +241,7 @@ func (d *deployment) syncKeep() {
 // fills it on half a core, and receiving it takes about as much again.
 func (d *deployment) paceImage() {
 	if img := d.image(d.newest); img != nil {
-		if img.threads.perSecond = d.Costs.FetchThreads; d.source.snapshot != nil && d.source.whole {
+		if img.threads.perSecond = d.Costs.FetchThreads; d.source.snapshot != nil && d.source.whole && !d.takeover.Urgent(d.age()) {
 			img.threads.perSecond = min(1, d.Costs.FetchThreads)
 		}
 	}
@@ -256,7 +259,7 @@ func (n *node) observe() plan.Observation {
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
-			Entered: d.entered, FromOtherSites: d.fromOtherSites,
+			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
 		}
 		if img := n.image(d.newest); img != nil {
 			seen.Functions[i].Arrived = 1 - img.missing()
@@ -301,7 +304,7 @@ func (d *deployment) obey(order plan.Order) {
 		d.stopStandby()
 		refusal := errNoRoom
 		if d.freeRoom+len(d.instances) > 0 {
-			refusal = d.fetch(d.newest, fetch.Feed)
+			refusal = d.fetchMain(fetch.Feed)
 		}
 		if refusal != nil {
 			d.agent.Refuse(d.age(), d.fn.Name, refusal.Error())

@@ -9,6 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/standby"
+	"github.com/forktree/forktree/internal/plan/takeover"
 )
 
 // These, and the behaviour in this file and instance.go, mirror package dispatch.
@@ -28,6 +29,8 @@ type deployment struct {
 	retired   []*snapshot
 	copy      plan.Copy
 	preloaded bool
+	reload    takeover.Retry
+	takeover  takeover.Tracker[*snapshot]
 	use       standby.Use
 	outlook   plan.Outlook
 	giving    bool

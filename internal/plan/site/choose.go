@@ -98,7 +98,7 @@ func (s *survey) required(n *surveyed, mayWait bool) string {
 		return "a scale request names the node"
 	case s.plan.Snapshot == s.fn.Snapshot && slices.Contains(s.plan.Doors, n.Name):
 		return "other sites take the image through this node"
-	case mayWait && n.runs():
+	case (mayWait || n.Urgent) && n.runs():
 		return "the node runs an older snapshot"
 	case mayWait && s.Now > s.forwardsSince+tuning.CopyPaysAfter && s.forwardsAll(n):
 		return "the node has long been forwarding enough requests to keep an instance busy"

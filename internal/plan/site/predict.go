@@ -70,7 +70,8 @@ func (s *survey) predict(n *surveyed) heat.Prediction {
 	if n.receiving() {
 		c.Remaining = n.Remaining
 	} else if s.Now-n.HeatAt < tuning.OrderLasts { // an older report may be wrong, and asking costs little
-		c.Full = n.Heat.FreeMemory < s.fn.ImageBytes
+		makesWay := n.runs() && plan.FunctionOf(s.fn.Name) == s.fn.Name // an older snapshot does, but not for a canary
+		c.Full = n.Heat.FreeMemory < s.fn.ImageBytes && !makesWay
 	}
 	for i := range n.Report.Functions {
 		other := &n.Report.Functions[i]

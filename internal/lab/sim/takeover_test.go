@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/lab/policy"
+	"github.com/forktree/forktree/internal/lab/scenario"
+	"github.com/forktree/forktree/internal/plan/takeover"
+)
+
+// releaseSchedule writes a scenario with releases among its faults. In one of three they
+// go on for longer than takeover.Limit, and come faster than a slow node can copy them.
+// Half have memory for one image and its instances, but not for two.
+func releaseSchedule(seed uint64) string {
+	r := rand.New(rand.NewPCG(seed, 1))
+	sites := pick(r, []int{2}, []int{5}, []int{3, 1}, []int{2, 2}, []int{4, 2, 1})
+	nodes, outpaced, end := 0, r.IntN(3) == 0, 30.0
+	for _, size := range sites {
+		nodes += size
+	}
+	var events strings.Builder
+	for range r.IntN(4) {
+		fmt.Fprintf(&events, "  - {at_s: %.2f, %s}\n", r.Float64()*faultsFor, randomEvent(r, []string{"first"}, nodes*4))
+	}
+	for range 1 + r.IntN(2) {
+		fmt.Fprintf(&events, "  - {at_s: %.2f, do: publish, function: first}\n", r.Float64()*faultsFor)
+	}
+	if outpaced {
+		fmt.Fprintf(&events, "  - {at_s: 1, do: slow_link, target: any-node, for_s: 58, mbit: %d}\n", pick(r, 20, 100))
+		for at := 2.0; at < 56; at += 3 + 3*r.Float64() {
+			fmt.Fprintf(&events, "  - {at_s: %.2f, do: publish, function: first}\n", at)
+		}
+		end = 80
+	}
+	return fmt.Sprintf(`name: releases-%d
+seed: %[1]d
+fleet:
+  sites: %s
+  site_link_mbit: 10000
+  node_link_mbit: 10000
+  site_rtt_ms: [10, 20]
+  node_rtt_ms: 0.2
+  link_slots: 16
+  instances_per_node: 4
+  node_memory_mb: %d
+functions:
+  - name: first
+    heap_mb: 600
+    incompressible: 0.3
+    cold_start_s: 4
+    service_ms: 100
+    service_p99_ms: 100
+    lookups: 20
+    quota: %d
+    start: {instances: %d, where: spread}
+    traffic:
+      rps: [[0, %d], [%g, %[6]d]]
+      key_skew: 1.1
+      site_skew: 0
+      retry: {after_ms: 100, max: 2}
+deadline_ms: 1000
+score: [%[8]g, %[7]g]
+events:
+%[9]s`, seed, strings.ReplaceAll(fmt.Sprint(sites), " ", ", "), pick(r, 1100, 4096), nodes*4, nodes, nodes*10, end, end-scoredFor, &events)
+}
+
+// In the end every node serves the current release, which flawsOf checks. On the way none
+// serves a replaced one for longer than the limit.
+func TestRandomReleaseSchedules(t *testing.T) {
+	type spell struct {
+		d *deployment
+		s *snapshot
+	}
+	retiredFor := func(reason string) func(*world) bool {
+		return func(w *world) bool {
+			recent := w.events[max(0, len(w.events)-100):]
+			return slices.ContainsFunc(recent, func(e loggedEvent) bool { return strings.Contains(e.Reason, reason) })
+		}
+	}
+	wanted := map[string]func(*world) bool{
+		"a revision that made way":     retiredFor("no memory for its image"),
+		"a revision that went overdue": retiredFor("replaced too long ago"),
+	}
+	trySchedules(t, wanted, func(seed uint64, met map[string]bool) {
+		since, overdue := map[spell]time.Duration{}, ""
+		watch := func(w *world) bool {
+			for n := range w.nodes {
+				d := n.deployments[0]
+				for _, in := range d.instances {
+					if !in.inService() || in.snapshot == d.newest {
+						continue
+					}
+					if first, known := since[spell{d, in.snapshot}]; !known {
+						since[spell{d, in.snapshot}] = w.now
+					} else if w.now > first+takeover.Limit+time.Second {
+						overdue = fmt.Sprintf("versions: %s served %s for %v after hearing of the next", n.name, in.snapshot.id, w.now-first)
+					}
+				}
+			}
+			return false
+		}
+		watched := map[string]func(*world) bool{"": watch}
+		maps.Copy(watched, wanted)
+		trySchedule(t, seed, releaseSchedule(seed), func(s *scenario.Scenario) []string {
+			found := flawsOf(t, Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()}, watched, met)
+			if overdue != "" {
+				found = append(found, overdue)
+			}
+			return found
+		})
+	})
+}

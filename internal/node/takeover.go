@@ -1,0 +1,93 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/forktree/forktree/internal/depot"
+	"github.com/forktree/forktree/internal/event"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/plan/takeover"
+	"github.com/forktree/forktree/internal/snapshot"
+)
+
+// hasShare reports whether a snapshot should get any of the function's traffic.
+func (f *function) hasShare(id snapshot.ID) bool {
+	return id == f.snapshot || f.canary != nil && f.canary.Percent > 0 && id == f.canary.snapshot
+}
+
+// endOverdue stops the revisions that were withdrawn too long ago, even with no successor
+// here. The node then forwards the function's requests, or refuses them.
+func (l *loop) endOverdue(f *function) {
+	for _, id := range f.takeover.Step(l.now(), f.pool.Serves(), f.hasShare) {
+		l.withdraw(f, id, fmt.Sprintf("its revision was replaced %v ago", takeover.Limit))
+	}
+}
+
+func (l *loop) withdraw(f *function, id snapshot.ID, why string) {
+	f.pool.Withdraw(id, why)
+	f.pool.Recheck()
+	l.Log.Warn("a revision stops before its successor runs here", "function", f.name, "snapshot", id.Short(), "why", why)
+	l.wake()
+}
+
+// loadSuccessor brings the main revision from the node's own disk for as long as another
+// runs in its place. Planners order the image only to nodes that do not store it.
+func (l *loop) loadSuccessor(f *function, status depot.ImageStatus) {
+	coming := status.Total > 0 && !status.Standby
+	if f.copy != plan.Stored || coming || !f.fit.fits() {
+		return
+	}
+	other := func(id snapshot.ID) bool { return id != f.snapshot }
+	if !slices.ContainsFunc(f.pool.Serves(), other) || !f.reload.Due(l.now()) {
+		return
+	}
+	f.use.Arriving(l.now(), true)
+	l.syncPreferences()
+	if err := l.fetchMain(f, source.Feed{}); err != nil {
+		l.events.Add(event.Event{Kind: event.Refused, Function: f.name, Snapshot: f.snapshot.String(), Reason: err.Error()})
+	}
+}
+
+// fetchMain asks the depot for the main revision's image. If only the function's other
+// revisions are in the way, they go, and it returns nil: the caller asks again anyway.
+func (l *loop) fetchMain(f *function, feed source.Feed) error {
+	err := l.depot.Fetch(f.record.Snapshot, feed)
+	if !errors.Is(err, depot.ErrNoMemory) {
+		return err
+	}
+	var others []snapshot.ID
+	var held int64
+	for _, status := range l.depot.Images() {
+		former := slices.Contains(f.retired, status.ID) || f.canary != nil && status.ID == f.canary.snapshot
+		if img := l.depot.Peek(status.ID); former && img != nil && !status.Idle {
+			others, held = append(others, status.ID), held+image.Footprint(img.Manifest())+f.pool.PrivateBytes(status.ID)
+		}
+	}
+	end, wait := f.takeover.MakeWay(l.now(), image.Footprint(f.record.Snapshot)-l.depot.Available(), held)
+	for _, id := range f.pool.Serves() {
+		if end && slices.Contains(others, id) {
+			l.withdraw(f, id, "the node has no memory for its image beside the main revision's")
+		}
+	}
+	if wait {
+		return nil
+	}
+	return err
+}
+
+// loadCanary brings the second revision from the node's own disk whenever it is wanted
+// and is not in memory. It never takes the place of the main revision, which serves alone
+// here until there is memory for both.
+func (l *loop) loadCanary(f *function, main, status depot.ImageStatus) {
+	c := f.canary
+	if c.copy != plan.Stored || status.Total > 0 || !f.wantsCanary() || !c.reload.Due(l.now()) {
+		return
+	}
+	if !main.Idle || l.depot.Available() >= image.Footprint(f.record.Snapshot)+image.Footprint(c.Snapshot) {
+		_ = l.depot.Fetch(c.Snapshot, source.Feed{})
+	}
+}

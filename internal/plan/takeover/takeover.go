@@ -1,0 +1,79 @@
+// Package takeover decides how long a node goes on with a revision that has lost its
+// traffic, and what the node does meanwhile to get the right one.
+package takeover
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// Limit is the longest that a node serves a revision which it knows to be withdrawn.
+	Limit = 40 * time.Second
+	// hurryAfter is how long the successor's image may wait its turn, and be held back
+	// for the sake of requests. It leaves the rest of Limit for a copy at full speed.
+	hurryAfter = 20 * time.Second
+	// retryEvery is the gap between two attempts to load a stored copy.
+	retryEvery = time.Second
+	// freeingTakes is how long the memory of ended instances may still count as taken.
+	freeingTakes = 2 * time.Second
+)
+
+// A Tracker follows one function on one node. ID names a revision, and times are on any
+// one clock that starts at 0 or later. The zero value is ready for use.
+type Tracker[ID comparable] struct {
+	withdrawnAt  map[ID]time.Duration
+	freeingUntil time.Duration
+}
+
+// Step compares the revisions that the node serves with those that have a share of the
+// traffic. It returns the ones that must stop now.
+func (t *Tracker[ID]) Step(now time.Duration, served []ID, hasShare func(ID) bool) (overdue []ID) {
+	maps.DeleteFunc(t.withdrawnAt, func(id ID, _ time.Duration) bool { return hasShare(id) || !slices.Contains(served, id) })
+	for _, id := range served {
+		since, known := t.withdrawnAt[id]
+		switch {
+		case hasShare(id):
+		case !known && t.withdrawnAt == nil:
+			t.withdrawnAt = map[ID]time.Duration{id: now}
+		case !known:
+			t.withdrawnAt[id] = now
+		case now >= since+Limit:
+			overdue = append(overdue, id)
+		}
+	}
+	return overdue
+}
+
+// Urgent reports whether the successor's image can wait no longer.
+func (t *Tracker[ID]) Urgent(now time.Duration) bool {
+	for _, since := range t.withdrawnAt {
+		if now >= since+hurryAfter {
+			return true
+		}
+	}
+	return false
+}
+
+// MakeWay is for an image that lacks shortBy bytes of memory, while the function's other
+// revisions hold some. They end if that is enough; otherwise they may as well serve on.
+// The image is worth asking for again soon while wait is true.
+func (t *Tracker[ID]) MakeWay(now time.Duration, shortBy, othersHold int64) (end, wait bool) {
+	if end = othersHold > 0 && othersHold >= shortBy; end {
+		t.freeingUntil = now + freeingTakes
+	}
+	return end, now < t.freeingUntil
+}
+
+// A Retry spaces out the attempts to load a stored copy. The zero value is due.
+type Retry struct{ next time.Duration }
+
+// Due reports whether to try now, and takes it that the caller does.
+func (r *Retry) Due(now time.Duration) bool {
+	if now < r.next {
+		return false
+	}
+	r.next = now + retryEvery
+	return true
+}
