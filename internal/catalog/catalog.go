@@ -121,6 +121,7 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 	if err := identity.CheckName(config.Self.Name); err != nil {
 		return nil, err
 	}
+	config.Self.Format = format
 	c := &Catalog{
 		self:      config.Self,
 		holder:    newID(),

@@ -45,6 +45,8 @@ type Function struct {
 	Deleted   bool `json:"deleted,omitempty"`   // the record is a Tombstone; never true in a View's Functions
 	Deletions int  `json:"deletions,omitempty"` // of earlier functions of this name
 
+	// Format is the least that a node needs in order to keep all the settings that the function has had.
+	Format int `json:"format,omitempty"`
 	// Written is the catalog's revision at which the record last changed. It is set only on one that was read.
 	Written int64 `json:"-"`
 }
@@ -71,11 +73,11 @@ type functionRecord struct {
 }
 
 func putFunction(key string, f Function) clientv3.Op {
-	return put(key, functionRecord{f, f.Snapshot.Marshal(), f.Snapshot.Hot})
+	return put(key, wrapFunction(functionRecord{f, f.Snapshot.Marshal(), f.Snapshot.Hot}))
 }
 
 func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
-	decoded, err := decodeJSON[functionRecord](record)
+	decoded, err := unwrapFunction(record)
 	if err == nil && !decoded.Deleted {
 		decoded.Snapshot, err = snapshot.ParseManifest(decoded.Manifest)
 		decoded.Snapshot.Hot = decoded.Hot
@@ -151,7 +153,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if rollout.Base != (snapshot.ID{}) && err == nil {
 			spec.TakeScaling(old.Spec) // only a deploy sets these, and one may have come since the refresh began
 		}
-		if err := errors.Join(c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
+		if err := errors.Join(c.View().CheckFormats(), c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
 			return nil, err
 		}
 		if old.Deleted {
@@ -192,7 +194,7 @@ func releaseChange(function string, reads []string, decide decision) change {
 
 func successor(old Function, r Revision, percent *int) Function {
 	next := old
-	next.Generation = r.Number
+	next.Generation, next.Format = r.Number, max(old.Format, formatFor(r.Spec))
 	next.Minted = max(old.Minted, r.Spec.Quota)
 	next.Spec.TakeScaling(r.Spec)
 	r.Published = time.Now().UTC()

@@ -26,6 +26,8 @@ type Member struct {
 	Draining bool `json:"draining,omitempty"`
 	// Fenced says that its rights were reclaimed, and that it has not started since.
 	Fenced bool `json:"fenced,omitempty"`
+	// Format says what its version can take. Open sets it.
+	Format int `json:"format,omitempty"`
 }
 
 func searchMembers(sorted []Member, name string) (int, bool) {

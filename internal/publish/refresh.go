@@ -30,6 +30,9 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 	case fn.Canary != catalog.Canary{}:
 		return catalog.Function{}, fmt.Errorf("its traffic is split, and the other revision would keep the old data; first run `forktree traffic %s REVISION=100`", name)
 	}
+	if err := p.config.Catalog.View().CheckFormats(); err != nil {
+		return catalog.Function{}, err
+	}
 	progress(fmt.Sprintf("loading revision %d on %s", fn.Main, p.config.Name), 0, 0)
 	base, unpin, err := p.load(ctx, fn)
 	if err != nil {

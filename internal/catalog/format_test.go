@@ -1,0 +1,51 @@
+package catalog
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+func TestPublishIsRefusedWhileAMemberRunsAnOlderVersion(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	a.publish(t, 1)
+	must(t, a.updateFleet(ctx, nil, func(*reading) ([]clientv3.Op, error) {
+		return []clientv3.Op{clientv3.OpPut(memberKey("laggard"), `{"name":"laggard","site":"s","peer_addr":"127.0.0.1:1","room":1}`)}, nil
+	}))
+	if _, err := a.Publish(ctx, spec(2), newSnapshot(), twoNodes); err == nil || !strings.Contains(err.Error(), "older version of forktree (laggard)") {
+		t.Fatalf("the publish ended with %v", err)
+	}
+	must(t, a.RemoveNode(ctx, Command{}, "laggard"))
+	a.publish(t, 2)
+}
+
+// Every older version reads a record as one object before it changes it.
+func TestOlderVersionsCannotRewriteSettingsThatTheyWouldLose(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	expect := func(when string, readable bool) {
+		t.Helper()
+		r, err := a.read(ctx, functionKey("f"))
+		must(t, err)
+		if err := json.Unmarshal(r.get(functionKey("f")).Value, &struct{}{}); (err == nil) != readable {
+			t.Errorf("%s an older version reads the record with the error %v", when, err)
+		}
+	}
+	a.publish(t, 1)
+	expect("with only its own settings", true)
+	named := spec(1)
+	named.Hosts = []string{"shop.example.com"}
+	_, err := a.Publish(ctx, named, newSnapshot(), twoNodes)
+	must(t, err)
+	expect("with a host name", false)
+	must(t, a.Rollback(ctx, Command{}, "f"))
+	expect("after a rollback, which keeps the name,", false)
+	if f := a.View().Functions["f"]; len(f.Spec.Hosts) != 1 || f.Main != 1 {
+		t.Errorf("this version reads %+v", f)
+	}
+	must(t, a.Delete(ctx, Command{}, "f"))
+	expect("once the function is deleted", true)
+}
