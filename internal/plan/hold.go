@@ -14,15 +14,6 @@ type Hold struct {
 	Renewals  int `cbor:",omitempty"` // of two holds with one Order, the one renewed more often counts
 }
 
-// Above frees a hold from its nodes if it asks for less than the minimum, which
-// must not be cancelled by it.
-func (h Hold) Above(minimum int) Hold {
-	if h.Instances < minimum {
-		h.Nodes = nil
-	}
-	return h
-}
-
 // Pinned returns the instances that the hold puts on each node that it names.
 func (h Hold) Pinned(keep func(node string) bool) map[string]int {
 	if len(h.Nodes) == 0 {
@@ -36,4 +27,11 @@ func (h Hold) Pinned(keep func(node string) bool) map[string]int {
 		}
 	}
 	return pins
+}
+
+// Pins sum up a site's part of a hold that names nodes, in instances.
+type Pins struct {
+	Unplaced  int `cbor:",omitempty"` // their nodes are silent, or have no room for them
+	Startable int `cbor:",omitempty"` // their nodes have the room and the image
+	Running   int `cbor:",omitempty"` // they are ready, and will last
 }

@@ -218,7 +218,8 @@ type SiteSummary struct {
 	Lasting, Kept int `cbor:",omitempty"`
 
 	// Elsewhere are ready too, but left out of Ready by a hold that names other nodes.
-	Elsewhere int `cbor:",omitempty"`
+	Elsewhere int  `cbor:",omitempty"`
+	Pins      Pins `cbor:",omitempty"`
 	// As in Outlook, for the hold that the planner knows.
 	HoldOrder             int64 `cbor:",omitempty"`
 	Unconfirmed, Outgoing int   `cbor:",omitempty"`
@@ -243,6 +244,7 @@ type SitePlan struct {
 	Outlook  Outlook
 	Prepare  int  // instances to have images for, other sites' spill included
 	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
+	Unpinned int  `cbor:",omitempty"` // under a hold that names nodes, the part of the floor that any node may run
 	Spill    []route.Site
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool

@@ -97,7 +97,7 @@ func (c *census) noteServable() {
 
 // decide adds the function's plan to those of each site.
 func (c *census) decide(plans [][]plan.SitePlan) {
-	hold := c.Hold(c.fn.Name).Above(c.fn.Min)
+	hold := c.Hold(c.fn.Name)
 	if !c.Doubtful {
 		c.outlook.HoldOrder = hold.Order // which lets a request end on these counts
 	}

@@ -16,13 +16,7 @@ import (
 func (c *census) divideFloor(hold plan.Hold) {
 	overdue := c.imagesOverdue(hold)
 	if pins := hold.Pinned(func(string) bool { return true }); pins != nil {
-		bySite := map[string]int{}
-		for node, count := range pins {
-			bySite[c.Fleet.SiteOf(node)] += count
-		}
-		for _, s := range c.counted {
-			s.plan.Outlook.Floor = bySite[s.name]
-		}
+		c.dividePins(pins)
 		return
 	}
 	total := min(c.fn.Floor(hold), c.outlook.FleetHeld)

@@ -206,7 +206,7 @@ func (c *census) exporters(s *counted, hold plan.Hold) []string {
 		nodeRoom := float64(s.Room) / float64(max(1, c.Sites[s.index].Report.Nodes))
 		joining = math.Ceil(short / max(1, nodeRoom))
 	}
-	if len(hold.Nodes) > 0 && s.plan.Outlook.Floor > 0 {
+	if len(hold.Nodes) > 0 && s.plan.Outlook.Floor > 0 && s.plan.Unpinned == 0 {
 		// No node but those named may be given the image.
 		doors = slices.DeleteFunc(slices.Clone(hold.Nodes), func(node string) bool { return c.Fleet.SiteOf(node) != s.name })
 		joining = tuning.Few

@@ -139,7 +139,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		return apply(quota.Pair(donors, takers))
 	}
 	if len(hold.Nodes) > 0 {
-		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(s *counted) int { return s.Rights * btoi(s.plan.Outlook.Floor > 0) })
+		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(s *counted) int { return s.Rights * btoi(s.plan.Outlook.Floor > s.plan.Unpinned) })
 	}
 	own := func(s *counted) float64 { return demand.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
 	recalled := round(

@@ -34,7 +34,7 @@ func (s *survey) chooseJoiners(supply *heat.Supply, importing bool) []joiner {
 			c.join(ranked[i:], why)
 		}
 	}
-	if s.pins != nil && !s.policy.Automatic() {
+	if s.onlyPinned() && !s.policy.Automatic() {
 		return c.joiners
 	}
 	c.free = slices.DeleteFunc(c.free, func(p heat.Prediction) bool { return s.member(p.Node).Serving })
@@ -115,7 +115,7 @@ func (s *survey) leastHolders(importing bool) (int, string) {
 		return 2, "one node would run the whole quota, and stop the function by dying"
 	case importing && s.fn.EverySite:
 		return 1, "the manifest asks for a copy in every site"
-	case importing && s.pins == nil:
+	case importing && !s.onlyPinned():
 		return 1, "the site has requests and no copy"
 	}
 	return 0, ""

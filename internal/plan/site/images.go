@@ -96,11 +96,3 @@ func (s *survey) doorsFirst(ranked []heat.Prediction) []heat.Prediction {
 	slices.SortStableFunc(ranked, func(a, b heat.Prediction) int { return cmp.Compare(place(a), place(b)) })
 	return ranked
 }
-
-func (s *survey) pinnedTotal() int {
-	total := 0
-	for _, count := range s.pins {
-		total += count
-	}
-	return total
-}

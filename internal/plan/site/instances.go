@@ -49,43 +49,49 @@ func (s *survey) assignInstances() {
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.fast()) })
 		raise(s.want, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
 	}
-	if s.pins == nil {
-		raise(s.plan.Outlook.Floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
-		// The site may have rights enough, but on other nodes, and no ledger to move them.
-		if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
-			s.floorMetAt = s.Now
+	floor := s.plan.Outlook.Floor
+	if s.pins != nil {
+		floor = s.plan.Unpinned
+		for _, n := range nodes {
+			n.target, floor = max(n.target, s.pins[n.Name]), floor+s.pins[n.Name]
 		}
-		if s.plan.Overdue {
-			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
-			raise(s.plan.Outlook.Floor, func(n *surveyed) int { return n.room * btoi(n.Serving) })
+	}
+	if s.onlyPinned() {
+		return
+	}
+	raise(floor, func(n *surveyed) int { return min(n.Live, n.Limit) })
+	// The site may have rights enough, but on other nodes, and no ledger to move them.
+	if s.total(func(n *surveyed) int { return n.Live }) >= s.plan.Outlook.Floor {
+		s.floorMetAt = s.Now
+	}
+	if s.plan.Overdue {
+		raise(floor, func(n *surveyed) int { return n.Limit * btoi(n.Serving) })
+		raise(floor, func(n *surveyed) int { return n.room * btoi(n.Serving) })
+	}
+	stuck := s.Now > max(s.floorMetAt, s.Since)+2*tuning.RightsPatience
+	raise(floor, func(n *surveyed) int {
+		if n.late {
+			return 0
 		}
-		stuck := s.Now > max(s.floorMetAt, s.Since)+2*tuning.RightsPatience
-		raise(s.plan.Outlook.Floor, func(n *surveyed) int {
-			if n.late {
-				return 0
-			}
-			if s.starved() || stuck {
-				return n.Limit
-			}
-			return n.room
-		})
-	}
-	for _, n := range nodes {
-		n.target = max(n.target, s.pins[n.Name])
-	}
+		if s.starved() || stuck {
+			return n.Limit
+		}
+		return n.room
+	})
 }
 
 // assignKeeps shares the site's keep out between its nodes. A planner that has
 // no word from the lead on this hold, as when it stands in for one that is only
 // slow, cannot tell what the fleet can spare.
 func (s *survey) assignKeeps() {
-	if s.pins != nil {
+	advised := s.plan.Keep != nil && s.plan.Outlook.HoldOrder >= s.hold.Order
+	if s.pins != nil && (advised || s.fn.Min == 0) {
 		for _, n := range s.members {
-			n.keep = new(s.pins[n.Name])
+			n.keep = new(max(s.pins[n.Name], n.target*btoi(!s.onlyPinned())))
 		}
 		return
 	}
-	if s.plan.Keep == nil || s.plan.Outlook.HoldOrder < s.hold.Order {
+	if !advised {
 		return
 	}
 	stocks := make([]share.Stock, len(s.members))

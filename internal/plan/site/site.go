@@ -119,7 +119,7 @@ func (p *Planner) HearReport(now time.Duration, before, after *plan.Report) (pre
 // once, and one that has changed within a busy period.
 func (p *Planner) HearPlan(next plan.SitePlan) (pressing, changed bool) {
 	f := p.state(next.Function)
-	pressing = next.Outlook.Floor != f.plan.Outlook.Floor || len(next.Import) > len(f.plan.Import) || len(next.Doors) > len(f.plan.Doors)
+	pressing = next.Outlook.Floor != f.plan.Outlook.Floor || next.Unpinned != f.plan.Unpinned || len(next.Import) > len(f.plan.Import) || len(next.Doors) > len(f.plan.Doors)
 	changed = next.Outlook != f.plan.Outlook || len(next.Give) > 0 || len(next.Spill) != len(f.plan.Spill) || !slices.EqualFunc(next.Import, f.plan.Import, slices.Equal)
 	if len(next.Give) > 0 {
 		f.leaving, f.recalled, f.retained = next.Give, next.Recall, next.Retain

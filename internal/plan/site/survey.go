@@ -116,7 +116,7 @@ func (n *surveyed) worth() float64 {
 
 func (p *step) survey(fn *plan.Function) *survey {
 	now, live := p.Now, p.Nodes
-	s := &survey{step: p, function: p.state(fn.Name), fn: fn, hold: p.Hold(fn.Name).Above(fn.Min)}
+	s := &survey{step: p, function: p.state(fn.Name), fn: fn, hold: p.Hold(fn.Name)}
 	s.pins = s.hold.Pinned(func(node string) bool { return p.Fleet.SiteOf(node) == p.Site })
 	nodes := make([]surveyed, 0, len(live))
 	var service plan.MeanService
@@ -209,7 +209,7 @@ func (s *survey) summary() plan.SiteSummary {
 	sum := plan.SiteSummary{
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
-		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order,
+		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
 		WantsStandby: s.standby.wantsImport || s.fillsStandby(),
 	}
 	if s.timed {

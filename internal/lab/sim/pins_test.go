@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// A function with a minimum gets a request that names nodes, for more or for fewer.
+// Then one of those nodes dies.
+func TestMinimumHoldsWhateverNodesARequestNames(t *testing.T) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
+		workers.Go(func() error {
+			if flaw := pinAndKill(t, rand.New(rand.NewPCG(seed, 2))); flaw != "" {
+				t.Errorf("seed %d: %s", seed, flaw)
+			}
+			return nil
+		})
+	}
+	workers.Wait()
+}
+
+func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
+	least := 1 + r.IntN(5)
+	asked, sites := 1+r.IntN(6), pick(r, "[5]", "[3, 3]", "[3, 1, 2]")
+	most := pick(r, max(least, asked), least+asked, 24)
+	w := sale{sites: sites, quota: most, start: "instances: 0, where: spread", calm: 1, peak: 1}.world(t)
+	if err := w.play(t.Context()); err != nil {
+		return err.Error()
+	}
+	f := w.functions[0]
+	f.record.Min = least
+	w.notifyAll()
+	ready := func() (total int) {
+		for n := range w.nodes {
+			total += n.deployments[0].ready
+		}
+		return total
+	}
+	if !w.await(t.Context(), time.Minute, func() bool { return ready() >= least }) {
+		return "the minimum was never met"
+	}
+	w.advance(w.now + 2*time.Second)
+
+	var named []*machine
+	request := &scaleRequest{fn: f, instances: asked}
+	for _, i := range r.Perm(len(w.machines))[:min(asked, 1+r.IntN(2))] {
+		named, request.nodes = append(named, w.machines[i]), append(request.nodes, w.machines[i].name)
+	}
+	describe := func(format string, args ...any) {
+		if flaw == "" {
+			flaw = fmt.Sprintf("in %s with min %d, quota %d and %d asked of %v: ", sites, least, most, asked, request.nodes) + fmt.Sprintf(format, args...)
+		}
+	}
+	pins := request.hold(w.now).Pinned(func(string) bool { return true })
+	request.done = func(_ int, failure string) {
+		if failure != "" && most >= least+asked { // otherwise demand may be using the rights
+			describe("the request failed: %s", failure)
+		}
+		for _, m := range named {
+			if has := m.node.deployments[0].ready; failure == "" && has < pins[m.name] {
+				describe("the request was called ready with %d on %s", has, m.name)
+			}
+		}
+	}
+	w.scale(request, forGood)
+	until := w.now + 30*time.Second
+	w.every(5*time.Millisecond, nil, func() bool {
+		if most >= least+asked && ready() < least && w.now < until { // with fewer rights, one may have to move
+			describe("only %d were ready meanwhile", ready())
+		}
+		return w.now < until
+	})
+	if w.advance(until); ready() < least {
+		describe("only %d are ready", ready())
+	}
+
+	victim := named[0]
+	left := most
+	for _, parcel := range f.parcels[victim.index] {
+		left -= parcel.Count
+	}
+	victim.node.kill()
+	if w.advance(w.now + 20*time.Second); ready() < min(least, left) {
+		describe("after %s died only %d are ready, with %d rights left", victim.name, ready(), left)
+	}
+	return flaw
+}

@@ -1,0 +1,51 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/forktree/forktree/internal/plan/share"
+	"github.com/forktree/forktree/internal/plan/tuning"
+)
+
+// dividePins is divideFloor for a hold that names nodes. Each site gets what its named
+// nodes have room for. Whatever part of the function's minimum they do not run goes
+// anywhere: where instances run, then where rights lie, then by room. It yields only
+// the rights that a named node could use at once.
+func (c *census) dividePins(pins map[string]int) {
+	bySite := map[string]int{}
+	for node, count := range pins {
+		bySite[c.Fleet.SiteOf(node)] += count
+	}
+	running, startable := 0, 0
+	for _, s := range c.counted {
+		s.plan.Outlook.Floor = max(0, bySite[s.name]-s.Pins.Unplaced)
+		running, startable = running+s.Pins.Running, startable+s.Pins.Startable
+	}
+	rest := min(min(c.fn.Min, c.fn.Quota)-running, c.outlook.FleetHeld-startable)
+	if rest <= 0 {
+		return
+	}
+	sites := slices.Clone(c.counted)
+	slices.SortStableFunc(sites, func(a, b *counted) int {
+		return cmp.Or(cmp.Compare(b.Live, a.Live), cmp.Compare(b.Copy, a.Copy))
+	})
+	claims := make([]share.Claim, len(sites))
+	for _, tier := range []func(*counted) int{
+		func(s *counted) int { return s.Live - s.Pins.Running },
+		func(s *counted) int { return s.Limit - s.Pins.Startable },
+		func(s *counted) int { return s.Room },
+	} {
+		for i, s := range sites {
+			claims[i] = share.Claim{Floor: s.plan.Unpinned, Cap: max(0, min(tier(s), s.Room-s.plan.Outlook.Floor))}
+		}
+		for i, count := range share.Divide(rest, claims) {
+			sites[i].plan.Unpinned = count
+		}
+	}
+	for _, s := range sites {
+		if s.plan.Outlook.Floor += s.plan.Unpinned; s.plan.Unpinned > 0 {
+			s.plan.Prepare = int(tuning.FloorHeadroom * float64(s.plan.Outlook.Floor))
+		}
+	}
+}
