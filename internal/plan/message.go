@@ -20,7 +20,8 @@ type Message struct {
 	SiteReport *SiteReport // planner to lead
 	Plan       *Plan       // lead to planner
 	Probe      *Probe
-	Relayed    *Relayed `cbor:",omitempty"`
+	Relayed    *Relayed  `cbor:",omitempty"`
+	Openings   *Openings `cbor:",omitempty"` // planner to witness
 }
 
 // A Relayed message goes round a link that is cut.

@@ -44,6 +44,7 @@ type Agent struct {
 	fleet     *plan.Fleet
 	functions []*plan.Function
 	holds     holds
+	witness   witness
 	out       Actions
 
 	member  reporter
@@ -53,7 +54,7 @@ type Agent struct {
 
 // New returns the agent of the named node, which must be in the fleet.
 func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) *Agent {
-	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}}
+	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}, witness: witness{}}
 	a.member = reporter{Agent: a, decisions: member.New()}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
 	a.SetFleet(fleet)
@@ -194,6 +195,7 @@ func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
 		seen := observe()
 		a.draining = seen.Draining
 		a.member.report(now, seen)
+		a.log(a.witness.overdue(now))
 	}
 	if a.planner != nil && a.Planner() != a.self {
 		a.planner.stepDown(now)
@@ -241,6 +243,8 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 	case m.Plan != nil && a.planner != nil:
 		a.learn(now, m.Plan.Holds)
 		a.planner.hearPlan(now, from, m.Plan)
+	case m.Openings != nil:
+		a.witness.hear(now, from.node, m.Openings)
 	case m.Probe != nil:
 		a.hearProbe(now, from, site, *m.Probe)
 	}

@@ -14,10 +14,11 @@ import (
 type planner struct {
 	*Agent
 	schedule
-	since     time.Duration
-	nodes     map[string]*nodeState
-	decisions *site.Planner
-	distances distances
+	born, since time.Duration
+	nodes       map[string]*nodeState
+	decisions   *site.Planner
+	distances   distances
+	testimony   testimony
 	// After a long stall, reports that waited to be read pass for new until then.
 	doubtUntil time.Duration
 
@@ -34,8 +35,9 @@ type nodeState struct {
 
 func newPlanner(a *Agent, now time.Duration) *planner {
 	p := &planner{
-		Agent: a, since: now, uplink: uplink{Follower: follow.New(tuning.FleetSlack), agent: a, role: plan.Lead},
+		Agent: a, born: now, since: now, uplink: uplink{Follower: follow.New(tuning.FleetSlack), agent: a, role: plan.Lead},
 		nodes: map[string]*nodeState{}, decisions: site.New(a.policy, a.random, a.member.decisions.LastOrders()),
+		testimony: testimony{witnesses: map[string]time.Duration{}},
 		distances: distances{Agent: a, known: map[string]time.Duration{}, contacts: map[string]string{}, unanswered: map[string]int{}},
 	}
 	p.uplink.setCandidates(a.fleet.Leads(), a.fleet.Relays())
@@ -79,6 +81,8 @@ func (p *planner) stepDown(now time.Duration) {
 		p.log(p.decisions.Forget(now, fn.Name, "planning went back to "+p.Planner()+", which asks anew"))
 	}
 	p.member.decisions.ForgetScaleOuts()
+	p.testimony.tellAt = now
+	p.testify(now, nil)
 }
 
 func (p *planner) reportSoon(now time.Duration) {
@@ -127,6 +131,7 @@ func (p *planner) step(now time.Duration) {
 		out = p.decisions.Step(in)
 	}
 	p.log(out.Events)
+	p.testify(now, out.Events)
 	for i, n := range live {
 		p.send(now, n.Name, &plan.Message{Orders: &plan.Orders{Beat: p.holds.beat(now, period, n.Report.HoldStamp), Functions: out.Orders[i]}}, n.via...)
 	}

@@ -56,6 +56,21 @@ func (s *survey) trackScaleOut() {
 	s.scaleOut, s.lastClosed = nil, open.ID
 }
 
+// Openings returns the scale-outs that are open, and each function's last that is not.
+func (p *Planner) Openings() (o plan.Openings) {
+	o.Open = map[string]plan.ScaleOut{}
+	for name, f := range p.states {
+		if f.scaleOut != nil {
+			o.Open[name] = *f.scaleOut
+		}
+		if f.lastClosed != "" {
+			o.Ended = append(o.Ended, f.lastClosed)
+		}
+	}
+	slices.Sort(o.Ended)
+	return o
+}
+
 func (s *survey) obstacle(wanted int) string {
 	if s.Draining {
 		return "its planner is draining, and the next asks anew"

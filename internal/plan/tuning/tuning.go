@@ -123,6 +123,9 @@ const (
 const (
 	// ScaleOutLimit leaves a margin for a change of planner.
 	ScaleOutLimit = 20 * time.Second
+	// WitnessWaits is how long another site waits to hear how an automatic one ended,
+	// and WitnessEvery how often it is told.
+	WitnessWaits, WitnessEvery = ScaleOutLimit + 5*time.Second, time.Second
 	// ImagePatience is how long a floor waits for another site's images, before the
 	// nodes that can fork now are asked to make it up.
 	ImagePatience = 10 * time.Second
