@@ -41,8 +41,9 @@ func (l *loop) loadSuccessor(f *function, status depot.ImageStatus) {
 	if f.copy != plan.Stored || coming || !f.fit.fits() {
 		return
 	}
-	other := func(id snapshot.ID) bool { return id != f.snapshot }
-	if !slices.ContainsFunc(f.pool.Serves(), other) || !f.reload.Due(l.now()) {
+	// A canary beside the main revision does not count, or an idle image could never be evicted.
+	inItsPlace := func(id snapshot.ID) bool { return !f.hasShare(id) || id != f.snapshot && f.pool.ForksFrom(id) }
+	if !slices.ContainsFunc(f.pool.Serves(), inItsPlace) || !f.reload.Due(l.now()) {
 		return
 	}
 	f.use.Arriving(l.now(), true)
