@@ -140,6 +140,9 @@ func settingsOf(f *Function) settings {
 		"before_checkpoint": &f.BeforeCheckpoint,
 		"connection_limits": &f.ConnectionLimits,
 
+		"scratch_volumes":     &f.ScratchVolumes,
+		"insecure_registries": &f.InsecureRegistries,
+
 		"start_secrets":        &f.StartSecrets,
 		"secret_env":           &f.SecretEnv,
 		"secrets":              &f.Secrets,

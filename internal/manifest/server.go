@@ -20,6 +20,11 @@ type Server struct {
 	// In a published revision it ends in its digest.
 	Image string `json:"image,omitempty"`
 
+	// ScratchVolumes are the image's Volumes whose contents may be lost. Clones can write in no other.
+	ScratchVolumes []string `json:"scratch_volumes,omitempty"`
+	// InsecureRegistries are the hosts that the image may be pulled from over plain HTTP, beside loopback.
+	InsecureRegistries []string `json:"insecure_registries,omitempty"`
+
 	Build      string   `json:"build,omitempty"` // a shell command that the client runs in a copy of the folder
 	Command    []string `json:"command,omitempty"`
 	Port       int      `json:"port,omitempty"`
@@ -71,6 +76,8 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	if f.Runtime != RuntimeProcess {
 		const advice = "is only for runtime: " + RuntimeProcess
 		require(f.Image == "", "image", advice)
+		require(len(f.ScratchVolumes) == 0, "scratch_volumes", advice)
+		require(len(f.InsecureRegistries) == 0, "insecure_registries", advice)
 		require(f.Build == "", "build", advice)
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
@@ -101,6 +108,12 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
+	for _, name := range f.ScratchVolumes {
+		require(strings.HasPrefix(name, "/"), "scratch_volumes", "%q is not a path that starts with /", name)
+	}
+	for _, host := range f.InsecureRegistries {
+		require(hostPattern.MatchString(host) && !strings.Contains(host, "*"), "insecure_registries", "%q is not a host; write it as in the image's name, such as 10.0.0.7:5000", host)
+	}
 	for _, host := range f.AllowHosts {
 		require(!strings.Contains(host, "["), "allow_hosts", "runtime: process cannot allow %q; give the host's name, or its IPv4 address", host)
 	}

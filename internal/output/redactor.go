@@ -4,11 +4,11 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"encoding/json"
-	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"unicode/utf8"
 )
 
 const (
@@ -31,7 +31,7 @@ type Redactor struct {
 }
 
 // Hide adds a secret. Each of its lines is hidden on its own, as it is and in the
-// spellings that logs and errors commonly give it.
+// spellings that logs and errors commonly give it. Any byte of those may be escaped.
 func (r *Redactor) Hide(secret []byte) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -61,15 +61,15 @@ func (r *Redactor) Hide(secret []byte) {
 func spellings(plain string) []string {
 	quoted := strconv.Quote(plain)
 	inJSON, _ := json.Marshal(plain) // a string cannot fail
-	all := []string{
-		plain, quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1]),
-		url.QueryEscape(plain), url.PathEscape(plain), hex.EncodeToString([]byte(plain)),
-	}
+	inHex := hex.EncodeToString([]byte(plain))
+	all := []string{plain, quoted[1 : len(quoted)-1], string(inJSON[1 : len(inJSON)-1]), inHex, strings.ToUpper(inHex)}
 	// Inside longer text, as in Basic authentication, base64 can begin at any of
 	// three offsets. The characters at either end are shared with that text.
 	for offset := range 3 {
-		encoded := base64.RawStdEncoding.EncodeToString([]byte(strings.Repeat(" ", offset) + plain))
-		all = append(all, encoded[(offset*8+5)/6:(offset+len(plain))*8/6])
+		for _, alphabet := range []*base64.Encoding{base64.RawStdEncoding, base64.RawURLEncoding} {
+			encoded := alphabet.EncodeToString([]byte(strings.Repeat(" ", offset) + plain))
+			all = append(all, encoded[(offset*8+5)/6:(offset+len(plain))*8/6])
+		}
 	}
 	return all
 }
@@ -107,20 +107,31 @@ func (r *Redactor) redact(text string, cut bool) string {
 
 // secretAt returns the length of the longest secret that text begins with.
 func (r *Redactor) secretAt(text string, cut bool) (length int) {
-	if len(text) >= minHiddenBytes {
-		for _, secret := range r.byStart[text[:minHiddenBytes]] {
-			if strings.HasPrefix(text, secret) || cut && strings.HasPrefix(secret, text) {
-				length = max(length, len(secret))
-			}
+	var buffer [minHiddenBytes + utf8.UTFMax]byte
+	r.eachCandidate(buffer[:0], text, cut, func(secret string) { length = max(length, spelt(secret, text, cut)) })
+	return length
+}
+
+// eachCandidate visits the secrets that may begin with start, and go on as rest does.
+func (r *Redactor) eachCandidate(start []byte, rest string, cut bool, visit func(secret string)) {
+	if len(start) >= minHiddenBytes {
+		for _, secret := range r.byStart[string(start[:minHiddenBytes])] {
+			visit(secret)
 		}
-	} else if cut {
-		for start := range r.byStart {
-			if strings.HasPrefix(start, text) {
-				return len(text)
+		return
+	}
+	if cut && len(start) > 0 && mayBeCut(rest) {
+		for known, secrets := range r.byStart {
+			if known[:len(start)] == string(start) {
+				visit(secrets[0])
 			}
 		}
 	}
-	return length
+	if rest != "" {
+		for meant, length := range readings(rest) {
+			r.eachCandidate(append(start, meant...), rest[length:], cut, visit)
+		}
+	}
 }
 
 // RedactError returns an error with the same causes, and no secret in its text.

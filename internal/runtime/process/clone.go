@@ -173,7 +173,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Trial: b.files.Mark == nil, Ahead: b.ahead, WhileStopped: b.whileStopped,
-		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, StopSignal: t.image.StopSignal,
+		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
 			MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
 	})
 	if err != nil {

@@ -35,6 +35,7 @@ type container struct {
 	bundle  oci.Bundle
 	account warden.Account
 	home    string
+	volumes map[string]string // those that are not scratch: their real paths, by the image's names
 
 	// The files as the server sees them now. Their contents are the bundle as it came,
 	// and then whatever has been added.
@@ -94,7 +95,7 @@ func (c *container) edit(change func(*rootfs.Tree) error) error {
 	return err
 }
 
-// prepare settles who the server runs as, and makes its working folder.
+// prepare settles who the server runs as, and makes its working folder and its Volumes.
 func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	passwd, _ := tree.ReadFile("etc/passwd") // an image need not have these
 	group, _ := tree.ReadFile("etc/group")
@@ -105,7 +106,7 @@ func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	for _, folder := range warden.ImageMounts {
 		tree.MountPoint(folder)
 	}
-	if err := tree.MkdirAll(c.dir()); err != nil {
+	if err := errors.Join(tree.MkdirAll(c.dir()), c.makeVolumes(tree)); err != nil {
 		return err
 	}
 	c.home, c.account = who.Home, warden.Account{UID: uint32(who.Uid), GID: uint32(who.Gid)}
@@ -206,6 +207,9 @@ func (c *container) keepChanges(j *jail.Jail, parent *jail.Cell) error {
 			tree.MountPoint(folder)
 		}
 		tree.Remove(warmupPath)
+		if err := c.checkVolumesStayed(tree); err != nil {
+			return err
+		}
 		return criu.RenameSockets(j.Root, func(name string) string { return jailsName(tree, name) })
 	})
 }

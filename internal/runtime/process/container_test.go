@@ -125,17 +125,12 @@ func TestDaemonsOfAnImageAreCloned(t *testing.T) {
 	expect(t, s.clone(s.whole()), `ours.send(b"here"); answer = ours.recv(9)`, "b'here'")
 }
 
-func TestDaemonOfAFolderIsWarnedOf(t *testing.T) {
-	fn, artifact := processtest.Unruly(t)
-	fn.Env["BEFORE"] = "os.system('sleep 100 &')"
-	var steps string
-	_, closer, err := newRuntime(t).Warm(t.Context(), fn, artifact, func(step string) { steps += step })
-	if err == nil {
-		closer.Close()
-	}
-	if !strings.Contains(steps, "have left the server's (sleep)") {
-		t.Errorf("the deploy said %q, %v", steps, err)
-	}
+func TestFolderKeepsItsDaemonsInClones(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, daemon+"; ours.settimeout(20); os.system('sleep 1000 &')")
+	in := s.clone(s.whole())
+	expect(t, in, `ours.send(b"here"); answer = ours.recv(9)`, "b'here'")
+	expect(t, in, `answer = "sleep\n" in [open(f"/proc/{p}/comm").read() for p in os.listdir("/proc") if p.isdigit()]`, "True")
 }
 
 func TestWorkingFolderCannotLieOutsideTheImage(t *testing.T) {

@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,6 +38,7 @@ type savedImage struct {
 	// See warden.Order.
 	Inodes     map[uint64]string
 	Copies     [][]string
+	ReadOnly   []string
 	StopSignal unix.Signal
 }
 
@@ -50,7 +53,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
 	inodes, copies := planCopies(parent, held, warn)
-	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), inodes, copies, c.stopSignal()})
+	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal()})
 	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 

@@ -172,3 +172,10 @@ Handler.do_POST = note`
 		t.Errorf("a hook that fails gave %v", err)
 	}
 }
+
+func TestSecretVariableArrivesByteForByte(t *testing.T) {
+	t.Parallel()
+	const key = "\x9f\x86\xd0\x81 \xff\n\xe2\x80"
+	s := must(newVault(map[string]string{"key": key}).warm(t, "", func(fn *manifest.Function) { fn.SecretEnv = map[string]string{"KEY": "key"} }))
+	expect(t, s.clone(s.whole()), `answer = os.environb[b"KEY"].hex()`, fmt.Sprintf("%x", key))
+}

@@ -155,8 +155,12 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return w.adviseOnSecrets(parent.postMortem("warming up", err))
 	}
-	if names := stateFiles(parent.cell, files); len(names) > 0 {
-		w.warn(filesWarning(names))
+	written := stateFiles(parent.cell, files)
+	if err := w.judgeVolumes(written); err != nil {
+		return err
+	}
+	if len(written) > 0 {
+		w.warn(filesWarning(written))
 	}
 	if names := parent.cell.Strays(pid); len(names) > 0 {
 		w.warn(fmt.Sprintf("clones will not have the processes that have left the server's (%s); start them in the foreground, and not as daemons", strings.Join(names, ", ")))
@@ -226,6 +230,8 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 	env := map[string]string{
 		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port), "FORKTREE_WARMUP": "/" + warmupPath,
 		"GODEBUG": "multipathtcp=0", // CRIU cannot save Go's multipath sockets
+		// gunicorn and uvicorn believe X-Forwarded-For and -Proto only from these.
+		"FORWARDED_ALLOW_IPS": "127.0.0.1,::1," + jail.Peer.String(),
 	}
 	if w.container != nil {
 		w.container.setDefaults(env)
@@ -288,7 +294,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		time.Sleep(readyPeriod)
 	}
 	if status != 0 {
-		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that", err, status, w.fn.ProbeHost())
+		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that. Requests come from %v, and not from loopback", err, status, w.fn.ProbeHost(), jail.Peer)
 	}
 	return nil, 0, w.adviseOnSecrets(parent.postMortem("starting the server", err))
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 	"strconv"
@@ -61,7 +62,7 @@ var ErrDropped = errors.New("the server has dropped the connection")
 // Holder returns the process that has the server's end of a connection to port,
 // or the zero value while none has accepted it.
 func (c *Cell) Holder(conn Conn, port int) (Process, error) {
-	inode, err := c.sockets.inode(c, port, conn.port())
+	inode, err := c.sockets.inode(c, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)), netip.AddrPortFrom(Peer, uint16(conn.port())))
 	if inode == 0 {
 		return Process{}, err
 	}
@@ -123,8 +124,8 @@ type (
 	}
 )
 
-// inode returns that of the socket at port whose peer is at peerPort. It is 0 until that is accepted.
-func (s *sockets) inode(c *Cell, port, peerPort int) (_ uint32, err error) {
+// inode returns that of the socket between two IPv4 addresses. It is 0 until that is accepted.
+func (s *sockets) inode(c *Cell, own, peer netip.AddrPort) (_ uint32, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -141,11 +142,13 @@ func (s *sockets) inode(c *Cell, port, peerPort int) (_ uint32, err error) {
 			return 0, err
 		}
 	}
-	loopback, anyCookie := [16]byte{127, 0, 0, 1}, [2]uint32{^uint32(0), ^uint32(0)}
-	query := socketQuery{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, ID: socketID{Address: loopback, Peer: loopback, Cookie: anyCookie}}
+	anyCookie := [2]uint32{^uint32(0), ^uint32(0)}
+	query := socketQuery{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, ID: socketID{Cookie: anyCookie}}
+	copy(query.ID.Address[:], own.Addr().AsSlice())
+	copy(query.ID.Peer[:], peer.Addr().AsSlice())
 	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
-	binary.BigEndian.PutUint16(query.ID.Port[:], uint16(port))
-	binary.BigEndian.PutUint16(query.ID.PeerPort[:], uint16(peerPort))
+	binary.BigEndian.PutUint16(query.ID.Port[:], own.Port())
+	binary.BigEndian.PutUint16(query.ID.PeerPort[:], peer.Port())
 	var facts socketFacts // an error's message is as long, since it quotes the query
 	if err = binary.Write(s.diag, binary.NativeEndian, query); err == nil {
 		err = binary.Read(s.diag, binary.NativeEndian, &facts)

@@ -117,7 +117,7 @@ func (j *Jail) launch() (_ *Cell, err error) {
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
-		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), skipTimeWait()) })
+		err = c.InNetwork(func() error { return errors.Join(raiseLoopback(), routePeer(), skipTimeWait()) })
 	}
 	if err != nil {
 		c.Close()

@@ -35,7 +35,7 @@ func (s *sockets) take(c *Cell) (fd int, err error) {
 	if len(s.spare) == 0 {
 		err = c.InNetwork(func() error {
 			for range socketBatch {
-				fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+				fd, err := peerSocket()
 				if err != nil {
 					return err
 				}
@@ -75,7 +75,7 @@ func (c Conn) CloseWrite() error {
 	return errors.Join(controlErr, err)
 }
 
-// Dial connects to a port of the cell's 127.0.0.1. A zero deadline is none.
+// Dial connects to a port of the cell's 127.0.0.1, from Peer. A zero deadline is none.
 func (c *Cell) Dial(port int, deadline time.Time) (Conn, error) {
 	for wait := firstRetry; ; wait = min(2*wait, lastRetry) {
 		fd, err := c.sockets.take(c)

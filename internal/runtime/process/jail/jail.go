@@ -22,6 +22,7 @@ import (
 var shown = []string{
 	"/usr", "/opt", "/bin", "/sbin", "/lib", "/lib64",
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/localtime", "/etc/ssl/certs", "/etc/ssl/openssl.cnf", "/etc/java*", "/etc/python3*",
+	"/etc/php*", "/etc/perl", "/etc/mono", "/etc/R", "/etc/ImageMagick*", "/etc/crypto-policies", "/etc/timezone", "/etc/os-release",
 	"/etc/mime.types", "/etc/fonts", "/etc/services", "/etc/protocols",
 	"/sys/devices/system/cpu", "/sys/kernel/mm",
 }

@@ -61,7 +61,7 @@ func Fetch(ctx context.Context, fn *manifest.Function, packed []byte, progress f
 	if isCredentials(packed) {
 		step = "pulling " + fn.Image
 		progress(step, 0, 0)
-		s, err = fromRegistry(ctx, fn.Image, packed)
+		s, err = fromRegistry(ctx, fn.Image, packed, fn.InsecureRegistries)
 	} else {
 		s, err = fromArchive(fn.Image, packed)
 	}

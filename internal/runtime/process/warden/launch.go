@@ -68,14 +68,17 @@ func launch(order Order, files []uintptr) (int, error) {
 
 // become returns only if the server cannot be started.
 func become(order Order) error {
+	// In a container the first process adopts daemons, and CRIU saves only its descendants.
+	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return err
+	}
 	var rules []seccomp.Rule
 	inImage := hasImage()
 	if inImage {
 		if IsFunctionUser(order.Account.UID) {
 			rules = standInRules(order.Account)
 		}
-		// In a container the first process adopts daemons, and CRIU saves only its descendants.
-		if err := errors.Join(unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0), unix.Chroot(ImageRoot), unix.Chdir("/")); err != nil {
+		if err := errors.Join(unix.Chroot(ImageRoot), unix.Chdir("/")); err != nil {
 			return err
 		}
 	}

@@ -59,6 +59,12 @@ func mountImage(order Order) error {
 	if err := copyUp(order.Copies); err != nil {
 		return fmt.Errorf("copying the files that the server has written: %w", err)
 	}
+	for _, name := range order.ReadOnly {
+		const flags = unix.MS_BIND | unix.MS_REMOUNT | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV
+		if err := errors.Join(unix.Mount(ImageRoot+name, ImageRoot+name, "", unix.MS_BIND, ""), unix.Mount("", ImageRoot+name, "", flags, "")); err != nil {
+			return fmt.Errorf("making the image's Volume %s read-only: %w", name, err)
+		}
+	}
 	if order.Server {
 		err = copyFolder(ImageRoot+"/tmp", "/tmp", order.Account)
 	}

@@ -45,7 +45,7 @@ const AnchorPath = "run/anchor"
 
 // An Order starts one program. The first also sets the namespaces up.
 type Order struct {
-	Argv, Env []string
+	Argv, Env Words
 	// Server says that the program is the function. Any other runs as root, and
 	// the reply waits for it to end.
 	Server bool
@@ -64,11 +64,33 @@ type Order struct {
 	Account    Account           // the server's, and the owner of what /tmp starts with
 	Inodes     map[uint64]string // files of an image that must have these inode numbers
 	Copies     [][]string        // files of an image that the cell must have its own of, each with all its names
+	ReadOnly   []string          // folders of an image that the server may not write in; no link leads to them
 	StopSignal unix.Signal       // that Terminate sends in place of SIGTERM; taken from the first order
 
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
 	Mark        bool   // map the image, so that /proc shows which snapshot runs here
+}
+
+// Words travel as bytes. JSON's strings would replace what is not UTF-8, as a key seldom is.
+type Words []string
+
+func (w Words) MarshalJSON() ([]byte, error) {
+	raw := make([][]byte, len(w))
+	for i, word := range w {
+		raw[i] = []byte(word)
+	}
+	return json.Marshal(raw)
+}
+
+func (w *Words) UnmarshalJSON(text []byte) error {
+	var raw [][]byte
+	err := json.Unmarshal(text, &raw)
+	*w = make(Words, len(raw))
+	for i, word := range raw {
+		(*w)[i] = string(word)
+	}
+	return err
 }
 
 // A Reply answers an order. The last says why the warden ends, and is not asked for.

@@ -1,0 +1,64 @@
+package jail
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Peer is the address that the node's connections to a server come from. It is not on
+// loopback, so that what a server keeps for local callers is closed to its clients.
+var Peer = netip.MustParseAddr("169.254.7.1")
+
+// routePeer makes Peer part of the caller's network. It takes a route and not an interface's
+// address, which programs would take for their own and make ids from, the same in every clone.
+func routePeer() error {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return err
+	}
+	kernel := os.NewFile(uintptr(fd), "rtnetlink")
+	defer kernel.Close()
+	const loopbackIndex, attributeBytes = 1, unix.SizeofRtAttr + 4
+	request := struct {
+		Header      unix.NlMsghdr
+		Route       unix.RtMsg
+		To          unix.RtAttr
+		Destination [4]byte
+		By          unix.RtAttr
+		Interface   uint32
+	}{
+		Route: unix.RtMsg{Family: unix.AF_INET, Dst_len: 32, Table: unix.RT_TABLE_LOCAL, Protocol: unix.RTPROT_STATIC, Scope: unix.RT_SCOPE_HOST, Type: unix.RTN_LOCAL},
+		To:    unix.RtAttr{Len: attributeBytes, Type: unix.RTA_DST}, Destination: Peer.As4(),
+		By: unix.RtAttr{Len: attributeBytes, Type: unix.RTA_OIF}, Interface: loopbackIndex,
+	}
+	request.Header = unix.NlMsghdr{Len: uint32(binary.Size(request)), Type: unix.RTM_NEWROUTE, Flags: unix.NLM_F_REQUEST | unix.NLM_F_CREATE | unix.NLM_F_ACK}
+	var reply struct {
+		Header unix.NlMsghdr
+		Error  int32
+	}
+	if err = binary.Write(kernel, binary.NativeEndian, request); err == nil {
+		err = binary.Read(kernel, binary.NativeEndian, &reply)
+	}
+	if err == nil && reply.Error != 0 {
+		err = fmt.Errorf("adding a route to %v: %w", Peer, unix.Errno(-reply.Error))
+	}
+	return err
+}
+
+// peerSocket returns a TCP socket that connects from Peer. It takes no port until then.
+func peerSocket() (int, error) {
+	fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return 0, err
+	}
+	if err := errors.Join(unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, &unix.SockaddrInet4{Addr: Peer.As4()})); err != nil {
+		unix.Close(fd)
+		return 0, err
+	}
+	return fd, nil
+}
