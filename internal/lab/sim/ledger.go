@@ -16,6 +16,8 @@ const (
 	giftRetry   = 20 * time.Millisecond
 	// ledgerPoll is how often a call that cannot get through is tried again.
 	ledgerPoll = 50 * time.Millisecond
+	// hearsayTakes is how late a node that lacks the ledger learns its records from a peer.
+	hearsayTakes = 2 * time.Second
 )
 
 // A ledger stands in for the catalog: it commits while its leader has a quorum,
@@ -76,7 +78,7 @@ func (w *world) ledgerUp() bool {
 
 // reachesLedger allows for a voter that passes calls on to the leader.
 func (w *world) reachesLedger(m *machine) bool {
-	return w.ledgerUp() && slices.ContainsFunc(w.ledger.voters, func(voter *machine) bool {
+	return !m.lacksLedger && w.ledgerUp() && slices.ContainsFunc(w.ledger.voters, func(voter *machine) bool {
 		return voter.running() && w.joined(m, voter) && w.joined(voter, w.ledger.leader)
 	})
 }
@@ -128,6 +130,24 @@ func (m *machine) notify() {
 			n.turn()
 		})
 	}
+}
+
+// loseLedger cuts a machine from the ledger alone, for a time. As in package catalog,
+// it then follows the records through any peer that has them, but not its parcels.
+func (w *world) loseLedger(m *machine, lasts time.Duration) {
+	m.lacksLedger = true
+	w.after(lasts, func() {
+		m.lacksLedger = false
+		m.notify()
+	})
+	w.every(hearsayTakes, nil, func() bool {
+		informed := func(peer *machine) bool { return peer.running() && w.joined(m, peer) && w.reachesLedger(peer) }
+		if m.lacksLedger && m.running() && slices.ContainsFunc(w.machines, informed) {
+			m.node.syncCatalog()
+			m.node.turn()
+		}
+		return m.lacksLedger
+	})
 }
 
 func (w *world) notifyAll() {

@@ -37,6 +37,8 @@ type site struct {
 // A machine is what outlives a node's process: its wires, cores and disk, and
 // the faults that are being done to it.
 type machine struct {
+	lacksLedger bool // though it reaches its peers
+
 	link
 	name     string
 	index    int

@@ -176,7 +176,7 @@ func (n *node) syncCatalog() {
 		}
 		planned[i] = d.fn.record
 		before := d.purse.Held()
-		if !n.unconfirmed {
+		if !n.unconfirmed && !n.lacksLedger {
 			d.purse.Sync(d.fn.parcels[n.index])
 		}
 		if d.reconcile(); d.purse.Held() != before {
@@ -260,6 +260,9 @@ func (n *node) observe() plan.Observation {
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
 			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
+		}
+		if n.lacksLedger { // a gift would not reach it
+			seen.Functions[i].Ceiling, seen.Functions[i].Checking = new(d.purse.Held()), true
 		}
 		if img := n.image(d.newest); img != nil {
 			seen.Functions[i].Arrived = 1 - img.missing()

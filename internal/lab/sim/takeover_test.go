@@ -71,7 +71,8 @@ events:
 }
 
 // In the end every node serves the current release, which flawsOf checks. On the way none
-// serves a replaced one for longer than the limit.
+// serves a replaced one for longer than the limit. In a third of the runs a planner alone
+// loses the ledger throughout the releases.
 func TestRandomReleaseSchedules(t *testing.T) {
 	type spell struct {
 		d *deployment
@@ -84,12 +85,20 @@ func TestRandomReleaseSchedules(t *testing.T) {
 		}
 	}
 	wanted := map[string]func(*world) bool{
+		"a planner without the ledger": func(w *world) bool {
+			return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.lacksLedger && m.running() && m.node.agent.Planner() == m.name })
+		},
 		"a revision that made way":     retiredFor("no memory for its image"),
 		"a revision that went overdue": retiredFor("replaced too long ago"),
 	}
 	trySchedules(t, wanted, func(seed uint64, met map[string]bool) {
 		since, overdue := map[spell]time.Duration{}, ""
+		var cutOff *machine
 		watch := func(w *world) bool {
+			if seed%3 == 0 && cutOff == nil {
+				cutOff = w.sites[int(seed/3)%len(w.sites)].machines[0]
+				w.loseLedger(cutOff, w.Scenario.Duration()-2*scoredFor*time.Second)
+			}
 			for n := range w.nodes {
 				d := n.deployments[0]
 				for _, in := range d.instances {
