@@ -45,6 +45,7 @@ A clone must not be able to resize or write the file, and a seal cannot be lifte
 
 The depot counts its clones, but a miscount would now show one function another's heap. So the kernel is asked too: it grants
 a write lease only on a file that nobody else has open or mapped. If it refuses for 50 ms, the image is freed instead.
+A lease does not see references to pages, so [an image that a cloned server has had](bug-c8-heap-in-anothers-socket.md) is always freed.
 
 ## The pace of a standby copy
 

@@ -46,6 +46,7 @@ type Image struct {
 	throttle     throttle
 	workingSet   workingSet
 	exposed      atomic.Bool // the memory's file has been handed out, so nothing in it is foreign
+	served       atomic.Bool // to an ordinary server, so it is never recycled
 
 	codeReady, whole, lost chan struct{}
 
@@ -157,6 +158,14 @@ func (img *Image) MemoryFile() *os.File {
 	}
 	img.exposed.Store(true)
 	return img.memory.file
+}
+
+// ServersMemoryFile is MemoryFile for a process that may make any system call. With vmsplice or
+// MSG_ZEROCOPY it can leave references to the pages in a socket, which outlive it and which
+// nothing shows. So no other image will be put in this memory.
+func (img *Image) ServersMemoryFile() *os.File {
+	img.served.Store(true)
+	return img.MemoryFile()
 }
 
 // CodeReady is closed once all of the code is here.

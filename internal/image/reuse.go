@@ -46,7 +46,7 @@ func (r *region) suits(memory, maxSurplus int64) bool {
 
 // Suits reports whether Recycle would give a blank that Suits these arguments.
 func (img *Image) Suits(memory, maxSurplus int64) bool {
-	return denseSupported() == nil && img.memory.suits(memory, maxSurplus)
+	return denseSupported() == nil && !img.served.Load() && img.memory.suits(memory, maxSurplus)
 }
 
 // Surplus returns what the image holds beyond its Footprint, as it took over the
@@ -55,7 +55,7 @@ func (img *Image) Surplus() int64 { return img.memory.extent - img.manifest.Memo
 
 // Recycle closes the image and turns its memory into a blank, without freeing a
 // page. It waits for chunks that are being filled or lent. It returns nil if the
-// image was already lost, or if some process still has the memory open or mapped.
+// image was already lost, if a server has had the memory, or if some process still has it open or mapped.
 func (img *Image) Recycle() *Blank {
 	if denseSupported() != nil || img.hold() != nil {
 		img.Close()
@@ -75,7 +75,7 @@ func (img *Image) Recycle() *Blank {
 		return nil
 	}
 	old.file.Close()
-	if img.exposed.Load() && sharedWithOthers(file) || old.closeFiller() != nil {
+	if img.served.Load() || img.exposed.Load() && sharedWithOthers(file) || old.closeFiller() != nil {
 		file.Close()
 		return nil
 	}

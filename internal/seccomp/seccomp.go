@@ -24,6 +24,8 @@ const (
 	firstX32Call = 1 << 30
 )
 
+var native = map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
+
 // Argument is the low half of the nth, from 0.
 func Argument(n int) Word { return Word(16 + 8*n) }
 
@@ -85,7 +87,6 @@ func when(action Action, tests ...Test) (rule Rule) {
 // Install filters the calling thread, which must be locked, and sets its
 // no_new_privs. It returns the listener if the flags ask for one.
 func Install(flags uintptr, rules ...Rule) (listener int, err error) {
-	native := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	program, err := bpf.Assemble(slices.Concat(
 		when(Fail(unix.ENOSYS), Test{arch, bpf.JumpNotEqual, native}),
 		when(Fail(unix.ENOSYS), number.HasAny(firstX32Call)),

@@ -13,7 +13,8 @@ type Extent struct {
 	// so that its pages need only be let in, not copied.
 	Shared bool `json:",omitempty"`
 
-	unsure bool // the addresses may hold zeros instead
+	unsure   bool // the addresses may hold zeros instead
+	unmapped bool // so an event has said, which the kernel also sends for some calls that fail
 }
 
 // Extents are sorted and do not overlap. Their methods return new lists, so a
@@ -27,7 +28,7 @@ func (list Extents) after(addr uint64) int {
 
 func (e Extent) clip(start, end uint64) Extent {
 	start, end = max(start, e.Start), min(end, e.End)
-	return Extent{start, end, e.Offset + start - e.Start, e.Shared, e.unsure}
+	return Extent{start, end, e.Offset + start - e.Start, e.Shared, e.unsure, e.unmapped}
 }
 
 // Within returns the parts that lie between start and end.

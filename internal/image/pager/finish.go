@@ -1,57 +1,13 @@
 package pager
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/forktree/forktree/internal/image/uffd"
-	"github.com/forktree/forktree/internal/poll"
 )
 
 // finishStep is how much is filled between two looks for faults. Mapping it takes about 35 µs.
 const finishStep = 512 << 10
-
-// Guard has every first touch of a shared extent reported. It must come once the
-// whole tree has been restored, and before it runs. Intercepted calls are the
-// restorer's until then, and are simply let through.
-//
-// If the source is whole, the chunks that are hot are filled at once, which costs far
-// less than a fault for each. hot may be nil. The rest follows in the background.
-func (p *Pager) Guard(hot func(chunk int) bool) error {
-	err := p.eachSpace(func(s *space, fd uffd.FD) error {
-		for _, e := range s.layout.Extents {
-			if !e.Shared {
-				continue
-			}
-			p.everShared = append(p.everShared, e)
-			if err := fd.Register(e.Start, e.End-e.Start, uffd.Missing|uffd.Minor); err != nil {
-				return fmt.Errorf("guarding shared memory, which needs Linux 5.14 or later: %w", err)
-			}
-		}
-		if hot == nil || !poll.Closed(p.source.Whole()) {
-			return nil
-		}
-		return s.do(fd, func() error { return s.fillAll(fd, s.ledger.extents.inChunks(hot)) })
-	})
-	p.mu.Lock() // orders the addition to running before Close's wait
-	defer p.mu.Unlock()
-	if err = cmp.Or(err, p.ctx.Err()); err != nil {
-		return err
-	}
-	p.guarded.Store(true)
-	p.running.Go(func() {
-		select {
-		case <-p.source.Whole():
-			p.awaitTrace()
-			if err := p.finish(); err != nil {
-				p.stopped(err)
-			}
-		case <-p.ctx.Done():
-		}
-	})
-	return nil
-}
 
 // finish gives the tree every page that it has yet to ask for, and hands its
 // anonymous mappings back to the kernel. After that a fault comes here only
@@ -114,6 +70,17 @@ func (s *space) release(fd uffd.FD) {
 func (p *Pager) noteResize(start, end uint64) (sharedMoved bool) {
 	p.releasing.Lock()
 	defer p.releasing.Unlock()
-	p.sharedMoved = p.sharedMoved || slices.ContainsFunc(p.everShared, func(e Extent) bool { return e.Start < end && start < e.End })
+	p.sharedMoved = p.mayBeSharedLocked(start, end)
 	return p.sharedMoved
+}
+
+// mayBeShared reports whether some process may have a shared mapping in a range.
+func (p *Pager) mayBeShared(start, end uint64) bool {
+	p.releasing.Lock()
+	defer p.releasing.Unlock()
+	return p.mayBeSharedLocked(start, end)
+}
+
+func (p *Pager) mayBeSharedLocked(start, end uint64) bool {
+	return p.sharedMoved || slices.ContainsFunc(p.everShared, func(e Extent) bool { return e.Start < end && start < e.End })
 }

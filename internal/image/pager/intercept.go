@@ -21,7 +21,17 @@ const (
 	lowestProgram = 1 << 20
 	// madviseGuardInstall empties pages, and MADV_WIPEONFORK a child's, with no event.
 	madviseGuardInstall = 102
+	madviseGuardRemove  = 103
 )
+
+// harmlessAdvice changes no byte, or has an event, or faults as a touch does. Any other could
+// reach a page behind the pager's back, as MADV_COLLAPSE does, and seems not to exist.
+var harmlessAdvice = []uint32{
+	unix.MADV_DONTNEED, unix.MADV_DONTNEED_LOCKED, unix.MADV_REMOVE, unix.MADV_POPULATE_READ, unix.MADV_POPULATE_WRITE,
+	unix.MADV_NORMAL, unix.MADV_RANDOM, unix.MADV_SEQUENTIAL, unix.MADV_WILLNEED, unix.MADV_COLD, unix.MADV_PAGEOUT,
+	unix.MADV_HUGEPAGE, unix.MADV_NOHUGEPAGE, unix.MADV_MERGEABLE, unix.MADV_UNMERGEABLE, unix.MADV_DONTDUMP, unix.MADV_DODUMP,
+	unix.MADV_DONTFORK, unix.MADV_DOFORK, unix.MADV_KEEPONFORK, madviseGuardRemove,
+}
 
 // A call is the kernel's struct seccomp_notif: a system call whose thread waits.
 type call struct {
@@ -33,8 +43,8 @@ type call struct {
 }
 
 // Intercept makes the calling thread, and every process that it starts, wait for
-// the pager before each call that moves pages or empties them unreported. The
-// thread must be locked, and anchor must be the pager's.
+// the pager before each call that moves pages or empties them unreported, and fails
+// the advice that the pager does not know. The thread must be locked, and anchor must be the pager's.
 func Intercept(anchor int) error {
 	advice := seccomp.Argument(2)
 	rules := []seccomp.Rule{
@@ -42,7 +52,16 @@ func Intercept(anchor int) error {
 		seccomp.On(unix.SYS_MREMAP, seccomp.Notify),
 		seccomp.On(unix.SYS_MADVISE, seccomp.Notify, advice.Is(unix.MADV_WIPEONFORK)),
 		seccomp.On(unix.SYS_MADVISE, seccomp.Notify, advice.Is(madviseGuardInstall)),
+		// This only permits the kernel to drop pages, so it may succeed and do nothing.
+		// On a shared extent the kernel would report them as gone, and then fail.
+		seccomp.On(unix.SYS_MADVISE, seccomp.Fail(0), advice.Is(unix.MADV_FREE)),
+		seccomp.On(unix.SYS_PROCESS_MADVISE, seccomp.Fail(unix.EPERM)),
+		seccomp.On(unix.SYS_PTRACE, seccomp.Notify, seccomp.Argument(0).Is(unix.PTRACE_DETACH)), // see registerShared
 	}
+	for _, harmless := range harmlessAdvice {
+		rules = append(rules, seccomp.On(unix.SYS_MADVISE, seccomp.Allow, advice.Is(harmless)))
+	}
+	rules = append(rules, seccomp.On(unix.SYS_MADVISE, seccomp.Fail(unix.EINVAL)))
 	listener, err := seccomp.Install(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER|unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV, rules...)
 	if err == unix.EINVAL { // before Linux 5.19 a signal can interrupt all of the wait
 		listener, err = seccomp.Install(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, rules...)
@@ -105,9 +124,14 @@ func (p *Pager) answer(listener int) error {
 		errno     int32
 		flags     uint32
 	}{id: c.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	if err == nil && p.guarded.Load() {
-		if err = p.prepare(c); err == errNoRoom {
-			reply.errno, reply.flags = -int32(unix.ENOMEM), 0
+	if err == nil {
+		if guarded, detaches := p.guarded.Load(), c.number == unix.SYS_PTRACE; detaches && !guarded {
+			err = p.registerShared()
+		} else if guarded && !detaches {
+			err = p.prepare(c)
+		}
+		if errno, refused := err.(refusal); refused {
+			reply.errno, reply.flags = -int32(errno), 0
 		} else if err != nil && ioctl(unix.SECCOMP_IOCTL_NOTIF_ID_VALID, unsafe.Pointer(&c.id)) == nil {
 			return err
 		}

@@ -21,14 +21,49 @@ type ledger struct {
 
 	busy, forked bool    // there has been an event, or a fork, since the ledger settled
 	doubted      Extents // what a child forked meanwhile may or may not have
+	landed       Extents // where a mapping that has moved meanwhile may lie
 	// contested is what a shared mapping has been free to grow over, had it been
 	// unmapped just before.
 	contested Extents
 	immovable Extents // unsure pages that a call has been free to move
 }
 
-// settle says that every change so far has been reported.
-func (l *ledger) settle() { l.busy, l.forked, l.doubted = false, false, nil }
+// settle says that every change so far has been reported. It drops the extents that have really
+// been unmapped. Each has been as a whole or not at all, so survives is asked about its first page.
+func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)) error {
+	isUnmapped := func(e Extent) bool { return e.unmapped }
+	for _, area := range l.landed {
+		for _, e := range l.extents.Within(area.Start, area.End) {
+			if e.unsure = true; e.unmapped && area.unsure { // a mapping that is found there may be either
+				l.extents = l.extents.with(Extents{e})
+			} else if e.unmapped {
+				l.forget(e.Start, e.End)
+			}
+		}
+	}
+	if slices.ContainsFunc(l.extents, isUnmapped) {
+		// What has been found out stays true, even if a further change cuts this short.
+		var err error
+		kept := make(Extents, 0, len(l.extents))
+		for _, e := range l.extents {
+			stays := true
+			if e.unmapped && err == nil {
+				stays, err = survives(e.Start, len(l.contested.Within(e.Start, e.Start+pageSize)) > 0)
+				e.unmapped = err != nil
+			}
+			if stays || err != nil {
+				kept = append(kept, e)
+			} else {
+				l.contested = l.contested.Without(e.Start, e.End)
+			}
+		}
+		if l.extents = kept; err != nil {
+			return err
+		}
+	}
+	l.busy, l.forked, l.doubted, l.landed = false, false, nil, nil
+	return nil
+}
 
 func (l *ledger) doubt(start, end uint64) {
 	l.busy, l.doubted = true, l.doubted.with(l.extents.Within(start, end))
@@ -45,13 +80,19 @@ func (l *ledger) forget(start, end uint64) {
 	l.extents, l.contested = l.extents.Without(start, end), l.contested.Without(start, end)
 }
 
-// unmap fails if a child may have been given these pages in place of another
-// mapping's zeros.
+// unmap marks pages for settle to look at. It fails if a child may have been given them
+// in place of another mapping's zeros.
 func (l *ledger) unmap(start, end uint64) error {
 	if l.forked && len(l.contested.Within(start, end)) > 0 {
 		return ErrUnsure
 	}
-	l.remove(start, end)
+	l.doubt(start, end)
+	if marked := l.extents.Within(start, end); len(marked) > 0 {
+		for i := range marked {
+			marked[i].unmapped = true
+		}
+		l.extents = slices.Concat(l.extents.Within(0, start), marked, l.extents.Within(end, ^uint64(0)))
+	}
 	return nil
 }
 
@@ -67,6 +108,11 @@ func (l *ledger) remap(from, to, length, grown uint64) error {
 	return nil
 }
 
+// land notes that a mapping which has moved to start reaches to end, or perhaps as far as limit.
+func (l *ledger) land(start, end, limit uint64) {
+	l.landed = Extents{{Start: start, End: max(end, limit), unsure: true}}.with(l.landed).with(Extents{{Start: start, End: end}})
+}
+
 // fork returns a child's extents. Events that are reported later need no such
 // doubt: pages are removed only once that has been reported, and where they were
 // unmapped the child has no mapping.
@@ -74,7 +120,7 @@ func (l *ledger) fork() Extents {
 	l.busy, l.forked = true, true
 	doubted := slices.Clone(l.doubted)
 	for i := range doubted {
-		doubted[i].unsure = true
+		doubted[i].unsure, doubted[i].unmapped = true, false
 	}
 	return l.extents.with(doubted)
 }

@@ -41,19 +41,36 @@ func TestLedgerIsTheSameInEveryOrderOfEvents(t *testing.T) {
 func TestChildIsUnsureOnlyOfWhatWasFreedAroundItsFork(t *testing.T) {
 	l := newLedger()
 	l.remove(pages(10, 20))
-	l.settle()
+	l.settle(nil)
 	l.remove(pages(30, 40))
 	child := l.fork()
 	l.remove(pages(50, 60))
 	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 35: "unsure", 55: "snapshot"} {
-		got := "snapshot"
-		if run, gap := child.around(page*pageSize, chunkSize); gap {
-			got = "zeros"
-		} else if run.unsure {
-			got = "unsure"
-		}
-		if got != want {
+		if got := holds(child, page); got != want {
 			t.Errorf("page %d is %s, want %s", page, got, want)
 		}
 	}
+}
+
+func TestUnmapCountsOnlyOnceItIsConfirmed(t *testing.T) {
+	l := newLedger()
+	l.unmap(pages(0, 60)) // it fails
+	l.unmap(pages(10, 20))
+	l.unmap(pages(30, 35))
+	l.land(30*pageSize, 35*pageSize, 40*pageSize)
+	l.settle(func(page uint64, _ bool) (bool, error) { return page/pageSize/10 != 1, nil })
+	for page, want := range map[uint64]string{5: "snapshot", 15: "zeros", 25: "snapshot", 32: "zeros", 37: "unsure", 45: "snapshot"} {
+		if got := holds(l.extents, page); got != want {
+			t.Errorf("page %d is %s, want %s", page, got, want)
+		}
+	}
+}
+
+func holds(extents Extents, page uint64) string {
+	if run, gap := extents.around(page*pageSize, chunkSize); gap {
+		return "zeros"
+	} else if run.unsure {
+		return "unsure"
+	}
+	return "snapshot"
 }

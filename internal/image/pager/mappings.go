@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 )
 
 // fileMappings returns a thread's private mappings of files in memory, which include
@@ -24,6 +27,12 @@ func fileMappings(thread uint32) (mappings Extents, err error) {
 	return mappings, err
 }
 
+// mapsFile reports whether one of those lies in a range, or may.
+func mapsFile(thread uint32, start, end uint64) bool {
+	mappings, err := fileMappings(thread)
+	return err != nil || len(mappings.Within(start, end)) > 0
+}
+
 // outgrowsFile reports whether a shared mapping of that length would reach past the
 // end of the snapshot's memory, where a touch gives SIGBUS and no fault.
 func outgrowsFile(thread uint32, start, length uint64) bool {
@@ -37,28 +46,73 @@ func outgrowsFile(thread uint32, start, length uint64) bool {
 	return err != nil || m.Offset+start-m.Start+length > uint64(file.Size())
 }
 
-// unshare gives a waiting thread's process its own copy of shared pages, by
-// writing back what they hold. The kernel may unmap a page that is only mapped,
-// and after a move nobody would know what belongs there.
+// unshare gives a waiting thread's process its own copy of shared pages. The kernel may
+// unmap a page that is only mapped, and after a move nobody would know what belongs there.
 func unshare(thread uint32, shared Extents) error {
 	mappings, mapsErr := fileMappings(thread)
-	memory, err := os.OpenFile(fmt.Sprintf("/proc/%d/mem", thread), os.O_RDWR, 0)
-	if err := errors.Join(mapsErr, err); err != nil {
+	memory, memoryErr := os.OpenFile(fmt.Sprintf("/proc/%d/mem", thread), os.O_RDWR, 0)
+	defer memory.Close()
+	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", thread))
+	defer table.Close()
+	if err := errors.Join(mapsErr, memoryErr, err); err != nil {
 		return err
 	}
-	defer memory.Close()
-	buffer := make([]byte, chunkSize)
 	for _, m := range mappings {
 		for _, e := range shared.Within(m.Start, m.End) {
-			for at := e.Start; at < e.End; {
-				// Reading stops at a missing page, which is one that this process has removed.
-				n, _ := memory.ReadAt(buffer[:min(chunkSize, e.End-at)], int64(at))
-				if _, err := memory.WriteAt(buffer[:n], int64(at)); err != nil {
-					return fmt.Errorf("copying shared memory that is about to move: %w", err)
-				}
-				at += max(uint64(n), pageSize)
+			// The call may fail, and other threads may write meanwhile. So the kernel is made to copy the pages. Only
+			// where it does not, since they cannot be written, are their bytes written back.
+			err := eachMapped(table, e, func(start, end uint64) error { copyOnWrite(thread, start, end); return nil })
+			if err == nil {
+				err = eachMapped(table, e, func(start, end uint64) error { return writeBack(memory, start, end) })
+			}
+			if err != nil {
+				return fmt.Errorf("copying shared memory that is about to move: %w", err)
 			}
 		}
+	}
+	return nil
+}
+
+// eachMapped visits the runs of a process's pages that are a file's, in pieces of at most a chunk.
+func eachMapped(table *os.File, e Extent, visit func(start, end uint64) error) error {
+	buffer := make([]byte, chunkSize/pageSize*entryBytes)
+	for at := e.Start; at < e.End; at += chunkSize {
+		entries := buffer[:min(chunkSize, e.End-at)/pageSize*entryBytes]
+		if _, err := table.ReadAt(entries, int64(at/pageSize*entryBytes)); err != nil {
+			return err
+		}
+		start, end := at, at
+		for entry := range slices.Chunk(entries, entryBytes) {
+			if end += pageSize; entry[entryBytes-1]&pageOfFile != 0 {
+				continue
+			}
+			if err := visit(start, end-pageSize); err != nil {
+				return err
+			}
+			start = end
+		}
+		if err := visit(start, end); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyOnWrite begins a write from nowhere. The kernel makes the pages the process's own before it finds that out.
+func copyOnWrite(thread uint32, start, end uint64) {
+	if start < end {
+		_, _ = unix.ProcessVMWritev(int(thread), []unix.Iovec{{Len: end - start}}, []unix.RemoteIovec{{Base: uintptr(start), Len: int(end - start)}}, 0)
+	}
+}
+
+func writeBack(memory *os.File, start, end uint64) error {
+	for buffer := make([]byte, end-start); start < end; {
+		// Reading stops at a missing page, which is one that this process has removed.
+		n, _ := memory.ReadAt(buffer[:end-start], int64(start))
+		if _, err := memory.WriteAt(buffer[:n], int64(start)); err != nil {
+			return err
+		}
+		start += max(uint64(n), pageSize)
 	}
 	return nil
 }

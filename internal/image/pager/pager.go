@@ -54,6 +54,8 @@ type Layout struct {
 	Extents Extents
 	// Anonymous holds the addresses of its private mappings that have no file. Offsets mean nothing here.
 	Anonymous Extents
+	// PageTable is the path of its pagemap under /proc.
+	PageTable string
 }
 
 // A Pager serves one process tree.
@@ -69,14 +71,14 @@ type Pager struct {
 	guarded atomic.Bool
 	trace   trace
 
-	everShared  []Extent   // those of all processes, in no order; fixed once guarded is set
-	releasing   sync.Mutex // guards sharedMoved, and is held while mappings are unregistered
+	releasing   sync.Mutex // guards the next two, and is held while mappings are registered or unregistered
+	everShared  []Extent   // those of all processes, in no order
 	sharedMoved bool
 
 	mu       sync.Mutex // guards the rest
 	spaces   []*space
 	anchored bool              // a message waits in the anchor
-	growths  map[uint64]uint64 // the most that mremap was asked for, by address
+	growths  map[uint64]growth // by address
 	longest  uint64            // at any address
 }
 
@@ -94,7 +96,7 @@ func New(source Source, fail func(error)) (*Pager, error) {
 		anchor.Close()
 		return nil, err
 	}
-	p := &Pager{source: source, fail: fail, anchor: anchor, sender: sender.(*net.UnixConn), growths: map[uint64]uint64{}}
+	p := &Pager{source: source, fail: fail, anchor: anchor, sender: sender.(*net.UnixConn), growths: map[uint64]growth{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.running.Go(func() { p.stopped(p.supervise()) })
 	return p, nil
@@ -174,7 +176,7 @@ func (p *Pager) Close() {
 	spaces := p.spaces
 	p.mu.Unlock()
 	for _, s := range spaces {
-		s.file.Close()
+		s.close()
 	}
 	p.sender.Close()
 	p.running.Wait()

@@ -2,7 +2,6 @@ package pager
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -13,8 +12,10 @@ import (
 // maxGrowths bounds the calls of mremap whose new lengths are remembered.
 const maxGrowths = 4096
 
-// errNoRoom fails a call with ENOMEM, on which an allocator copies the block instead.
-var errNoRoom = errors.New("a shared mapping would grow past the end of its file")
+// A refusal fails a call before it has any effect.
+type refusal unix.Errno
+
+func (r refusal) Error() string { return unix.Errno(r).Error() }
 
 // prepare does what must come before an intercepted call: it fills the pages
 // that the call may move or empty, and those that a mapping may grow over if
@@ -34,12 +35,14 @@ func (p *Pager) prepare(c call) error {
 			moved = 0
 		}
 		if p.noteResize(start, start+length) && grown > length && outgrowsFile(c.thread, start, grown) {
-			return errNoRoom
+			return refusal(unix.ENOMEM) // on which an allocator copies the block instead
 		}
 		p.noteGrowth(start, grown)
 		if forced {
 			grown = length
 		}
+	} else if p.mayBeShared(start, start+length) && mapsFile(c.thread, start, start+length) {
+		return refusal(unix.EINVAL) // what it empties there would get the snapshot's bytes back
 	}
 	var shared Extents
 	err := p.eachSpace(func(s *space, fd uffd.FD) error {
@@ -54,7 +57,7 @@ func (p *Pager) prepare(c call) error {
 			return s.clearWay(fd, start+length, start+grown)
 		})
 	})
-	if err != nil || len(shared) == 0 {
+	if err != nil || len(shared) == 0 || c.number != unix.SYS_MREMAP {
 		return err
 	}
 	return unshare(c.thread, shared)
@@ -154,16 +157,21 @@ func fillRun(fd uffd.FD, run Extent, fill filler) error {
 
 // clearWay sees to the pages that a mapping may grow over, which has no event.
 func (s *space) clearWay(fd uffd.FD, start, end uint64) error {
-	var copied Extents
+	var sure Extents
 	for _, e := range s.ledger.extents.Within(start, end) {
 		if e.Shared {
 			s.ledger.contested = s.ledger.contested.with(Extents{e})
-		} else if !e.unsure {
-			copied = append(copied, e)
+		}
+		if !e.unsure {
+			sure = append(sure, e)
 		}
 	}
-	return s.fillAll(fd, copied)
+	return s.fillAll(fd, sure)
 }
+
+// A growth is the lengths that mremap was asked for at one address. A mapping that moves from there
+// has the latest, unless another call has come in between, and never more than the most.
+type growth struct{ latest, most uint64 }
 
 // noteGrowth remembers how long a mapping may be once it has moved, which its event does not say.
 func (p *Pager) noteGrowth(from, length uint64) {
@@ -172,12 +180,12 @@ func (p *Pager) noteGrowth(from, length uint64) {
 	if len(p.growths) == maxGrowths {
 		clear(p.growths)
 	}
-	p.growths[from], p.longest = max(p.growths[from], length), max(p.longest, length)
+	p.growths[from], p.longest = growth{length, max(p.growths[from].most, length)}, max(p.longest, length)
 }
 
-// grownLength is at least the new length of a mapping that has just moved.
-func (p *Pager) grownLength(from uint64) uint64 {
+// growthAt is for a mapping that has just moved.
+func (p *Pager) growthAt(from uint64) growth {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return cmp.Or(p.growths[from], p.longest)
+	return cmp.Or(p.growths[from], growth{p.longest, p.longest})
 }

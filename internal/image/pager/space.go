@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,6 +27,9 @@ type space struct {
 	file   *os.File
 	raw    syscall.RawConn
 	layout Layout // at its start
+
+	sharedRegistered bool         // guarded by the pager's releasing
+	reader           atomic.Int64 // the thread that is reading the file, if one is
 
 	mu       sync.Mutex // guards the rest
 	ledger   ledger
@@ -67,9 +73,7 @@ func (s *space) try(fd uffd.FD, step func() error) error {
 	}
 	err := s.err
 	if err == nil && s.ledger.busy {
-		if _, err = s.registered(fd, probePage, pageSize); err == nil {
-			s.ledger.settle()
-		}
+		err = s.settle(fd)
 	}
 	for err == nil && len(s.faults) > 0 {
 		if err = s.resolve(fd, s.faults[0]); err == nil {
@@ -86,10 +90,57 @@ func (s *space) try(fd uffd.FD, step func() error) error {
 	return err
 }
 
+// settle finds out what the events have left open, once none is on its way.
+func (s *space) settle(fd uffd.FD) error {
+	if _, err := s.registered(fd, probePage, pageSize); err != nil {
+		return err
+	}
+	return s.ledger.settle(func(page uint64, contested bool) (bool, error) {
+		mapped, err := s.registered(fd, page, pageSize)
+		if !mapped || !contested {
+			return mapped, err
+		}
+		// The mapping may be one that has grown here. Then the page that clearWay put there has gone, and zeros are right.
+		switch _, errno := withZeros(fd, page, pageSize); errno {
+		case nil, unix.EEXIST, unix.ENOENT, unix.ESRCH:
+			return errno == unix.EEXIST, nil
+		case unix.EAGAIN:
+			return false, errChanging
+		default:
+			return false, fmt.Errorf("filling a page: %w", errno)
+		}
+	})
+}
+
+// close returns even if a read is waiting. The tree can reach its userfaultfds in the anchor,
+// and clear O_NONBLOCK for all who have them. A signal makes the read look at that flag again.
+func (s *space) close() {
+	for s.reader.Load() != 0 {
+		_ = s.raw.Control(func(fd uintptr) { _ = unix.SetNonblock(int(fd), true) }) // the file is open while it is read
+		if thread := s.reader.Load(); thread != 0 {
+			_ = unix.Tgkill(os.Getpid(), int(thread), unix.SIGURG) // which Go's runtime takes as a mere hint
+		}
+		time.Sleep(time.Millisecond)
+	}
+	s.file.Close()
+}
+
+// receive starts no read once the pager is closing.
+func (s *space) receive(fd uffd.FD) (int, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	s.reader.Store(int64(unix.Gettid()))
+	defer s.reader.Store(0)
+	if err := s.pager.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return unix.Read(int(fd), s.messages[:])
+}
+
 // read notes every message that waits, and reports whether there was one.
 func (s *space) read(fd uffd.FD) (heard bool, err error) {
 	for n := len(s.messages); n == len(s.messages) && err == nil; heard = true {
-		if n, err = unix.Read(int(fd), s.messages[:]); err == unix.EAGAIN {
+		if n, err = s.receive(fd); err == unix.EAGAIN {
 			return heard, nil
 		}
 		for m := range slices.Chunk(s.messages[:max(n, 0)], uffd.MessageBytes) {
@@ -111,9 +162,11 @@ func (s *space) note(m uffd.Message) error {
 		return s.ledger.unmap(m.Gone())
 	case uffd.Remap:
 		from, to, length := m.Moved()
-		return s.ledger.remap(from, to, length, s.pager.grownLength(from))
+		grown := s.pager.growthAt(from)
+		s.ledger.land(to, to+max(length, grown.latest), to+grown.most)
+		return s.ledger.remap(from, to, length, grown.most)
 	case uffd.Fork:
-		return s.pager.serve(m.Child(), Layout{s.ledger.fork(), s.layout.Anonymous}, false)
+		return s.pager.serve(m.Child(), Layout{Extents: s.ledger.fork(), Anonymous: s.layout.Anonymous}, false)
 	}
 	return nil
 }

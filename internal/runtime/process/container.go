@@ -193,14 +193,14 @@ func ignoreMissing(err error) error {
 }
 
 // keepChanges makes what the stopped parent has written part of the files.
-func (c *container) keepChanges(j *jail.Jail, parent *jail.Cell) error {
+func (c *container) keepChanges(j *jail.Jail, parent *jail.Cell, limit int64) error {
 	changes, err := os.OpenRoot(parent.Path(warden.ImageChanges))
 	if err != nil {
 		return err
 	}
 	defer changes.Close()
 	return c.edit(func(tree *rootfs.Tree) error {
-		if err := tree.ApplyChanges(changes); err != nil {
+		if err := tree.ApplyChanges(changes, limit); err != nil {
 			return err
 		}
 		for _, folder := range warden.ImageMounts {

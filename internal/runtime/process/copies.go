@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -80,7 +81,7 @@ func planCopies(parent *jail.Cell, held []warden.HeldFile, warn func(string)) (i
 
 // cameWithImage reports whether the overlay made a file among its changes by copying one of the image's.
 func cameWithImage(changes *os.Root, name string) bool {
-	file, err := changes.Open(name)
+	file, err := archive.Open(changes, name)
 	if err != nil {
 		return false
 	}

@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -21,26 +23,33 @@ var writable = map[string]string{"/tmp/": "/tmp", "/": warden.ImageChanges}
 // A fileSet is the regular files that a server has written, with the times.
 type fileSet map[string]time.Time
 
-// eachWritten visits those files. root lasts only for the call.
+// eachWritten visits those files. root lasts only for the call. If there are too many
+// for that, there are too many to be packed.
 func eachWritten(cell *jail.Cell, visit func(serversName string, info fs.FileInfo, root *os.Root, name string)) {
+	walkWritten(cell, archive.MaxListing, visit)
+}
+
+// walkWritten is eachWritten within a budget for each folder, and reports whether that was enough.
+func walkWritten(cell *jail.Cell, budget int, visit func(serversName string, info fs.FileInfo, root *os.Root, name string)) (whole bool) {
+	whole = true
 	for prefix, folder := range writable {
 		root, err := os.OpenRoot(cell.Path(folder))
 		if err != nil {
 			continue // the cell has ended, or has no image
 		}
-		_ = fs.WalkDir(root.FS(), ".", func(name string, entry fs.DirEntry, err error) error {
+		err = archive.Walk(root, ".", budget, func(name string, info fs.FileInfo) error {
 			if strings.HasPrefix(name, "hsperfdata_") || path.Base(name) == "__pycache__" { // the JVM's and Python's own
 				return fs.SkipDir
 			}
-			if err == nil && entry.Type().IsRegular() {
-				if info, err := entry.Info(); err == nil {
-					visit(prefix+name, info, root, name)
-				}
+			if info.Mode().IsRegular() {
+				visit(prefix+name, info, root, name)
 			}
 			return nil
 		})
 		root.Close()
+		whole = whole && err != archive.ErrTooLarge
 	}
+	return whole
 }
 
 func writtenFiles(cell *jail.Cell) fileSet {
@@ -74,7 +83,7 @@ func stateFiles(cell *jail.Cell, beforeRequests fileSet) []string {
 		}
 	})
 	eachWritten(cell, func(name string, _ fs.FileInfo, root *os.Root, inRoot string) {
-		if file, err := root.OpenFile(inRoot, os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+		if file, err := archive.Open(root, inRoot); err == nil {
 			start := make([]byte, len(warden.SQLiteHeader))
 			if _, _ = file.Read(start); string(start) == warden.SQLiteHeader {
 				names = append(names, name)
@@ -95,13 +104,25 @@ func filesWarning(names []string) string {
 		"so keep orders, seats and sessions in a database", strings.Join(names, ", "))
 }
 
-// filesPeriod is how often a clone's files are looked at.
-const filesPeriod = 5 * time.Second
+const (
+	// filesPeriod is how often a clone's files are looked at.
+	filesPeriod = 5 * time.Second
+	// filesBudget bounds what the node keeps of each clone's. Some ten thousand ordinary paths fit.
+	filesBudget = 2 << 20
+)
+
+// someWrittenFiles is writtenFiles within filesBudget.
+func someWrittenFiles(cell *jail.Cell) (files fileSet, all bool) {
+	files = fileSet{}
+	all = walkWritten(cell, filesBudget, func(name string, info fs.FileInfo, _ *os.Root, _ string) { files[name] = info.ModTime() })
+	return files, all
+}
 
 // watchFiles says so once if real requests write files, which the sample may not have
 // shown. A file must last from one look to the next, as an upload's copy does not.
 func (in *instance) watchFiles() {
-	atBirth := writtenFiles(in.cell)
+	born := time.Now()
+	atBirth, all := someWrittenFiles(in.cell)
 	var written []string
 	for ticks := time.Tick(filesPeriod); ; {
 		select {
@@ -109,7 +130,14 @@ func (in *instance) watchFiles() {
 			return
 		case <-ticks:
 		}
-		now := writtenFiles(in.cell)
+		now, allNow := someWrittenFiles(in.cell)
+		if all && !allNow {
+			fmt.Fprintln(in.output, "forktree: warning:", filesWarning([]string{"too many to list"}))
+			return
+		}
+		if !all { // a file may just have come into view
+			maps.DeleteFunc(now, func(name string, modified time.Time) bool { return atBirth[name].IsZero() && modified.Before(born) })
+		}
 		if written = slices.DeleteFunc(written, func(name string) bool { return now[name].IsZero() }); len(written) > 0 {
 			fmt.Fprintln(in.output, "forktree: warning:", filesWarning(written))
 			return

@@ -44,9 +44,9 @@ type savedImage struct {
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
 // the jail what the snapshot's code needs to find them.
-func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held []warden.HeldFile, warn func(string)) error {
+func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held []warden.HeldFile, limit int64, warn func(string)) error {
 	size, err := pages.Seek(0, io.SeekEnd)
-	if err := errors.Join(err, c.keepChanges(j, parent)); err != nil {
+	if err := errors.Join(err, c.keepChanges(j, parent, limit)); err != nil {
 		return err
 	}
 	c.start = size + -size&(snapshot.ChunkSize-1)

@@ -39,10 +39,16 @@ func TestCloneOfARecycledImageFindsNothingOfItsPredecessor(t *testing.T) {
 		}
 		in.Kill()
 		<-in.Gone()
-		if blank := lazy.Image.Recycle(); blank == nil {
-			t.Error("something still holds the file after the clone has gone")
-		} else {
-			blank.Close()
+		// The kernel grants a write lease only on a file that nobody else has open or mapped.
+		file := must(os.Open(path))
+		defer file.Close()
+		lazy.Image.Close()
+		for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
+			if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != unix.EAGAIN {
+				break
+			} else if time.Since(began) > 10*time.Second {
+				t.Fatal("something still holds the file after the clone has gone")
+			}
 		}
 	})
 }

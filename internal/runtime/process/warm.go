@@ -172,6 +172,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
+	parent.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
 	if w.rested && len(w.connections) == 0 && len(heldConnections(parent.cell, parent.calls.Routes())) > 0 {
 		return errCalledTooLate
 	}
@@ -181,9 +182,12 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	checkpoint.Account = w.account()
 	if w.container != nil {
-		if err := w.container.save(j, parent.cell, w.memory, w.held, w.warn); err != nil {
+		if err := w.container.save(j, parent.cell, w.memory, w.held, w.fn.MemoryLimitBytes, w.warn); err != nil {
 			return fmt.Errorf("keeping the files that the server has written: %w", err)
 		}
+	}
+	if err := criu.PlaceSockets(j, parent.cell); err != nil {
+		return err
 	}
 	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
 	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
@@ -398,7 +402,7 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 	}
 	defer tmp.Close()
 	var packedTmp bytes.Buffer
-	if err := archive.PackInUse(&packedTmp, tmp); err != nil {
+	if err := archive.PackInUse(&packedTmp, tmp, w.fn.MemoryLimitBytes); err != nil {
 		return fmt.Errorf("packing the server's /tmp: %w", err)
 	}
 	if err := w.packSecrets(j.Root, checkpoint); err != nil {

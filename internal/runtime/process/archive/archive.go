@@ -32,17 +32,18 @@ func Pack(w io.Writer, root *os.Root, amend func(*tar.Header), folders ...string
 	if err != nil {
 		return err
 	}
-	return pack(w, root, entries, func(header *tar.Header, _ entry) {
+	return pack(w, root, entries, writeWhole, func(header *tar.Header, _ entry) {
 		if amend != nil {
 			amend(header)
 		}
 	})
 }
 
-// PackInUse is Pack for a whole tmpfs whose files a program is using. It adds times
+// PackInUse is Pack for a whole tmpfs whose files a program has been using. It keeps holes, and adds times
 // of access and inode numbers, by which SQLite and others tell that a file has been
 // replaced. A new tmpfs numbers its files in turn, so they are packed in that order.
-func PackInUse(w io.Writer, root *os.Root) error {
+// It fails once it has found more than limit bytes of data.
+func PackInUse(w io.Writer, root *os.Root, limit int64) error {
 	entries, err := list(root, []string{"."})
 	if err != nil {
 		return err
@@ -55,10 +56,10 @@ func PackInUse(w io.Writer, root *os.Root) error {
 		turns[parent] = min(cmp.Or(turns[parent], turns[e.name]), turns[e.name])
 	}
 	slices.SortStableFunc(entries, func(a, b entry) int { return cmp.Compare(turns[a.name], turns[b.name]) })
-	return pack(w, root, entries, func(header *tar.Header, e entry) {
-		header.AccessTime = time.Unix(e.stat.Atim.Unix())
+	return pack(w, root, entries, (&holeKeeper{left: limit}).write, func(header *tar.Header, e entry) {
+		header.AccessTime, header.PAXRecords = time.Unix(e.stat.Atim.Unix()), map[string]string{}
 		if turns[e.name] == e.stat.Ino {
-			header.PAXRecords = map[string]string{inodeRecord: fmt.Sprint(e.stat.Ino)}
+			header.PAXRecords[inodeRecord] = fmt.Sprint(e.stat.Ino)
 		}
 	})
 }
@@ -66,15 +67,11 @@ func PackInUse(w io.Writer, root *os.Root) error {
 // list puts each folder before what it holds.
 func list(root *os.Root, folders []string) (entries []entry, err error) {
 	for _, folder := range folders {
-		err := fs.WalkDir(root.FS(), folder, func(name string, found fs.DirEntry, err error) error {
-			if err != nil || name == "." || found.Type()&^(fs.ModeDir|fs.ModeSymlink|fs.ModeNamedPipe) != 0 {
-				return err
-			}
-			info, err := root.Lstat(name)
-			if err == nil {
+		err := Walk(root, folder, MaxListing, func(name string, info fs.FileInfo) error {
+			if name != "." && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink|fs.ModeNamedPipe) == 0 {
 				entries = append(entries, entry{name, info, info.Sys().(*syscall.Stat_t)})
 			}
-			return err
+			return nil
 		})
 		if err != nil {
 			return nil, err
@@ -83,7 +80,10 @@ func list(root *os.Root, folders []string) (entries []entry, err error) {
 	return entries, nil
 }
 
-func pack(w io.Writer, root *os.Root, entries []entry, amend func(*tar.Header, entry)) (err error) {
+// A fileWriter writes the entry of a regular file that is not empty.
+type fileWriter func(*tar.Writer, *tar.Header, *os.File) error
+
+func pack(w io.Writer, root *os.Root, entries []entry, write fileWriter, amend func(*tar.Header, entry)) (err error) {
 	out := tar.NewWriter(w)
 	names := map[[2]uint64]string{} // the first of each file
 	for _, e := range entries {
@@ -105,22 +105,29 @@ func pack(w io.Writer, root *os.Root, entries []entry, amend func(*tar.Header, e
 			}
 		}
 		amend(header, e)
-		if err := writeEntry(out, root, header); err != nil {
+		if err := writeEntry(out, root, header, write); err != nil {
 			return err
 		}
 	}
 	return out.Close()
 }
 
-func writeEntry(out *tar.Writer, root *os.Root, header *tar.Header) error {
-	if err := out.WriteHeader(header); err != nil || header.Size == 0 {
-		return err
+func writeEntry(out *tar.Writer, root *os.Root, header *tar.Header, write fileWriter) error {
+	if header.Size == 0 {
+		return out.WriteHeader(header)
 	}
-	file, err := root.Open(header.Name)
+	file, err := Open(root, header.Name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	_, err = io.CopyN(out, file, header.Size)
+	return write(out, header, file)
+}
+
+func writeWhole(out *tar.Writer, header *tar.Header, file *os.File) error {
+	if err := out.WriteHeader(header); err != nil {
+		return err
+	}
+	_, err := io.CopyN(out, io.NewSectionReader(file, 0, header.Size), header.Size)
 	return err
 }

@@ -3,9 +3,13 @@ package archive
 import (
 	"archive/tar"
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func newRoot(t testing.TB, dir string) *os.Root {
@@ -60,4 +64,24 @@ func FuzzUnpack(f *testing.F) {
 			t.Errorf("it got out: %v", entries)
 		}
 	})
+}
+
+func TestFileThatTurnsIntoAPipeIsNotWaitedFor(t *testing.T) {
+	root := newRoot(t, t.TempDir())
+	root.WriteFile("file", []byte("text"), 0o600)
+	packed := make(chan error, 1)
+	go func() {
+		packed <- Pack(io.Discard, root, func(*tar.Header) {
+			root.Remove("file")
+			unix.Mkfifo(filepath.Join(root.Name(), "file"), 0o600)
+		}, ".")
+	}()
+	select {
+	case err := <-packed:
+		if err == nil {
+			t.Error("the pipe was packed as a file")
+		}
+	case <-time.After(20 * time.Second):
+		t.Error("packing waits for somebody to write to the pipe")
+	}
 }

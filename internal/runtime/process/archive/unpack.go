@@ -97,8 +97,8 @@ func (u *unpacker) make(header *tar.Header, content io.Reader) (err error) {
 		err = unix.Mkdirat(dir, name, 0o700)
 	case tar.TypeFifo:
 		err = unix.Mkfifoat(dir, name, 0o600)
-	case tar.TypeReg:
-		err = u.write(dir, name, content)
+	case tar.TypeReg, typeSparse:
+		err = u.write(dir, name, header, content)
 	default:
 		err = errors.New("it is not a folder, a regular file, a pipe or a link")
 	}
@@ -122,13 +122,16 @@ func (u *unpacker) skipTo(dir int, inode uint64) error {
 	return nil
 }
 
-func (u *unpacker) write(dir int, name string, content io.Reader) error {
+func (u *unpacker) write(dir int, name string, header *tar.Header, content io.Reader) error {
 	fd, err := unix.Openat(dir, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o600)
 	if err != nil {
 		return err
 	}
 	file := os.NewFile(uintptr(fd), name)
 	defer file.Close()
+	if header.Typeflag == typeSparse {
+		return readWithHoles(file, header, content)
+	}
 	_, err = io.CopyBuffer(struct{ io.Writer }{file}, content, u.buffer) // hiding ReadFrom, which would allocate
 	return err
 }

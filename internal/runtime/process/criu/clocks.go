@@ -26,14 +26,17 @@ import (
 // file's time is the checkpoint's.
 const clocksImage = "timens-0.img"
 
-// ageImages fills a new folder with the checkpoint's images as they would be now,
-// or ahead of now.
-func ageImages(root *os.Root, folder string, timed []string, ahead time.Duration) error {
+// ageOf returns the time since the checkpoint.
+func ageOf(root *os.Root) (time.Duration, error) {
 	clocks, err := root.Stat(path.Join(Images, clocksImage))
 	if err != nil {
-		return fmt.Errorf("the checkpoint has no clocks (%w); deploy it through a node whose kernel has time namespaces", err)
+		return 0, fmt.Errorf("the checkpoint has no clocks (%w); deploy it through a node whose kernel has time namespaces", err)
 	}
-	age := max(time.Since(clocks.ModTime()), 0) + ahead
+	return max(time.Since(clocks.ModTime()), 0), nil
+}
+
+// ageImages fills a new folder with the checkpoint's images as they would be at that age.
+func ageImages(root *os.Root, folder string, timed []string, age time.Duration) error {
 	all, err := fs.ReadDir(root.FS(), Images)
 	err = errors.Join(err, root.Mkdir(folder, 0o700))
 	s := splitter{root: root}
@@ -130,7 +133,7 @@ func (s *splitter) prepareTimers() (timed []string, err error) {
 // poll, epoll_wait and nanosleep do, so that its caller reads the clock again. CRIU
 // would restart these with the time that they had left.
 func interruptWait(thread *core.CoreEntry) bool {
-	const sysSelect, sysPselect, sysPpoll, syscallBytes = 23, 270, 271, 2 // on x86-64
+	const syscallBytes = 2 // on x86-64
 	r := thread.GetThreadInfo().GetGpregs()
 	call := r.GetOrigAx()
 	timeout := map[uint64]uint64{sysSelect: r.GetR8(), sysPselect: r.GetR8(), sysPpoll: r.GetDx()}[call]

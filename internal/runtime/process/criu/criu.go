@@ -138,7 +138,7 @@ func run(ctx context.Context, j *jail.Jail, cell *jail.Cell, order warden.Order,
 var (
 	errorLine = regexp.MustCompile(`Error \([^)]*\): (.*)`)
 	// CRIU carries on without more descriptors, iptables or tunnels, and without
-	// suspending a server's seccomp filter, which it may not do under the pager's.
+	// suspending a server's seccomp filter, which it may not do under the pager's (see checkFilters).
 	harmless = regexp.MustCompile(`RLIMIT_NOFILE for self|^exited, status=|^tun: |suspend.*seccomp`)
 )
 

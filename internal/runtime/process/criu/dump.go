@@ -42,12 +42,17 @@ type Checkpoint struct {
 	Loops     []LoopEnd      // of the TCP connections from the server to itself
 	Locks     map[int][]Lock // by process
 	Timed     []string       // the images in which a timer of the kernel's is set
+	Sleeps    []Sleep
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
 // if one of its threads has stopped on a page boundary. Such a checkpoint would
 // be copied whole into every clone, with the areas that a clone must not inherit.
 var ErrNothingLazy = errors.New("CRIU marked none of its pages as lazy; deploy again")
+
+// errTooLarge is for pages that cost the server nothing, and that CRIU saves all the same.
+var errTooLarge = errors.New("it is larger than the server's limit on memory. Memory that has only been read counts too, where it has huge pages; " +
+	"raise memory_limit_mb in the manifest")
 
 // Dump saves the server, and leaves it stopped. It writes the pages that a pager
 // can supply to memory, and all else to the jail's folder Images. With share,
@@ -78,14 +83,17 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
-	if err := errors.Join(err, cell.LiftMemoryLimit(), j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
+	room, raiseErr := cell.RaiseMemoryLimit()
+	if err := errors.Join(err, raiseErr, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
 		return c, err
 	}
 	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
 	if j.HasImage() { // an overlay has no file handles, so CRIU must search for what inotify watches
 		order.Argv = append(order.Argv, "--irmap-scan-path", warden.ImageRoot)
 	}
-	err = run(ctx, j, cell, order, work)
+	if err = run(ctx, j, cell, order, work); err != nil && cell.RanOutOfMemory() {
+		return c, errTooLarge
+	}
 	if cell.Err() == nil {
 		err = cmp.Or(checkIPC(cell), err) // it says more than CRIU does about a segment
 	}
@@ -98,7 +106,7 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Options, err = readUnsaved(cell, c.Loops); err != nil {
 		return c, err
 	}
-	s := splitter{root: j.Root, memory: memory}
+	s := splitter{root: j.Root, memory: memory, room: room}
 	processes, err := s.decode("pstree.img", &pstree.PstreeEntry{})
 	if err != nil {
 		return c, err
@@ -127,6 +135,16 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if c.Timed, err = s.prepareTimers(); err != nil {
 		return c, err
 	}
+	for _, entry := range processes.Entries {
+		process := entry.Message.(*pstree.PstreeEntry)
+		if _, alive := c.Extents[int(process.GetPid())]; alive {
+			sleeps, err := s.sleeps(cell, int(process.GetPid()), process.Threads)
+			if err != nil {
+				return c, err
+			}
+			c.Sleeps = append(c.Sleeps, sleeps...)
+		}
+	}
 	if c.Locks, err = s.locks(); err != nil {
 		return c, err
 	}
@@ -154,6 +172,7 @@ type splitter struct {
 	memory   io.Writer
 	size     uint64 // of memory so far
 	allBytes int64  // with the pages that are not lazy
+	room     int64  // the most that allBytes may be
 }
 
 func (s *splitter) decode(name string, entry proto.Message) (*crit.CriuImage, error) {
@@ -216,7 +235,9 @@ func (s *splitter) split(pid int, wiped []pager.Extent) (pager.Extents, error) {
 	if len(lazy) == 0 {
 		return nil, ErrNothingLazy
 	}
-	s.allBytes += int64(offset)
+	if s.allBytes += int64(offset); s.allBytes > s.room {
+		return nil, errTooLarge
+	}
 	for _, area := range wiped {
 		lazy = lazy.Without(area.Start, area.End)
 	}

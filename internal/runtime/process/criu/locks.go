@@ -59,11 +59,13 @@ func retakeLocks(cell *jail.Cell, locks map[int][]Lock) error {
 	return nil
 }
 
-// A tracee is the first thread of a process that has been restored, and is stopped.
+// A tracee is a thread of a process that has been restored, and is stopped.
 type tracee struct {
 	pid       int
 	memory    *os.File
 	registers unix.PtraceRegs // its own
+
+	interrupts bool // a call does not wait, but acts as if a signal had come
 }
 
 // trace leaves the thread as it was, unless it fails. The process must then be killed.
@@ -185,7 +187,9 @@ func (t *tracee) call(instruction int64, number, a, b, c uint64) error {
 			signal, err = t.await()
 		}
 		if signal == atSyscall {
-			stops, signal = stops+1, 0
+			if stops, signal = stops+1, 0; stops == 1 && t.interrupts {
+				err = unix.PtraceInterrupt(t.pid)
+			}
 		}
 	}
 	if err == nil {

@@ -29,7 +29,6 @@ type Restoration struct {
 	Pager *pager.Pager         // it is CRIU's lazy-pages daemon
 	SetUp warden.Order         // the settings of the cell's first order
 	Hot   func(chunk int) bool // see Pager.Guard
-	Trial bool                 // check what needs checking only once for a snapshot
 
 	// The clone's monotonic clocks show the checkpoint's age, and Ahead more.
 	Ahead time.Duration
@@ -40,8 +39,16 @@ type Restoration struct {
 // Restore brings the checkpoint to life, and returns the machine's number for
 // its first process. After an error the cell must be killed.
 func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) {
-	if err := t.restoreStopped(ctx, &r); err != nil {
+	age, err := ageOf(r.Jail.Root)
+	if err != nil {
 		return 0, err
+	}
+	age += r.Ahead
+	if err := t.restoreStopped(ctx, &r, age); err != nil {
+		return 0, err
+	}
+	if err := checkRights(r.Cell, r.Account); err != nil {
+		return 0, cmp.Or(r.Cell.Err(), err)
 	}
 	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
 		return 0, err
@@ -58,12 +65,10 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := retakeLocks(r.Cell, r.Locks); err != nil {
 		return 0, err
 	}
-	if r.Trial {
-		for inner, extents := range r.Extents {
-			if err := checkUntouched(r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", inner)), extents); err != nil {
-				return 0, err
-			}
-		}
+	keep := context.AfterFunc(ctx, func() { r.Cell.Kill(context.Cause(ctx)) }) // it may wait for a page
+	err = ageSleeps(r.Cell, r.Sleeps, age)
+	if keep(); err != nil {
+		return 0, cmp.Or(r.Cell.Err(), err)
 	}
 	if r.WhileStopped != nil {
 		r.WhileStopped()
@@ -72,14 +77,14 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	return pid, err
 }
 
-func (t *Tool) restoreStopped(ctx context.Context, r *Restoration) error {
+func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Duration) error {
 	work := "run/restore-" + rand.Text()
 	if err := r.Jail.Root.Mkdir(work, 0o700); err != nil {
 		return err
 	}
 	defer r.Jail.Root.RemoveAll(work)
 	images := work + "/images"
-	if err := ageImages(r.Jail.Root, images, r.Timed, r.Ahead); err != nil {
+	if err := ageImages(r.Jail.Root, images, r.Timed, age); err != nil {
 		return err
 	}
 	dir, err := r.Jail.Root.Open(work)
@@ -137,7 +142,8 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 			unix.Close(uffd) // the process is killed without ever having run
 			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
 		}
-		if err := r.Pager.Serve(uffd, pager.Layout{Extents: extents, Anonymous: r.Anonymous[int(pid)]}); err != nil {
+		layout := pager.Layout{Extents: extents, Anonymous: r.Anonymous[int(pid)], PageTable: r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", pid))}
+		if err := r.Pager.Serve(uffd, layout); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package criu
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -141,32 +140,4 @@ func (c Checkpoint) sharedBytes() (total int64) {
 		}
 	}
 	return total
-}
-
-// checkUntouched reads the page table of a process that has not run yet. A
-// shared page that is there was reached without the pager, and on a node whose
-// image is still arriving it would have been a wrong one.
-func checkUntouched(pagemapPath string, extents pager.Extents) error {
-	const entryBytes, present = 8, 0x80 // in an entry's last byte
-	table, err := os.Open(pagemapPath)
-	if err != nil {
-		return err
-	}
-	defer table.Close()
-	page := uint64(os.Getpagesize())
-	for _, e := range extents {
-		if !e.Shared {
-			continue
-		}
-		entries := make([]byte, (e.End-e.Start)/page*entryBytes)
-		if _, err := table.ReadAt(entries, int64(e.Start/page*entryBytes)); err != nil {
-			return err
-		}
-		for entry := range slices.Chunk(entries, entryBytes) {
-			if entry[entryBytes-1]&present != 0 {
-				return errors.New("CRIU touches memory that would be shared; set share_memory: false in the manifest")
-			}
-		}
-	}
-	return nil
 }

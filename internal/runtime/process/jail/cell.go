@@ -30,6 +30,7 @@ var errOutOfMemory = errors.New("the kernel killed a process of the server's for
 type Cell struct {
 	cmd      *exec.Cmd
 	group    *cgroup.Group
+	limit    int64 // on the group's memory
 	output   *redirected
 	handOver *os.File // the socket by which the warden gets its files
 	network  *os.File
@@ -164,7 +165,8 @@ func (c *Cell) HeldFiles(ctx context.Context) ([]warden.HeldFile, error) {
 func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply, err error) {
 	defer context.AfterFunc(ctx, func() { c.Kill(context.Cause(ctx)) })()
 	if order.MemoryLimit > 0 {
-		if err := c.group.LimitMemory(order.MemoryLimit + spareBytes); err != nil {
+		c.limit = order.MemoryLimit + spareBytes
+		if err := c.group.LimitMemory(c.limit); err != nil {
 			return reply, cmp.Or(c.Err(), err)
 		}
 	}
@@ -183,8 +185,9 @@ func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply,
 	return reply, nil
 }
 
-// LiftMemoryLimit lets a checkpoint, which counts as the cell's, hold its memory a second time.
-func (c *Cell) LiftMemoryLimit() error { return c.group.LimitMemory(cgroup.Unlimited) }
+// RaiseMemoryLimit lets a checkpoint, which counts as the cell's, hold its memory a second time.
+// It returns the bytes that this adds.
+func (c *Cell) RaiseMemoryLimit() (int64, error) { return c.limit, c.group.LimitMemory(2 * c.limit) }
 
 // OutOfMemory returns an error if the kernel has killed one of the cell's processes for that.
 func (c *Cell) OutOfMemory() error {
@@ -192,6 +195,11 @@ func (c *Cell) OutOfMemory() error {
 		return errOutOfMemory
 	}
 	return nil
+}
+
+// RanOutOfMemory is OutOfMemory, also for a cell that is gone.
+func (c *Cell) RanOutOfMemory() bool {
+	return c.OutOfMemory() != nil || errors.Is(c.Err(), errOutOfMemory)
 }
 
 // Kill ends every process without waiting. The first cause is kept.

@@ -212,3 +212,17 @@ func (c *Cell) OuterPID(inner int) (int, error) {
 	}
 	return 0, errors.New("the server has ended")
 }
+
+// OuterThread returns the machine's number for a thread of one of the cell's processes.
+func (c *Cell) OuterThread(process, thread int) (int, error) {
+	pid, err := c.OuterPID(process)
+	if err != nil || process == thread {
+		return pid, err
+	}
+	for _, name := range list("/proc/" + strconv.Itoa(pid) + "/task") {
+		if outer, _ := strconv.Atoi(name); innerPID(outer) == thread {
+			return outer, nil
+		}
+	}
+	return 0, unix.ESRCH
+}

@@ -2,7 +2,6 @@ package reseed
 
 import (
 	"bytes"
-	"debug/elf"
 	"errors"
 	"fmt"
 	"io"
@@ -66,7 +65,7 @@ func Examine(server Server, warn func(string)) error {
 }
 
 func examineFiles(server Server, warn func(string)) error {
-	known := map[string][]source{}
+	known, budget := map[string][]source{}, int64(maxExamined)
 	for _, pid := range server.PIDs {
 		maps, err := os.ReadFile(fmt.Sprintf("%s/%d/maps", server.Proc, pid))
 		if err != nil {
@@ -88,7 +87,7 @@ func examineFiles(server Server, warn func(string)) error {
 			name := server.Name(strings.TrimSpace(line[at:]))
 			if _, done := known[name]; !done {
 				// The node opens a mapping's own file, since a path could lead it anywhere.
-				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), server.Hooked, warn)
+				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), &budget, server.Hooked, warn)
 			}
 			for _, s := range known[name] {
 				if !mapped[s.renewedWith] {
@@ -101,32 +100,31 @@ func examineFiles(server Server, warn func(string)) error {
 }
 
 // sourcesIn finds nothing in a file that is not a sound program or library.
-func sourcesIn(path string, hooked bool, warn func(string)) (found []source) {
-	defer func() { _ = recover() }() // package elf may panic on a hostile file
-	file, err := elf.Open(path)
-	if err != nil {
+func sourcesIn(path string, budget *int64, hooked bool, warn func(string)) (found []source) {
+	file := openProgram(path, budget)
+	if file == nil {
 		return nil
 	}
-	defer file.Close()
-	symbols, _ := file.DynamicSymbols()
+	defer file.close()
 	var seeds, replaceable bool
-	for _, symbol := range symbols {
-		if symbol.Section == elf.SHN_UNDEF {
-			seeds = seeds || symbol.Name == "getentropy"
-		} else if s, ok := byExport[symbol.Name]; ok {
+	for name, defined := range file.symbols {
+		if !defined {
+			seeds = seeds || name == "getentropy"
+		} else if s, ok := byExport[name]; ok && !slices.Contains(found, s) {
 			found, replaceable = append(found, s), replaceable || s.renewedWith == library
 		}
 	}
-	if seeds && !replaceable && bytes.Contains(section(file, ".rodata"), []byte("CTR-DRBG")) {
+	if seeds && !replaceable && bytes.Contains(file.section(".rodata"), []byte("CTR-DRBG")) {
 		found = append(found, hiddenOpenSSL)
 	}
-	preflight.WarnOfLibraries(section(file, ".go.buildinfo"), warn)
-	return append(found, goSources(section(file, ".gopclntab"), hooked)...)
+	preflight.WarnOfLibraries(file.section(".go.buildinfo"), warn)
+	return append(found, goSources(file.section(".gopclntab"), hooked)...)
 }
 
 func goSources(names []byte, hooked bool) (found []source) {
+	const most = 1000 // far more than the packages have
 	reseeds := hooked && bytes.Contains(names, []byte("math/rand.Seed\x00"))
-	for _, draw := range goDraws.FindAllSubmatch(names, -1) {
+	for _, draw := range goDraws.FindAllSubmatch(names, most) {
 		if len(draw[1]) > 0 {
 			found = append(found, source{"", "the functions of Go's math/rand/v2", goAdvice})
 		} else if !reseeds {
@@ -134,16 +132,4 @@ func goSources(names []byte, hooked bool) (found []source) {
 		}
 	}
 	return found
-}
-
-// section returns the start of the one whose name ends in suffix.
-func section(file *elf.File, suffix string) []byte {
-	const most = 64 << 20 // bytes; the file is the function's, and may claim any size
-	for _, s := range file.Sections {
-		if strings.HasSuffix(s.Name, suffix) {
-			content, _ := io.ReadAll(io.LimitReader(s.Open(), most))
-			return content
-		}
-	}
-	return nil
 }

@@ -8,31 +8,34 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/archive"
 )
 
 // ApplyChanges adds the upper folder of an overlay whose lower one is this tree.
-// Nothing may write to it meanwhile. Sockets are left out.
-func (t *Tree) ApplyChanges(upper *os.Root) error {
+// Nothing may write to it meanwhile. Sockets are left out. Holes are filled, so the lengths
+// of its files may come to at most limit.
+func (t *Tree) ApplyChanges(upper *os.Root, limit int64) error {
 	t.layer++
 	linked := map[uint64]*node{} // by inode
 	names := map[*node]int{}     // how many each has had
 	t.root.visit("", func(_ string, n *node) { names[n]++ })
-	return fs.WalkDir(upper.FS(), ".", func(name string, _ fs.DirEntry, err error) error {
-		if err == nil {
-			err = t.applyChange(upper, name, linked, names)
+	left := limit
+	return archive.Walk(upper, ".", archive.MaxListing, func(name string, info fs.FileInfo) error {
+		if info.Mode().IsRegular() && linked[info.Sys().(*syscall.Stat_t).Ino] == nil {
+			if left -= info.Size(); left < 0 {
+				return fmt.Errorf("with /%s, which is %d MB long, they pass the server's limit of %d MB; keep a file with holes in /tmp, "+
+					"where those take no room, or raise memory_limit_mb in the manifest", name, info.Size()>>20, limit>>20)
+			}
 		}
-		if err != nil {
+		if err := t.applyChange(upper, name, info, linked, names); err != nil {
 			return fmt.Errorf("saving /%s: %w", name, err)
 		}
 		return nil
 	})
 }
 
-func (t *Tree) applyChange(upper *os.Root, name string, linked map[uint64]*node, names map[*node]int) error {
-	info, err := upper.Lstat(name)
-	if err != nil {
-		return err
-	}
+func (t *Tree) applyChange(upper *os.Root, name string, info fs.FileInfo, linked map[uint64]*node, names map[*node]int) error {
 	dir, err := t.parent(name)
 	if err != nil {
 		return err
@@ -49,7 +52,7 @@ func (t *Tree) applyChange(upper *os.Root, name string, linked map[uint64]*node,
 		n.target, err = upper.Readlink(name)
 	case n.is(unix.S_IFREG), n.is(unix.S_IFDIR):
 		var file *os.File
-		if file, err = upper.Open(name); err != nil {
+		if file, err = archive.Open(upper, name); err != nil {
 			return err
 		}
 		defer file.Close()

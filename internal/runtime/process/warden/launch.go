@@ -49,7 +49,7 @@ func launch(order Order, files []uintptr) (int, error) {
 	launcher := os.NewFile(uintptr(pair[0]), launcherName)
 	defer launcher.Close()
 	var pid int
-	if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, firstServerPID-1), 0); err == nil {
+	if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, FirstServerPID-1), 0); err == nil {
 		// CRIU wants a session that lies wholly inside what it saves.
 		pid, err = syscall.ForkExec("/proc/self/exe", []string{launcherName}, &syscall.ProcAttr{
 			Env: []string{"GOMAXPROCS=1"}, Files: append(files, uintptr(pair[1])), Sys: &syscall.SysProcAttr{Setsid: true},

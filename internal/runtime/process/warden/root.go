@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -73,8 +72,6 @@ func mountImage(order Order) error {
 			err = errors.Join(err, unix.Mount(path, ImageRoot+path, "", unix.MS_BIND|unix.MS_REC, ""))
 		}
 	}
-	// Clones whose filter ignores setgroups would have the node's groups.
-	err = errors.Join(err, syscall.Setgroups(nil))
 	// Many images listen on port 80, and container runtimes allow that.
 	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
 }

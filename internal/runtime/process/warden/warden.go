@@ -25,9 +25,9 @@ const (
 	Name = "forktree-warden"
 	// Hostname is every server's.
 	Hostname = "function"
-	// The numbers below firstServerPID stay free for the warden and CRIU, since
+	// The numbers below FirstServerPID stay free for the warden and CRIU, since
 	// a clone's processes must get those of its parent's.
-	firstServerPID = 1000
+	FirstServerPID = 1000
 )
 
 // A warden's descriptors. Orders come on standard input, replies go to standard
@@ -133,7 +133,8 @@ func run(replies *json.Encoder) error {
 		return fmt.Errorf("setting up the namespaces: %w", err)
 	}
 	if first.Restores != 0 {
-		if err := pager.Intercept(AnchorFD); err != nil {
+		// A clone that has no groups, or whose filter ignores setgroups, would have the node's.
+		if err := errors.Join(syscall.Setgroups(nil), followLinks(false), pager.Intercept(AnchorFD)); err != nil {
 			return err
 		}
 	}
@@ -160,7 +161,9 @@ func run(replies *json.Encoder) error {
 		select {
 		case order := <-next:
 			if order.Resume {
-				err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
+				if err = followLinks(true); err == nil {
+					err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
+				}
 				break
 			}
 			if order.Inspect {

@@ -4,16 +4,20 @@
 //	GET /fuzz/SEED     draws calls of mmap, mremap, munmap, madvise and fork
 //	GET /realloc/SEED  grows tables with realloc, as an ordinary program does
 //
-// Each is for one use in a new clone, whose pages are still with the pager.
+// Each is for one use in a new clone, whose pages are still with the pager. As a clone is
+// restored, signals come from an idle child and from a timer.
 #define _GNU_SOURCE
 #include <arpa/inet.h>
 #include <pthread.h>
+#include <signal.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/time.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -102,14 +106,52 @@ static void check_all(void)
 			check(r, 0, r->pages);
 }
 
+// advise gives advice of any kind, also of those that do not exist yet. Most are for the whole region, which so stays one mapping.
+static void advise(void)
+{
+	enum { DONTNEED_LOCKED = 24, GUARD_INSTALL = 102, GUARD_REMOVE = 103 };
+	struct region *r = hold();
+	int advice = draw(5) ? draw(32) : GUARD_INSTALL + draw(4);
+	int empties = advice == MADV_DONTNEED || advice == DONTNEED_LOCKED || advice == GUARD_INSTALL;
+	size_t from = 0, end = r->pages;
+	if (empties || advice == MADV_FREE)
+		from = draw(r->pages), end = from + 1;
+	void *at = first_word(r, from);
+	size_t length = (end - from) * page;
+	int done = madvise(at, length, advice) == 0;
+	if (advice == MADV_DONTFORK || advice == MADV_WIPEONFORK || advice == GUARD_INSTALL)
+		madvise(at, length, advice + 1); // the next takes each back
+	if (done && empties)
+		expect_zeros(r, from, end);
+	if (done && advice == MADV_FREE)
+		stamp(r, from);
+	atomic_flag_clear(&r->held);
+}
+
+// fail_to_map is for a process of one thread, since the limit is for all.
+static void fail_to_map(void)
+{
+	struct region *r = hold();
+	struct rlimit limit;
+	getrlimit(RLIMIT_AS, &limit);
+	setrlimit(RLIMIT_AS, &(struct rlimit){page, limit.rlim_max});
+	if (mmap(r->at, r->pages * page, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) != MAP_FAILED)
+		expect_zeros(r, 0, r->pages);
+	setrlimit(RLIMIT_AS, &limit);
+	atomic_flag_clear(&r->held);
+}
+
 static void step(int forks);
 
 static void fork_and_check(int forks)
 {
 	int status = 0, child = fork();
 	if (child == 0) {
-		for (int i = draw(20); i > 0; i--)
+		for (int i = draw(20); i > 0; i--) {
 			step(forks - 1);
+			if (draw(4) == 0)
+				fail_to_map();
+		}
 		check_all();
 		_exit(0);
 	}
@@ -170,8 +212,11 @@ static void *fuzz(void *thread)
 {
 	state = seed * THREADS + (uintptr_t)thread;
 	pthread_barrier_wait(&together);
-	for (int i = 0; i < STEPS; i++)
+	for (int i = 0; i < STEPS; i++) {
 		step(2);
+		if (draw(8) == 0)
+			advise();
+	}
 	if (pthread_barrier_wait(&together) == PTHREAD_BARRIER_SERIAL_THREAD)
 		check_all();
 	return NULL;
@@ -202,11 +247,38 @@ static void on_threads(void *(*work)(void *))
 		pthread_join(threads[i], NULL);
 }
 
+// The signal stack is the start of this block, and ends in the middle of a page.
+enum { BLOCK = 256 << 10, STACK = (64 << 10) - 512 };
+static char *block;
+
+static void on_signal(int number) { (void)number; }
+
+static void invite_signals(void)
+{
+	block = memset(map(NULL, BLOCK / page), 1, BLOCK);
+	sigaltstack(&(stack_t){.ss_sp = block, .ss_size = STACK}, NULL);
+	struct sigaction action = {.sa_handler = on_signal, .sa_flags = SA_ONSTACK | SA_RESTART};
+	sigaction(SIGCHLD, &action, NULL);
+	sigaction(SIGALRM, &action, NULL);
+	setitimer(ITIMER_REAL, &(struct itimerval){{1, 0}, {1, 0}}, NULL);
+}
+
+static void check_block(void)
+{
+	for (int i = STACK; i < BLOCK; i++)
+		if (block[i] != 1)
+			REPORT("byte %d above the signal stack is %d", i - STACK, block[i]);
+}
+
 int main(void)
 {
 	page = getpagesize();
 	verdict = mmap(NULL, page, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
 	pthread_barrier_init(&together, NULL, THREADS);
+	if (fork() == 0)
+		for (;;)
+			pause();
+	invite_signals();
 	// This lies above the regions, so a shared one cannot grow past the end of the snapshot.
 	memset(map(NULL, MAX_PAGES), 1, MAX_PAGES * page);
 	for (struct region *r = regions; r < regions + REGIONS; r++) {
@@ -233,6 +305,8 @@ int main(void)
 				on_threads(fuzz);
 			if (sscanf(request, "GET /realloc/%lu", &seed) == 1)
 				on_threads(grow_tables);
+			if (seed)
+				check_block();
 			const char *body = *verdict ? verdict : "ok";
 			dprintf(conn, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %zu\r\n\r\n%s", strlen(body), body);
 		}

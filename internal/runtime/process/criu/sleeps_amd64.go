@@ -1,0 +1,30 @@
+package criu
+
+import "golang.org/x/sys/unix"
+
+// sleep ends a sleep that is overdue, and starts any other anew for its remainder. It interrupts
+// that at once, so that the kernel keeps the deadline, and leaves the thread to restart the call.
+// Its own arguments thus stay as they were.
+func (t *tracee) sleep(s Sleep) error {
+	const errRestartBlock = unix.Errno(516)
+	own := &t.registers
+	if own.Rip != s.Resumes {
+		return nil // it has a signal to handle, so EINTR is right
+	}
+	instruction := own.Rip - uint64(len(syscallInstruction))
+	var err error
+	if t.interrupts = true; s.Left > 0 && s.Call == sysNanosleep {
+		err = t.call(int64(instruction), s.Call, s.Remainder, s.Remainder, 0)
+	} else if s.Left > 0 {
+		err = t.call(int64(instruction), s.Call, own.Rdi, own.Rsi, s.Remainder)
+	}
+	switch err {
+	case nil:
+		own.Rax = 0
+	case errRestartBlock:
+		setCall(own, instruction, sysRestart, own.Rdi, own.Rsi, own.Rdx)
+	default:
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,50 @@
+package process_test
+
+import (
+	goruntime "runtime"
+	"testing"
+	"time"
+)
+
+// Each of these waits for a length of time, and goes by what the kernel says is left of it.
+func TestSleepsCountTheSnapshotsAge(t *testing.T) {
+	if goruntime.GOARCH != "amd64" {
+		t.Skip("sleeps are told by the registers of x86-64")
+	}
+	t.Parallel()
+	const period = 8 * time.Second
+	s := warmUnruly(t, `import signal, subprocess, threading
+PERIOD, began, ended = 8, time.monotonic(), {}
+def later(name, wait):
+    threading.Thread(target=lambda: (wait(), ended.update({name: time.monotonic()})), daemon=True).start()
+def retrying(name, seconds, *args):
+    left = (ctypes.c_long * 2)(seconds, 0)
+    while getattr(libc, name)(*(left if arg == "left" else arg for arg in args)):
+        pass
+def once_stopped():
+    child = subprocess.Popen(["sleep", str(PERIOD)])
+    for number in signal.SIGSTOP, signal.SIGCONT:
+        time.sleep(0.1); child.send_signal(number)
+    child.wait()
+later("command", lambda: subprocess.run(["sleep", str(PERIOD)]))
+later("stopped", once_stopped)
+later("nanosleep", lambda: retrying("syscall", PERIOD, 35, "left", "left"))
+later("no remainder", lambda: retrying("nanosleep", PERIOD, "left", None))
+later("select", lambda: retrying("select", PERIOD, 0, None, None, None, "left"))
+later("due later", lambda: libc.sleep(2 * PERIOD))
+later("far off", lambda: libc.sleep(100_000_000))
+time.sleep(0.5)`)
+	time.Sleep(period)
+	lazy, _ := s.lazy()
+	in := s.clone(lazy.Image)
+	// Without the age, each would have most of its period left.
+	expect(t, in, `born = time.monotonic()
+while len(ended) < 6 and time.monotonic() < born + 40:
+    time.sleep(0.05)
+due = dict.fromkeys(ended, PERIOD) | {"due later": 2 * PERIOD}
+wrong = []
+for name, at in ended.items():
+    if not began + due[name] <= at < max(born, began + due[name]) + PERIOD / 2:
+        wrong.append(name)
+answer = wrong, len(ended)`, "([], 6)")
+}

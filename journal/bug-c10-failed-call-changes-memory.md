@@ -1,0 +1,15 @@
+# C10: a call that failed changed a clone's memory
+
+**How it showed.** Pages read as zeros after `MADV_FREE` had failed, or `mmap` with `MAP_FIXED`, or `munmap` next to a sealed page. A failing `MADV_WIPEONFORK` lost another thread's writes, and we found that a failing `mremap` did too.
+
+**Cause.** The kernel reports a removal or an unmap before it knows whether the call succeeds, and the pager believed it. To give a process its own copy of shared pages, the pager read them and wrote them back.
+
+**Fix.**
+
+- `MADV_FREE` succeeds and does nothing, which it may. `MADV_WIPEONFORK` on a shared stretch fails before it runs.
+- An unmap only marks its pages. Once no event is on its way, the pager asks whether they still have a mapping. One that has grown there meanwhile would look the same, so shared pages in the way of an `mremap` are now filled first, and only a failed call leaves them in place. Where it cannot tell, the pages are unsure, and a touch kills the clone.
+- The kernel copies shared pages itself, for a `process_vm_writev` from an address that cannot be read. Only those that it has not copied, being read-only, are written back.
+
+**Test.** `TestMemoryCallsThatFailLeaveEveryByte` and `TestUnmapCountsOnlyOnceItIsConfirmed`. The memory fuzzer's children now make calls of `mmap` that fail.
+
+**Cost and limits.** A lazy clone may wait for more chunks at an `mremap`. By reading, a failed unmap can still lose pages in two cases, neither of which we could bring about: the kernel has swapped out a page that was filled for an `mremap`; or a mapping lands just below them within the same microseconds, while another process asks for more at the same address.
