@@ -9,5 +9,7 @@ and not counted.
 
 **Tests.** `TestWorkThatARequestLeftIsFinishedBeforeTheEnd`, `TestWorkBeyondTheGraceIsCutOffAndNamed`.
 
-**Cost and limits.** An endless loop that a request starts cannot be told from a countdown. It holds each life, and its share of the quota,
-for the whole grace. The cut-off names it and says to start it in `init`.
+**Cost and limits.** An endless loop that a request starts cannot be told from a countdown. It holds each life, and its share of the
+quota, for the whole grace. The cut-off names it and says to start it in `init`. The usual case, a janitor or batcher that a
+`sync.Once` starts on first use, is spared: the build edits package sync, and a ticker whose goroutine began inside a `Once` from the
+snapshot is background (`TestLoopThatBeginsOnFirstUseIsBackground`).

@@ -141,6 +141,7 @@ func afterClone(size uint32) {
 	goruntime.NameProcess(strings.ReplaceAll(function.identity, "/", "-"), 2+rand.IntN(mostProcessIDs-2))
 	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
+	goruntime.WatchOnces()
 	followClock()
 	if len(function.afterClone) > 0 {
 		release := holdTimers() // the hooks renew what timers may use

@@ -16,7 +16,8 @@ import (
 // Unfinished work is an open call, a runnable goroutine, or a timer that is not
 // part of the background. The background is the loops that would go on for ever,
 // around a ticker or a one-shot timer. They are known by having been there before
-// any request. The same goroutine is at work while it waits anywhere else.
+// any request. The same goroutine is at work while it waits anywhere else. A ticker
+// is background too if a sync.Once from the snapshot started its goroutine.
 
 type backgroundTimers struct {
 	places map[goruntime.Owner][]hostcall.Place
@@ -27,8 +28,11 @@ var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[*g
 
 // has needs a caller that is pinned, as does all that looks at one timer.
 func (b backgroundTimers) has(t *goruntime.Timer) bool {
-	places := b.places[t.Owner()]
-	return b.timers[t] || places != nil && slices.Contains(places, placeOf(t))
+	owner := t.Owner()
+	if places := b.places[owner]; places != nil {
+		return slices.Contains(places, placeOf(t))
+	}
+	return b.timers[t] || owner.Repeats && goruntime.StartedOnce(owner.Goroutine)
 }
 
 func (b backgroundTimers) addPlace(t *goruntime.Timer) {

@@ -19,11 +19,18 @@ import (
 //go:embed goprocess.sh
 var goProcessScript []byte
 
+// buildMark begins a compiler flag with no effect, which Go records in the module.
+const buildMark = "-env=FORKTREE="
+
 // Build returns the function's module: the file that its manifest names, or
 // else the Go package in dir, built with the Go toolchain on this machine.
 func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string) ([]byte, error) {
 	if fn.Module != "" {
-		return readModule(dir, fn.Module)
+		module, err := readModule(dir, fn.Module)
+		if err == nil {
+			err = checkHandBuilt(module)
+		}
+		return module, err
 	}
 	scratch, err := os.MkdirTemp("", "forktree-build-")
 	if err != nil {
@@ -35,15 +42,14 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err := os.WriteFile(script, goProcessScript, 0o600); err != nil {
 		return nil, err
 	}
-	edition := sha256.Sum256(goProcessScript)
+	mark := fmt.Sprintf("%s%x", buildMark, sha256.Sum256(goProcessScript))
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
 	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
-		// Go's cache knows nothing of the script, so a flag with no effect keeps its results apart.
-		"-toolexec=/bin/sh '"+script+"'", fmt.Sprintf("-gcflags=syscall=-env=FORKTREE=%x", edition),
-		fmt.Sprintf("-gcflags=math/rand/...=-env=FORKTREE=%x", edition),
+		// Go's cache knows nothing of the script, so that flag keeps its results apart.
+		"-toolexec=/bin/sh '"+script+"'", "-gcflags=syscall="+mark, "-gcflags=sync="+mark, "-gcflags=math/rand/...="+mark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
 	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")

@@ -76,12 +76,19 @@ edit_chacha8() {
 	echo '}'
 }
 
-case $TOOLEXEC_IMPORTPATH in syscall | math/rand | math/rand/v2)
+# What a sync.Once from the snapshot does is start-up work that was put off.
+edit_once() {
+	sed -e 's/^import ($/& "unsafe"/' \
+		-e 's/^..defer o.done.Store(true)$/&; if watchOnce != nil { defer watchOnce(uintptr(unsafe.Pointer(o)))() }/' "$1"
+	echo 'var watchOnce func(address uintptr) (done func())'
+}
+
+case $TOOLEXEC_IMPORTPATH in syscall | sync | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
 		case $TOOLEXEC_IMPORTPATH/$file in
-		syscall/syscall_wasip1.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+		syscall/syscall_wasip1.go | sync/once.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/$file:1"

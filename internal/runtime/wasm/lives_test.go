@@ -66,6 +66,16 @@ func TestEndingLifeEmptiesEveryLoopsQueue(t *testing.T) {
 	}
 }
 
+func TestLoopThatBeginsOnFirstUseIsBackground(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "").clone(t)
+	get(t, clone, "/batch-later?url="+u.URL)
+	want := placeOrders(t, clone, 3)
+	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) || cutOff != "" {
+		t.Errorf("of %d buyers the upstream heard of %q, and %q was cut off", len(want), got, cutOff)
+	}
+}
+
 func TestBatcherWithNoTimerIsEmptiedOrCounted(t *testing.T) {
 	bug := testenv.KnownBug(t, "J60")
 	u := newUpstream(t)

@@ -31,6 +31,9 @@ func EmptyPools() {
 // plug forces allocations onto the heap.
 var plug unsafe.Pointer
 
+// top parts the snapshot's objects from those of a clone.
+var top uintptr
+
 // PlugHoles uses up the free space inside the heap, so that a clone allocates
 // in fresh memory above it. Otherwise every small object would land in some
 // hole, and cost a copied page and perhaps a fetch from another node.
@@ -46,7 +49,7 @@ func PlugHoles() {
 	for range stats.HeapIdle/pageBytes + 1 {
 		plug = unsafe.Pointer(new([pageBytes]byte))
 	}
-	top := uintptr(plug)
+	top = uintptr(plug)
 	// Each size has spans of its own, with pointers and without. Once an object
 	// lands above the top, those below it are full.
 	for _, class := range stats.BySize[1:] {

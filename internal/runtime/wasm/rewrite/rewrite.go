@@ -46,7 +46,9 @@ const (
 	passiveSegment       = 1
 	activeIndexedSegment = 2
 
+	opCall     = 0x10
 	opI32Const = 0x41
+	opI64Const = 0x42
 	opEnd      = 0x0b
 )
 

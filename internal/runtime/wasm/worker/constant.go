@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
 
 // isConstant is the import go_constant. It reports whether a generator's seed is written
@@ -30,7 +32,7 @@ func (w *worker) holdsSeed(seed []byte) bool {
 		if -small < number && number < small {
 			return true
 		}
-		code, text = loadOf(number), strconv.FormatInt(number, 10)
+		code, text = rewrite.Load(number), strconv.FormatInt(number, 10)
 	} else if len(text) <= 2 {
 		return true
 	}
@@ -39,13 +41,4 @@ func (w *worker) holdsSeed(seed []byte) bool {
 	}
 	return code != nil && bytes.Contains(w.source, code) || bytes.Contains(w.source, []byte(text)) && len(text) > 8 ||
 		slices.ContainsFunc(w.environ(), func(variable string) bool { return strings.HasSuffix(variable, "="+text) })
-}
-
-// loadOf returns the instruction i64.const, whose number is in signed LEB128.
-func loadOf(number int64) []byte {
-	code := []byte{0x42}
-	for ; number < -64 || number >= 64; number >>= 7 {
-		code = append(code, byte(number)|0x80)
-	}
-	return append(code, byte(number)&0x7f)
 }

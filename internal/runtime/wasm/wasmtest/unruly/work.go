@@ -53,7 +53,11 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		}(r.FormValue("url"))
 	},
 
-	"order":   func(r *http.Request, _ time.Duration) { orders <- r.FormValue("buyer") },
+	"order": func(r *http.Request, _ time.Duration) { orders <- r.FormValue("buyer") },
+	"batch-later": func(r *http.Request, _ time.Duration) {
+		url := r.FormValue("url")
+		batcher.Do(func() { loops["slow ticker"](url) })
+	},
 	"query":   func(*http.Request, time.Duration) { database.Ping() },
 	"reserve": func(*http.Request, time.Duration) { garbage = make([]byte, 4<<20) }, // and never writes to it
 	"janitor": func(*http.Request, time.Duration) {
@@ -127,7 +131,10 @@ func call(url string) {
 // buffered counts the requests to /buffer that have not been reported.
 var buffered int
 
-var pool sync.Pool
+var (
+	pool    sync.Pool
+	batcher sync.Once
+)
 
 const period = 50 * time.Millisecond
 
