@@ -4,7 +4,7 @@
 
 **Cause.** CRIU saves that page each time that it is mapped, and the cgroup's limit was lifted for the checkpoint.
 
-**Fix.** The limit is doubled instead, and the pages may come to `memory_limit_mb` and 64 MB. Beyond either the deploy fails, and says why.
+**Fix.** The limit is raised instead: by itself, and by the sizes of the processes, since a page that workers share is saved for each. That is 16 times the limit at most. Beyond it the deploy fails, and says why.
 
 **Test.** `TestCheckpointIsBoundedByTheMemoryLimit`.
 

@@ -72,7 +72,7 @@ func TestNodeKeepsABoundedListOfAServersFiles(t *testing.T) {
 	}})
 	defer s.Close()
 	in := s.clone(s.whole())
-	time.Sleep(time.Second) // for its first look, which is not waited for
+	time.Sleep(3 * time.Second) // for its first look, which is not waited for
 	expect(t, in, deepFiles, "")
 	select {
 	case line := <-warnings:

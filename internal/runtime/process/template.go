@@ -105,8 +105,8 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 	}
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
 		text, readErr := t.jail.Root.ReadFile(checkpointPath)
-		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), t.image.mount(t.jail, memory), criu.Check(t.jail.Root))
-		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account))
+		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), t.image.mount(t.jail, memory))
+		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account), criu.Check(t.jail.Root, t.checkpoint.Account))
 	}
 	if err == nil {
 		names, _ := t.jail.Root.ReadFile(namesPath) // an older snapshot has none

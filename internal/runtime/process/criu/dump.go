@@ -51,8 +51,8 @@ type Checkpoint struct {
 var ErrNothingLazy = errors.New("CRIU marked none of its pages as lazy; deploy again")
 
 // errTooLarge is for pages that cost the server nothing, and that CRIU saves all the same.
-var errTooLarge = errors.New("it is larger than the server's limit on memory. Memory that has only been read counts too, where it has huge pages; " +
-	"raise memory_limit_mb in the manifest")
+var errTooLarge = errors.New("it is larger than the server's limit on memory. Memory that has only been read counts too, where it has huge pages, " +
+	"and so does that which dozens of processes share; raise memory_limit_mb in the manifest")
 
 // Dump saves the server, and leaves it stopped. It writes the pages that a pager
 // can supply to memory, and all else to the jail's folder Images. With share,

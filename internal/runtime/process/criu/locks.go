@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"time"
 	"unsafe"
 
 	filelock "github.com/checkpoint-restore/go-criu/v8/crit/images/file-lock"
@@ -72,6 +73,7 @@ type tracee struct {
 func trace(pid int, use func(*tracee) error) (err error) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
+	awaitStop(pid)
 	t := &tracee{pid: pid}
 	if t.memory, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0); err != nil {
 		return err
@@ -98,6 +100,18 @@ func trace(pid int, use func(*tracee) error) (err error) {
 		return errors.Join(err, detachErr)
 	}
 	return err
+}
+
+// awaitStop lets a thread first take the signals that were waiting for it. One that a tracer
+// sends again has lost its details, and may go to another thread.
+func awaitStop(thread int) {
+	const patience = 2 * time.Second
+	for began := time.Now(); time.Since(began) < patience; time.Sleep(100 * time.Microsecond) {
+		stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/stat", thread))
+		if err != nil || bytes.HasPrefix(stat[bytes.LastIndexByte(stat, ')')+1:], []byte(" T")) {
+			return
+		}
+	}
 }
 
 func (t *tracee) request(request, address, data uintptr) error {

@@ -19,7 +19,7 @@ import (
 // keeps it from following the server's links. This file is about names that lead astray without one.
 
 // Check refuses a jail's checkpoint that would give clones more than their parent had.
-func Check(jail *os.Root) error {
+func Check(jail *os.Root, account warden.Account) error {
 	s := splitter{root: jail}
 	files, err := s.decode("files.img", &fdinfo.FileEntry{})
 	if err != nil {
@@ -32,7 +32,7 @@ func Check(jail *os.Root) error {
 			return fmt.Errorf("the server holds %s, which is another process's in a clone; it must close that before it reports ready", name)
 		}
 	}
-	return s.checkFilters()
+	return s.checkFilters(account)
 }
 
 // PlaceSockets gives the Unix sockets of a stopped parent's checkpoint names without links, and

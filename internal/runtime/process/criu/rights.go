@@ -34,22 +34,30 @@ var restorersCalls = []struct {
 	{"futex", unix.SYS_FUTEX}, {"close", unix.SYS_CLOSE}, {"munmap", unix.SYS_MUNMAP}, {"rt_sigreturn", unix.SYS_RT_SIGRETURN},
 }
 
+// hasWardensFilter is false for a snapshot of 0.1, which names no account.
+func hasWardensFilter(account warden.Account) bool { return account.UID != 0 }
+
 // checkFilters refuses a checkpoint with a filter of the server's own that may act on one of those.
-func (s *splitter) checkFilters() error {
+func (s *splitter) checkFilters(account warden.Account) error {
 	image, err := s.decode("seccomp.img", &seccompimage.SeccompEntry{})
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil // checkRights finds that its threads lack a filter
+		return nil // checkRights finds it if its threads should have one
 	} else if err != nil {
 		return err
 	}
 	for _, entry := range image.Entries {
 		// A thread's chain begins with the warden's filter, and Prev leads to the one that was added next.
 		filters := entry.Message.(*seccompimage.SeccompEntry).SeccompFilters
-		for _, earlier := range filters {
-			if earlier.Prev == nil || int(earlier.GetPrev()) >= len(filters) {
+		added := map[int]bool{}
+		for _, filter := range filters {
+			if filter.Prev != nil {
+				added[int(filter.GetPrev())] = true
+			}
+		}
+		for i, filter := range filters {
+			if !added[i] && hasWardensFilter(account) {
 				continue
 			}
-			filter := filters[earlier.GetPrev()]
 			program := make([]bpf.RawInstruction, len(filter.Filter)/binary.Size(bpf.RawInstruction{}))
 			if _, err := binary.Decode(filter.Filter, binary.NativeEndian, program); err != nil {
 				return err
@@ -87,7 +95,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 				continue // one of CRIU's helpers
 			}
 			if err == nil {
-				err = checkStatus(string(status), want)
+				err = checkStatus(string(status), want, hasWardensFilter(account))
 			}
 			if err != nil {
 				return fmt.Errorf("thread %s of the clone: %w", thread.Name(), err)
@@ -103,7 +111,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 
 func hasGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
-func checkStatus(status string, want map[string]string) error {
+func checkStatus(status string, want map[string]string, filtered bool) error {
 	got := map[string]string{}
 	for line := range strings.Lines(status) {
 		name, value, _ := strings.Cut(line, ":")
@@ -119,7 +127,7 @@ func checkStatus(status string, want map[string]string) error {
 			return fmt.Errorf("its %s is %q, and should be %q", name, got[name], want[name])
 		}
 	}
-	if got["Seccomp_filters"] == "1" {
+	if filtered && got["Seccomp_filters"] == "1" {
 		return errors.New("it has only the pager's seccomp filter")
 	}
 	return nil

@@ -185,9 +185,18 @@ func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply,
 	return reply, nil
 }
 
-// RaiseMemoryLimit lets a checkpoint, which counts as the cell's, hold its memory a second time.
-// It returns the bytes that this adds.
-func (c *Cell) RaiseMemoryLimit() (int64, error) { return c.limit, c.group.LimitMemory(2 * c.limit) }
+// RaiseMemoryLimit makes room for a checkpoint, which counts as the cell's, and returns the bytes that it adds.
+// A checkpoint holds a page once for each process that has it, so it may be some times the limit.
+func (c *Cell) RaiseMemoryLimit() (room int64, err error) {
+	const mostTimes = 16
+	for _, process := range c.processes() {
+		var size, resident, ofFiles int64 // pages
+		fmt.Sscan(read(process, "statm"), &size, &resident, &ofFiles)
+		room += (resident - ofFiles) * int64(os.Getpagesize())
+	}
+	room = min(room+c.limit, mostTimes*c.limit)
+	return room, c.group.LimitMemory(c.limit + room)
+}
 
 // OutOfMemory returns an error if the kernel has killed one of the cell's processes for that.
 func (c *Cell) OutOfMemory() error {
