@@ -80,5 +80,4 @@ memory, which was fixed in the runtime at the same time.
 ## Limits
 
 - Killing a process does not drop the page cache, so that test shows the order of the steps, not that the syncs work.
-- A second copy that had to stay in the first one's site is not moved when another site returns.
 - Two corrupt copies are not pieced together from each other's good chunks; some node must hold the rest.

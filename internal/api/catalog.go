@@ -25,7 +25,8 @@ func (s *Server) Members(context.Context, *apiv1.MembersRequest) (*apiv1.Members
 }
 
 // RemoveNode implements FleetService. Taking the rights of a node that still
-// runs instances would break the quota, so it refuses one that answers.
+// runs instances would break the quota, so it refuses one that answers. It
+// also refuses the last holder of a kept revision, whose disk would be wiped next.
 func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeRequest) (*apiv1.RemoveNodeResponse, error) {
 	err := s.write(ctx, request.Command, func(ctx context.Context, cmd catalog.Command) error {
 		if applied, err := s.config.Catalog.Applied(ctx, cmd); applied || err != nil {
@@ -37,6 +38,11 @@ func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeReques
 		}
 		if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
 			return fmt.Errorf("%s is running; stop it first", request.Name)
+		}
+		if !request.DiskLost {
+			if err := s.checkNotLastHolder(ctx, request.Name); err != nil {
+				return err
+			}
 		}
 		return s.config.Catalog.RemoveNode(ctx, cmd, request.Name)
 	})

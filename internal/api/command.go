@@ -35,11 +35,16 @@ func (s *Server) command(ctx context.Context, given *apiv1.Command) (catalog.Com
 	if err != nil {
 		return cmd, errorf(connect.CodeUnavailable, "nothing was changed, because %w: %w", catalog.ErrNoQuorum, err)
 	}
+	if s.finishing.Load() {
+		return cmd, errorf(connect.CodeUnavailable, "nothing was changed, because %s is about to exit; ask another node", s.config.Name)
+	}
 	return cmd, nil
 }
 
 // write applies a request's command to the catalog, and words what went wrong with it.
 func (s *Server) write(ctx context.Context, given *apiv1.Command, apply func(context.Context, catalog.Command) error) error {
+	s.writes.Add(1)
+	defer s.writes.Add(-1)
 	cmd, err := s.command(ctx, given)
 	if err != nil {
 		return err

@@ -54,6 +54,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	}
 	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
 	s.warnOfUnfit(ctx, published, warn)
+	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
 		warn(warning)
 	}

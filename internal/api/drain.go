@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,7 +25,17 @@ func (s *Server) Drain(ctx context.Context, request *apiv1.DrainRequest) (*apiv1
 			return nil, errorf(connect.CodeFailedPrecondition, "etcd could not spare it (%w); add --force to drain it all the same", err)
 		}
 	}
-	return &apiv1.DrainResponse{}, s.operate(ctx, request.Command, request.Name, within, s.config.Backend.Drain,
+	drain := func(ctx context.Context, cmd catalog.Command) error {
+		if err := s.config.Backend.Drain(ctx, cmd); err != nil {
+			return err
+		}
+		if err := s.config.Publisher.HandOver(ctx); err != nil && !request.Force {
+			return fmt.Errorf("it is out of service, but its disk is still needed, as its stored copies have not all moved (%w); "+
+				"run the command again once other nodes can take them, or add --force if it will come back with its disk", err)
+		}
+		return nil
+	}
+	return &apiv1.DrainResponse{}, s.operate(ctx, request.Command, request.Name, within, drain,
 		func(ctx context.Context, node apiv1.OperatorServiceClient) error {
 			_, err := node.Drain(ctx, request)
 			return err
@@ -83,12 +94,14 @@ func (s *Server) operate(ctx context.Context, given *apiv1.Command, name string,
 }
 
 // AnnounceStop tells clients to take their next calls to another node. Otherwise
-// overlapping ones would keep AwaitCalls waiting, and the last would be cut off.
+// overlapping ones would keep FinishCalls waiting, and the last would be cut off.
 func (s *Server) AnnounceStop() { s.stopping.Store(true) }
 
-// AwaitCalls waits for the deploys and scale requests that are under way here.
-func (s *Server) AwaitCalls(ctx context.Context) {
-	for len(s.deploys)+len(s.scales) > 0 && ctx.Err() == nil {
+// FinishCalls refuses further changes, and waits for those that are under way here, and
+// for scale requests. A deploy or a removal may leave this node with new rights.
+func (s *Server) FinishCalls(ctx context.Context) {
+	s.finishing.Store(true)
+	for len(s.deploys)+len(s.scales)+int(s.writes.Load()) > 0 && ctx.Err() == nil {
 		time.Sleep(20 * time.Millisecond)
 	}
 }

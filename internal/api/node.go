@@ -66,7 +66,10 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		}
 		status.Images = append(status.Images, image)
 	}
-	for _, id := range s.config.Depot.Stored() {
+	for _, id := range s.config.Depot.Verifying() { // first, so that one that is verified meanwhile is not missed
+		status.Unverified = append(status.Unverified, id.String())
+	}
+	for _, id := range s.config.Publisher.Copies() {
 		status.Stored = append(status.Stored, id.String())
 	}
 	return status, nil

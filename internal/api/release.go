@@ -31,6 +31,9 @@ func (s *Server) SetTraffic(ctx context.Context, request *apiv1.SetTrafficReques
 		percents[int64(number)] = int(percent)
 	}
 	err := s.writeFunction(ctx, request.Command, request.Function, func(ctx context.Context, cmd catalog.Command) error {
+		if err := s.checkCopiesForTraffic(ctx, cmd, request); err != nil {
+			return err
+		}
 		if request.Rollback {
 			return s.config.Catalog.Rollback(ctx, cmd, request.Function)
 		}

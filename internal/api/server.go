@@ -60,7 +60,8 @@ type Server struct {
 	sweeper sweeper
 	digest  digest
 
-	stopping atomic.Bool
+	stopping, finishing atomic.Bool  // see AnnounceStop and FinishCalls
+	writes              atomic.Int64 // that are under way
 }
 
 // NewServer returns a server that runs nothing until its handlers are called.

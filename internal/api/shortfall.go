@@ -44,6 +44,8 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 		for _, r := range fn.Revisions() {
 			if (r.Number == fn.Main || r.Number == fn.Canary.Revision) && !c.hasCopy(r.Snapshot.ID().String()) {
 				add(false, "%s cannot start instances: %s", name, r.Unreachable())
+			} else if text, lost := c.shortOfCopies(r); text != "" {
+				add(!lost, "revision %d of %s %s", r.Number, name, text)
 			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way, unless `forktree events` says that it failed"
@@ -147,10 +149,7 @@ func (c census) count(function string, counts func(*apiv1.Instance) bool) (n int
 }
 
 func (c census) hasCopy(snapshot string) bool {
-	return slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool {
-		return slices.Contains(node.Stored, snapshot) ||
-			slices.ContainsFunc(node.Images, func(image *apiv1.Image) bool { return image.Snapshot == snapshot && image.Whole })
-	})
+	return slices.ContainsFunc(c.status.Nodes, func(node *apiv1.NodeStatusResponse) bool { return canSupply(node, snapshot) })
 }
 
 // failure names a node whose last fork of the function failed, and says why.

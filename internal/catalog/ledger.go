@@ -183,6 +183,8 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 			writes = append(writes, write)
 		case node != t.Node && !r.mayRun(node):
 			return nil, fmt.Errorf("%w: %s is not a member, or is fenced", ErrRefused, node)
+		case node != t.Node && r.drains(node): // it may exit before it can pass them on
+			return nil, fmt.Errorf("%w: %s is draining", ErrRefused, node)
 		default:
 			writes = append(writes, put(parcelKey(node, t.Function, id), count))
 		}
@@ -197,6 +199,11 @@ func (t transfer) decide(r *reading) ([]clientv3.Op, error) {
 func (r *reading) mayRun(node string) bool {
 	member, err := decodeJSON[Member](r.get(memberKey(node)))
 	return err == nil && !member.Fenced
+}
+
+func (r *reading) drains(node string) bool {
+	member, _ := decodeJSON[Member](r.get(memberKey(node)))
+	return member.Draining
 }
 
 func (t transfer) burn(r *reading, count int) (clientv3.Op, error) {

@@ -14,8 +14,9 @@ func drainNodeCommand() *cobra.Command {
 		Use:   "drain NODE",
 		Short: "Take a node out of service without losing a request",
 		Long: `Take a node out of service. It fails /readyz, has other nodes take over its work,
-finishes its requests, and gives away its quota rights and its roles. It keeps
-running, and passes on any request that still reaches it.
+finishes its requests, gives away its quota rights and its roles, and moves its
+stored copies to other nodes. It keeps running, and passes on any request that
+still reaches it. The command fails if a kept revision still needs its disk.
 
 "forktree node resume" or a restart puts it back. A node does all this by itself
 on SIGTERM, so a restart needs no drain beforehand.`,
@@ -23,7 +24,7 @@ on SIGTERM, so a restart needs no drain beforehand.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	within := cmd.Flags().Duration("timeout", time.Minute, "how long to wait for the node to be empty")
-	force := cmd.Flags().Bool("force", false, "drain even a voter that etcd needs because another is down")
+	force := cmd.Flags().Bool("force", false, "drain even a voter that etcd needs because another is down, or a node whose stored copies cannot move")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
 		cmd.PrintErrf("Draining %s...\n", args[0])
@@ -34,7 +35,11 @@ on SIGTERM, so a restart needs no drain beforehand.`,
 		if err := drain(cmd.Context(), args[0], *within); err != nil {
 			return fmt.Errorf("drain %s: %w", args[0], err)
 		}
-		return printResult(cmd, *asJSON, map[string]string{"drained": args[0]}, "Drained %s. Stop it, or run `forktree node resume %[1]s`.", args[0])
+		next := "Stop it"
+		if *force {
+			next = "Stop it, but keep its disk"
+		}
+		return printResult(cmd, *asJSON, map[string]string{"drained": args[0]}, "Drained %s. %s, or run `forktree node resume %[1]s`.", args[0], next)
 	})
 	return cmd
 }
@@ -86,15 +91,21 @@ func removeNodeCommand() *cobra.Command {
 		Long: `Forget a node that is gone for good. Its quota rights return to the cluster, and
 its stored copies are made again elsewhere.
 
-To retire a working node, stop it first, which drains it.
+To retire a working node, drain it and stop it first, and wipe its disk only afterwards.
+The command refuses a node that stores a kept revision of which no other has a copy.
 Be sure that the node has stopped. One that is only cut off may still be running
 instances, and the quota would then be exceeded.`,
 		Example: "  forktree node remove edge7",
 		Args:    cobra.ExactArgs(1),
 	}
+	diskLost := cmd.Flags().Bool("disk-lost", false, "remove even the last holder of a kept revision, which is then lost")
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, args []string) error {
-		if err := cluster.RemoveNode(cmd.Context(), args[0]); err != nil {
+		remove := cluster.RemoveNode
+		if *diskLost {
+			remove = cluster.RemoveNodeWithLostDisk
+		}
+		if err := remove(cmd.Context(), args[0]); err != nil {
 			return err
 		}
 		return printResult(cmd, *asJSON, map[string]string{"removed": args[0]}, "Removed %s.", args[0])

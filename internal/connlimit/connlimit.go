@@ -14,6 +14,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 )
 
 const (
@@ -25,6 +26,8 @@ const (
 	// and so find the permits of nodes that have been removed.
 	thoroughEvery = 10
 	etcdTimeout   = 5 * time.Second
+	// closeTimeout outlasts the connections of instances that have just ended.
+	closeTimeout = 5 * time.Second
 )
 
 // ErrFull is wrapped by the error for a connection that found every permit taken.
@@ -33,6 +36,7 @@ var ErrFull = errors.New("the fleet has as many connections open to it as connec
 // A Limiter is one node's. It is safe for concurrent use.
 type Limiter struct {
 	ctx     context.Context
+	cancel  context.CancelFunc
 	catalog *catalog.Catalog
 
 	mu    sync.Mutex // guards hosts and their fields
@@ -53,10 +57,11 @@ type host struct {
 	answeredAt time.Time // when etcd last did
 }
 
-// New returns a limiter that works until ctx ends. It returns the permits of the
+// New returns a limiter that works until ctx ends, or Close. It returns the permits of the
 // node's earlier process, whose connections ended with it.
 func New(ctx context.Context, c *catalog.Catalog) *Limiter {
-	l := &Limiter{ctx: ctx, catalog: c, hosts: map[string]*host{}}
+	ctx, cancel := context.WithCancel(ctx)
+	l := &Limiter{ctx: ctx, cancel: cancel, catalog: c, hosts: map[string]*host{}}
 	go func() {
 		names, _ := c.PermitHosts(ctx) // it keeps trying until the node stops
 		l.mu.Lock()
@@ -66,6 +71,22 @@ func New(ctx context.Context, c *catalog.Catalog) *Limiter {
 		}
 	}()
 	return l
+}
+
+// Close returns the node's permits as their connections close, for a few seconds. Those
+// that are left stay taken until the node starts again, or is removed.
+func (l *Limiter) Close() {
+	defer l.cancel()
+	ctx, cancel := context.WithTimeout(l.ctx, closeTimeout)
+	defer cancel()
+	for l.holdsAny() && poll.Sleep(ctx, retryPeriod/10) {
+	}
+}
+
+func (l *Limiter) holdsAny() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.hosts) > 0
 }
 
 // host needs the lock.
@@ -78,7 +99,13 @@ func (l *Limiter) host(name string) *host {
 }
 
 // Acquire waits for a permit until ctx ends. Call release once the connection is closed.
+// A lower limit that any function in the catalog has for the host takes the place of the caller's.
 func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release func(), err error) {
+	for _, fn := range l.catalog.View().Functions {
+		if lower := limitOf(fn, name); lower > 0 {
+			limit = min(limit, lower)
+		}
+	}
 	granted, began := make(chan struct{}), time.Now()
 	l.mu.Lock()
 	h := l.host(name)
@@ -111,6 +138,19 @@ func (l *Limiter) Acquire(ctx context.Context, name string, limit int) (release 
 		h.inUse--
 		h.grant()
 	}, nil
+}
+
+// limitOf returns the lowest limit for a host among a function's revisions in use, or 0.
+func limitOf(fn catalog.Function, host string) int {
+	limit := egress.LimitOf(fn.Spec.ConnectionLimits, host)
+	for _, p := range fn.Previous {
+		if p.Generation == fn.Canary.Revision && p.Kept != nil {
+			if other := egress.LimitOf(p.Kept.Spec.ConnectionLimits, host); limit == 0 || other > 0 && other < limit {
+				limit = other
+			}
+		}
+	}
+	return limit
 }
 
 func (h *host) grant() {

@@ -12,6 +12,8 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/catalog/catalogtest"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 const db = "db.example.com:5432"
@@ -129,4 +131,33 @@ func TestWithoutEtcdANodeUsesWhatItHolds(t *testing.T) {
 	if _, err := l.Acquire(ctx, db, 10); err == nil || errors.Is(err, ErrFull) {
 		t.Errorf("a second connection gave %v", err)
 	}
+}
+
+func TestClosingReturnsThePermits(t *testing.T) {
+	t.Parallel()
+	fleet := start(t, 2)
+	leaving := New(t.Context(), fleet[1].Catalog)
+	for _, release := range take(t, leaving, 2, 2) {
+		release()
+	}
+	leaving.Close()
+	take(t, New(t.Context(), fleet[0].Catalog), 2, 2)
+}
+
+func TestLowestLimitOfAnyFunctionHolds(t *testing.T) {
+	t.Parallel()
+	node := start(t, 1)[0]
+	fn := manifest.New("frugal")
+	fn.Runtime, fn.Command, fn.Port, fn.Ready = manifest.RuntimeProcess, []string{"server"}, 8080, "/"
+	fn.AllowHosts, fn.ConnectionLimits = []string{db}, map[string]int{db: 2}
+	sealed, err := snapshot.Seal(t.Context(), snapshot.Contents{Runtime: fn.Runtime})
+	if err == nil {
+		_, err = node.PublishSince(t.Context(), 0, fn, sealed.Manifest(), []string{"n0", "n1"}, catalog.Rollout{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	l := New(t.Context(), node.Catalog)
+	take(t, l, 12, 2)
+	expectFull(t, l, 12)
 }

@@ -96,7 +96,8 @@ type Depot struct {
 	closed   bool
 	images   map[snapshot.ID]*entry
 	copies   map[snapshot.ID]*storedCopy
-	writing  map[snapshot.ID]chan struct{} // see lockCopy
+	damaged  map[snapshot.ID]snapshot.Bitmap // the intact chunks of bad copies that wait for the rest
+	writing  map[snapshot.ID]chan struct{}   // see lockCopy
 	reserved int64
 	overrun  int64
 	expected image.Size
@@ -106,7 +107,8 @@ type Depot struct {
 	orphans  Orphans
 }
 
-// Open clears away half-written copies, and starts to verify the others.
+// Open clears away half-written copies, encrypts anew those that need a former key,
+// and starts to verify them all.
 func Open(config Config) (*Depot, error) {
 	if config.Slots == 0 {
 		config.Slots = DefaultSlots
@@ -123,6 +125,7 @@ func Open(config Config) (*Depot, error) {
 	d := &Depot{
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
+		damaged: map[snapshot.ID]snapshot.Bitmap{},
 	}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,
@@ -173,7 +176,7 @@ func (d *Depot) find(id snapshot.ID) (link.Stock, func(error)) {
 		d.mu.Unlock()
 	}
 	if c == nil {
-		return nil, nil
+		return d.findDamaged(id)
 	}
 	file, err := d.openCopy(c)
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/link"
 	"github.com/forktree/forktree/internal/plan/source"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -33,6 +34,9 @@ func (d *Depot) openStore() (err error) {
 		return err
 	}
 	for _, id := range ids {
+		if err := d.retireFormerKey(id); err != nil {
+			return err
+		}
 		d.copies[id] = &storedCopy{id: id}
 	}
 	d.running.Go(func() {
@@ -41,10 +45,29 @@ func (d *Depot) openStore() (err error) {
 		}
 		for _, id := range d.Stored() {
 			if err := d.rekey(id); err != nil && d.ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
-				d.config.Log.Warn("a stored copy stays in the clear, or under a former key, until the next start", "snapshot", id.Short(), "err", err)
+				d.config.Log.Warn("a stored copy stays in the clear until the next start", "snapshot", id.Short(), "err", err)
 			}
 		}
 	})
+	return nil
+}
+
+// retireFormerKey makes a copy open with the first key. The depot does not open before
+// that, since an operator throws the former key away once the node has started.
+func (d *Depot) retireFormerKey(id snapshot.ID) error {
+	needed, err := d.store.NeedsFormerKey(id)
+	if needed {
+		d.config.Log.Info("encrypting a stored copy under the new join token", "snapshot", id.Short())
+		err = d.rekey(id)
+	}
+	switch {
+	case needed && errors.Is(err, snapshot.ErrBadFile):
+		d.config.Log.Warn("a damaged copy stays under the former join token; keep that until `forktree status` finds no revision short of copies", "snapshot", id.Short(), "err", err)
+	case needed && err != nil:
+		return fmt.Errorf("snapshot %s is still stored under the former join token, so keep that: %w", id.Short(), err)
+	case err != nil && len(d.config.Keys) > 1 && !errors.Is(err, snapshot.ErrBadFile):
+		return fmt.Errorf("snapshot %s may still be stored under the former join token, so keep that: %w", id.Short(), err)
+	}
 	return nil
 }
 
@@ -76,7 +99,7 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 	}
 	m := sealed.Manifest()
 	var done int64
-	err = d.write(ctx, m, func(ctx context.Context, w *snapshot.Writer) error {
+	err = d.write(ctx, m, nil, func(ctx context.Context, w *snapshot.Writer) error {
 		return sealed.Each(ctx, func(chunk []byte) error {
 			err := w.Put(chunk)
 			was := done
@@ -97,11 +120,23 @@ func (d *Depot) Save(ctx context.Context, contents snapshot.Contents, progress f
 const replicaStreams = 4
 
 // Replicate returns once the node has a verified stored copy, synced to disk.
-// The chunks come from its own image as far as that goes, then from the given
-// nodes, and then from any holder.
+// The chunks come from its own image as far as that goes, and from what is left of
+// a damaged copy, then from the given nodes, and then from any holder.
 func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []string) error {
 	defer cores.Hold()()
-	return d.write(ctx, m, func(ctx context.Context, w *snapshot.Writer) error {
+	fetch := func(ctx context.Context, sink link.Sink) error {
+		if sink.Bitmap().Count() == m.Chunks() {
+			return nil
+		}
+		if err := d.client.NewFetch(m, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}, sink).Run(ctx); err != nil {
+			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
+		}
+		return nil
+	}
+	dispensable := func(ctx context.Context) bool {
+		return !d.surveyDamage(ctx, m.ID()) || fetch(ctx, d.newTally(m)) == nil
+	}
+	return d.write(ctx, m, dispensable, func(ctx context.Context, w *snapshot.Writer) error {
 		if img, release, ok := d.Acquire(m.ID()); ok {
 			err := copyImage(ctx, w, img)
 			release()
@@ -109,16 +144,15 @@ func (d *Depot) Replicate(ctx context.Context, m snapshot.Manifest, from []strin
 				return err
 			}
 		}
+		if w.Bitmap().Count() < m.Chunks() && d.surveyDamage(ctx, m.ID()) {
+			if err := d.salvage(ctx, m, w, fetch); err != nil {
+				return err
+			}
+		}
 		if w.Bitmap().Count() < m.Chunks() {
 			d.patchCopy(ctx, m, w)
 		}
-		if w.Bitmap().Count() == m.Chunks() {
-			return nil
-		}
-		if err := d.client.NewFetch(m, source.Feed{Stripes: slices.Repeat([][]string{from}, replicaStreams)}, w).Run(ctx); err != nil {
-			return fmt.Errorf("copying snapshot %s: %w", m.ID().Short(), err)
-		}
-		return nil
+		return fetch(ctx, w)
 	})
 }
 
@@ -142,8 +176,9 @@ func copyImage(ctx context.Context, w *snapshot.Writer, img *image.Image) error 
 	return context.Cause(ctx)
 }
 
-// write makes a stored copy with fill, unless there is a good one.
-func (d *Depot) write(ctx context.Context, m snapshot.Manifest, fill func(context.Context, *snapshot.Writer) error) error {
+// write makes a stored copy with fill, unless there is a good one. If the disk has no
+// room beside a bad one, dispensable says whether fill can do without that. Nil says yes.
+func (d *Depot) write(ctx context.Context, m snapshot.Manifest, dispensable func(context.Context) bool, fill func(context.Context, *snapshot.Writer) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(d.ctx, func() { cancel(ErrClosed) })()
@@ -158,7 +193,8 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, fill func(contex
 		return context.Cause(ctx)
 	}
 	w, err := d.store.Create(m)
-	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.lacksKey(id) && d.store.Remove(id) == nil {
+	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.lacksKey(id) &&
+		(dispensable == nil || dispensable(ctx)) && ctx.Err() == nil && d.store.Remove(id) == nil {
 		w, err = d.store.Create(m) // a corrupt copy may have been in the way
 	}
 	if err != nil {
@@ -173,6 +209,7 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, fill func(contex
 	}
 	d.mu.Lock()
 	d.copies[id] = &storedCopy{id: id, verified: true}
+	delete(d.damaged, id)
 	d.mu.Unlock()
 	d.config.Changed()
 	return nil
@@ -220,6 +257,10 @@ func (d *Depot) lockCopy(ctx context.Context, id snapshot.ID) (unlock func(), er
 // was verified since the node started, and not found bad since.
 func (d *Depot) Stored() []snapshot.ID { return d.listCopies(true) }
 
+// Verifying lists the copies from before a restart that are still being read.
+// Each will soon be in Stored, or in neither list.
+func (d *Depot) Verifying() []snapshot.ID { return d.listCopies(false) }
+
 // Files lists every snapshot that has a file, good or bad.
 func (d *Depot) Files() ([]snapshot.ID, error) { return d.store.List() }
 
@@ -239,7 +280,7 @@ func (d *Depot) listCopies(verified bool) []snapshot.ID {
 	return ids
 }
 
-// Verify reads all of a stored copy. A bad one leaves Stored, and Replicate
+// Verify reads all of a stored copy from the disk. A bad one leaves Stored, and Replicate
 // will rebuild it.
 func (d *Depot) Verify(id snapshot.ID) error { return d.verify(d.ctx, id) }
 
@@ -251,12 +292,7 @@ func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
 	if c == nil {
 		return ErrNotStored
 	}
-	file, err := d.openCopy(c)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	if err := file.Verify(ctx); err != nil {
+	if err := d.store.Verify(ctx, id); err != nil {
 		d.condemn(c, err)
 		return err
 	}
@@ -279,6 +315,7 @@ func (d *Depot) Remove(id snapshot.ID) error {
 	defer unlock()
 	d.mu.Lock()
 	delete(d.copies, id)
+	delete(d.damaged, id)
 	d.mu.Unlock()
 	defer d.config.Changed()
 	return d.store.Remove(id)

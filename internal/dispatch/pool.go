@@ -145,6 +145,16 @@ func (p *Pool) Shutdown() {
 	p.lives.Wait()
 }
 
+// Abort is Close, and also sends every request that waits back to be routed again.
+func (p *Pool) Abort() {
+	p.Close()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.queue.Len() > 0 {
+		p.grant(nil)
+	}
+}
+
 const nodeStops = "the node is stopping"
 
 // Dismiss forgets every source, and ends each instance as soon as it has

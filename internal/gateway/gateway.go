@@ -46,6 +46,7 @@ type Gateway struct {
 	options   Options
 	draining  atomic.Bool
 	cutOff    atomic.Bool
+	givenUp   atomic.Bool
 	checkedAt atomic.Int64 // when readiness was last asked about
 
 	idPrefix  string // differs after a restart

@@ -20,6 +20,10 @@ const (
 // connection. Requests that still come are served as ever.
 func (g *Gateway) SetDraining(draining bool) { g.draining.Store(draining) }
 
+// GiveUp is for a node that is about to exit. No request is tried from now on, so one
+// whose try fails is answered with the error.
+func (g *Gateway) GiveUp() { g.givenUp.Store(true) }
+
 // SetCutOff fails the readiness check of a node that could answer no request.
 func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
 

@@ -31,7 +31,7 @@ func (f *Function) serve(ctx context.Context, dst, request []byte, origin route.
 // sees to that. What this node believes of the function is only a guess at what will be accepted.
 func (f *Function) place(ctx context.Context, dst, request []byte, origin route.Origin, due time.Time, repeatable bool) (dispatch.Answer, *problem) {
 	worst, client := overloaded, clientOf(request)
-	for tries := 0; tries < route.MaxForwards; tries++ {
+	for tries := 0; tries < route.MaxForwards && !f.gateway.givenUp.Load(); tries++ {
 		var answer dispatch.Answer
 		var trouble *problem
 		switch choice, admitted := f.choose(client, origin, due); {

@@ -36,6 +36,20 @@ func (s imageStock) image() *image.Image { return s.Image }
 // may be nil, only says what the working set is.
 func FromFile(f *snapshot.File, img *image.Image) Stock { return fileStock{f, img} }
 
+// FromDamagedFile serves only the intact chunks of a stored copy.
+func FromDamagedFile(f *snapshot.File, intact snapshot.Bitmap) Stock {
+	return damagedStock{fileStock{file: f}, intact}
+}
+
+type damagedStock struct {
+	fileStock
+	intact snapshot.Bitmap
+}
+
+func (s damagedStock) Bitmap() snapshot.Bitmap { return s.intact }
+func (s damagedStock) Has(i int) bool          { return s.intact.Has(i) }
+func (s damagedStock) Want(i int) bool         { return s.intact.Has(i) }
+
 type fileStock struct {
 	file *snapshot.File
 	img  *image.Image

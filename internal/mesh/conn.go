@@ -36,6 +36,7 @@ type conn struct {
 	suspect   atomic.Bool
 	swamped   atomic.Bool   // the outbox, for those who do not hold mu
 	roundTrip atomic.Int64  // the least that a ping has taken
+	echoed    atomic.Int64  // the age at which the last ping that was answered had been sent
 	silence   time.Duration // the watchdog's own
 
 	mu       sync.Mutex
@@ -128,6 +129,7 @@ func (c *conn) read() {
 		case kindPing:
 			c.sendLater(kindPong, f.id, nil)
 		case kindPong:
+			c.echoed.Store(int64(f.id))
 			if took, least := int64(c.age())-int64(f.id), c.roundTrip.Load(); least == 0 || took < least {
 				c.roundTrip.Store(took)
 			}
@@ -150,12 +152,13 @@ func (c *conn) contain(handle func()) {
 
 // accept starts serving a call, which can be cancelled from the next frame on.
 func (c *conn) accept(call frame) {
-	if c.swamped.Load() {
+	c.mu.Lock() // so that Drain sees every call that it did not turn away
+	if c.swamped.Load() || c.mesh.draining.Load() {
+		c.mu.Unlock()
 		c.sendLater(kindBusy, call.id, nil)
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	c.mu.Lock()
 	c.serving[call.id] = cancel
 	c.mu.Unlock()
 	c.mesh.wakeWatchdog()

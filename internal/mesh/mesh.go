@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/poll"
@@ -54,6 +55,8 @@ type Mesh struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	watch  chan struct{} // wakes the watchdog
+
+	draining atomic.Bool // see Drain
 
 	mu    sync.RWMutex
 	peers map[string]*peer

@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // A phase is how far a node is out of service. Others get ready to do its work
@@ -78,8 +79,10 @@ type drain struct {
 	began      time.Time
 	cancel     context.CancelFunc
 	waitingFor atomic.Pointer[string]
-	emptied    chan struct{}
-	ended      chan struct{}
+	// settledAt is when a round last began that found nothing more to wait for.
+	settledAt atomic.Pointer[time.Time]
+	emptied   chan struct{}
+	ended     chan struct{}
 }
 
 func (dr *drainer) reached(p phase) bool { return phase(dr.phase.Load()) >= p }
@@ -194,14 +197,19 @@ func (dr *drainer) run(ctx context.Context, d *drain) {
 	})
 	// This goes on, since a deploy or a late gift can bring new rights.
 	for gap := drainPoll; pause(gap); {
+		round := time.Now()
 		announced = announced || dr.announce(ctx)
 		instances, rights, heirless := dr.shed(ctx)
 		d.waitingFor.Store(new(fmt.Sprintf("%d instances to finish, and for etcd and another node to take %d rights", instances, rights)))
 		// Rights that cannot move are no reason to put off a stop. They wait for the node's return.
 		// But a function whose whole quota waits there is down until then.
 		stuck := heirless || rights > 0 && !catalogAnswers(ctx, dr.catalog)
+		if rights == 0 {
+			sheddingSince = round
+		}
 		worthWaiting := time.Since(sheddingSince) < wholeQuotaPatience && dr.holdsAWholeQuota()
 		if instances == 0 && (rights == 0 || stuck && dr.stopping.Load() && !worthWaiting) {
+			d.settledAt.Store(&round)
 			emptied()
 		}
 		if gap = drainPoll; stuck || instances+rights == 0 {
@@ -246,7 +254,18 @@ func (dr *drainer) shed(ctx context.Context) (instances, rights int, heirless bo
 		}
 		dr.loop.do(func() { dr.loop.startGift(f, to, false) })
 	}
-	return instances, rights, heirless
+	return instances, max(rights, dr.rightsInLedger()), heirless
+}
+
+// rightsInLedger includes those that the pools have not heard of yet.
+func (dr *drainer) rightsInLedger() (rights int) {
+	view := dr.catalog.View()
+	for _, parcel := range view.Parcels {
+		if _, deployed := view.Functions[parcel.Function]; deployed {
+			rights += parcel.Count
+		}
+	}
+	return rights
 }
 
 // heirs names a few nodes that answer and are in service. It prefers this
@@ -278,22 +297,58 @@ func (dr *drainer) heirs(ctx context.Context) []string {
 
 // leave drains a node that has been told to stop, as far as time allows, and
 // returns when no load balancer should be sending to it any more.
-func (dr *drainer) leave(ctx context.Context) {
+func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) error) {
+	dr.mu.Lock() // or a resume could undo what follows
 	dr.stopping.Store(true)
-	if len(dr.heirs(ctx)) == 0 {
-		return
+	dr.gateway.SetDraining(true)
+	warned := time.Now()
+	if dr.current != nil {
+		warned = dr.current.began
 	}
-	d := dr.begin()
-	select {
-	case <-d.emptied:
-	case <-ctx.Done():
-		dr.log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
-	case <-dr.catalog.Done():
+	dr.mu.Unlock()
+
+	if len(dr.heirs(ctx)) > 0 {
+		d := dr.begin()
+		var moving sync.WaitGroup
+		moving.Go(func() { dr.moveCopies(ctx, handOver) })
+		select {
+		case <-d.emptied:
+		case <-ctx.Done():
+			dr.log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
+		case <-dr.catalog.Done():
+		}
+		moving.Wait()
 	}
 	if dr.gateway.Balanced() {
-		select {
-		case <-time.After(time.Until(d.began.Add(dr.delay))):
-		case <-ctx.Done():
+		poll.Sleep(ctx, time.Until(warned.Add(dr.delay)))
+	}
+}
+
+// moveCopies does not hold a stop up for want of etcd. The copies stay on the disk, and
+// the node cannot be removed while one of them is the last.
+func (dr *drainer) moveCopies(ctx context.Context, handOver func(context.Context) error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for catalogAnswers(ctx, dr.catalog) && poll.Sleep(ctx, planningRound) {
+		}
+	}()
+	if err := handOver(ctx); err != nil {
+		dr.log.Warn("stopping with stored copies that may be needed, so keep this node's disk", "err", err)
+	}
+}
+
+// settle waits for a stopping node to give away the rights that have come to it since it
+// was drained, or that its last instances had. It ends early if they cannot move.
+func (dr *drainer) settle(ctx context.Context) {
+	began := time.Now()
+	if dr.rightsInLedger() == 0 || !dr.reached(replacing) && len(dr.heirs(ctx)) == 0 {
+		return
+	}
+	for d := dr.begin(); dr.rightsInLedger() > 0 && !poll.Closed(d.ended) && poll.Sleep(ctx, drainPoll); {
+		if at := d.settledAt.Load(); at != nil && at.After(began) {
+			return
 		}
 	}
 }

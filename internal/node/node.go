@@ -115,7 +115,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: connlimit.New(ctx, n.catalog)})
+	permits := connlimit.New(context.WithoutCancel(ctx), n.catalog) // a draining node still connects
+	defer permits.Close()                                           // after the runtime has closed its connections
+	servers := process.New(process.Config{Log: n.Log, Output: n.output.Add, Secrets: secrets, Permits: permits})
 	n.runtime = runtime.Set{manifest.RuntimeWasm: defaultRuntime, manifest.RuntimeProcess: servers}
 	defer n.runtime.Close()
 	if n.Hooks.WrapRuntime != nil {

@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
-	"time"
 
 	"github.com/forktree/forktree/internal/api"
 	"github.com/forktree/forktree/internal/catalog"
@@ -15,17 +13,11 @@ import (
 	"github.com/forktree/forktree/internal/gateway"
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/lobby"
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/metrics"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/publish"
 	"github.com/forktree/forktree/internal/transport"
 	"github.com/forktree/forktree/internal/web"
-)
-
-const (
-	// closeTime is the least that a stopping node waits for its clients' last answers.
-	closeTime = 3 * time.Second
 )
 
 // serve opens the node's HTTP ports, and returns when the node must stop.
@@ -39,7 +31,9 @@ func (n *node) serve(stop context.Context) error {
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)
-	go n.fenceDeadNodes(ctx)
+	fencing, stopFencing := context.WithCancel(ctx)
+	defer stopFencing()
+	go n.fenceDeadNodes(fencing)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
 		Output: &n.output, Sealer: identity.NewSealer(n.Token),
@@ -93,44 +87,8 @@ func (n *node) serve(stop context.Context) error {
 	case <-n.catalog.Done():
 		return n.catalog.Err()
 	case <-stop.Done():
-		n.shutDown(control, front)
+		n.shutDown(control, front, publisher, stopFencing)
 		return nil
-	}
-}
-
-func (n *node) shutDown(control *api.Server, front *gateway.Server) {
-	draining, cancel := context.WithTimeout(context.Background(), n.DrainTimeout)
-	defer cancel()
-	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
-	defer cancel()
-	control.AnnounceStop()
-	n.catalog.SetLeaving(true)
-	go func() { // a signal cannot be refused
-		if err := n.checkSpare(draining); err != nil {
-			n.Log.Warn("stopping a voter that etcd cannot spare; `forktree node stop` would have asked first", "why", err)
-		}
-	}()
-	n.drainer.leave(draining)
-	control.AwaitCalls(draining)
-	front.Drain(closing)
-	n.finishInstances()
-}
-
-// finishInstances gives their grace to the instances that a drain has left, as
-// it does when no other node can take over.
-func (n *node) finishInstances() {
-	var pools sync.WaitGroup
-	for _, f := range *n.loop.functions.Load() {
-		pools.Go(f.pool.Shutdown)
-	}
-	finished := make(chan struct{})
-	go func() {
-		pools.Wait()
-		close(finished)
-	}()
-	select {
-	case <-finished:
-	case <-time.After(manifest.MaxGrace + time.Second):
 	}
 }
 

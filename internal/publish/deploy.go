@@ -138,7 +138,7 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 	if _, err := p.shelf.ensure(ctx, m, nil); err != nil {
 		return catalog.Function{}, fmt.Errorf("the new copy on %s is gone: %w", p.config.Name, err)
 	}
-	second, err := p.storeSecond(ctx, fn.Name, m, rollout, progress)
+	stored, err := p.storeSecond(ctx, fn.Name, m, rollout, progress)
 	if err != nil {
 		return catalog.Function{}, fmt.Errorf("nothing was published, because %w", err)
 	}
@@ -147,7 +147,7 @@ func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapsho
 	progress("publishing", 0, 0)
 	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
-	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, []string{p.config.Name, second}, rollout)
+	published, err := p.config.Catalog.PublishSince(ctx, since, fn, m, stored, rollout)
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("etcd did not confirm snapshot %s, which may yet be published; see `forktree status`, and deploy again: %w", m.ID().Short(), err)
 	}

@@ -18,14 +18,17 @@ const standbyPeriodPerMember = 50 * time.Millisecond
 // A keeper looks after one published snapshot from one node.
 //
 // A node that the catalog lists as storing it rebuilds its own copy, watches
-// the other listed node, and replaces that node if it stays away. Any other
-// holder stands by, and steps in only if no listed node has a copy.
+// the other listed node, and replaces that node if it stays away. It moves a copy
+// that is out of service, or in the same site as the other. Any other holder
+// stands by, and steps in only if no listed node has a copy.
 type keeper struct {
 	*Publisher
 	duty
 
 	missing    map[string]absence // listed nodes that lack a copy or do not answer
 	nextVerify time.Time
+	nextMove   time.Time
+	movePause  time.Duration // after the last move that failed
 	failing    bool
 }
 
@@ -87,10 +90,61 @@ func (k *keeper) keep(ctx context.Context, view *catalog.View, revision catalog.
 	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	if overdue := k.watch(ctx, view, revision); len(revision.Stored)-len(overdue) >= 2 {
-		return nil
+	if overdue := k.watch(ctx, view, revision); len(revision.Stored)-len(overdue) < 2 {
+		return k.relist(ctx, revision)
 	}
-	return k.relist(ctx, revision)
+	k.improve(ctx, view, revision)
+	return nil
+}
+
+// improve moves a sound copy that is not where it should be. While no better place
+// answers, it asks ever less often.
+func (k *keeper) improve(ctx context.Context, view *catalog.View, revision catalog.Revision) {
+	if len(k.missing) > 0 || time.Now().Before(k.nextMove) {
+		return
+	}
+	var err error
+	switch self, _ := view.Member(k.config.Name); {
+	case self.Draining:
+		err = k.handOver(ctx, k.duty)
+	case InOneSite(view, revision.Stored) && revision.Stored[0] == k.config.Name:
+		err = k.spread(ctx, view, revision)
+	}
+	if err == nil {
+		k.movePause = 0
+		return
+	}
+	k.movePause = min(max(2*k.movePause, k.timing.tick), k.timing.unreachable)
+	k.nextMove = time.Now().Add(k.movePause)
+}
+
+// spread lists a node of another site in place of this node's neighbour.
+func (k *keeper) spread(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
+	began := time.Now()
+	self, _ := view.Member(k.config.Name)
+	far := candidates(view.Members, self.Name, func(m catalog.Member) bool { return inService(m) && m.Site != self.Site })
+	// A copy that could not be listed would only take up room, on one more node each time.
+	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
+		return err
+	}
+	second, err := k.storeOnOne(ctx, revision.Snapshot, far, func(string) {})
+	if err == nil {
+		err = k.list(ctx, k.duty, revision.Stored, []string{self.Name, second})
+	}
+	if err == nil {
+		k.repaired(k.duty, second, "both copies were in one site", began)
+	}
+	return err
+}
+
+// InOneSite reports whether the nodes share a site, though another has a node in service.
+func InOneSite(view *catalog.View, nodes []string) bool {
+	sites := map[string]bool{}
+	for _, node := range nodes {
+		member, _ := view.Member(node)
+		sites[member.Site] = true
+	}
+	return len(sites) == 1 && slices.ContainsFunc(view.Members, func(m catalog.Member) bool { return inService(m) && !sites[m.Site] })
 }
 
 func (k *keeper) standBy(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
@@ -110,7 +164,7 @@ func (k *keeper) mendOwnCopy(ctx context.Context, revision catalog.Revision) err
 	others := slices.DeleteFunc(slices.Clone(revision.Stored), func(node string) bool { return node == k.config.Name })
 	damage, err := k.shelf.ensure(ctx, revision.Snapshot, others)
 	if damage != nil && err == nil {
-		k.repaired(k.config.Name, damage.Error(), began)
+		k.repaired(k.duty, k.config.Name, damage.Error(), began)
 	}
 	return err
 }
@@ -149,7 +203,7 @@ func (k *keeper) watch(ctx context.Context, view *catalog.View, revision catalog
 	return overdue
 }
 
-// relist makes sure of a copy here and one elsewhere, and then lists those two.
+// relist makes sure of a copy here, and then lists two nodes that have one.
 // Neither can be collected meanwhile, since the revision is kept.
 func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	began := time.Now()
@@ -163,30 +217,34 @@ func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	second, err := k.storeElsewhere(ctx, revision.Snapshot, func(string) {})
-	if err != nil {
-		return err
+	stored, err := k.storeTwice(ctx, revision.Snapshot, func(string) {})
+	if err == nil {
+		err = k.list(ctx, k.duty, revision.Stored, stored)
 	}
-	err = k.withCatalog(ctx, func(ctx context.Context) error {
-		return k.config.Catalog.SetStored(ctx, k.function, k.snapshot, revision.Stored, []string{k.config.Name, second})
-	})
 	if err == nil {
 		clear(k.missing)
-		k.repaired(second, "a node that stored it was lost", began)
+		k.repaired(k.duty, stored[1], "a node that stored it was lost", began)
 	}
 	return err
 }
 
-func (k *keeper) withCatalog(ctx context.Context, call func(context.Context) error) error {
-	ctx, cancel := context.WithTimeout(ctx, k.timing.catalog)
+// list changes the nodes that the catalog names for a snapshot, unless another node was quicker.
+func (p *Publisher) list(ctx context.Context, d duty, from, to []string) error {
+	return p.withCatalog(ctx, func(ctx context.Context) error {
+		return p.config.Catalog.SetStored(ctx, d.function, d.snapshot, from, to)
+	})
+}
+
+func (p *Publisher) withCatalog(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, p.timing.catalog)
 	defer cancel()
 	return call(ctx)
 }
 
-func (k *keeper) repaired(node, reason string, began time.Time) {
-	k.config.Log.Info("rebuilt a stored copy", "function", k.function, "snapshot", k.snapshot.Short(), "on", node, "because", reason)
-	k.config.Events.Add(event.Event{
-		Kind: event.CopyRepaired, Function: k.function, Snapshot: k.snapshot.String(),
+func (p *Publisher) repaired(d duty, node, reason string, began time.Time) {
+	p.config.Log.Info("rebuilt a stored copy", "function", d.function, "snapshot", d.snapshot.Short(), "on", node, "because", reason)
+	p.config.Events.Add(event.Event{
+		Kind: event.CopyRepaired, Function: d.function, Snapshot: d.snapshot.String(),
 		Node: node, Reason: reason, Took: time.Since(began),
 	})
 }

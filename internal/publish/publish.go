@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -82,6 +83,8 @@ type Publisher struct {
 	shelf  *shelf
 	// warming admits one deploy at a time, since each holds a whole heap.
 	warming chan struct{}
+	// moving admits one hand-over at a time, so that no copy goes to two successors.
+	moving chan struct{}
 }
 
 // New returns a publisher. Stored copies are looked after only while Run runs.
@@ -90,7 +93,7 @@ func New(config Config) *Publisher {
 	if config.Step == nil {
 		config.Step = func(string) {}
 	}
-	return &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1)}
+	return &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1), moving: make(chan struct{}, 1)}
 }
 
 // Run repairs and collects stored copies, and follows rotations of secrets, until ctx ends.
@@ -119,6 +122,7 @@ func (p *Publisher) Run(ctx context.Context) {
 // from sources if need be. The copy is safe from collection for a good while.
 func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []string) error {
 	p.config.Step(StepAsked)
+	_ = p.shelf.verify(m.ID()) // a copy that was not listed has not been read for any length of time
 	if _, err := p.shelf.ensure(ctx, m, sources); err != nil {
 		return err
 	}
@@ -129,6 +133,11 @@ func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []st
 // HasCopy reports whether this node's stored copy has been verified, and looks
 // untouched since. It reads none of it.
 func (p *Publisher) HasCopy(id snapshot.ID) bool { return p.shelf.sound(id) }
+
+// Copies lists this node's stored copies that have been verified, and look untouched since.
+func (p *Publisher) Copies() []snapshot.ID {
+	return slices.DeleteFunc(p.config.Depot.Stored(), p.shelf.touched)
+}
 
 // Fit says whether this node can clone a snapshot.
 func (p *Publisher) Fit(m snapshot.Manifest) <-chan runtime.Fit { return p.config.Runtime.Fit(m) }

@@ -84,14 +84,14 @@ func (p *Publisher) load(ctx context.Context, fn catalog.Function) (img *image.I
 	return nil, nil, err
 }
 
-// storeSecond has another node store a new snapshot. If that has a patch, it prefers a
+// storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
 // node that stores the base, and sends the patch ahead.
-func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (string, error) {
+func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) ([]string, error) {
 	var base catalog.Revision
 	if rollout.Patch != nil {
 		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
 	}
-	return p.storeElsewhere(ctx, m, func(node string) {
+	return p.storeTwice(ctx, m, func(node string) {
 		progress("storing a second copy on "+node, 0, 0)
 		if patch, ok := (catalog.Revision{Patch: rollout.Patch}).PatchManifest(); ok {
 			_ = p.storeOn(ctx, node, patch) // without it, the whole snapshot travels

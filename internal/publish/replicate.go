@@ -22,20 +22,23 @@ const (
 	storeTimeout = 15 * time.Minute
 )
 
-// candidates lists the other nodes in the order in which to offer them a copy:
-// those of other sites first, then those preferred, and otherwise at random.
-func candidates(members []catalog.Member, self string, prefer ...string) []string {
+// candidates lists the nodes in the order in which to offer them a copy that is to stand
+// beside the named node's: those of other sites first, then those preferred, and
+// otherwise at random. It leaves out that node, and those that eligible turns down.
+func candidates(members []catalog.Member, beside string, eligible func(catalog.Member) bool, prefer ...string) []string {
 	var site string
 	for _, member := range members {
-		if member.Name == self {
+		if member.Name == beside {
 			site = member.Site
 		}
 	}
 	var far, near []string
 	for _, i := range rand.Perm(len(members)) {
-		if member := members[i]; member.Site != site {
+		switch member := members[i]; {
+		case member.Name == beside || !eligible(member):
+		case member.Site != site:
 			far = append(far, member.Name)
-		} else if member.Name != self {
+		default:
 			near = append(near, member.Name)
 		}
 	}
@@ -51,10 +54,29 @@ func candidates(members []catalog.Member, self string, prefer ...string) []strin
 	return all[:min(len(all), maxCandidates)]
 }
 
-// storeElsewhere has one other node store a copy of this node's, and names it.
-func (p *Publisher) storeElsewhere(ctx context.Context, m snapshot.Manifest, trying func(node string), prefer ...string) (string, error) {
+func inService(m catalog.Member) bool { return !m.Draining && !m.Fenced }
+
+// storeTwice makes sure of a snapshot that this node stores on two nodes, and names
+// them. One is this node if it is in service. Nodes that are out of service may be
+// about to go for good, so they count only for want of others.
+func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, trying func(node string), prefer ...string) ([]string, error) {
+	view, first := p.config.Catalog.View(), p.config.Name
+	if self, _ := view.Member(first); self.Draining {
+		if other, err := p.storeOnOne(ctx, m, candidates(view.Members, "", inService, prefer...), trying); err == nil {
+			first = other
+		}
+	}
+	second, err := p.storeOnOne(ctx, m, slices.Concat(
+		candidates(view.Members, first, inService, prefer...),
+		candidates(view.Members, first, func(m catalog.Member) bool { return !inService(m) }, p.config.Name),
+	), trying)
+	return []string{first, second}, err
+}
+
+// storeOnOne has the first of the nodes that can do so store a copy of this node's, and names it.
+func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes []string, trying func(node string)) (string, error) {
 	var failures []error
-	for batch := range slices.Chunk(candidates(p.config.Catalog.View().Members, p.config.Name, prefer...), candidatesAtOnce) {
+	for batch := range slices.Chunk(nodes, candidatesAtOnce) {
 		probes := make([]chan error, len(batch))
 		for i, node := range batch {
 			probes[i] = make(chan error, 1)
@@ -83,6 +105,10 @@ func (p *Publisher) storeElsewhere(ctx context.Context, m snapshot.Manifest, try
 func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifest) error {
 	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
 	defer cancel()
+	if node == p.config.Name {
+		_, err := p.shelf.ensure(ctx, m, nil)
+		return err
+	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	defer abandon(nil)
 	go func() {
@@ -102,6 +128,9 @@ func (p *Publisher) storeOn(ctx context.Context, node string, m snapshot.Manifes
 }
 
 func (p *Publisher) probe(ctx context.Context, node string, id snapshot.ID) (hasCopy bool, err error) {
+	if node == p.config.Name {
+		return p.HasCopy(id), nil
+	}
 	defer func() { // probes have goroutines of their own, where a panic would end the node
 		if bug := recover(); bug != nil {
 			panics.Report(p.config.Log, "a probe of "+node, bug)

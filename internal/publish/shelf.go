@@ -66,6 +66,15 @@ func (s *shelf) sound(id snapshot.ID) bool {
 	return state != nil && now != stamp{} && state.verified == now
 }
 
+// touched reports whether a file has gone, or has changed since it was known to be sound.
+func (s *shelf) touched(id snapshot.ID) bool {
+	now := s.stamp(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.copies[id]
+	return now == stamp{} || state != nil && state.verified != stamp{} && state.verified != now
+}
+
 // lock waits until nobody else is making or removing the copy.
 func (s *shelf) lock(ctx context.Context, id snapshot.ID) (unlock func(), err error) {
 	mine := make(chan struct{})

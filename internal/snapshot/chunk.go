@@ -104,3 +104,18 @@ func (c Chunk) CopyTo(dst []byte) error {
 	}
 	return nil
 }
+
+// appendPacked appends the sealed chunk, with the payload that it was sealed with
+// if that can be had again.
+func (c Chunk) appendPacked(dst []byte) []byte {
+	dst = append(dst, c.Seal...)
+	if c.Raw() && c.codec() != codecRaw {
+		w := workspaces.Get().(*workspace)
+		defer workspaces.Put(w)
+		// Another version's compressor may give other bytes, which the seal would not cover.
+		if _, packed := w.pack(c.Payload); hash(packed) == digest(c.Seal[packedHashAt:]) {
+			return append(dst, packed...)
+		}
+	}
+	return append(dst, c.Payload...)
+}

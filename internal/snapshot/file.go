@@ -33,6 +33,8 @@ const (
 // ErrBadFile is wrapped by errors about a stored copy that cannot be trusted.
 var ErrBadFile = errors.New("bad stored copy")
 
+var errWrongSize = errors.New("its size is wrong")
+
 // A File is an open stored copy. It is safe for concurrent use.
 type File struct {
 	r        io.ReaderAt
@@ -53,7 +55,9 @@ var chunkBuffers = sync.Pool{New: func() any { return new([maxStoredSize]byte) }
 
 // OpenFile opens a stored copy and checks its manifest and table, but not yet
 // its chunks. A file that is named for a snapshot must hold that snapshot.
-func OpenFile(path string, keys ...Key) (*File, error) {
+func OpenFile(path string, keys ...Key) (*File, error) { return openFile(path, keys, false) }
+
+func openFile(path string, keys []Key, anySize bool) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -64,6 +68,9 @@ func OpenFile(path string, keys ...Key) (*File, error) {
 		return nil, err
 	}
 	f, err := parseFile(file, info.Size(), keys)
+	if anySize && errors.Is(err, errWrongSize) {
+		err = nil
+	}
 	if id, named := idOfFile(path); err == nil && named && id != f.manifest.ID() {
 		err = errors.New("its manifest does not match its name")
 	}
@@ -140,7 +147,7 @@ func (f *File) parseTable(table []byte, offset, fileSize int64) error {
 		offset += int64(size)
 	}
 	if offset != fileSize {
-		return fmt.Errorf("it has %d bytes, not %d", fileSize, offset)
+		return fmt.Errorf("%w: it has %d bytes, not %d", errWrongSize, fileSize, offset)
 	}
 	return nil
 }
@@ -180,6 +187,17 @@ func (f *File) Verify(ctx context.Context) error {
 	return inParallel(ctx, len(f.order), func(k int) error {
 		return f.WithChunk(f.order[k], func(Chunk) error { return nil })
 	})
+}
+
+// Intact reads every chunk, and returns the set of those that verify.
+func (f *File) Intact(ctx context.Context) Bitmap {
+	intact := NewBitmap(len(f.order))
+	for _, i := range f.order {
+		if ctx.Err() == nil && f.WithChunk(i, func(Chunk) error { return nil }) == nil {
+			intact.Set(i)
+		}
+	}
+	return intact
 }
 
 // Close closes the file.

@@ -47,8 +47,8 @@ func OpenStore(dir string, atStep func(label string), keys ...Key) (*Store, erro
 	if atStep == nil {
 		atStep = func(string) {}
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("making the folder for snapshots: %w", err)
+	if err := makeDir(dir); err != nil {
+		return nil, err
 	}
 	entries, err := os.ReadDir(dir)
 	if err != nil {
@@ -59,14 +59,21 @@ func OpenStore(dir string, atStep func(label string), keys ...Key) (*Store, erro
 			err = errors.Join(err, os.Remove(filepath.Join(dir, e.Name())))
 		}
 	}
-	// The folder and its parent may be new, and a copy renamed just before a
-	// crash may not have reached the disk yet.
-	parent := filepath.Dir(dir)
-	if err := errors.Join(err, syncDir(dir), syncDir(parent)); err != nil {
+	// A copy renamed just before a crash may not have reached the disk yet.
+	if err := errors.Join(err, syncDir(dir)); err != nil {
 		return nil, err
 	}
-	_ = syncDir(filepath.Dir(parent)) // if the node may not read it, the node did not make it
 	return &Store{dir: dir, keys: keys, atStep: atStep}, nil
+}
+
+// makeDir makes the folder durably, and its parent if that is missing too.
+func makeDir(dir string) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return fmt.Errorf("making the folder for snapshots: %w", err)
+	}
+	parent := filepath.Dir(dir)
+	_ = syncDir(filepath.Dir(parent)) // if the node may not read it, the node did not make it
+	return syncDir(parent)
 }
 
 // Path returns the name of a snapshot's stored copy.
@@ -74,6 +81,49 @@ func (s *Store) Path(id ID) string { return filepath.Join(s.dir, id.String()+fil
 
 // Open opens a snapshot's stored copy.
 func (s *Store) Open(id ID) (*File, error) { return OpenFile(s.Path(id), s.keys...) }
+
+// OpenDamaged is Open for a copy that may also have lost its end, or gained one.
+// File.Intact says which chunks are left.
+func (s *Store) OpenDamaged(id ID) (*File, error) { return openFile(s.Path(id), s.keys, true) }
+
+// Verify checks all of a copy as the disk has it. The page cache would go on showing
+// what was written, whatever has become of it since.
+func (s *Store) Verify(ctx context.Context, id ID) error {
+	if err := evict(s.Path(id)); err != nil {
+		return err
+	}
+	file, err := s.Open(id)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Verify(ctx)
+}
+
+// evict drops a file from the page cache. It syncs it first, since dirty pages
+// would stay, and a copy that an operator has put back may not be on the disk yet.
+func evict(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := file.Sync(); errors.Is(err, unix.EIO) {
+		return fmt.Errorf("%w: %w", ErrBadFile, err)
+	}
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED) // a file system without a cache may refuse
+	return nil
+}
+
+// NeedsFormerKey reports whether a copy opens, but would not with the first key alone.
+func (s *Store) NeedsFormerKey(id ID) (bool, error) {
+	file, err := s.Open(id)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	return file.outdated && file.cipher != nil, nil
+}
 
 // Rekey writes a copy again if it is in the clear, or under a former key. The old
 // file stays until the new one is whole and on the disk.
@@ -102,6 +152,9 @@ func (s *Store) Rekey(ctx context.Context, id ID) error {
 // List returns the snapshots that have a file, without verifying them.
 func (s *Store) List() ([]ID, error) {
 	entries, err := os.ReadDir(s.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil // Create makes the folder again
+	}
 	var ids []ID
 	for _, e := range entries {
 		if id, ok := idOfFile(e.Name()); ok {
@@ -150,6 +203,11 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 	w.head = slices.Concat(binary.BigEndian.AppendUint32([]byte(magic), uint32(len(marshalled))), marshalled, wrapped)
 	w.end = int64(len(w.head) + m.Chunks()*tableEntrySize)
 
+	if _, err := os.Stat(s.dir); errors.Is(err, fs.ErrNotExist) {
+		if err := makeDir(s.dir); err != nil {
+			return nil, w.explain(err)
+		}
+	}
 	var err error
 	if w.file, err = os.CreateTemp(s.dir, m.ID().Short()+"-*"+partialSuffix); err != nil {
 		return nil, w.explain(err)
@@ -163,11 +221,12 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 	return w, nil
 }
 
-// Add appends a verified chunk of this snapshot, unless the copy has it.
+// Add appends a verified chunk of this snapshot, unless the copy has it. It is
+// compressed however it came, so that the copy fits the space that Create claimed.
 func (w *Writer) Add(c Chunk) error {
 	buf := chunkBuffers.Get().(*[maxStoredSize]byte)
 	defer chunkBuffers.Put(buf)
-	stored := append(append(buf[:0], c.Seal...), c.Payload...)
+	stored := c.appendPacked(buf[:0])
 	if w.cipher != nil {
 		stored = w.cipher.Seal(stored[:0], nil, stored, nil)
 	}

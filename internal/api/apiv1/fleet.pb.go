@@ -1950,9 +1950,11 @@ func (x *StrandedRights) GetCount() int32 {
 }
 
 type RemoveNodeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Command       *Command               `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Remove it even if a kept revision has no other copy.
+	DiskLost      bool     `protobuf:"varint,2,opt,name=disk_lost,json=diskLost,proto3" json:"disk_lost,omitempty"`
+	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1992,6 +1994,13 @@ func (x *RemoveNodeRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *RemoveNodeRequest) GetDiskLost() bool {
+	if x != nil {
+		return x.DiskLost
+	}
+	return false
 }
 
 func (x *RemoveNodeRequest) GetCommand() *Command {
@@ -2266,9 +2275,10 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\x0eStrandedRights\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x14\n" +
-	"\x05count\x18\x03 \x01(\x05R\x05count\"W\n" +
+	"\x05count\x18\x03 \x01(\x05R\x05count\"t\n" +
 	"\x11RemoveNodeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
+	"\tdisk_lost\x18\x02 \x01(\bR\bdiskLost\x12.\n" +
 	"\acommand\x18\x0f \x01(\v2\x14.forktree.v1.CommandR\acommand\"\x14\n" +
 	"\x12RemoveNodeResponse\"\x12\n" +
 	"\x10DashboardRequest\"'\n" +

@@ -87,7 +87,9 @@ type NodeStatusResponse struct {
 	Functions        map[string]*FunctionState `protobuf:"bytes,7,rep,name=functions,proto3" json:"functions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Images           []*Image                  `protobuf:"bytes,8,rep,name=images,proto3" json:"images,omitempty"`
 	// Snapshots on this node's disk.
-	Stored          []string    `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`
+	Stored []string `protobuf:"bytes,9,rep,name=stored,proto3" json:"stored,omitempty"`
+	// Those from before a restart that it is still reading. They are not in stored yet.
+	Unverified      []string    `protobuf:"bytes,60,rep,name=unverified,proto3" json:"unverified,omitempty"`
 	Depot           *DepotStats `protobuf:"bytes,10,opt,name=depot,proto3" json:"depot,omitempty"`
 	ControlMessages uint64      `protobuf:"varint,11,opt,name=control_messages,json=controlMessages,proto3" json:"control_messages,omitempty"`
 	ControlBytes    uint64      `protobuf:"varint,12,opt,name=control_bytes,json=controlBytes,proto3" json:"control_bytes,omitempty"`
@@ -220,6 +222,13 @@ func (x *NodeStatusResponse) GetImages() []*Image {
 func (x *NodeStatusResponse) GetStored() []string {
 	if x != nil {
 		return x.Stored
+	}
+	return nil
+}
+
+func (x *NodeStatusResponse) GetUnverified() []string {
+	if x != nil {
+		return x.Unverified
 	}
 	return nil
 }
@@ -1840,7 +1849,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xae\b\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xce\b\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1854,7 +1863,10 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\tinstances\x18\x06 \x03(\v2\x15.forktree.v1.InstanceR\tinstances\x12L\n" +
 	"\tfunctions\x18\a \x03(\v2..forktree.v1.NodeStatusResponse.FunctionsEntryR\tfunctions\x12*\n" +
 	"\x06images\x18\b \x03(\v2\x12.forktree.v1.ImageR\x06images\x12\x16\n" +
-	"\x06stored\x18\t \x03(\tR\x06stored\x12-\n" +
+	"\x06stored\x18\t \x03(\tR\x06stored\x12\x1e\n" +
+	"\n" +
+	"unverified\x18< \x03(\tR\n" +
+	"unverified\x12-\n" +
 	"\x05depot\x18\n" +
 	" \x01(\v2\x17.forktree.v1.DepotStatsR\x05depot\x12)\n" +
 	"\x10control_messages\x18\v \x01(\x04R\x0fcontrolMessages\x12#\n" +

@@ -28,7 +28,7 @@ type DrainRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long to wait; a minute if absent.
 	Within *durationpb.Duration `protobuf:"bytes,2,opt,name=within,proto3" json:"within,omitempty"`
-	// Drain even one of three voters that etcd could not spare.
+	// Drain even one of three voters that etcd could not spare, or a node whose stored copies cannot move.
 	Force         bool     `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	Command       *Command `protobuf:"bytes,15,opt,name=command,proto3" json:"command,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -144,8 +144,17 @@ func (c *Client) DashboardLink(ctx context.Context) (string, error) {
 
 // RemoveNode forgets a node that is gone for good, and takes its rights back.
 func (c *Client) RemoveNode(ctx context.Context, name string) error {
+	return c.removeNode(ctx, name, false)
+}
+
+// RemoveNodeWithLostDisk is RemoveNode, even for the last holder of a kept revision.
+func (c *Client) RemoveNodeWithLostDisk(ctx context.Context, name string) error {
+	return c.removeNode(ctx, name, true)
+}
+
+func (c *Client) removeNode(ctx context.Context, name string, diskLost bool) error {
 	_, err := change(ctx, c, func(ctx context.Context, n *Node, cmd *apiv1.Command) (*apiv1.RemoveNodeResponse, error) {
-		return n.RemoveNode(ctx, &apiv1.RemoveNodeRequest{Command: cmd, Name: name})
+		return n.RemoveNode(ctx, &apiv1.RemoveNodeRequest{Command: cmd, Name: name, DiskLost: diskLost})
 	})
 	return err
 }

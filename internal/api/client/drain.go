@@ -14,7 +14,8 @@ func (c *Client) Drain(ctx context.Context, name string, within time.Duration) e
 	return c.drain(ctx, name, within, false)
 }
 
-// ForceDrain is Drain, even for a voter that etcd could not spare.
+// ForceDrain is Drain, even for a voter that etcd could not spare, or a node whose
+// stored copies cannot move.
 func (c *Client) ForceDrain(ctx context.Context, name string, within time.Duration) error {
 	return c.drain(ctx, name, within, true)
 }

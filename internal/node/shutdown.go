@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/api"
+	"github.com/forktree/forktree/internal/gateway"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/publish"
+)
+
+const (
+	// closeTime is the least that a stopping node waits for its clients' last answers.
+	closeTime = 3 * time.Second
+	// lastWordTime is for the errors of requests that outlast a stop to reach their
+	// clients, and for the rights that they held to move.
+	lastWordTime = 2 * time.Second
+)
+
+// shutDown finishes or explicitly fails all that the node has accepted.
+func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *publish.Publisher, stopFencing func()) {
+	draining, cancel := context.WithTimeout(context.Background(), n.DrainTimeout)
+	defer cancel()
+	closing, cancel := context.WithTimeout(context.Background(), n.DrainTimeout+closeTime)
+	defer cancel()
+	control.AnnounceStop()
+	n.catalog.SetLeaving(true)
+	go func() { // a signal cannot be refused
+		if err := n.checkSpare(draining); err != nil {
+			n.Log.Warn("stopping a voter that etcd cannot spare; `forktree node stop` would have asked first", "why", err)
+		}
+	}()
+	n.drainer.leave(draining, publisher.HandOver)
+
+	// Deploys, removals and fencing all bring rights to the node that carries them out.
+	stopFencing()
+	control.FinishCalls(draining)
+	n.drainer.settle(draining)
+
+	n.awaitRequests(closing, front)
+	late := closing.Err() != nil
+	if n.finishInstances(); !late {
+		return
+	}
+	lastWord, cancel := context.WithTimeout(context.Background(), lastWordTime)
+	defer cancel()
+	n.failRequests()
+	n.awaitRequests(lastWord, front)
+	n.drainer.settle(lastWord)
+}
+
+// awaitRequests takes no more, from clients or from other nodes, and waits for those in
+// progress, wherever they run.
+func (n *node) awaitRequests(ctx context.Context, front *gateway.Server) {
+	front.Drain(ctx)
+	n.mesh.Drain(ctx)
+}
+
+// finishInstances gives their grace to the instances that a drain has left, as
+// it does when no other node can take over.
+func (n *node) finishInstances() {
+	var pools sync.WaitGroup
+	for _, f := range *n.loop.functions.Load() {
+		pools.Go(f.pool.Shutdown)
+	}
+	finished := make(chan struct{})
+	go func() {
+		pools.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-time.After(manifest.MaxGrace + time.Second):
+	}
+}
+
+// failRequests ends the requests that are still open, each with the error that it would
+// get if its instance or the node that runs it had died.
+func (n *node) failRequests() {
+	n.gateway.GiveUp()
+	n.mesh.Close()
+	for _, f := range *n.loop.functions.Load() {
+		f.pool.Abort()
+	}
+}
