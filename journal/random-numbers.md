@@ -72,5 +72,5 @@ got random bytes would change keys. So the agent notes who drew in bulk, and the
 A list of names would have warned of nearly every server, for uuid, though its usual call is safe since version 9.
 
 With such an id in the sample's answer, the comparison of trial clones refuses nanoid, ObjectId, uuid's version 7 and Ruby's `rand`, warns of
-uuid's version 1, and passes version 4 (`TestIDsOfLibrariesDifferOrTheDeploySaysSo`). We had expected version 7 to pass, but its random
+uuid's version 1, and passes version 4 (`TestIDsOfLibrariesDiffer`, since [they are renewed](bug-f16-common-generators.md)). We had expected version 7 to pass, but its random
 bits come from that stock.

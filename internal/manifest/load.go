@@ -137,6 +137,9 @@ func settingsOf(f *Function) settings {
 		"shared_generators": &f.SharedGenerators,
 		"repeating_jobs":    &f.RepeatingJobs,
 
+		"stale_hosts":         &f.StaleHosts,
+		"checked_connections": &f.CheckedConnections,
+
 		"before_checkpoint": &f.BeforeCheckpoint,
 		"connection_limits": &f.ConnectionLimits,
 

@@ -42,6 +42,10 @@ type Server struct {
 	// host. Its keys are spelt as in allow_hosts.
 	ConnectionLimits map[string]int `json:"connection_limits,omitempty"`
 
+	// These are spelt as in allow_hosts, and excuse what a deploy cannot check.
+	StaleHosts         []string `json:"stale_hosts,omitempty"`         // whose data a new clone may have as it was at the deploy
+	CheckedConnections []string `json:"checked_connections,omitempty"` // whose connections the server checks before it uses them
+
 	// CopyMemory gives each clone a copy of the heap. Otherwise clones map it from the node's image, copy-on-write.
 	CopyMemory bool `json:"copy_memory,omitempty"`
 
@@ -87,6 +91,8 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(len(f.StartSecrets) == 0, "start_secrets", advice)
 		require(len(f.SecretEnv) == 0, "secret_env", advice)
 		require(len(f.ConnectionLimits) == 0, "connection_limits", advice+"; see database_connections")
+		require(len(f.StaleHosts) == 0, "stale_hosts", advice)
+		require(len(f.CheckedConnections) == 0, "checked_connections", advice)
 		require(!f.CopyMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)
 		require(f.WarmupRequests == 0, "warmup_requests", advice)
@@ -116,6 +122,13 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	}
 	for _, host := range f.AllowHosts {
 		require(!strings.Contains(host, "["), "allow_hosts", "runtime: process cannot allow %q; give the host's name, or its IPv4 address", host)
+	}
+	const notAHost = "%q is not a host; spell it as in allow_hosts"
+	for _, host := range f.StaleHosts {
+		require(hostPattern.MatchString(host), "stale_hosts", notAHost, host)
+	}
+	for _, host := range f.CheckedConnections {
+		require(hostPattern.MatchString(host), "checked_connections", notAHost, host)
 	}
 	for _, host := range slices.Sorted(maps.Keys(f.ConnectionLimits)) {
 		key, limit := "connection_limits."+host, f.ConnectionLimits[host]

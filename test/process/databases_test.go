@@ -97,6 +97,7 @@ func TestOrdinaryDriversLogInAndARotationPublishesANewSnapshot(t *testing.T) {
 
 	fn.Env["BEFORE"] = fmt.Sprintf(usesBothDatabases, pgPort, redisPort)
 	fn.AllowHosts = []string{fmt.Sprint("localhost:", pgPort), fmt.Sprint("localhost:", redisPort)}
+	fn.CheckedConnections = fn.AllowHosts[:1] // so that a clone can be seen to find its parent's dead
 	fn.SecretEnv, fn.StartSecrets = map[string]string{"PGPASSWORD": "orders"}, []string{"cache"}
 	cluster := clustertest.Start(t, local.Config{Sites: []int{4}})
 	setSecret(t, cluster, "orders", passwords[0])

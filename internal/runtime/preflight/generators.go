@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 
@@ -34,15 +35,25 @@ func HasFunction(program []byte, name string) bool {
 	return bytes.Contains(program, []byte(name+"\x00"))
 }
 
+// IDMakersIn yields each of those libraries that a Go program can make ids with, and what to do about it.
+func IDMakersIn(program []byte) iter.Seq2[string, string] {
+	return func(yield func(library, advice string) bool) {
+		for _, maker := range idMakers {
+			if slices.ContainsFunc(maker.functions, func(name string) bool { return HasFunction(program, name) }) && !yield(maker.library, maker.advice) {
+				return
+			}
+		}
+	}
+}
+
 // CheckIDMakers refuses a Go function that can make ids with a library that repeats
 // them across clones, since the sample request may not reach it.
 func CheckIDMakers(fn manifest.Function, program []byte) error {
 	var libraries, lines []string
-	for _, maker := range idMakers {
-		if !slices.Contains(fn.SharedGenerators, maker.library) &&
-			slices.ContainsFunc(maker.functions, func(name string) bool { return HasFunction(program, name) }) {
-			libraries = append(libraries, maker.library)
-			lines = append(lines, fmt.Sprintf("the program uses %s, whose values repeat across clones: %s.", maker.library, maker.advice))
+	for library, advice := range IDMakersIn(program) {
+		if !slices.Contains(fn.SharedGenerators, library) {
+			libraries = append(libraries, library)
+			lines = append(lines, fmt.Sprintf("the program uses %s, whose values repeat across clones: %s.", library, advice))
 		}
 	}
 	if len(libraries) == 0 {

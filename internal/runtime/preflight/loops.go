@@ -1,6 +1,7 @@
 package preflight
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -85,6 +86,11 @@ func RolesOf(rounds [][]hostcall.Sighting) map[hostcall.Place]hostcall.Role {
 var schedulers = []string{
 	"github.com/robfig/cron", "github.com/go-co-op/gocron", "github.com/jasonlvhit/gocron", "github.com/reugn/go-quartz",
 	"github.com/adhocore/gronx", "github.com/mileusna/crontab", "github.com/carlescere/scheduler",
+}
+
+// SchedulersIn returns those of which a Go program's table of functions has any.
+func SchedulersIn(table []byte) []string {
+	return slices.DeleteFunc(slices.Clone(schedulers), func(path string) bool { return !bytes.Contains(table, []byte("\x00"+path)) })
 }
 
 // CheckSchedules refuses a function that runs jobs by the time of day.

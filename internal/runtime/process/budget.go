@@ -26,7 +26,7 @@ func (w *warmup) weigh(clone *instance) error {
 		p.CopyBytes = max(p.CopyBytes, clone.cell.PrivateBytes())
 	}
 	w.sources.allow(clone.polls)
-	p.Concurrency, p.Sources = w.concurrency, w.sources
+	p.Concurrency, p.Sources, p.Seeds = w.concurrency, w.sources, w.seeds
 	var err error
 	w.state, err = json.Marshal(p)
 	return err

@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -63,8 +64,10 @@ type birth struct {
 	trace  *snapshot.Manifest // if the clone is to show what it touches
 
 	tap          egress.Tap
+	dateAhead    time.Duration
 	ahead        time.Duration
 	whileStopped func()
+	caughtUp     func() // called after its hook and its overdue timers, before it is asked anything else
 }
 
 // start returns once the clone has had its hook, has run its overdue timers and says that
@@ -89,9 +92,11 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	if err == nil {
 		err = in.catchUp(ctx)
 	}
+	if err == nil && b.caughtUp != nil {
+		b.caughtUp()
+	}
 	if err == nil {
-		var waited bool
-		if waited, err = in.awaitReady(ctx, readyLimit); waited && err == nil && !in.restless {
+		if in.wasUnready, err = in.awaitReady(ctx, readyLimit); in.wasUnready && err == nil && !in.restless {
 			err = in.catchUp(ctx) // for what follows a reconnection
 		}
 	}
@@ -174,7 +179,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: b.whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil},
+			MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.seeds, b.dateAhead)},
 	})
 	if err != nil {
 		in.end()

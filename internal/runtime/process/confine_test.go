@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -78,13 +79,17 @@ func echo(t *testing.T, accepted *atomic.Int32) int {
 func TestCloneReachesOnlyAllowedHostsAndReconnectsAtAPace(t *testing.T) {
 	var accepted atomic.Int32
 	allowed, other := echo(t, &accepted), echo(t, &accepted)
-	s := warmUnruly(t, fmt.Sprintf(`
+	fn, artifact := processtest.Unruly(t)
+	fn.Env["BEFORE"] = fmt.Sprintf(`
 def talk(conn):
     conn.sendall(b"hello")
     return conn.recv(5).decode()
 dial = lambda: socket.create_connection(("localhost", %d))
 pooled = dial()
-assert talk(pooled) == "hello"`, allowed), fmt.Sprint("localhost:", allowed), "db.example.com:5432", "192.0.2.7:5432")
+assert talk(pooled) == "hello"`, allowed)
+	fn.AllowHosts = []string{fmt.Sprint("localhost:", allowed), "db.example.com:5432", "192.0.2.7:5432"}
+	fn.CheckedConnections = fn.AllowHosts[:1]
+	s := warm(t, fn, artifact)
 	in := s.clone(s.whole())
 
 	if got := ask(t, in, python(`answer = talk(pooled)`)); !strings.HasPrefix(got, "OSError") {

@@ -6,10 +6,13 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 )
@@ -49,6 +52,70 @@ func reconnect(cell *jail.Cell, held []heldConnection) {
 			_, _ = unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, int(time.Second.Milliseconds()))
 		}
 	})
+}
+
+// socketsOf returns the host of each of the parent's connections in a clone, by the socket's name.
+func socketsOf(cell *jail.Cell, held []heldConnection) map[string]string {
+	hosts := map[string]string{}
+	if len(held) > 0 {
+		cell.EachFile(func(d jail.Descriptor, _ int, name string) {
+			if i := slices.IndexFunc(held, func(c heldConnection) bool { return c.Descriptor == d }); i >= 0 {
+				hosts[name] = held[i].route.Target()
+			}
+		})
+	}
+	return hosts
+}
+
+// judgeConnections refuses the parent's connections, unless a trial clone that has answered the
+// sample shows that the server replaces them unharmed. due and dead are as for judgeStaleness.
+func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead func() []preflight.Call, hook hookTrial) error {
+	excuse := func(host string) string {
+		return preflight.Excuse("If the server checks each connection before it uses it, and keeps no lock or LISTEN on any", "checked_connections", w.fn.CheckedConnections, host)
+	}
+	for _, host := range slices.Sorted(maps.Keys(w.open)) {
+		database := w.hosts[host].Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")
+		if database && w.hosts[host].Unread && slices.Contains(w.libraries, sessionLocks) && !outbound.Lists(w.fn.CheckedConnections, host) {
+			return fmt.Errorf("the server had a connection to %s open that a deploy cannot read, as under TLS, and it has a statement that takes an advisory lock. "+
+				"No clone would have the lock, and each would act on the answer that the parent got.\nOpen that connection in the after_clone hook, "+
+				"and close the others in the before_checkpoint hook.\n%s", host, excuse(host))
+		}
+	}
+	kept, replaced := map[string]bool{}, maps.Clone(clone.inherited)
+	clone.cell.EachFile(func(_ jail.Descriptor, _ int, name string) {
+		if host, inherited := clone.inherited[name]; inherited {
+			kept[host] = true
+			delete(replaced, name)
+		}
+	})
+	for _, host := range slices.Sorted(maps.Keys(kept)) {
+		known, used := w.hosts[host]
+		timerRetries := func() bool {
+			return slices.ContainsFunc(due, func(c preflight.Call) bool { return c.To == host && c.Inherited }) && callsHost(dead(), host)
+		}
+		switch {
+		case outbound.Lists(w.fn.CheckedConnections, host):
+		case known.Protocol == egress.HTTP: // web servers close idle connections, so their clients expect that
+		case !clone.wasUnready && slices.Contains(slices.Collect(maps.Values(replaced)), host): // its pool checks them as it needs them
+		case used && w.checksConnections(host, known.Protocol):
+		case !used || callsHost(hook.calls, host) || timerRetries():
+			w.warn(fmt.Sprintf("the server holds connections to %s. They are dead in every clone, and a timer or request that uses one "+
+				"unchecked fails. Use a pool that checks them, or close them in the before_checkpoint hook", host))
+		default:
+			return fmt.Errorf("the server holds connections to %s, and a trial clone did not replace them. They are dead in every clone, and so are their locks, LISTENs and settings: "+
+				"each would fail a buyer.\nUse a pool that checks its connections, and a sample that uses the pool. Or close them in the before_checkpoint hook, "+
+				"or open them anew in the after_clone hook.\n%s", host, excuse(host))
+		}
+	}
+	return nil
+}
+
+// checksConnections reports whether the server has loaded a client for the host that always does.
+func (w *warmup) checksConnections(host string, protocol egress.Protocol) bool {
+	if protocol == egress.Redis || protocol == egress.Unknown && (strings.HasSuffix(host, ":6379") || strings.HasSuffix(host, ":6380")) {
+		return slices.Contains(w.libraries, redisPy)
+	}
+	return (protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && slices.Contains(w.libraries, hikari)
 }
 
 // warnOfFloods looks at the connections that the parent had open after its warm-up,

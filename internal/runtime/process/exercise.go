@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 )
 
 const (
@@ -21,13 +24,18 @@ const (
 	mostCalls = 500
 	// timedRequests are sent for each lane to find a server's concurrency, within timingLimit.
 	timedRequests, timingLimit = 16, time.Second
+	// fewTimedRequests take their place if samples have effects.
+	fewTimedRequests = 3
 )
 
 // exercise leaves the server warm.
 func (w *warmup) exercise(ctx context.Context, parent *instance) (err error) {
+	if w.unused {
+		return nil
+	}
 	w.progress("warming up")
 	defer w.limit(ctx, parent, "lower warmup_requests")()
-	w.answered = 0
+	w.answered, w.effects = 0, false
 	if w.fn.WarmupRequests > 0 {
 		_, err = w.sendSamples(parent, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
 	} else {
@@ -36,18 +44,29 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) (err error) {
 	if err != nil {
 		return err
 	}
-	return w.measureConcurrency(parent)
+	if err = w.measureConcurrency(parent); w.effects {
+		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; warmup_requests sets that number", w.answered))
+	}
+	return err
 }
 
 // awaitCompiler sends samples until they lead to hardly any more compiled code, since every
 // clone would compile the rest at the height of a spike. A server that has no such
-// code gets each sample once.
+// code gets each sample once, and so does one whose samples have effects.
 func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
+	callsSoFar := func() []preflight.Call {
+		if len(w.fn.AllowHosts) > 0 {
+			parent.awaitRest(ctx, time.Second) // a call may follow an answer
+		}
+		return w.sent.all()
+	}
+	earlier := len(callsSoFar())
 	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/2), w.sent.added.Load()
 	if _, err := w.sendSamples(parent, 1, len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
 		return err
 	}
-	for code := parent.cell.CompiledBytes(); code > 0; {
+	w.effects = slices.ContainsFunc(callsSoFar()[earlier:], func(c preflight.Call) bool { return egress.EffectOf(c.Bytes) >= egress.Write })
+	for code := parent.cell.CompiledBytes(); code > 0 && !w.effects; {
 		if time.Until(until) <= 0 {
 			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; a longer warmup_timeout would let it finish", w.answered))
 			break
@@ -74,11 +93,15 @@ func (w *warmup) measureConcurrency(parent *instance) error {
 	if w.concurrency = 1; lanes == 1 {
 		return nil
 	}
+	each := timedRequests
+	if w.effects {
+		each = fewTimedRequests
+	}
 	alone, err := w.sendSamples(parent, 1, timedRequests, timingLimit)
 	if err != nil {
 		return err
 	}
-	together, err := w.sendSamples(parent, lanes, timedRequests*lanes, timingLimit)
+	together, err := w.sendSamples(parent, lanes, each*lanes, timingLimit)
 	if err != nil {
 		return err
 	}

@@ -31,7 +31,8 @@ type platform struct {
 
 	Image bool // its files are a container image's
 
-	Sources sources `json:",omitempty"`
+	Seeds   []string `json:",omitempty"` // those whose generators clones renew
+	Sources sources  `json:",omitempty"`
 
 	// See runtime.Fit.
 	CopyBytes   int64

@@ -33,10 +33,12 @@ type instance struct {
 	missed  atomic.Int64 // requests in a row that it left unanswered
 	gone    chan struct{}
 
-	sources  sources        // of its snapshot; a trial clone has none
-	polls    map[string]int // the calls that it left open as it started, by host
-	restless bool           // it did not come to rest as it started, and is not waited for again
-	retiring chan struct{}  // closed once it has more memory than it may keep
+	sources    sources           // of its snapshot; a trial clone has none
+	polls      map[string]int    // the calls that it left open as it started, by host
+	inherited  map[string]string // in a trial clone, the host of each socket that the parent held, by its name
+	wasUnready bool              // it had to be asked at ready more than once
+	restless   bool              // it did not come to rest as it started, and is not waited for again
+	retiring   chan struct{}     // closed once it has more memory than it may keep
 
 	dismissal atomic.Pointer[error] // why it was told to end before it had served
 	ordering  sync.Mutex            // the warden takes one order at a time

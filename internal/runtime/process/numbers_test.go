@@ -134,33 +134,29 @@ func TestLockedPageThatForksDoNotInheritIsWipedToo(t *testing.T) {
 	expect(t, s.clone(s.whole()), "answer = look(0, 1), look(1, 2), look(3, 9)", "('intact', 'zeros', 'intact')")
 }
 
-// Libraries' own state cannot be renewed. The sample makes an id with each in turn.
-func TestIDsOfLibrariesDifferOrTheDeploySaysSo(t *testing.T) {
-	for library, want := range map[string]struct{ refusal, warning string }{
-		"nanoid":   {"gave out the same ids", "/app/node_modules/nanoid/index.js drew random bytes in bulk"},
-		"objectid": {"gave out the same ids", "has loaded bson"},
-		"v1":       {"", "node_modules/uuid/"},
-		"v4":       {},
-		"v7":       {"gave out the same ids", "node_modules/uuid/"},
-	} {
+// These libraries draw ahead, or once in a process. The sample makes an id with each in turn.
+func TestIDsOfLibrariesDiffer(t *testing.T) {
+	for _, library := range []string{"nanoid", "objectid", "v1", "v4", "v7"} {
 		t.Run(library, func(t *testing.T) {
 			t.Parallel()
 			fn, artifact := processtest.Numbers(t, "node")
 			fn.Command, fn.Sample.Path = []string{"node", "server.js"}, "/library/"+library
-			_, warnings, err := warmWithWarnings(t, fn, artifact)
-			if (err != nil) != (want.refusal != "") || err != nil && !strings.Contains(err.Error(), want.refusal) {
-				t.Errorf("the deploy ended with %v", err)
+			s, warnings, err := warmWithWarnings(t, fn, artifact)
+			if err != nil || strings.Contains(warnings, "in bulk") {
+				t.Fatalf("the deploy ended with %v, and warned %q", err, warnings)
 			}
-			if !strings.Contains(warnings, want.warning) || want.warning == "" && strings.Contains(warnings, "in bulk") {
-				t.Errorf("the warnings are %q", warnings)
+			const random = len(`0123456789ab"}`) // the end, since some begin with the time
+			first, second := ask(t, s.clone(s.whole()), fn.SampleRequest()), ask(t, s.clone(s.whole()), fn.SampleRequest())
+			if first == second || library != "v1" && first[len(first)-random:] == second[len(second)-random:] {
+				t.Errorf("two clones made %s and %s", first, second)
 			}
 		})
 	}
 }
 
-func TestRubysRandIsRefusedAndItsOpenSSLIsRenewed(t *testing.T) {
+func TestRubysRandAndItsOpenSSLAreRenewed(t *testing.T) {
 	testenv.Tool(t, "ruby")
-	for id, refused := range map[string]bool{"rand(2**128).to_s(16)": true, "OpenSSL::Random.random_bytes(16).unpack1('H*')": false} {
+	for _, id := range []string{"rand(2**128).to_s(16)", "OpenSSL::Random.random_bytes(16).unpack1('H*')"} {
 		fn, artifact := processtest.Unruly(t)
 		fn.Command = []string{"ruby", "-rsocket", "-ropenssl", "-e", `
 			Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
@@ -169,9 +165,12 @@ func TestRubysRandIsRefusedAndItsOpenSSLIsRenewed(t *testing.T) {
 				client.write "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: #{id.size}\r\n\r\n#{id}"
 				client.close
 			end`}
-		_, warnings, err := warmWithWarnings(t, fn, artifact)
-		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "gave out the same ids") || !strings.Contains(warnings, "Ruby's rand") {
-			t.Errorf("with %s the deploy ended with %v, and warned %q", id, err, warnings)
+		s, warnings, err := warmWithWarnings(t, fn, artifact)
+		if err != nil || warnings != "" {
+			t.Fatalf("with %s the deploy ended with %v, and warned %q", id, err, warnings)
+		}
+		if ask(t, s.clone(s.whole()), fn.SampleRequest()) == ask(t, s.clone(s.whole()), fn.SampleRequest()) {
+			t.Errorf("%s is the same in two clones", id)
 		}
 	}
 }

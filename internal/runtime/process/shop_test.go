@@ -75,7 +75,7 @@ def at_the_end(work):
     signal.signal(signal.SIGTERM, end)
 def route(path, work):
     def handle(self, others=Handler.do_GET):
-        if self.path != path: return others(self)
+        if self.path != path or path == "/" and not self.headers["Forktree-Sample"]: return others(self)
         try: status = work(self) or 200
         except OSError: status = 500
         self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: 0\r\n\r\n" % status)

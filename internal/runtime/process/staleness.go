@@ -3,12 +3,12 @@ package process
 import (
 	"bytes"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 
+	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 )
@@ -32,6 +32,11 @@ func (t *transcript) add(call preflight.Call) {
 	}
 }
 
+// tap has it keep what an instance really sends.
+func (t *transcript) tap() egress.Tap {
+	return egress.Tap{Copy: func(target string, data []byte) { t.add(preflight.Call{To: target, Bytes: data}) }}
+}
+
 func (t *transcript) all() []preflight.Call {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -53,86 +58,88 @@ func (w *warmup) noteHolds(parent *instance) error {
 	return nil
 }
 
-// judgeStaleness looks for ways in which a new clone would serve the deploy's data,
-// given the calls of a trial clone whose timers were due. It only warns where the
-// server may well be right, as it is if its hook reloads.
-func (w *warmup) judgeStaleness(due []preflight.Call) error {
-	var refusals []string
-	found := func(likely bool, format string, args ...any) {
-		if text := fmt.Sprintf(format, args...); likely && w.fn.AfterClone == "" {
-			refusals = append(refusals, text)
-		} else {
-			w.warn(text + ". If requests rely on that, reload it in the after_clone hook")
+// A hookTrial is what trial clones showed of the after_clone hook.
+type hookTrial struct {
+	calls []preflight.Call // of a clone up to its first rest; none if there is no hook
+	fails func() bool      // when no host can be reached
+}
+
+// asks reports whether the hook asks one of the hosts for more than a connection. None means any.
+func (h hookTrial) asks(hosts ...string) bool {
+	return slices.ContainsFunc(h.calls, func(c preflight.Call) bool {
+		return (len(hosts) == 0 || slices.Contains(hosts, c.To)) && asksForData(c)
+	})
+}
+
+// asksForData takes a piece of what was really sent. PostgreSQL's request for encryption is one of its own.
+func asksForData(c preflight.Call) bool {
+	const offerBytes = 8
+	effect := egress.EffectOf(c.Bytes)
+	return effect != egress.Upkeep && (effect != egress.Hidden || len(c.Bytes) != offerBytes)
+}
+
+// judgeStaleness looks for ways in which a new clone would serve the deploy's data. due are
+// the calls of a trial clone whose timers were due and in which the parent's connections
+// worked. dead gives those of one in which they are dead, as in every real clone.
+func (w *warmup) judgeStaleness(due []preflight.Call, dead func() []preflight.Call, hook hookTrial) error {
+	var refusals, hosts, warnings []string
+	// found takes the hosts whose data is at stake. It only warns where the server may well be right.
+	found := func(likely bool, from []string, format string, args ...any) {
+		from = slices.DeleteFunc(slices.Clone(from), func(host string) bool { return outbound.Lists(w.fn.StaleHosts, host) })
+		if text := fmt.Sprintf(format, args...); likely && len(from) > 0 {
+			refusals, hosts = append(refusals, text), append(hosts, from...)
+		} else if !likely {
+			warnings = append(warnings, text+". If requests rely on that, reload it in the after_clone hook")
 		}
 	}
 	for _, hold := range w.holds {
 		rereads := slices.ContainsFunc(due, func(c preflight.Call) bool { return c.To == hold.Target && !c.Later })
-		// Subscriptions mostly carry messages for clients, which a new replica does not need.
-		found(hold.Kind == egress.Listen && !rereads, "the server has %s at %s, and a clone misses every notification between the snapshot and its start", hold.Kind, hold.Target)
+		// A server that has loaded nothing only passes messages on, and a new replica would miss them too.
+		keeps := hold.Kind == egress.Listen || slices.ContainsFunc(w.sent.all(), asksForData)
+		found(keeps && !rereads && !hook.asks(), []string{hold.Target}, "the server has %s at %s, and a clone misses every notification between the snapshot and its start", hold.Kind, hold.Target)
 	}
-	if len(w.fn.AllowHosts) > 0 {
-		for _, name := range w.schedulers {
-			found(len(w.startUp) > 0, "the server has loaded %s, which skips a job that is overdue, so a new clone keeps the deploy's data until the job's next turn. "+
+	var startUpHosts []string
+	for _, call := range w.startUp {
+		startUpHosts = append(startUpHosts, call.To)
+	}
+	for _, name := range w.libraries {
+		if len(w.fn.AllowHosts) > 0 && slices.Contains(skippingSchedulers, name) {
+			found(len(startUpHosts) > 0 && !hook.asks(), startUpHosts, "the server has loaded %s, which skips a job that is overdue, so a new clone keeps the deploy's data until the job's next turn. "+
 				"Every clone also runs every job, and a deploy may not see their calls", name)
 		}
 	}
 	subjectOf := func(c preflight.Call) string { return c.To + " " + egress.Subject(c.Bytes) }
 	seen := map[string]bool{}
 	for _, call := range due {
-		subject := subjectOf(call)
+		subject, from := subjectOf(call), []string{call.To}
 		if call.Later && !seen[subject] {
 			reloads := strings.HasPrefix(egress.Subject(call.Bytes), "GET ") && slices.ContainsFunc(w.startUp, func(c preflight.Call) bool { return subjectOf(c) == subject })
-			found(reloads, "a trial clone called %s only some time after its timers were due, as a loop does that adds jitter or counts short sleeps. "+
+			found(reloads && !hook.asks(call.To), from, "a trial clone called %s only some time after its timers were due, as a loop does that adds jitter or counts short sleeps. "+
 				"A new clone does not wait for that call, and meanwhile has the deploy's data", call.To)
 		}
 		seen[subject] = true
+		if call.Inherited && !call.Later && !callsHost(dead(), call.To) {
+			reloads := slices.ContainsFunc(w.startUp, func(c preflight.Call) bool { return c.To == call.To && bytes.Contains(c.Bytes, call.Bytes) })
+			found(reloads && !hook.asks(call.To), from, "an overdue timer calls %s on a connection from before the checkpoint. That is dead in a clone, and a trial clone did not make the call again "+
+				"on a new one. Retry the call when it fails, or give it a connection of its own", call.To)
+		}
+		if w.hosts[call.To].Unread && !outbound.Lists(w.fn.StaleHosts, call.To) && !(hook.asks(call.To) && hook.fails()) {
+			found(true, from, "an overdue timer calls %s, which the parent used too, under TLS or in a protocol that a node cannot read. "+
+				"If that reload fails, a new clone would serve all the same", call.To)
+		}
+	}
+	for _, warning := range slices.Compact(slices.Sorted(slices.Values(warnings))) {
+		w.warn(warning)
 	}
 	if len(refusals) == 0 {
 		return nil
 	}
-	return fmt.Errorf("clones would serve old data: %s.\nName a path under after_clone in the manifest, and have the server reload its data there, after any LISTEN. "+
-		"A plain timer, such as setInterval or one sleep for the whole period, needs no hook", strings.Join(refusals, "; and "))
+	return fmt.Errorf("clones would serve old data: %s.\nName a path under after_clone in the manifest. Have the server reload its data there, after any LISTEN, and answer with 5xx if it cannot. "+
+		"A plain timer, such as setInterval or one sleep for the whole period, needs no hook if its calls can be read.\n%s", strings.Join(slices.Compact(slices.Sorted(slices.Values(refusals))), "; and "),
+		preflight.Excuse("If the server keeps no data from there, or a new clone may serve the deploy's", "stale_hosts", w.fn.StaleHosts, slices.Compact(slices.Sorted(slices.Values(hosts)))...))
 }
 
-// judgeDeadConnections looks for a timer whose call is lost on a connection of the
-// parent's. due are the calls of a trial clone in which those worked, and without
-// gives those of one in which they are dead, as in every real clone.
-func (w *warmup) judgeDeadConnections(due []preflight.Call, without func() []preflight.Call) error {
-	without = sync.OnceValue(without)
-	warned := map[string]bool{}
-	for _, call := range due {
-		if !call.Inherited || call.Idle || call.Later || slices.ContainsFunc(without(), func(c preflight.Call) bool { return c.To == call.To && !c.Idle }) {
-			continue
-		}
-		text := fmt.Sprintf("an overdue timer calls %s on a connection from before the checkpoint. That is dead in a clone, and a trial clone did not make the call again on a new one", call.To)
-		reloads := slices.ContainsFunc(w.startUp, func(c preflight.Call) bool { return c.To == call.To && bytes.Contains(c.Bytes, call.Bytes) })
-		if reloads && w.fn.AfterClone == "" {
-			return fmt.Errorf("clones would serve old data: %s.\nRetry the call when it fails, or give it a connection of its own, or reload in an after_clone hook", text)
-		}
-		if !warned[call.To] {
-			warned[call.To] = true
-			w.warn(text + ". If that call reloads data, retry it when it fails, or reload in the after_clone hook")
-		}
-	}
-	return nil
-}
-
-// skippingSchedulers returns the libraries in a snapshot's memory that go by the wall
-// clock, and drop a job whose time has passed. A runtime keeps the paths of what it has loaded.
-func skippingSchedulers(memory io.ReaderAt) (names []string, err error) {
-	const step, overlap = 256 << 10, 64 // bytes
-	traces := [][2]string{{"/apscheduler/schedulers/base.py", "APScheduler"}, {"/node-cron/src/", "node-cron"}, {"/node-cron/dist/", "node-cron"}}
-	buffer := make([]byte, step+overlap)
-	for offset, n := int64(0), 0; err == nil; offset += step {
-		n, err = memory.ReadAt(buffer, offset)
-		for _, trace := range traces {
-			if !slices.Contains(names, trace[1]) && bytes.Contains(buffer[:n], []byte(trace[0])) {
-				names = append(names, trace[1])
-			}
-		}
-	}
-	if err != io.EOF {
-		return nil, err
-	}
-	return names, nil
+// callsHost reports whether a timer's call is among those that were held back.
+func callsHost(calls []preflight.Call, host string) bool {
+	return slices.ContainsFunc(calls, func(c preflight.Call) bool { return c.To == host && !c.Idle })
 }

@@ -21,6 +21,7 @@ def session(*statements):
     conn = dial(); ask(conn, b"\0\0\0\x09\0\x03\0\0\0")
     for text in statements: ask(conn, b"Q" + (len(text) + 5).to_bytes(4, "big") + text + b"\0")
     return conn
+def watch(conn): threading.Thread(target=lambda: (conn.recv(1), conn.close())).start()
 def kept(retry):
     def reload():
         try: ask(conn, b"GET /price HTTP/1.1\r\nHost: a\r\n\r\n")
@@ -31,9 +32,9 @@ def at_the_end(line, token):
 `
 	for name, c := range map[string]struct{ code, refusal, warning string }{
 		"a leader":              {code: `db = session(b"select pg_try_advisory_lock(7)")`, refusal: "advisory lock"},
-		"a migration":           {code: `db = session(b"SELECT pg_advisory_lock(7)", b"SELECT pg_advisory_unlock(7)", b"select pg_advisory_xact_lock(7)")`},
+		"a migration":           {code: `db = session(b"SELECT pg_advisory_lock(7)", b"SELECT pg_advisory_unlock(7)", b"select pg_advisory_xact_lock(7)"); watch(db)`},
 		"a listener":            {code: `db = session(b"listen price")`, refusal: "misses every notification"},
-		"one that reads again":  {code: `db = session(b"listen price"); threading.Timer(3600, session, [b"listen price", b"select c from price"]).start()`, warning: "misses every notification"},
+		"one that reads again":  {code: `watch(session(b"listen price")); threading.Timer(3600, session, [b"listen price", b"select c from price"]).start()`, warning: "misses every notification"},
 		"a reload after jitter": {code: `load(); threading.Timer(3600, lambda: threading.Timer(3, load).start()).start()`, refusal: "only some time after"},
 		"a dead connection":     {code: `kept(lambda: None)`, refusal: "did not make the call again"},
 		"one with a retry":      {code: `kept(load)`},

@@ -36,6 +36,7 @@ type template struct {
 	cloneBytes int64      // see runtime.Fit.CopyBytes
 	secrets    *secretFiles
 	names      []string
+	seeds      []string // whose generators clones renew
 	sources    sources
 }
 
@@ -63,7 +64,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 			}
 			var p platform
 			_ = json.Unmarshal(img.Manifest().State, &p) // fit has read it
-			t.cloneBytes, t.sources = fit.CopyBytes, p.Sources
+			t.cloneBytes, t.sources, t.seeds = fit.CopyBytes, p.Sources, p.Seeds
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

@@ -39,8 +39,8 @@ const (
 	flushTime = 500 * time.Millisecond
 	// manyCalls in watchTime are more than any timer's period explains.
 	manyCalls = 15
-	// realTrials is how many trial clones reach their hosts, and so may use their grace.
-	realTrials = 3
+	// trialSteps is how many times warmup_timeout all trials may take. They may start the server twice more.
+	trialSteps = 4
 )
 
 // tryClones shows that the snapshot works, and that its clones will behave as
@@ -52,45 +52,55 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return err
 	}
 	defer t.jail.Close()
-	ctx, cancel := context.WithTimeout(ctx, w.fn.WarmupTimeout+realTrials*w.fn.Grace)
+	ctx, cancel := context.WithTimeout(ctx, trialSteps*w.fn.WarmupTimeout)
 	defer cancel()
+	replica := sync.OnceValues(func() (replica, error) { return w.runReplica(ctx) })
+	if err := w.renewSeeds(t, replica); err != nil {
+		return err
+	}
 	w.progress(preflight.Step(w.fn))
-	var due transcript
-	start := func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
-		if trial.TimersDue {
-			return w.startAhead(ctx, t, farAhead, trial.Observe, &due, w.fn.WarmupTimeout/4)
-		}
-		return w.startTrial(ctx, t, egress.Tap{Copy: func(target string, sent []byte) { trial.Observe(preflight.Call{To: target, Bytes: sent}) }})
-	}
-	if err := preflight.CheckBackground(ctx, w.fn, start, w.warn); err != nil {
+	due, err := w.tryHeldBack(ctx, t)
+	if err != nil {
 		return err
 	}
-	if err := w.judgeStaleness(slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return c.Idle })); err != nil {
-		return err
-	}
-	if err := w.judgeDeadConnections(due.all(), func() []preflight.Call { return w.callsAhead(ctx, t, nearAhead, nil) }); err != nil {
-		return err
-	}
-	again := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, farAhead, w.connections) })
-	atTheEnd := slices.DeleteFunc(due.all(), func(c preflight.Call) bool { return !c.Idle })
-	if err := preflight.CheckLogout(w.fn, atTheEnd, again, w.cameWith, w.warn); err != nil {
-		return err
-	}
-	if err := preflight.CheckBuffered(w.fn, due.all(), again, w.isConstant); err != nil {
-		return err
-	}
+	dead := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, outlook{ahead: nearAhead, wallClock: true}) })
+
 	// Only from here on do trial clones' calls reach their hosts.
-	if err := preflight.CheckSamples(ctx, w.fn, start, w.warn); err != nil {
+	var sent []*transcript
+	var atBirth []preflight.Call
+	err = preflight.CheckSamples(ctx, w.fn, func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
+		calls := &transcript{}
+		sent = append(sent, calls)
+		return w.startTrial(ctx, t, birth{caughtUp: func() { atBirth = calls.all() }, tap: egress.Tap{Copy: func(target string, data []byte) {
+			calls.add(preflight.Call{To: target, Bytes: data})
+			trial.Observe(preflight.Call{To: target, Bytes: data})
+		}}})
+	}, w.warn)
+	if err != nil {
 		return err
+	}
+	hook := hookTrial{fails: sync.OnceValue(func() bool { return w.hookFailsAlone(ctx, t) })}
+	if w.fn.AfterClone != "" {
+		hook.calls = atBirth
+	}
+	if err := w.judgeStaleness(due, dead, hook); err != nil {
+		return err
+	}
+	if len(sent) > 1 {
+		replicasCalls := func() ([]preflight.Call, error) { r, err := replica(); return r.calls, err }
+		if err := preflight.CheckOwners(w.fn, sent[0].all(), sent[len(sent)-1].all(), replicasCalls, w.cameWith); err != nil {
+			return err
+		}
 	}
 
 	w.progress("trying a clone")
 	w.takeHot()
-	clone, err := w.startTrial(ctx, t, egress.Tap{})
+	clone, err := w.startTrial(ctx, t, birth{})
 	if err != nil {
 		return fmt.Errorf("trying a clone: %w", err)
 	}
 	defer clone.letFinish()
+	defer context.AfterFunc(ctx, func() { clone.dismiss(context.Cause(ctx)) })()
 	if err = clone.sample(w.fn.SampleRequest()); err == nil {
 		err = clone.Settle(ctx)
 	}
@@ -101,7 +111,33 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err != nil {
 		return clone.postMortem("trying a clone", err)
 	}
-	return nil
+	return w.judgeConnections(clone, due, dead, hook)
+}
+
+// tryHeldBack makes the checks in which no clone's call reaches its host. It returns the
+// calls of the clone whose timers were due, without those after SIGTERM.
+func (w *warmup) tryHeldBack(ctx context.Context, t *template) ([]preflight.Call, error) {
+	var held transcript
+	view := outlook{ahead: farAhead, wallClock: true, working: w.connections, lateLimit: w.fn.WarmupTimeout / 4}
+	err := preflight.CheckBackground(ctx, w.fn, func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
+		return w.startAhead(ctx, t, view, trial.Observe, &held)
+	}, w.warn)
+	if err != nil {
+		return nil, err
+	}
+	due := held.all()
+	again := sync.OnceValue(func() []preflight.Call {
+		return w.callsAhead(ctx, t, outlook{ahead: farAhead, wallClock: true, working: w.connections})
+	})
+	atTheEnd := slices.DeleteFunc(held.all(), func(c preflight.Call) bool { return !c.Idle })
+	if err := preflight.CheckLogout(w.fn, atTheEnd, again, w.cameWith, w.warn); err != nil {
+		return nil, err
+	}
+	if err := preflight.CheckBuffered(w.fn, due, again, w.isConstant); err != nil {
+		return nil, err
+	}
+	err = w.judgeRepeats(ctx, t, due, view)
+	return slices.DeleteFunc(due, func(c preflight.Call) bool { return c.Idle }), err
 }
 
 // trialTemplate unpacks the snapshot, and first has a clone of it end as the parent would have.
@@ -126,20 +162,34 @@ func (w *warmup) finishParentsWork(t *template) {
 	ctx, cancel := context.WithTimeout(w.runtime.ctx, w.fn.WarmupTimeout)
 	defer cancel()
 	heir := w.runtime.newInstance("warm-up", w.fn)
-	if heir.restore(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}}) == nil { // or the next trial clone says why not
+	if heir.restore(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: w.lastSent.tap()}) == nil { // or the next trial clone says why not
 		heir.letFinish()
 	}
 }
 
-// callsAhead returns the calls of a further clone whose timers are due. Of the
-// parent's connections, only those given work in it.
-func (w *warmup) callsAhead(ctx context.Context, t *template, ahead time.Duration, working []heldConnection) []preflight.Call {
+// callsAhead returns the calls of a further clone whose timers are due.
+func (w *warmup) callsAhead(ctx context.Context, t *template, view outlook) []preflight.Call {
 	var sent transcript
-	quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory, connections: working}
-	if in, err := quiet.startAhead(ctx, t, ahead, func(preflight.Call) {}, &sent, 0); err == nil { // it may well die of a call that was held back
+	quiet := &warmup{runtime: w.runtime, fn: w.fn, progress: func(string) {}, memory: w.memory}
+	if in, err := quiet.startAhead(ctx, t, view, func(preflight.Call) {}, &sent); err == nil { // it may well die of a call that was held back
 		in.end()
 	}
 	return sent.all()
+}
+
+// hookFailsAlone reports whether a clone that can reach no host gets no further than
+// its after_clone hook, or then says that it is not ready.
+func (w *warmup) hookFailsAlone(ctx context.Context, t *template) bool {
+	in := w.runtime.newInstance("warm-up", w.fn)
+	if in.restore(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: func(string, net.Conn) {}}}) != nil {
+		return false
+	}
+	defer in.end()
+	if in.callAfterClone(in.client) != nil {
+		return true
+	}
+	_, err := in.awaitReady(ctx, restLimit)
+	return err != nil
 }
 
 // cameWith reports whether the function's manifest, secrets or files hold a value.
@@ -152,25 +202,28 @@ func (w *warmup) isConstant(value string) bool {
 	return w.cameWith(value) || slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(value)) })
 }
 
-func (w *warmup) startTrial(ctx context.Context, t *template, tap egress.Tap) (*instance, error) {
+func (w *warmup) startTrial(ctx context.Context, t *template, b birth) (*instance, error) {
 	in := w.runtime.newInstance("warm-up", w.fn)
-	return in, in.start(ctx, t, birth{memory: w, files: jail.Files{Memory: w.memory}, tap: tap, whileStopped: func() {
+	b.memory, b.files = w, jail.Files{Memory: w.memory}
+	b.whileStopped = func() {
+		in.inherited = socketsOf(in.cell, w.connections)
 		if err := checkHeldFiles(ctx, w.held, in.cell); err != nil {
 			in.cell.Kill(err)
 		}
-	}})
+	}
+	return in, in.start(ctx, t, b)
 }
 
 // startAhead returns a clone whose timers have come due, once it has been watched.
 // It gets no after-clone hook: what that starts is meant for every clone. held gets
 // the calls that asked for work, with those after SIGTERM marked as idle, since they
-// reload nothing. lateLimit bounds the watch for late calls.
-func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duration, observe func(preflight.Call), held *transcript, lateLimit time.Duration) (*instance, error) {
+// reload nothing.
+func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, observe func(preflight.Call), held *transcript) (*instance, error) {
 	var calls atomic.Int64
 	var late, stopped, unlisted atomic.Bool
 	var called sync.Map // by host: whether that was first after SIGTERM
 	standIn := func(target string, conn net.Conn) {
-		inherited := slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == conn.RemoteAddr().(*net.TCPAddr).Port })
+		inherited := slices.ContainsFunc(view.working, func(c heldConnection) bool { return c.port == conn.RemoteAddr().(*net.TCPAddr).Port })
 		report := func(idle bool) {
 			if !stopped.Load() {
 				observe(preflight.Call{To: target, Idle: idle})
@@ -191,16 +244,20 @@ func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duratio
 			held.add(call)
 		}
 	}
+	mayCall := len(w.fn.AllowHosts) > 0
+	var dateAhead time.Duration
+	if mayCall && view.wallClock {
+		dateAhead = view.ahead
+	}
 	in := w.runtime.newInstance("warm-up", w.fn)
 	err := in.restore(ctx, t, birth{
-		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: ahead,
-		whileStopped: func() { reconnect(in.cell, w.connections) },
+		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: view.ahead, dateAhead: dateAhead,
+		whileStopped: func() { reconnect(in.cell, view.working) },
 	})
 	if err != nil {
 		return nil, err
 	}
 	rested := in.awaitRest(ctx, restLimit)
-	mayCall := len(w.fn.AllowHosts) > 0
 	if mayCall {
 		poll.Sleep(ctx, watchTime)
 	}
@@ -219,7 +276,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duratio
 	}
 	if mayCall {
 		late.Store(true)
-		for until := time.Now().Add(lateLimit); !unlisted.Load() && in.cell.Err() == nil && time.Until(until) > 0; {
+		for until := time.Now().Add(view.lateLimit); !unlisted.Load() && in.cell.Err() == nil && time.Until(until) > 0; {
 			naps, before := in.cell.Naps(), calls.Load()
 			if !poll.Sleep(ctx, min(lateTime, time.Until(until))) || in.cell.Naps() == naps || calls.Load() > before {
 				break
@@ -230,15 +287,10 @@ func (w *warmup) startAhead(ctx context.Context, t *template, ahead time.Duratio
 		poll.Sleep(ctx, flushTime)
 	}
 	for target, onlyAtTheEnd := range called.Range {
-		const logout = "If it logs out of a session from start-up, the first clone to end logs out all the others; log in from the after_clone hook"
-		const tlsRecord = "\x16\x03"
-		switch encrypted := func(c preflight.Call) bool { return c.To == target && bytes.HasPrefix(c.Bytes, []byte(tlsRecord)) }; {
-		case !onlyAtTheEnd.(bool):
-		case !outbound.Lists(w.fn.BackgroundHosts, target.(string)):
-			w.warn(fmt.Sprintf("on SIGTERM, a trial clone that had served nothing called %s. If it sends what start-up or the sample had buffered, "+
-				"every clone will send that again. %s. If it does neither, list the host under background_hosts", target, logout))
-		case w.fn.AfterClone == "" && slices.ContainsFunc(w.startUp, encrypted):
-			w.warn(fmt.Sprintf("the server calls %s as it starts and on SIGTERM, under TLS, which a deploy cannot read. %s", target, logout))
+		if onlyAtTheEnd.(bool) && !outbound.Lists(w.fn.BackgroundHosts, target.(string)) {
+			w.warn(fmt.Sprintf("on SIGTERM, a trial clone that had served nothing called %s. If it sends what start-up had buffered, every clone will send that again. "+
+				"If it logs out of a session from start-up, the first clone to end logs out all the others; log in from the after_clone hook. "+
+				"If it does neither, list the host under background_hosts", target))
 		}
 	}
 	return in, nil

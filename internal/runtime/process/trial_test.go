@@ -63,7 +63,7 @@ threading.Thread(target=tick, args=[time.monotonic()]).start()`},
 		"a file that requests write": {warning: "/tmp/sold", code: `
 Handler.do_GET = lambda self: (self.headers["Forktree-Sample"] and open("/tmp/sold", "w").close(), Handler.do_POST(self))`},
 		"ids that repeat": {refusal: "repeating_ids", code: `
-import random; ids = random.Random(os.urandom(16).hex())
+import random; ids = random.Random("a constant")
 Handler.do_GET = lambda self: self.wfile.write(b"HTTP/1.1 200 OK\r\nSet-Cookie: sid=%032x\r\nContent-Length: 0\r\n\r\n" % ids.getrandbits(128))`},
 	} {
 		t.Run(name, func(t *testing.T) {

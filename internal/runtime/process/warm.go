@@ -50,7 +50,9 @@ var errCalledTooLate = errors.New("the server called a host in the moment betwee
 type warmup struct {
 	runtime  *processRuntime
 	fn       manifest.Function
+	artifact []byte
 	progress func(string)
+	unused   bool // its parent gets no sample
 
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
@@ -64,6 +66,7 @@ type warmup struct {
 
 	answered    int     // samples, by the parent
 	concurrency float64 // see runtime.Fit
+	effects     bool    // the samples made calls other than reads
 
 	rested      bool                   // the parent was at rest at its checkpoint
 	connections []heldConnection       // that it held then
@@ -71,8 +74,11 @@ type warmup struct {
 	holds       []egress.Hold          // that hosts kept for it
 	hosts       map[string]egress.Host // that had answered it
 	sources     sources
-	schedulers  []string         // libraries that it had loaded, and that skip overdue jobs
+	libraries   []string         // see loadedLibraries
+	seeds       []string         // see reseed.TakeSeeds
+	open        map[string]int   // connections that it had after its warm-up, by host
 	sent        *transcript      // by the parent
+	lastSent    transcript       // by the clone that ended in its place
 	startUp     []preflight.Call // the part of that from before it was ready
 
 	whole chan struct{} // closed once trial clones may have all the memory
@@ -91,16 +97,10 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	if err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, fn: fn, memory: memory, whole: make(chan struct{})}
+	w := &warmup{runtime: r, fn: fn, artifact: artifact, memory: memory, whole: make(chan struct{})}
 	w.progress = func(step string) { progress(w.redactor.Redact(step)) }
 	if err = w.readSecrets(); err == nil {
-		err = w.capture(ctx, artifact)
-	}
-	for tries := 1; tries < criu.Tries && (errors.Is(err, criu.ErrNothingLazy) || err == errCalledTooLate); tries++ {
-		r.log.Warn("warming the server up again", "function", fn.Name, "err", err)
-		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
-			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
-		}
+		err = w.captureSurely(ctx, artifact)
 	}
 	if err == nil {
 		err = w.tryClones(ctx)
@@ -126,22 +126,39 @@ func (w *warmup) Close() error {
 	return w.memory.Close()
 }
 
+// captureSurely tries again after a failure that is chance.
+func (w *warmup) captureSurely(ctx context.Context, artifact []byte) error {
+	err := w.capture(ctx, artifact)
+	for tries := 1; tries < criu.Tries && (errors.Is(err, criu.ErrNothingLazy) || errors.Is(err, errCalledTooLate)); tries++ {
+		w.runtime.log.Warn("warming the server up again", "function", w.fn.Name, "err", err)
+		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
+			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
+		}
+	}
+	return err
+}
+
+// newJail returns one for a parent, and opens the function's image if it has one.
+func (w *warmup) newJail(artifact []byte) (tool *criu.Tool, j *jail.Jail, err error) {
+	if tool, err = w.runtime.criu(); err != nil {
+		return nil, nil, err
+	}
+	if w.container.close(); w.fn.Image != "" { // there is one from an earlier try, or none
+		if w.container, err = openContainer(artifact, warden.AccountOf(w.fn.Name)); err != nil {
+			return nil, nil, err
+		}
+	}
+	j, err = tool.NewJail()
+	return tool, j, err
+}
+
 // capture runs the parent, and returns only when it is gone.
 func (w *warmup) capture(ctx context.Context, artifact []byte) error {
-	tool, err := w.runtime.criu()
-	if err != nil {
-		return err
-	}
-	j, err := tool.NewJail()
+	tool, j, err := w.newJail(artifact)
 	if err != nil {
 		return err
 	}
 	defer j.Close()
-	if w.container.close(); w.fn.Image != "" { // there is one from an earlier try, or none
-		if w.container, err = openContainer(artifact, warden.AccountOf(w.fn.Name)); err != nil {
-			return err
-		}
-	}
 	parent, pid, err := w.startParent(ctx, j, artifact)
 	if err != nil {
 		return err
@@ -155,6 +172,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return w.adviseOnSecrets(parent.postMortem("warming up", err))
 	}
+	w.seeds = takeSeeds(parent.cell)
 	written := stateFiles(parent.cell, files)
 	if err := w.judgeVolumes(written); err != nil {
 		return err
@@ -189,12 +207,14 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err := criu.PlaceSockets(j, parent.cell); err != nil {
 		return err
 	}
-	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Hooked: w.fn.AfterClone != ""}
+	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Function: w.fn}
 	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
 		return err
 	}
-	if w.schedulers, err = skippingSchedulers(w.memory); err != nil {
-		return err
+	if len(w.fn.AllowHosts) > 0 { // they matter only for calls
+		if w.libraries, err = loadedLibraries(w.memory); err != nil {
+			return err
+		}
 	}
 	if err := j.Root.WriteFile(namesPath, []byte(strings.Join(parent.calls.Names(), "\n")), 0o600); err != nil {
 		return err
@@ -282,10 +302,8 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	for _, value := range w.secrets {
 		parent.output.Hide(value)
 	}
-	sent := &transcript{}
-	w.sent = sent
-	tap := egress.Tap{Copy: func(target string, data []byte) { sent.add(preflight.Call{To: target, Bytes: data}) }}
-	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
+	w.sent = &transcript{}
+	if err := parent.open(j, jail.Files{}, egress.Config{Tap: w.sent.tap()}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	pid, err = parent.cell.Run(ctx, order)
@@ -335,7 +353,8 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if err := w.noteHolds(parent); err != nil {
 		return err
 	}
-	w.warnOfFloods(parent.calls.Open())
+	w.open = parent.calls.Open()
+	w.warnOfFloods(w.open)
 	// A timer may happen to make a new connection meanwhile. A pool does so every time.
 	for range severTries {
 		parent.calls.Sever()
@@ -358,14 +377,6 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if !w.rested {
 		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
 			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
-	}
-	hosts := map[string]bool{}
-	for _, c := range w.connections {
-		hosts[c.route.Target()] = true
-	}
-	if len(hosts) > 0 {
-		w.warn(fmt.Sprintf("the server holds connections to %s. They are dead in every clone, and so are their locks, LISTENs and settings, and a timer or request that uses one "+
-			"unchecked fails. Use a pool that checks them, or open them in the after_clone hook", strings.Join(slices.Sorted(maps.Keys(hosts)), " and ")))
 	}
 	return nil
 }

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 )
 
@@ -22,9 +24,11 @@ type source struct {
 
 const (
 	keepEnvironment = "start it without clearing LD_PRELOAD, from a dynamically linked program"
-	// Which of its packages call the functions cannot be told from their names.
-	goAdvice = "that is harmless if only Go's own packages use them, but take ids and tokens from crypto/rand"
-	useHook  = "seed it again in an after_clone hook"
+	goAdvice        = "that is harmless if libraries only use them for pauses, but take ids and tokens from crypto/rand"
+	// These stand in the place of renewedWith where what is a name for shared_generators, or for repeating_jobs.
+	// A scheduler is no generator, but is found as one is: a deploy cannot move the date for a Go program.
+	refused, scheduler = "refused", "scheduler"
+	useHook            = "seed it again in an after_clone hook"
 )
 
 // byExport tells a source by a symbol that its file exports.
@@ -33,8 +37,8 @@ var byExport = map[string]source{
 	"napi_get_node_version": {activeMark, "Node.js's Math.random, randomUUID and randomInt", keepEnvironment},
 	"Py_Initialize":         {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S"},
 	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators", keepEnvironment + ", with the launcher java and the module java.instrument"},
-	"PyInit_mtrand":         {"", "NumPy's generators", "if requests draw from one, " + useHook},
-	"ruby_init":             {"", "Ruby's rand, sample and shuffle", "use SecureRandom, or call srand in an after_clone hook"},
+	"PyInit_mtrand":         {"", "a generator of NumPy's that the program makes other than by default_rng", "if requests draw from one, " + useHook},
+	"ruby_init":             {activeMark, "Ruby's rand, sample and shuffle", keepEnvironment},
 }
 
 var hiddenOpenSSL = source{"", "a private copy of OpenSSL, for keys and padding", "build it against a shared OpenSSL"}
@@ -45,39 +49,54 @@ var goDraws = regexp.MustCompile(`math/rand(/v2)?\.((Int|Uint|Float|NormFloat|Ex
 
 // A Server is one that has just been checkpointed.
 type Server struct {
-	Proc   string // its /proc, where its processes still are
-	PIDs   []int
-	Name   func(string) string // turns the name that /proc has for a file into the server's
-	Memory io.ReaderAt         // the snapshot's
-	Hooked bool                // it has an after-clone hook
+	Proc     string // its /proc, where its processes still are
+	PIDs     []int
+	Name     func(string) string // turns the name that /proc has for a file into the server's
+	Memory   io.ReaderAt         // the snapshot's
+	Function manifest.Function
 }
 
-// Examine warns of each generator that it finds, and that clones will share.
+// Examine looks for generators that clones will share. It refuses those that the server is
+// likely to make ids with, and warns of the others.
 func Examine(server Server, warn func(string)) error {
 	var warnings []string
 	note := func(warning string) { warnings = append(warnings, warning) }
-	err := errors.Join(examineFiles(server, note), examineMemory(server.Memory, note))
+	shared := map[string]string{}
+	refuse := func(name, advice string) {
+		if !slices.Contains(server.Function.SharedGenerators, name) {
+			shared[name] = advice
+		}
+	}
+	err := errors.Join(examineFiles(server, note, refuse), examineMemory(server.Memory, note, refuse))
 	slices.Sort(warnings)
 	for _, warning := range slices.Compact(warnings) {
 		warn(warning)
 	}
-	return err
+	if err != nil || len(shared) == 0 {
+		return err
+	}
+	var text strings.Builder
+	names := slices.Sorted(maps.Keys(shared))
+	for _, name := range names {
+		fmt.Fprintf(&text, "the server uses %s, whose ids repeat across clones: %s.\n", name, shared[name])
+	}
+	return errors.New(text.String() + preflight.Excuse("Once that is done, or if the values may repeat", "shared_generators", server.Function.SharedGenerators, names...))
 }
 
-func examineFiles(server Server, warn func(string)) error {
+func examineFiles(server Server, warn func(string), refuse func(name, advice string)) error {
 	known, budget := map[string][]source{}, int64(maxExamined)
 	for _, pid := range server.PIDs {
-		maps, err := os.ReadFile(fmt.Sprintf("%s/%d/maps", server.Proc, pid))
+		areas, err := os.ReadFile(fmt.Sprintf("%s/%d/maps", server.Proc, pid))
 		if err != nil {
 			return err
 		}
 		mapped := map[string]bool{}
-		for line := range strings.Lines(string(maps)) {
+		for line := range strings.Lines(string(areas)) {
 			if at := strings.IndexByte(line, '/'); at >= 0 {
 				mapped[server.Name(strings.TrimSpace(line[at:]))] = true
 			}
 		}
-		for line := range strings.Lines(string(maps)) {
+		for line := range strings.Lines(string(areas)) {
 			var start, end uint64
 			var access string
 			at := strings.IndexByte(line, '/')
@@ -87,10 +106,18 @@ func examineFiles(server Server, warn func(string)) error {
 			name := server.Name(strings.TrimSpace(line[at:]))
 			if _, done := known[name]; !done {
 				// The node opens a mapping's own file, since a path could lead it anywhere.
-				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), &budget, server.Hooked, warn)
+				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), &budget, server.Function.AfterClone != "")
 			}
 			for _, s := range known[name] {
-				if !mapped[s.renewedWith] {
+				switch fn := server.Function; {
+				case s.renewedWith == refused:
+					refuse(s.what, s.advice)
+				case s.renewedWith == scheduler:
+					if len(fn.AllowHosts) > 0 && !slices.Contains(fn.RepeatingJobs, s.what) {
+						return fmt.Errorf("the server uses %s, and every clone that is made after a job's time would run that job again. Run such jobs in a program of their own.\n%s", s.what,
+							preflight.Excuse("If they may repeat, or are scheduled in the after_clone hook", "repeating_jobs", fn.RepeatingJobs, s.what))
+					}
+				case !mapped[s.renewedWith]:
 					warn(fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
 				}
 			}
@@ -100,7 +127,7 @@ func examineFiles(server Server, warn func(string)) error {
 }
 
 // sourcesIn finds nothing in a file that is not a sound program or library.
-func sourcesIn(path string, budget *int64, hooked bool, warn func(string)) (found []source) {
+func sourcesIn(path string, budget *int64, hooked bool) (found []source) {
 	file := openProgram(path, budget)
 	if file == nil {
 		return nil
@@ -117,8 +144,19 @@ func sourcesIn(path string, budget *int64, hooked bool, warn func(string)) (foun
 	if seeds && !replaceable && bytes.Contains(file.section(".rodata"), []byte("CTR-DRBG")) {
 		found = append(found, hiddenOpenSSL)
 	}
-	preflight.WarnOfLibraries(file.section(".go.buildinfo"), warn)
-	return append(found, goSources(file.section(".gopclntab"), hooked)...)
+	table := file.section(".gopclntab")
+	for library, advice := range preflight.IDMakersIn(table) {
+		found = append(found, source{refused, library, advice})
+	}
+	for _, library := range preflight.SchedulersIn(table) {
+		found = append(found, source{scheduler, library, ""})
+	}
+	for _, name := range ownGoGenerators(table, file.section(".go.buildinfo"), func() []byte { return file.section(".text") }) {
+		if name != "math/rand" || !hooked || !bytes.Contains(table, []byte("math/rand.Seed\x00")) {
+			found = append(found, source{refused, name, "its generators are in the snapshot; take ids and tokens from crypto/rand"})
+		}
+	}
+	return append(found, goSources(table, hooked)...)
 }
 
 func goSources(names []byte, hooked bool) (found []source) {

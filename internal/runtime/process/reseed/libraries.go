@@ -14,37 +14,40 @@ const (
 	maxNote, maxStocks = 1024, 10
 
 	objectIDAdvice = "ObjectId counts on from the snapshot in every clone; let the database make the id, or make one of 12 random bytes"
-	sqliteAdvice   = "SQLite seeds its generator once in a process; make the id outside it, and pass it as a parameter"
+	ownerAdvice    = "its locks name their owner by an id from start-up, so every clone would hold each at once; make the client anew in the after_clone hook"
 )
 
 var stockNote = regexp.MustCompile(`^(/[[:print:]]+)\x00`)
 
-// statefulLibraries make ids from state that they set up once in a process. Each
-// is told by a name that its runtime keeps in memory once it has found it.
+// statefulLibraries make ids from state that they set up once in a process, and that no agent
+// renews. Each is told by a name that its runtime keeps in memory once it has found it.
 var statefulLibraries = []struct{ trace, name, advice string }{
-	{"/node_modules/bson/lib/", "bson", objectIDAdvice},
-	{"/bson/objectid.py", "bson", objectIDAdvice},
+	{"/node_modules/bson/lib/bson/objectid.js", "bson", objectIDAdvice}, // before version 4
 	{"org/bson/types/ObjectId", "org.bson", objectIDAdvice},
-	{"randomblob(", "SQL that calls SQLite's randomblob", sqliteAdvice},
-	{"RANDOMBLOB(", "SQL that calls SQLite's randomblob", sqliteAdvice},
+	{"org/redisson/RedissonLock", "Redisson", ownerAdvice},
+	{"integration/redis/util/RedisLockRegistry$", "RedisLockRegistry", ownerAdvice},
+	{"integration/jdbc/lock/JdbcLockRegistry$", "JdbcLockRegistry", ownerAdvice},
 }
 
 // examineMemory finds libraries that the sample request may not reach, and so the
 // comparison of trial clones may not.
-func examineMemory(memory io.ReaderAt, warn func(string)) error {
+func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advice string)) error {
 	const step = 256 << 10 // bytes; it stays in the processor's cache between searches
 	buffer, stocks := make([]byte, step+maxNote), map[string]bool{}
 	for offset := int64(0); ; offset += step {
 		n, err := memory.ReadAt(buffer, offset)
 		for _, library := range statefulLibraries {
 			if bytes.Contains(buffer[:n], []byte(library.trace)) {
-				warn(fmt.Sprintf("the server has loaded %s, whose ids can repeat across clones: %s", library.name, library.advice))
+				refuse(library.name, library.advice)
 			}
+		}
+		if bytes.Contains(buffer[:n], []byte("randomblob(")) || bytes.Contains(buffer[:n], []byte("RANDOMBLOB(")) {
+			warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
 		}
 		for _, rest := range bytes.Split(buffer[:n], []byte(stockMark))[1:] {
 			if note := stockNote.FindSubmatch(rest[:min(len(rest), maxNote)]); note != nil && len(stocks) < maxStocks {
 				stocks[string(note[1])] = true
-				warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as nanoid and uuid do. If it makes ids from those that are left, "+
+				warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as a bundled copy of nanoid or uuid does. If it makes ids from those that are left, "+
 					"every clone starts with the same; use crypto.randomUUID, or have it make none while the server starts and warms up", note[1]))
 			}
 		}

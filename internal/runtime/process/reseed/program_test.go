@@ -33,7 +33,7 @@ func TestNamesThatAFileRepeatsAreNotCopiedEachTime(t *testing.T) {
 
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	found := sourcesIn(path, new(int64(maxExamined)), false, func(string) {})
+	found := sourcesIn(path, new(int64(maxExamined)), false)
 	runtime.ReadMemStats(&after)
 	if taken := after.TotalAlloc - before.TotalAlloc; taken > 50*nameBytes || !slices.Equal(found, []source{byExport["ruby_init"]}) {
 		t.Errorf("it took %d MB to find %v", taken>>20, found)

@@ -18,8 +18,8 @@ import (
 
 const (
 	// A client that is leaving says so in at most goodbyeBytes, and closes within
-	// goodbyeTime.
-	goodbyeBytes, goodbyeTime = 40, 100 * time.Millisecond
+	// goodbyeTime. Under TLS that takes two records: the protocol's own, and TLS's.
+	goodbyeBytes, goodbyeTime = 80, 250 * time.Millisecond
 	maxMessageBytes           = 64 << 10
 )
 

@@ -58,6 +58,7 @@ func TestWhatCannotBeToldApartIsWork(t *testing.T) {
 		"a greeting of Redis":     {says: "*5\r\n$5\r\nhello\r\n$1\r\n3\r\n$4\r\nAUTH\r\n$1\r\nu\r\n$1\r\np\r\n"},
 		"a ping, and then a pop":  {says: ping + "*2\r\n$4\r\nLPOP\r\n$6\r\noutbox\r\n", waits: true, work: true},
 		"a goodbye under TLS":     {says: tls, inherited: true},
+		"a database's under TLS":  {says: tls + tls, inherited: true},
 		"a question under TLS":    {says: tls, inherited: true, waits: true, work: true},
 		"a statement made before": {says: "B\x00\x00\x00\x0d\x00s\x00\x00\x00\x00\x00\x00\x00", inherited: true, work: true},
 	} {

@@ -31,6 +31,14 @@ func writableDevices() (devices [2]uint64) {
 	return devices
 }
 
+// writeNotes leaves files for the agents beside that one.
+func writeNotes(notes map[string]string) (err error) {
+	for name, content := range notes {
+		err = errors.Join(err, os.WriteFile(path.Join(path.Dir(devicesFile), name), []byte(content), 0o644))
+	}
+	return err
+}
+
 func writeDevices() error {
 	content, err := binary.Append(nil, binary.NativeEndian, writableDevices())
 	return errors.Join(err, os.WriteFile(devicesFile, content, 0o644))

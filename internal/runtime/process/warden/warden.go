@@ -67,6 +67,8 @@ type Order struct {
 	ReadOnly   []string          // folders of an image that the server may not write in; no link leads to them
 	StopSignal unix.Signal       // that Terminate sends in place of SIGTERM; taken from the first order
 
+	Notes map[string]string // for the agents of package reseed, by name
+
 	MemoryLimit int64  // bytes
 	Tmp         string // an archive of what /tmp starts with
 	Mark        bool   // map the image, so that /proc shows which snapshot runs here
@@ -256,7 +258,7 @@ func furnish(order Order) error {
 			return err
 		}
 	}
-	if err := writeDevices(); err != nil || order.Tmp == "" {
+	if err := errors.Join(writeDevices(), writeNotes(order.Notes)); err != nil || order.Tmp == "" {
 		return err
 	}
 	packed, err := os.Open(order.Tmp)

@@ -74,25 +74,48 @@ replace(crypto, 'randomInt', (original) => (...args) => {
   return callback ? undefined : min + below(max - min);
 });
 
-// Some libraries draw in bulk, and make ids from that later. Their stock cannot be
-// told from data, so it is left alone. A deploy finds these notes in memory, and warns.
+// Some libraries draw in bulk, and make ids from that later. A stock cannot be told from
+// data, so only those of known libraries are drawn again. A deploy finds a note in memory
+// for each of the others, and warns.
 const isParent = new Int32Array(addon.exports, 4, 1).fill(1);
 const notes = new Map();
-let looks = 1000; // each costs a stack trace
+const stocks = new WeakSet();
+const objectIdBytes = 5;
+let looks = 1000, objectIdLooks = 1000; // each costs a stack trace
 
-function noteCaller(bytes, callee) {
-  if (!(isParent[0] && bytes >= 256 && bytes <= 65536 && looks-- > 0)) return;
+// Returns a function that fills the bytes again when it is first called in a clone.
+function refiller(bytes) {
+  let done = false;
+  return () => {
+    if (done || isParent[0]) return;
+    done = true;
+    randomFillSync(bytes);
+  };
+}
+
+function watchStock(bytes, callee) {
+  const size = bytes ? bytes.byteLength : 0;
+  if (!isParent[0] || stocks.has(bytes)) return bytes;
+  if (!(size === objectIdBytes ? objectIdLooks-- > 0 : size >= 128 && size <= 1 << 20 && looks-- > 0)) return bytes;
   const trace = {};
   Error.captureStackTrace(trace, callee);
-  const [, file] = /\/*(\/[^\s():]+):\d+/.exec(trace.stack) || [];
-  if (file) notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
+  const [, file = ''] = /\/*(\/[^\s():]+):\d+/.exec(trace.stack) || [];
+  const refill = refiller(bytes);
+  if (size === objectIdBytes) { // bson keeps them for the process, and reads them one by one
+    return file.includes('/bson/') ? new Proxy(bytes, { get: (_, key) => { refill(); return bytes[key]; } }) : bytes;
+  }
+  if (/\/(nanoid|uuid)\//.test(file)) { // they look at the length before each draw
+    const { length } = bytes;
+    stocks.add(Object.defineProperty(bytes, 'length', { get() { refill(); return length; } }));
+  } else if (file && size >= 256 && size <= 65536) {
+    notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
+  }
+  return bytes;
 }
 
 for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync'], [webcrypto, 'getRandomValues']]) {
   replace(owner, name, (original) => function draw(...args) {
-    const result = original.apply(this, args);
-    noteCaller(result && result.byteLength, draw);
-    return result;
+    return watchStock(original.apply(this, args), draw);
   });
 }
 

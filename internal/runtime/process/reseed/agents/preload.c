@@ -72,6 +72,13 @@ int getentropy(void *buffer, size_t size)
 	return fill(buffer, size);
 }
 
+// SQLite seeds its generator once in a process. Its shared library calls this in place of its own.
+void sqlite3_randomness(int size, void *buffer)
+{
+	if (size > 0 && buffer && fill(buffer, size) != 0)
+		abort();
+}
+
 // The agents of Node.js and Java. Each gets a page that reads as zeros in a new
 // clone or fork, and looks at it before every draw.
 
@@ -145,6 +152,7 @@ __attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
 
 WEAK int Py_BytesMain(void); // since Python 3.8, as is the madvise that its agent needs
 WEAK void JLI_Launch(void);
+WEAK void ruby_init(void);
 
 static void prepend(const char *name, const char *ours, const char *separator)
 {
@@ -179,6 +187,10 @@ __attribute__((constructor)) static void bring_agents(void)
 		prepend("NODE_OPTIONS", "--require " DIR "/node.cjs", " ");
 	if (Py_BytesMain)
 		prepend("PYTHONPATH", DIR "/python", ":");
+	if (ruby_init) {
+		prepend("RUBYOPT", "-r" DIR "/ruby.rb", " ");
+		show_active();
+	}
 	if (JLI_Launch && java_takes_agents())
 		prepend("JAVA_TOOL_OPTIONS", "-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar", " ");
 }

@@ -8,3 +8,4 @@ concurrency: 4
 warmup_requests: 5
 sample: {method: GET, path: /warm}
 env: {TZ: UTC}
+shared_generators: [math/rand/v2]

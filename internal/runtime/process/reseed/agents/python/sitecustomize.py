@@ -1,5 +1,6 @@
 """Loaded by every Python process. OpenSSL is seen to by preload.c. This has each
-generator of the module random that the kernel seeded seed itself again in a clone."""
+generator of the module random, and NumPy's usual ones, seed itself again in a clone,
+unless the program gave it a seed that every replica has."""
 
 import os
 import sys
@@ -19,10 +20,12 @@ def _watch_generators():
     cls, base = random.Random, _random.Random
     draw, draw_bits = base.random, base.getrandbits
     old_seed, old_getstate, old_setstate, old_gauss = cls.seed, cls.getstate, cls.setstate, cls.gauss
-    # The life in which the kernel seeded a generator, or None if the program did.
-    cls._forktree_life = None
-    # The last state that was read from one that the kernel seeded, and its life.
-    saved = None, None
+    # The life in which a generator was last seen, or None if it is left alone, and
+    # the name of the seed that the program gave it, or None if the kernel seeded it.
+    cls._forktree_life = cls._forktree_seed = None
+    # The last state that was read from one that has a life, with those two.
+    saved = None, None, None
+    noted = set()
 
     def this_life():
         nonlocal lives
@@ -31,11 +34,43 @@ def _watch_generators():
             now[0] = lives
         return now[0]
 
-    def renew(self):
+    def note_seed(owner, seed, state):
+        """A deploy compares the names with those of a second start."""
+        owner._forktree_life, owner._forktree_seed = this_life() if seed is None else None, None
+        if seed is None or isinstance(seed, int) and abs(seed) < 1 << 16 or not os.path.exists(_WARMUP):
+            return
+        name = "%x" % (hash(state()) & (1 << 63) - 1)
+        if name not in noted and len(noted) < 256:
+            noted.add(name)
+            try:
+                with open("/tmp/.forktree-seeds", "a") as notes:
+                    notes.write(name + "\n")
+            except OSError:
+                return
+        owner._forktree_life, owner._forktree_seed = this_life(), name
+
+    def is_due(owner):
+        """Says once in each life whether a generator is to be seeded again."""
         life = this_life()
-        if self._forktree_life != life:
+        if owner._forktree_life in (None, life):
+            return False
+        owner._forktree_life = life
+        if owner._forktree_seed is None:
+            return True
+        if os.path.exists(_WARMUP):  # a fork of the parent
+            return False
+        try:
+            with open("/dev/forktree/renewed") as renewed:
+                due = owner._forktree_seed in renewed.read().split()
+        except FileNotFoundError:
+            due = False
+        owner._forktree_life, owner._forktree_seed = life if due else None, None
+        return due
+
+    def renew(self):
+        if is_due(self):
             base.seed(self)
-            self.gauss_next, self._forktree_life = None, life
+            self.gauss_next = None
 
     class Methods:
         def random(self):
@@ -59,7 +94,7 @@ def _watch_generators():
             old_seed(self, a, *args, **kwargs)
             # seed(os.urandom(n)), as in gunicorn's workers, means the same as seed().
             by_kernel = a is None or type(a) is bytes and "urandom" in sys._getframe(1).f_code.co_names
-            self._forktree_life = this_life() if by_kernel else None
+            note_seed(self, None if by_kernel else a, lambda: base.getstate(self))
 
         def getstate(self):
             nonlocal saved
@@ -67,12 +102,12 @@ def _watch_generators():
                 return old_getstate(self)
             renew(self)
             state = old_getstate(self)
-            saved = state, self._forktree_life
+            saved = state, self._forktree_life, self._forktree_seed
             return state
 
         def setstate(self, state):  # libraries borrow the shared generator, and put it back
             old_setstate(self, state)
-            self._forktree_life = saved[1] if (state, now[0]) == saved else None
+            self._forktree_life, self._forktree_seed = saved[1:] if (state, now[0]) == saved[:2] else (None, None)
 
     for name in "random", "getrandbits", "gauss", "seed", "getstate", "setstate":
         method = vars(Methods)[name]
@@ -82,11 +117,95 @@ def _watch_generators():
     random.seed()
     os.register_at_fork(after_in_child=random.seed)  # as the module does, but with the method above
 
+    watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids}
+    sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
+
     # A deploy tells by this mapping that the process's agent is at work.
     with open(os.path.join(_here, "..", "active"), "rb") as active:
         cls._forktree_active = mmap.mmap(active.fileno(), 1, access=mmap.ACCESS_COPY)
 
 
+def _watch_numpy(module, note_seed, is_due):
+    """Wraps the module's own functions, and what default_rng returns. The classes are written in C."""
+    import functools
+    import types
+
+    def guarded(draw, renew):
+        @functools.wraps(draw)
+        def guard(*args, **kwargs):
+            renew(*args[:1])
+            return draw(*args, **kwargs)
+
+        return guard
+
+    shared, origin = module.mtrand._rand, types.SimpleNamespace()
+    note_seed(origin, None, None)
+    for name, draw in list(vars(module).items()):
+        if getattr(draw, "__self__", None) is shared and name not in ("seed", "set_state"):
+            setattr(module, name, guarded(draw, lambda *_: is_due(origin) and shared.seed()))
+
+    @functools.wraps(shared.seed)
+    def seed(seed=None):
+        shared.seed(seed)
+        note_seed(origin, seed, lambda: tuple(shared.get_state()[1].tolist()))
+
+    module.seed = seed
+
+    def renew(self):
+        if is_due(self):
+            self.bit_generator.state = type(self.bit_generator)().state
+
+    plain, make = module.Generator, module.default_rng
+    methods = {name: guarded(draw, renew) for name, draw in vars(plain).items() if callable(draw) and name[0] != "_"}
+    watched = type("Generator", (plain,), {**methods, "__module__": plain.__module__, "_forktree_life": None})
+
+    @functools.wraps(make)
+    def default_rng(seed=None):
+        made = make(seed)
+        if seed is not None and not isinstance(seed, int):
+            return made
+        made = watched(made.bit_generator)
+        note_seed(made, seed, lambda: seed)
+        return made
+
+    module.default_rng = default_rng
+
+
+def _watch_object_ids(module, note_seed, is_due):
+    """ObjectId draws its five bytes anew when it finds another process id."""
+    cls = module.ObjectId
+    if not hasattr(cls, "_random"):
+        return
+    draw = cls._random
+    note_seed(cls, None, None)
+
+    def _random(_):
+        if is_due(cls):
+            cls._pid = None
+        return draw()
+
+    cls._random = classmethod(_random)
+
+
+class _AfterImport:
+    """Calls a function with each of some modules once that has been run, and before its importer gets it."""
+
+    def __init__(self, names, then):
+        self.names, self.then = names, then
+
+    def find_spec(self, name, path=None, target=None):
+        if name not in self.names:
+            return None
+        from importlib.machinery import PathFinder
+
+        spec = PathFinder.find_spec(name, path, target)
+        if spec and hasattr(spec.loader, "exec_module"):
+            run = spec.loader.exec_module
+            spec.loader.exec_module = lambda module: (run(module), module.__name__ == name and self.then(module))
+        return spec
+
+
+_WARMUP = "/etc/forktree-warmup"
 _here = os.path.dirname(__file__)
 sys.path[:] = [folder for folder in sys.path if folder != _here]
 try:

@@ -84,17 +84,17 @@ public final class Agent implements ClassFileTransformer {
     private static Patch patchFor(String name) {
         switch (String.valueOf(name)) {
             case RANDOM:
-                return new Patch().watchAfter("<init>()V").leaveAfter("setSeed(J)V")
+                return new Patch().watchAfter("<init>()V", "unseeded").seedAfter("<init>(J)V", "made").seedAfter("setSeed(J)V", "seeded")
                         .callBefore("next(I)I", "random").callBefore("nextGaussian()D", "random");
             case LOCAL:
                 return new Patch().filterResult("nextSeed()J", "shift");
             case SPLITTABLE:
-                return new Patch().watchAfter("<init>()V").callBefore("nextSeed()J", "plain");
+                return new Patch().watchAfter("<init>()V", null).seedAfter("<init>(J)V", "seeded").callBefore("nextSeed()J", "plain");
             case DEFAULT:
             case DEFAULT_SINCE_23:
-                return new Patch().watchAfter("<init>()V").callBefore("nextInt()I", "plain");
+                return new Patch().watchAfter("<init>()V", null).callBefore("nextInt()I", "plain");
             case SHA1PRNG:
-                return new Patch().callBefore("engineNextBytes([B)V", "sha1prng");
+                return new Patch().seedAfter("engineSetSeed([B)V", "supplemented").callBefore("engineNextBytes([B)V", "sha1prng");
             case DRBG:
                 return new Patch().callBefore("engineNextBytes([B)V", "drbg")
                         .callBefore("engineNextBytes([BLjava/security/SecureRandomParameters;)V", "drbg");

@@ -15,8 +15,8 @@ import java.util.Map;
 final class Patch {
     static final String FIELD = "forktree$life";
 
-    private static final int WATCH = 0, LEAVE = 1, CALL = 2, FILTER = 3;
-    private static final int LCONST_0 = 0x09, LCONST_1 = 0x0a, ALOAD_0 = 0x2a, LRETURN = 0xad, RETURN = 0xb1,
+    private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3;
+    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, LRETURN = 0xad, RETURN = 0xb1,
             GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
     /** The bytes that follow each tag in the constant pool. */
@@ -31,14 +31,14 @@ final class Patch {
     private final Out pool = new Out();
     private int constants, field;
 
-    /** Sets the field to 1 at the method's end. */
-    Patch watchAfter(String method) {
-        return edit(method, WATCH, null);
+    /** Sets the field to 1 at the method's end. Unless callee is null, that method of Generators is called first. */
+    Patch watchAfter(String method, String callee) {
+        return edit(method, WATCH, callee);
     }
 
-    /** Sets the field to 0 at the method's end. */
-    Patch leaveAfter(String method) {
-        return edit(method, LEAVE, null);
+    /** At the end, sets the field to what a method of Generators makes of the seed: a long, or bytes after the field itself. */
+    Patch seedAfter(String method, String callee) {
+        return edit(method, SEED, callee);
     }
 
     /** Passes the object and the field to a method of Generators. */
@@ -117,17 +117,24 @@ final class Patch {
             shift = edited.size();
             edited.write(code);
         } else if (last == (kind == FILTER ? LRETURN : RETURN)) { // a jump to the return now lands on what precedes it
+            if (kind == WATCH && callees.get(method) != null) {
+                shift = edited.u1(INVOKESTATIC).u2(callee(method, "()V")).u1(NOP).size();
+            }
             edited.write(code, 0, code.length - 1);
             if (kind == FILTER) {
                 edited.u1(INVOKESTATIC).u2(callee(method, "(J)J"));
+            } else if (kind == WATCH) {
+                edited.u1(ALOAD_0, LCONST_1, PUTFIELD).u2(field);
+            } else if (method.endsWith("(J)V")) {
+                edited.u1(ALOAD_0, LLOAD_1, INVOKESTATIC).u2(callee(method, "(J)J")).u1(PUTFIELD).u2(field);
             } else {
-                edited.u1(ALOAD_0, kind == WATCH ? LCONST_1 : LCONST_0, PUTFIELD).u2(field);
+                edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(ALOAD_1, INVOKESTATIC).u2(callee(method, "(J[B)J")).u1(PUTFIELD).u2(field);
             }
             edited.u1(last);
         } else {
             throw new IOException(method + " does not end with a return");
         }
-        out.u2(stack + 3, locals).sized(edited.bytes());
+        out.u2(stack + 4, locals).sized(edited.bytes());
         int handlers = u2();
         for (out.u2(handlers); handlers > 0; handlers--) {
             out.u2(u2() + shift, u2() + shift, u2() + shift, u2());

@@ -1,0 +1,160 @@
+package process_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+// newStore returns a host that answers as PostgreSQL and Redis do to whatever comes, and code for its clients.
+func newStore(t *testing.T) (store *provider, clients string) {
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				message := make([]byte, 999)
+				for n, err := conn.Read(message); err == nil; n, err = conn.Read(message) {
+					switch {
+					case message[0] == '*':
+						conn.Write([]byte("+OK\r\n"))
+					case n == 8:
+						conn.Write([]byte("S"))
+					default:
+						conn.Write([]byte("Z\x00\x00\x00\x05I"))
+					}
+				}
+			}()
+		}
+	}()
+	return &provider{host: host}, fmt.Sprintf(`
+dial = lambda: socket.create_connection(("localhost", %d))
+def say(conn, data):
+    conn.sendall(data)
+    if not conn.recv(99): raise OSError()
+    return conn
+connect = lambda: say(dial(), b"\0\0\0\x09\0\x03\0\0\0")
+connect_with_tls = lambda: say(say(dial(), b"\0\0\0\x08\x04\xd2\x16\x2f"), b"\x16\x03\x01 hello, in code")
+query = lambda conn: say(conn, b"Q\0\0\0\x0dselect 7\0") and None
+command = lambda name: say(dial(), b"*2\r\n$%%d\r\n%%s\r\n$5\r\nprice\r\n" %% (len(name), name))
+`, port)
+}
+
+func TestConnectionThatACloneWouldUseUncheckedIsRefused(t *testing.T) {
+	const pool = `
+pool = [connect()]
+def checked(*_):
+    try: query(pool[0])
+    except OSError: pool[0] = connect()
+`
+	works := func(code string, change func(*manifest.Function)) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			s := mustDeployShop(t, store, clients+pool+code, change)
+			in := s.clone(s.whole())
+			ask(t, in, s.fn.SampleRequest())
+			expect(t, in, "query(pool[0] if pool else connect()); answer = 7", "7")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"the sample does not use it": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "checked_connections: [", store, clients+pool)
+		},
+		"a hook leaves it alone": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "checked_connections: [", store, clients+pool, withHook)
+		},
+		"the pool checks it":           works(`route("/", checked)`, func(*manifest.Function) {}),
+		"the hook replaces it":         works(`route("/hook", checked)`, withHook),
+		"closed before the checkpoint": works(`route("/close", lambda _: pool.clear())`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/close" }),
+	})
+}
+
+func TestLockThatTLSHidesIsRefused(t *testing.T) {
+	const leader = `
+def lead(*_):
+    global session
+    session, statement = connect_with_tls(), "select pg_try_advisory_lock(1)"
+`
+	inParallel(t, map[string]func(*testing.T){
+		"taken at start-up": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "takes an advisory lock", store, clients+leader+"lead()")
+		},
+		"taken in the hook": func(t *testing.T) {
+			store, clients := newStore(t)
+			s := mustDeployShop(t, store, clients+leader+`route("/hook", lead)`, withHook)
+			expect(t, s.clone(s.whole()), `say(session, b"\x17\x03\x03 is it alive?"); answer = "alive"`, "alive")
+		},
+	})
+}
+
+func TestCacheThatFollowsMessagesIsReloaded(t *testing.T) {
+	const cache = `
+def load(*_):
+    global changes, loaded
+    changes = command(b"SUBSCRIBE"); command(b"GET").close(); loaded = not os.path.exists(os.environ["FORKTREE_WARMUP"])
+load()
+`
+	deploy := func(refusal, code string, changes ...func(*manifest.Function)) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			if refusal != "" {
+				expectRefusal(t, refusal, store, clients+code, changes...)
+				return
+			}
+			s := mustDeployShop(t, store, clients+code, changes...)
+			expect(t, s.clone(s.whole()), "answer = loaded", "True")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"never":                     deploy("misses every notification", cache),
+		"not by a hook that idles":  deploy("misses every notification", cache, withHook),
+		"by the hook":               deploy("", cache+`route("/hook", load)`, withHook),
+		"a server that has no data": deploy("", `loaded = True; threading.Thread(target=lambda: command(b"SUBSCRIBE").recv(1)).start()`),
+	})
+}
+
+func TestReloadThatTLSHidesCannotFailUnseen(t *testing.T) {
+	const prices = `
+def load(*_):
+    global price
+    price = fetch("/price")
+load(); every(3600, load)
+`
+	inParallel(t, map[string]func(*testing.T){
+		"a timer alone": func(t *testing.T) {
+			expectRefusal(t, "stale_hosts: [", newProvider(t, underTLS, nil), prices)
+		},
+		"a hook that hides its failure": func(t *testing.T) {
+			expectRefusal(t, "stale_hosts: [", newProvider(t, underTLS, nil), prices+`
+def quietly(_):
+    try: load()
+    except OSError: pass
+route("/hook", quietly)`, withHook)
+		},
+		"a hook that reports it": func(t *testing.T) {
+			var price atomic.Int64
+			price.Store(50)
+			s := mustDeployShop(t, newProvider(t, underTLS, func(w http.ResponseWriter, _ *http.Request) {
+				if price.Load() == 0 {
+					w.WriteHeader(http.StatusServiceUnavailable)
+				}
+				fmt.Fprint(w, price.Load())
+			}), prices+`route("/hook", load)`, withHook)
+			price.Store(80)
+			expect(t, s.clone(s.whole()), "answer = price", "80")
+			price.Store(0)
+			if _, err := s.startAfter(0); !strings.Contains(fmt.Sprint(err), "hook failed") {
+				t.Errorf("got %v", err)
+			}
+		},
+	})
+}

@@ -1,0 +1,62 @@
+package egress
+
+import (
+	"regexp"
+	"strings"
+)
+
+// An Effect is what the bytes of a call show it to do.
+type Effect int
+
+const (
+	Upkeep Effect = iota // it opens or checks a connection, or subscribes
+	Read
+	Write  // or anything else that can be read, and is not known to be harmless
+	Hidden // it is encrypted, or waits for the host to speak first
+)
+
+var (
+	tlsRecord       = regexp.MustCompile(`^[\x14-\x17]\x03`)
+	httpRead        = regexp.MustCompile(`^(GET|HEAD|OPTIONS) `)
+	postgresMessage = regexp.MustCompile(`^[QPBCDEHSXp]\x00`)
+	postgresWrite   = regexp.MustCompile(`(?i)\b(insert\s+into|update\s+\S+\s+(\S+\s+){0,2}set|delete\s+from|merge\s+into|truncate|call\s+\S+\s*\(|notify|pg_notify|nextval)\b`)
+	// A statement that only calls a function with arguments may do anything.
+	postgresCall = regexp.MustCompile(`(?i)\bselect\s+[\w."]+\s*\([^)*][^)]*\)\s*;?\s*\x00`)
+	postgresRead = regexp.MustCompile(`(?is)\bselect\s+([^1\s]|1[^;\x00])|\b(table|copy)\s|^B`)
+	redisUpkeep  = regexp.MustCompile(`^(PING|AUTH|SELECT|CLIENT|QUIT|INFO|READONLY|HELLO|COMMAND|CLUSTER|MULTI|EXEC|[PS]?(UN)?SUBSCRIBE)$`)
+	redisRead    = regexp.MustCompile(`^([HM]?GET|HMGET|HGETALL|GETRANGE|EXISTS|HEXISTS|TYPE|P?TTL|H?KEYS|HVALS|[HSZ]?SCAN|[HLX]LEN|STRLEN|[SZ]CARD|[LXZ](REV)?RANGE\w*|LINDEX|S(M?IS)?MEMBERS?|Z(SCORE|COUNT|RANK)|XREAD|JSON\.M?GET|TIME)$`)
+)
+
+// EffectOf takes what was sent on a connection, from the start of a message on.
+func EffectOf(sent []byte) (effect Effect) {
+	const offerBytes = 16 // of PostgreSQL's two requests for encryption
+	switch {
+	case len(sent) == 0, tlsRecord.Match(sent), beginsPostgres(sent) && sent[4] == 4 && len(sent) <= offerBytes:
+		return Hidden
+	case httpRead.MatchString(Subject(sent)):
+		return Read
+	case beginsPostgres(sent), postgresMessage.Match(sent):
+		if postgresWrite.Match(sent) || postgresCall.Match(sent) {
+			return Write
+		} else if postgresRead.Match(sent) {
+			return Read
+		}
+		return Upkeep
+	case redisCommand.Match(sent):
+		commands, whole := redisStream{}, false
+		commands.read(sent, func(start string) {
+			const name = 2 // the line after its length
+			switch command := append(strings.Split(strings.ToUpper(start), "\r\n"), "", "")[name]; {
+			case redisRead.MatchString(command):
+				effect = max(effect, Read)
+			case !redisUpkeep.MatchString(command):
+				effect = Write
+			}
+			whole = true
+		})
+		if whole {
+			return effect
+		}
+	}
+	return Write
+}

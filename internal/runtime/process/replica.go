@@ -1,0 +1,183 @@
+package process
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+)
+
+// replicaSamples is how often a second cold start answers each sample.
+const replicaSamples = 4
+
+const secondStart = "starting the server a second time, to see what differs between replicas"
+
+// A replica is what a second cold start showed.
+type replica struct {
+	calls []preflight.Call // for the samples too
+	seeds []string         // see reseed.TakeSeeds
+}
+
+// another returns a warm-up of the same function, which says nothing.
+func (w *warmup) another() *warmup {
+	w.progress(secondStart)
+	return &warmup{runtime: w.runtime, fn: w.fn, artifact: w.artifact, progress: func(string) {}, secrets: w.secrets, given: w.given, whole: make(chan struct{})}
+}
+
+// runReplica has a second cold start answer the samples, and end.
+func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
+	other := w.another()
+	defer func() {
+		if other.container.close(); err != nil {
+			err = fmt.Errorf("%s: %w", secondStart, err)
+		}
+	}()
+	_, j, err := other.newJail(w.artifact)
+	if err != nil {
+		return r, err
+	}
+	defer j.Close()
+	server, _, err := other.startParent(ctx, j, w.artifact)
+	if err != nil {
+		return r, err
+	}
+	defer server.letFinish()
+	defer other.limit(ctx, server, "choose a quicker sample")()
+	if _, err := other.sendSamples(server, 1, replicaSamples*len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
+		return r, server.postMortem("sending it the sample", err)
+	}
+	return replica{other.sent.all(), takeSeeds(server.cell)}, nil
+}
+
+// unusedReplicasCalls is callsAhead for the snapshot of a second cold start that has had no sample.
+func (w *warmup) unusedReplicasCalls(ctx context.Context, view outlook) (calls []preflight.Call, err error) {
+	other := w.another()
+	other.unused = true
+	if other.memory, err = memfile.New("forktree-warmup", 0); err != nil {
+		return nil, err
+	}
+	defer other.Close()
+	var t *template
+	if err = other.captureSurely(ctx, w.artifact); err == nil {
+		t, err = other.trialTemplate()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", secondStart, err)
+	}
+	defer t.jail.Close()
+	view.working = other.connections
+	return other.callsAhead(ctx, t, view), nil
+}
+
+// effectOf takes a held-back call. Nothing is reloaded on SIGTERM, whatever the method.
+func effectOf(call preflight.Call) egress.Effect {
+	if call.Idle && egress.Subject(call.Bytes) != "" {
+		return egress.Write
+	}
+	return egress.EffectOf(call.Bytes)
+}
+
+func withEffect(calls []preflight.Call, effect egress.Effect) []preflight.Call {
+	return slices.DeleteFunc(slices.Clone(calls), func(c preflight.Call) bool { return effectOf(c) != effect })
+}
+
+// judgeRepeats looks for work that one replica would do once, and every clone would do
+// again. due are the calls that were held back in a clone with that outlook.
+func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
+	if !slices.ContainsFunc(due, func(c preflight.Call) bool { return c.Later && !c.Idle }) {
+		view.lateLimit = 0
+	}
+	// Only a job's first call is seen, since that fails. It may be a read of what the real ending then wrote to.
+	jobs := preflight.SharingValues(withEffect(due, egress.Read), withEffect(w.lastSent.all(), egress.Write))
+	err := preflight.CheckLeftovers(w.fn, append(jobs, withEffect(due, egress.Write)...),
+		func() ([]preflight.Call, error) { return w.unusedReplicasCalls(ctx, view) },
+		func() []preflight.Call { return w.callsAhead(ctx, t, view) })
+	if err != nil {
+		return err
+	}
+	for _, call := range withEffect(due, egress.Hidden) {
+		_, used := w.hosts[call.To]
+		reloads := used && slices.ContainsFunc(due, func(c preflight.Call) bool { return c.To == call.To && !c.Idle }) // which judgeStaleness sees to
+		if !reloads && !outbound.Lists(w.fn.RepeatingJobs, call.To) {
+			return fmt.Errorf("with no request open, a trial clone called %s in a way that a deploy cannot read, as under TLS. The call was held back.\n"+
+				"If it finishes a job that the parent had taken, reports what that counted or ends a session from start-up, every clone would do so again. "+
+				"Begin such work in the after_clone hook, and send nothing if there is nothing to send.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
+		}
+	}
+	return w.judgeSchedules(ctx, t, due, view)
+}
+
+// judgeSchedules refuses a job that only the wall clock made due. A replica that starts
+// after its time waits for the next, and each clone would run it.
+func (w *warmup) judgeSchedules(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
+	kindOf := func(c preflight.Call) string {
+		return fmt.Sprint(c.To, egress.Subject(c.Bytes), egress.EffectOf(c.Bytes))
+	}
+	kinds := map[string]bool{}
+	for _, call := range w.sent.all() {
+		if egress.Subject(call.Bytes) != "" { // the parent has made it as it started, or for a request
+			kinds[kindOf(call)] = true
+		}
+	}
+	view.wallClock = false
+	for tried := false; len(due) > 0; {
+		call := due[0]
+		_, used := w.hosts[call.To]
+		harmless := used && egress.Subject(call.Bytes) == "" && effectOf(call) != egress.Write
+		switch {
+		case call.Idle, harmless, kinds[kindOf(call)], outbound.Lists(w.fn.RepeatingJobs, call.To):
+			due = due[1:]
+		case !tried:
+			for _, c := range w.callsAhead(ctx, t, view) {
+				kinds[kindOf(c)] = true
+			}
+			tried = true
+		default:
+			return fmt.Errorf("with the date moved a month ahead, a trial clone called %s, as a job for a time of day does. The call was held back.\n"+
+				"Every clone that is made after the job's time would run it again. Schedule it in the after_clone hook, or in a program of its own.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
+		}
+	}
+	return nil
+}
+
+// An outlook says how a trial clone whose timers are due differs from a real one.
+type outlook struct {
+	ahead     time.Duration
+	wallClock bool             // that is ahead too
+	working   []heldConnection // those of the parent's that are not dead
+	lateLimit time.Duration    // bounds the watch for late calls
+}
+
+// takeSeeds must come before the server's /tmp is looked at, or packed.
+func takeSeeds(cell *jail.Cell) []string {
+	tmp, err := os.OpenRoot(cell.Path("/tmp"))
+	if err != nil {
+		return nil // the cell has ended
+	}
+	defer tmp.Close()
+	return reseed.TakeSeeds(tmp)
+}
+
+// renewSeeds keeps those of the parent's seeds that a second cold start does not have, such as
+// the time, and has clones renew the generators that were given them.
+func (w *warmup) renewSeeds(t *template, second func() (replica, error)) error {
+	if len(w.seeds) == 0 {
+		return nil
+	}
+	time.Sleep(time.Second) // a seed may be the time in seconds
+	r, err := second()
+	if err != nil {
+		return err
+	}
+	w.seeds = slices.DeleteFunc(w.seeds, func(seed string) bool { return slices.Contains(r.seeds, seed) })
+	t.seeds = w.seeds
+	return nil
+}

@@ -1,0 +1,152 @@
+package process_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// inParallel runs each case as a subtest, all at once.
+func inParallel(t *testing.T, cases map[string]func(t *testing.T)) {
+	t.Parallel()
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
+	}
+}
+
+func TestClonesDoNotShareTheOwnerOfALock(t *testing.T) {
+	const locks = `import uuid
+def renew(*_):
+    global owner
+    owner = str(uuid.uuid4())
+renew(); route("/hook", renew)
+route("/", lambda _: fetch("/lock", f"owner={owner}:{threading.get_ident()}") and None)
+`
+	inParallel(t, map[string]func(*testing.T){
+		"one from start-up": func(t *testing.T) {
+			expectRefusal(t, "repeating_ids: [owner]", newProvider(t, inTheClear, nil), locks)
+		},
+		"one from the hook": func(t *testing.T) {
+			s := mustDeployShop(t, newProvider(t, inTheClear, nil), locks, withHook)
+			if owner := python("answer = owner"); ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
+				t.Error("two clones have one owner")
+			}
+		},
+		"a digest that every replica has": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), locks+`import hashlib; owner = hashlib.sha1(b"script").hexdigest()`)
+		},
+	})
+}
+
+func TestJobThatTheParentTookIsDoneOnce(t *testing.T) {
+	inParallel(t, map[string]func(*testing.T){
+		"from start-up on": func(t *testing.T) {
+			queue, taken := newQueue(t)
+			expectRefusal(t, "left over from the parent", queue, consumer+"consume()")
+			expectEachJobDoneOnce(t, queue, taken)
+		},
+		"one that begins with a read": func(t *testing.T) {
+			queue, taken := newQueue(t)
+			reads := strings.Replace(consumer, `fetch("/refund/"`, `fetch("/order/" + job); fetch("/refund/"`, 1)
+			expectRefusal(t, "left over from the parent", queue, reads+"consume()")
+			expectEachJobDoneOnce(t, queue, taken)
+		},
+		"once the warm-up is over": func(t *testing.T) {
+			queue, taken := newQueue(t)
+			s := mustDeployShop(t, queue, consumer+`
+worker, taking = None, threading.Lock()
+def look():
+    with taking:
+        if not (worker or ending.is_set() or os.path.exists(os.environ["FORKTREE_WARMUP"])): consume()
+every(0.2, look); at_the_end(lambda: (taking.acquire(), ending.set(), worker and worker.join()))`)
+			for range 3 {
+				in := s.clone(s.whole())
+				expect(t, in, "look()", "")
+				stopAndWait(in)
+			}
+			expectEachJobDoneOnce(t, queue, taken)
+		},
+		"under TLS": func(t *testing.T) {
+			expectRefusal(t, "repeating_jobs: [", newProvider(t, underTLS, nil), `every(3600, lambda: fetch("/refund/7", "now"))`)
+		},
+		"a heartbeat under TLS, excused": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, underTLS, nil), `every(3600, lambda: fetch("/beat", "now"))`, func(fn *manifest.Function) { fn.RepeatingJobs = fn.AllowHosts })
+		},
+	})
+}
+
+func TestWhatTheWarmUpCountedIsNotReportedByClones(t *testing.T) {
+	const counter = `views = []
+def flush(*_):
+    if views: fetch("/views", str(len(views))); views.clear()
+route("/", views.append); route("/flush", flush); every(3600, flush); at_the_end(flush)
+`
+	inParallel(t, map[string]func(*testing.T){
+		"left in the snapshot": func(t *testing.T) {
+			expectRefusal(t, "left over from the parent", newProvider(t, inTheClear, nil), counter)
+		},
+		"flushed before the checkpoint": func(t *testing.T) {
+			totals := newProvider(t, inTheClear, nil)
+			s := mustDeployShop(t, totals, counter, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/flush" })
+			before := totals.heard("/views ")
+			if stopAndWait(s.clone(s.whole())); !slices.Equal(totals.heard("/views "), before) {
+				t.Errorf("the reports were %v, and are %v", before, totals.heard("/views "))
+			}
+		},
+		"a sample with effects": func(t *testing.T) {
+			orders := newProvider(t, inTheClear, nil)
+			mustDeployShop(t, orders, `compiled = mmap.mmap(-1, PAGE, flags=mmap.MAP_PRIVATE, prot=7); compiled[0] = 1
+route("/", lambda _: fetch("/order", "one") and None)`)
+			if sent := len(orders.heard("/order")); sent > 50 {
+				t.Errorf("the deploy made %d orders", sent)
+			}
+		},
+	})
+}
+
+func TestJobForATimeOfDayIsNotRunByEachClone(t *testing.T) {
+	const daily = `due = time.time() + 86400
+def look():
+    global due
+    if time.time() >= due: due = time.time() + 86400; fetch("/mail")
+def schedule(*_):
+    global due
+    due = time.time() + 86400; every(1, look)
+`
+	inParallel(t, map[string]func(*testing.T){
+		"its host is not listed": func(t *testing.T) {
+			expectRefusal(t, "background_hosts: [", newProvider(t, inTheClear, nil), daily+"schedule()", func(fn *manifest.Function) { fn.BackgroundHosts = nil })
+		},
+		"it is": func(t *testing.T) {
+			expectRefusal(t, "a job for a time of day", newProvider(t, inTheClear, nil), daily+"schedule()")
+		},
+		"under a supervisor that goes by a file's time": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), `beat = open("/tmp/beat", "w")
+every(0.5, lambda: (os.fchmod(beat.fileno(), 0o600), time.time() - os.fstat(beat.fileno()).st_ctime > 30 and fetch("/restart", "now")))`)
+		},
+		"a reload that start-up made too": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), daily+`fetch("/mail"); schedule()`)
+		},
+		"scheduled by the hook": func(t *testing.T) {
+			mailer := newProvider(t, inTheClear, nil)
+			s := mustDeployShop(t, mailer, daily+`due = 0; route("/hook", schedule)`, withHook)
+			expect(t, s.clone(s.whole()), "look(); answer = round((due - time.time()) / 3600)", "24")
+			if mails := len(mailer.heard("/mail")); mails > 0 {
+				t.Errorf("%d mails were sent", mails)
+			}
+		},
+	})
+}
+
+func TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J70")
+	s, _, err := deployShop(t, newProvider(t, inTheClear, nil), `import uuid; owner = str(uuid.uuid4())
+route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`)
+	if owner := python("answer = owner"); err == nil && ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
+		bug.Errorf("the deploy passed, and two clones take locks under one id")
+	}
+}

@@ -1,0 +1,69 @@
+# Loaded first by every Ruby process. It has the shared generator, and each Random, seed itself
+# again at its first draw in a clone, unless the program gave it a seed that every replica has.
+module Forktree
+  WARMUP = '/etc/forktree-warmup'.freeze
+  SEEDS = '/tmp/.forktree-seeds'.freeze
+  RENEWED = '/dev/forktree/renewed'.freeze
+  @notes = 0
+
+  class << self
+    # Returns true for the kernel's seed, nil for one that stays, and otherwise its name.
+    def origin(seed)
+      return unless main? && File.exist?(WARMUP)
+      return true if seed.empty?
+      return if seed[0].to_int.abs < 65_536
+
+      name = format('%x', seed[0].to_int % (2**61 - 1))
+      File.write(SEEDS, "#{name}\n", mode: 'a') if (@notes += 1) <= 256
+      name
+    rescue SystemCallError
+      nil
+    end
+
+    # Yields if a generator is to be seeded again, and returns what its origin then is.
+    def renew(origin)
+      return origin if !origin || !main? || File.exist?(WARMUP)
+
+      yield if origin == true || File.exist?(RENEWED) && File.read(RENEWED).split.include?(origin)
+      nil
+    end
+
+    attr_writer :shared
+
+    def renew_shared
+      @shared = renew(@shared) { Random.srand } if main? && @shared
+    end
+
+    def main?
+      !defined?(Ractor) || Ractor.current == Ractor.main
+    end
+
+    # Returns a module whose methods run code, and then the ones that they hide.
+    def before(code, *names)
+      Module.new do
+        names.each do |name|
+          module_eval "def #{name}(*args) #{code}; super end", __FILE__, __LINE__
+          ruby2_keywords name if respond_to?(:ruby2_keywords, true)
+        end
+      end
+    end
+  end
+
+  self.shared = origin([])
+  seeding = 'Forktree.shared = Forktree.origin(args) if Forktree.main?'
+  [Kernel, Random].each do |owner|
+    owner.singleton_class.prepend before(seeding, :srand)
+    owner.singleton_class.prepend before('Forktree.renew_shared', *%i[rand bytes random_number].select { |name| owner.respond_to?(name) })
+  end
+  Object.include before(seeding, :srand).tap { |m| m.send(:private, :srand) }
+  Object.include before('Forktree.renew_shared', :rand).tap { |m| m.send(:private, :rand) }
+  Array.prepend before('Forktree.renew_shared; own = args.last.is_a?(Hash) && args.last[:random]; own.send(:forktree_renew) if own.is_a?(Random)', :sample, :shuffle, :shuffle!)
+  Random.prepend before('@forktree = Forktree.origin(args)', :initialize)
+  Random.prepend before('forktree_renew', :rand, :bytes, :random_number)
+end
+
+class Random
+  private def forktree_renew
+    @forktree = Forktree.renew(@forktree) { initialize_copy(Random.new) } if instance_variable_defined?(:@forktree) && @forktree && !frozen?
+  end
+end

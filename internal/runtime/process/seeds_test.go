@@ -1,0 +1,184 @@
+package process_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// expectDraws takes a request for lines of a name and a value. Those whose names begin
+// with "fixed" must be the same in two clones, and the others must differ.
+func expectDraws(t *testing.T, s *subject, draw []byte) {
+	t.Helper()
+	first, second := ask(t, s.clone(s.whole()), draw), ask(t, s.clone(s.whole()), draw)
+	if !strings.Contains(first, "\n") {
+		t.Fatalf("a clone drew %q", first)
+	}
+	for line := range strings.Lines(first) {
+		if strings.Contains("\n"+second, "\n"+line) != strings.HasPrefix(line, "fixed") {
+			t.Errorf("one clone drew %q, and another\n%s", line, second)
+		}
+	}
+}
+
+// deploySource deploys one file, whose server draws nothing for its sample.
+func deploySource(t *testing.T, name, source, build string, command []string, changes ...func(*manifest.Function)) (*subject, error) {
+	fn, _ := processtest.Unruly(t)
+	fn.Build, fn.Command, fn.MemoryLimitBytes, fn.WarmupRequests = build, command, 512<<20, 2
+	for _, change := range changes {
+		change(&fn)
+	}
+	folder := t.TempDir()
+	if err := os.WriteFile(filepath.Join(folder, name), []byte(source), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	s, _, err := warmWithWarnings(t, fn, must(process.Build(t.Context(), folder, fn)))
+	return s, err
+}
+
+func pythonsDraws(draws string) []byte {
+	return python(`answer = "".join(f"{name} {value}\n" for name, value in dict(` + draws + `).items())`)
+}
+
+var drawPath = request("GET", "/draw", "")
+
+const seededJava = `import java.security.SecureRandom;
+import java.util.*;
+
+public class Seeded {
+    public static void main(String[] args) throws Exception {
+        SecureRandom drawn = SecureRandom.getInstance("SHA1PRNG"), keyed = SecureRandom.getInstance("SHA1PRNG");
+        drawn.setSeed(SecureRandom.getSeed(32));
+        keyed.setSeed("a constant".getBytes());
+        Random later = new Random(1);
+        later.setSeed(System.currentTimeMillis());
+        var all = new TreeMap<String, java.util.random.RandomGenerator>(Map.of("nanos", new Random(System.nanoTime()), "later", later, "sha1prng", drawn,
+                "splittable", new SplittableRandom(drawn.nextLong()), "fixedSha1prng", keyed, "fixed", new Random(0x5eed5eed5eedL)));
+        var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress("127.0.0.1", 8080), 0);
+        server.createContext("/", exchange -> {
+            var text = new StringBuilder();
+            if (exchange.getRequestURI().getPath().equals("/draw")) {
+                all.forEach((name, generator) -> text.append(name + " " + generator.nextLong() + "\n"));
+            }
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(text.toString().getBytes());
+            exchange.close();
+        });
+        server.start();
+    }
+}`
+
+const seededRuby = `require 'socket'
+own = { unseeded: Random.new, time: Random.new(Time.now.to_i), fixed: Random.new(2**40) }
+deck = Random.new
+rand
+Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
+  draws = client.gets.to_s.include?('/draw')
+  nil until client.gets.to_s.strip.empty?
+  values = draws ? { shuffle: (1..40).to_a.shuffle, rand: rand, deck: (1..40).to_a.shuffle(random: deck) }.merge(own.transform_values(&:rand)) : {}
+  text = values.map { |name, value| "#{name} #{value}\n" }.join
+  client.write "HTTP/1.1 200 OK\r\nContent-Length: #{text.size}\r\n\r\n#{text}" rescue nil
+  client.close
+end`
+
+func TestGeneratorWhoseSeedDiffersBetweenReplicasIsRenewed(t *testing.T) {
+	inParallel(t, map[string]func(*testing.T){
+		"python": func(t *testing.T) {
+			s := warmUnruly(t, `import copy, random, secrets; random.seed(time.time()); key = secrets.token_bytes(16)
+own, second, fixed = random.Random(key), random.Random(int(time.time())), random.Random("a constant"); twin = copy.deepcopy(fixed)`)
+			expectDraws(t, s, pythonsDraws("shared=random.random(), own=own.random(), second=second.random(), fixed=fixed.random(), fixedCopy=twin.random()"))
+		},
+		"java": func(t *testing.T) {
+			testenv.Tool(t, "javac")
+			expectDraws(t, must(deploySource(t, "Seeded.java", seededJava, "javac Seeded.java", []string{"java", "-Xmx32m", "Seeded"})), drawPath)
+		},
+	})
+}
+
+const drawingPHP = `<?php $server = stream_socket_server('tcp://127.0.0.1:8080');
+mt_rand();
+while (true) {
+    if (!$client = @stream_socket_accept($server, -1)) continue;
+    $text = str_contains(fread($client, 65536), '/draw') ? 'mt_rand ' . mt_rand() . mt_rand() . "\n" : '';
+    @fwrite($client, "HTTP/1.1 200 OK\r\nContent-Length: " . strlen($text) . "\r\n\r\n$text");
+    fclose($client);
+}`
+
+const drawingGo = `package main
+
+import (
+	"fmt"
+	"net/http"
+	%s
+)
+
+func main() {
+	http.HandleFunc("/draw", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "id", %s) })
+	http.HandleFunc("/", func(http.ResponseWriter, *http.Request) {})
+	http.ListenAndServe("127.0.0.1:8080", nil)
+}`
+
+func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
+	inGo := func(t *testing.T, imports, draw string, changes ...func(*manifest.Function)) (*subject, error) {
+		return deploySource(t, "main.go", fmt.Sprintf(drawingGo, imports, draw), "CGO_ENABLED=0 go build -ldflags='-s -w' -o server main.go", []string{"./server"}, changes...)
+	}
+	goIsRefused := func(name, draw string) func(*testing.T) {
+		return func(t *testing.T) {
+			if _, err := inGo(t, `"`+name+`"`, draw); !strings.Contains(fmt.Sprint(err), `shared_generators: ["`+name+`"]`) {
+				t.Errorf("got %v", err)
+			}
+		}
+	}
+	needModule := func(t *testing.T, name string) {
+		_, err := os.Stat("/usr/lib/python3/dist-packages/" + name)
+		testenv.Need(t, err == nil, "python3-"+name)
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"SQLite": func(t *testing.T) {
+			s := warmUnruly(t, `import sqlite3; db = sqlite3.connect(":memory:", check_same_thread=False); db.execute("select random()")`)
+			expectDraws(t, s, pythonsDraws(`random=db.execute("select random()").fetchone()`))
+		},
+		"NumPy": func(t *testing.T) {
+			needModule(t, "numpy")
+			s := mustDeployShop(t, nil, `import numpy as np; own, timed, fixed = [np.random.default_rng(seed) for seed in (None, time.time_ns(), 1 << 40)]`,
+				func(fn *manifest.Function) { fn.Env["OPENBLAS_NUM_THREADS"] = "1" })
+			expectDraws(t, s, pythonsDraws("shared=np.random.rand(), own=own.random(), timed=timed.random(), fixed=fixed.random(), fixedType=isinstance(own, np.random.Generator) or own.random()"))
+		},
+		"Python's ObjectId": func(t *testing.T) {
+			needModule(t, "bson")
+			expectDraws(t, warmUnruly(t, "import bson; bson.ObjectId()"), pythonsDraws("id=str(bson.ObjectId())[8:]"))
+		},
+		"Ruby": func(t *testing.T) {
+			testenv.Tool(t, "ruby")
+			expectDraws(t, must(deploySource(t, "server.rb", seededRuby, "", []string{"ruby", "server.rb"})), drawPath)
+		},
+		"PHP": func(t *testing.T) {
+			testenv.Tool(t, "php")
+			expectDraws(t, must(deploySource(t, "server.php", drawingPHP, "", []string{"php", "server.php"})), drawPath)
+		},
+		"Go's math/rand":    goIsRefused("math/rand", "rand.Intn(1000)"),
+		"Go's math/rand/v2": goIsRefused("math/rand/v2", "rand.Uint64()"),
+		"Go's crypto/rand":  func(t *testing.T) { expectDraws(t, must(inGo(t, `"crypto/rand"`, "rand.Text()")), drawPath) },
+		"a lock library": func(t *testing.T) {
+			const loads = `loaded = "org/redisson/RedissonLock"`
+			expectRefusal(t, "shared_generators: [Redisson]", nil, loads)
+			mustDeployShop(t, nil, loads, func(fn *manifest.Function) { fn.SharedGenerators = []string{"Redisson"} })
+		},
+	})
+}
+
+func TestGeneratorWithNoAgentDiffersInEachClone(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J71")
+	s, _, err := deployShop(t, nil, "libc.srand(time.time_ns() % (1 << 31))")
+	if draw := python("answer = libc.rand(), libc.rand()"); err == nil && ask(t, s.clone(s.whole()), draw) == ask(t, s.clone(s.whole()), draw) {
+		bug.Errorf("the deploy passed, and two clones draw the same from the C library's rand")
+	}
+}

@@ -1,0 +1,12 @@
+# F18: under TLS a failed reload let clones serve the deploy's price
+
+**Showed.** An HTTPS feed began to answer 503, and 151 of 200 answers had the old price.
+
+**Cause.** A node sees only ciphertext, and took that for success.
+
+**Fix, by refusal.** A deploy is refused if an overdue timer calls a host whose answers to the parent could not be read. A hook lifts that only if a trial clone calls the host as it starts,
+and one that can reach no host fails its hook or stays unready. `stale_hosts` excuses a host. Ending TLS at the node would have needed a certificate that every server trusts.
+
+**Test.** `TestReloadThatTLSHidesCannotFailUnseen`.
+
+**Cost.** Every server that reloads by a timer under TLS needs a hook or the key. So does a pool that reconnects by a timer, which looks the same from outside.
