@@ -10,5 +10,5 @@ turned away the many that inherit one and never write in it. `/tmp`, `/var/tmp`,
 
 **Test.** `TestNothingWrittenInAVolumeIsLostUnasked`, with the same server under `scratch_volumes`.
 
-**Cost, and what is left.** `image.json` in a snapshot has a further field. A snapshot from before, or a node from before, leaves Volumes writable; deploy again. Files outside
+**Cost, and what is left.** `image.json` in a snapshot has a further field. A snapshot from before leaves Volumes writable; deploy again. Files outside
 Volumes are as short-lived as a container's, and are still only warned of.

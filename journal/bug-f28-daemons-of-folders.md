@@ -8,4 +8,5 @@
 
 **Test.** `TestFolderKeepsItsDaemonsInClones`, which replaces the test of the warning.
 
-**Cost, and what is left.** As in a container without an init, an orphan that ends stays a zombie unless the first process reaps it.
+**Cost, and what is left.** As in a container without an init, an orphan that ends stays a zombie unless the first process reaps it. So a clone with over 512 is
+replaced before they use up its tasks (`TestCloneThatReapsNoOrphansIsReplacedInTime`).

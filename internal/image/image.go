@@ -24,6 +24,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -67,7 +68,11 @@ type Image struct {
 // Footprint returns the memory that a snapshot's image needs once it is whole.
 // Until DropPayloads it also takes the manifest's PackedBytes.
 func Footprint(m snapshot.Manifest) int64 {
-	return m.CodeBytes + m.MemoryBytes + int64(m.Chunks()*m.SealSize())
+	bytes := m.CodeBytes + m.MemoryBytes + int64(m.Chunks()*m.SealSize())
+	if m.Runtime == manifest.RuntimeProcess {
+		bytes += m.CodeBytes // a server's files are also kept unpacked, for as long as the image is
+	}
+	return bytes
 }
 
 // New returns an empty, sparse image. Memory is taken only as chunks arrive.

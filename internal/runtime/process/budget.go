@@ -2,10 +2,12 @@ package process
 
 import (
 	"encoding/json"
+	"fmt"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 // A trial clone is weighed after weighedRequests, or weighingLimit. That covers the first
@@ -23,11 +25,17 @@ func (w *warmup) weigh(clone *instance) error {
 		if _, err := w.sendSamples(clone, w.fn.Lanes(), min(weighedRequests, w.answered-1), weighingLimit); err != nil {
 			return err
 		}
-		p.CopyBytes = max(p.CopyBytes, clone.cell.PrivateBytes())
 	}
+	used, err := clone.cell.Measure(w.runtime.ctx)
+	if err != nil {
+		return err
+	}
+	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
+		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
+	}
+	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, w.concurrency
 	w.sources.allow(clone.polls)
-	p.Concurrency, p.Sources, p.Seeds = w.concurrency, w.sources, w.seeds
-	var err error
+	p.Sources, p.Seeds = w.sources, w.seeds
 	w.state, err = json.Marshal(p)
 	return err
 }
@@ -39,25 +47,43 @@ type budget struct {
 	granted int64
 	most    int64 // short of the limit at which the clone would be killed
 	grow    func(bytes int64) bool
+	// files says that the grant covers the clone's files. An older snapshot was weighed
+	// without them, and a firm budget would be outgrown at birth.
+	files   bool
 	wasOver bool
 }
 
-func newBudget(spec runtime.CloneSpec, measured int64) *budget {
+func newBudget(spec runtime.CloneSpec, p platform) *budget {
 	fn := spec.Function
-	b := &budget{granted: measured + fn.DirtyBudgetBytes, most: fn.MemoryLimitBytes / 10 * 9}
+	b := &budget{granted: p.CopyBytes + fn.DirtyBudgetBytes, most: fn.MemoryLimitBytes / 10 * 9, files: p.FilesWeighed}
 	if fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
 		b.grow = spec.Grow
 	}
+	// A clone that is born near its limit has half the way there.
+	b.most = max(b.most, (p.CopyBytes+fn.MemoryLimitBytes)/2)
 	return b
 }
 
-// outgrown wants two readings in a row, since a child that is about to exec
-// counts as a second copy of its parent.
-func (b *budget) outgrown(used int64) bool {
-	if used > b.granted && used <= b.most && b.grow != nil && b.grow(used-b.granted) {
+// outgrown wants two readings in a row, since a request may soon free what it has taken.
+// Near the limit there is no time for that.
+func (b *budget) outgrown(usage warden.Usage) bool {
+	if usage.Bytes() > b.most {
+		return true
+	}
+	used := usage.Anonymous
+	if b.files {
+		used = usage.Bytes()
+	}
+	if used > b.granted && b.grow != nil && b.grow(used-b.granted) {
 		b.granted = used
 	}
 	over, wasOver := used > b.granted, b.wasOver
 	b.wasOver = over
 	return over && wasOver
+}
+
+// nodeOptions go before the manifest's own, which win. Node.js sizes its heap by its cgroup, or else
+// by the machine, and would collect its garbage only far beyond the limit.
+func nodeOptions(memoryLimit int64) string {
+	return fmt.Sprint("--max-old-space-size=", memoryLimit>>20)
 }

@@ -35,7 +35,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	go in.watch(spec, t.cloneBytes)
+	go in.watch(spec, t.platform)
 	go in.watchFiles()
 	return in, nil
 }
@@ -179,7 +179,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: b.whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Tmp: "/" + tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.seeds, b.dateAhead)},
+			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + t.scratch, OneFolder: t.scratch == tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.seeds, b.dateAhead)},
 	})
 	if err != nil {
 		in.end()

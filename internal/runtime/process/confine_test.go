@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -52,7 +53,9 @@ func TestCloneIsConfined(t *testing.T) {
 	expect(t, in, `note.write(" and changed"); note.flush(); answer = open("/tmp/note").read()`, "warm and changed")
 	expect(t, sibling, `answer = open("/tmp/note").read()`, "warm")
 
-	expect(t, in, `mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)`, refused(syscall.ENOMEM))
+	if cgroup.Check() != nil { // which bounds what is touched, and not what is mapped
+		expect(t, in, `mmap.mmap(-1, 2 << 30, flags=mmap.MAP_PRIVATE)`, refused(syscall.ENOMEM))
+	}
 	_, err := in.Invoke(context.Background(), nil, python(`hog = b"x" * (250 << 20); time.sleep(60)`))
 	if !errors.Is(err, runtime.ErrCrashed) {
 		t.Errorf("above its memory limit: %v", err)

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -46,7 +45,7 @@ func planCopies(parent *jail.Cell, held []warden.HeldFile, warn func(string)) (i
 	var size int64
 	byInode := map[uint64]*writtenFile{}
 	eachWritten(parent, func(name string, info fs.FileInfo, root *os.Root, inRoot string) {
-		if strings.HasPrefix(name, "/tmp/") || name == "/"+warmupPath {
+		if isWithin(name, warden.ImageMounts...) || name == "/"+warmupPath {
 			return
 		}
 		number := info.Sys().(*syscall.Stat_t).Ino

@@ -10,7 +10,8 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-const watchPeriod = 500 * time.Millisecond
+// maxZombies leaves a clone half of its processes and threads. Most servers never reap the orphans that they adopt.
+const maxZombies = warden.MaxTasks / 2
 
 var (
 	errKilled    = errors.New("it was killed")
@@ -104,17 +105,22 @@ func (in *instance) letFinish() {
 }
 
 // watch kills a clone whose image is lost, and retires one that outgrows its
-// memory. measured is what the deploy found that a clone needs.
-func (in *instance) watch(spec runtime.CloneSpec, measured int64) {
-	b := newBudget(spec, measured)
-	for ticks := time.Tick(watchPeriod); ; {
+// memory. weighed has what the deploy found that a clone needs.
+func (in *instance) watch(spec runtime.CloneSpec, weighed platform) {
+	b := newBudget(spec, weighed)
+	for readings := in.cell.Usage(); ; {
 		select {
-		case <-ticks:
-			if used := in.cell.PrivateBytes(); b.outgrown(used) {
-				fmt.Fprintf(in.output, "forktree: this clone is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used>>20)
-				close(in.retiring)
-				ticks = nil
+		case used := <-readings:
+			switch {
+			case b.outgrown(used):
+				fmt.Fprintf(in.output, "forktree: this clone is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used.Bytes()>>20)
+			case used.Zombies > maxZombies:
+				fmt.Fprintf(in.output, "forktree: this clone is replaced, since %d of its processes have ended and not been reaped; start the server under an init such as tini\n", used.Zombies)
+			default:
+				continue
 			}
+			close(in.retiring)
+			readings = nil
 		case <-spec.Image.Lost():
 			in.cell.Kill(spec.Image.Err())
 			return

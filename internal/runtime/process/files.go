@@ -18,7 +18,7 @@ import (
 )
 
 // writable gives the folders of a cell that hold what its server writes, by the server's names for them.
-var writable = map[string]string{"/tmp/": "/tmp", "/": warden.ImageChanges}
+var writable = map[string]string{"/tmp/": "/tmp", "/dev/shm/": "/dev/shm", "/": warden.ImageChanges}
 
 // A fileSet is the regular files that a server has written, with the times.
 type fileSet map[string]time.Time

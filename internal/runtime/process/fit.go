@@ -37,11 +37,16 @@ type platform struct {
 	// See runtime.Fit.
 	CopyBytes   int64
 	Concurrency float64 `json:",omitempty"`
+
+	FilesWeighed bool `json:",omitempty"` // CopyBytes has a clone's files
 }
 
 // laterFormat follows a snapshot's Arch, so that a node of 0.1 finds itself unfit and
 // says why. It would guard the shared memory of a server's first process alone.
 const laterFormat = " by a forktree later than 0.1"
+
+// scratchFormat follows that, for the nodes after 0.1 that know no scratchPath, and would let clones write in Volumes.
+const scratchFormat = ", which has a /dev/shm for each clone"
 
 var (
 	kernelSeries = regexp.MustCompile(`^\d+\.\d+`)
@@ -78,7 +83,7 @@ func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bo
 		}
 	}
 	p.Image = hasImage
-	p.Arch += laterFormat
+	p.Arch += laterFormat + scratchFormat
 	return json.Marshal(p)
 }
 
@@ -104,7 +109,7 @@ func (r *processRuntime) compare(want platform) error {
 	have := thisMachine()
 	lacking := slices.DeleteFunc(want.CPU, func(flag string) bool { return slices.Contains(have.CPU, flag) })
 	switch {
-	case strings.TrimSuffix(want.Arch, laterFormat) != have.Arch:
+	case strings.TrimSuffix(strings.TrimSuffix(want.Arch, scratchFormat), laterFormat) != have.Arch:
 		return fmt.Errorf("the snapshot was taken on %s, and this node is %s", want.Arch, have.Arch)
 	case len(lacking) > 0:
 		return fmt.Errorf("this node's CPU lacks %s; deploy through a node with the fleet's oldest CPU", strings.Join(lacking, ", "))

@@ -12,9 +12,13 @@ import (
 
 const openLater = "Close it before the server reports ready, and open it for each request or in the after_clone hook"
 
-// checkDevices refuses a parent that would take a file which it holds for another in its clones.
+// checkDevices refuses a parent that would take a file which it holds for another in its clones, or whose clones would contend for one.
 func checkDevices(held []warden.HeldFile) error {
 	for _, file := range held {
+		if file.Kind == warden.Contested {
+			return fmt.Errorf("the server holds an exclusive lock on %s, which all clones on a node share, so only one of them could start. "+
+				"Lock a file in /tmp or in the function's own folder", serversName(file.Name))
+		}
 		if file.RealDevice {
 			return fmt.Errorf("the server holds a %s (%s) in a process that would see another device number for it in each clone, as a static program, one in pure Go, "+
 				"or one with %s: off does. Opening the file again there could break its locks and lose data. %s", file.Kind, serversName(file.Name), reseed.Switch, openLater)

@@ -21,8 +21,9 @@ const (
 	appPath        = "app"
 	hostsPath      = "etc/hosts"
 	checkpointPath = criu.Images + "/forktree.json"
-	namesPath      = criu.Images + "/names"   // the hosts that wildcards allowed the parent, one to a line
-	tmpPath        = criu.Images + "/tmp.tar" // each clone gets a /tmp of its own from it
+	namesPath      = criu.Images + "/names"       // the hosts that wildcards allowed the parent, one to a line
+	scratchPath    = criu.Images + "/scratch.tar" // each clone gets a /tmp and a /dev/shm of its own from it
+	tmpPath        = criu.Images + "/tmp.tar"     // what an older snapshot has instead
 )
 
 var codePaths = []string{criu.Images, hostsPath, appPath, reseed.Dir}
@@ -33,7 +34,8 @@ type template struct {
 	jail       *jail.Jail
 	checkpoint criu.Checkpoint
 	image      savedImage // zero without a container image
-	cloneBytes int64      // see runtime.Fit.CopyBytes
+	platform   platform   // zero for trial clones
+	scratch    string     // scratchPath or tmpPath
 	secrets    *secretFiles
 	names      []string
 	seeds      []string // whose generators clones renew
@@ -53,8 +55,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 	if get == nil {
 		get = sync.OnceValues(func() (*template, error) {
 			var t *template
-			fit := r.fit(img.Manifest())
-			err := fit.Err
+			err := r.fit(img.Manifest()).Err
 			if err == nil {
 				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes), imageReader{r.ctx, img})
 			}
@@ -62,9 +63,8 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				forget()
 				return nil, err
 			}
-			var p platform
-			_ = json.Unmarshal(img.Manifest().State, &p) // fit has read it
-			t.cloneBytes, t.sources, t.seeds = fit.CopyBytes, p.Sources, p.Seeds
+			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
+			t.sources, t.seeds = t.platform.Sources, t.platform.Seeds
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()
@@ -97,7 +97,7 @@ func (r *processRuntime) Ready(img *image.Image) {
 
 // unpack reads memory only if the snapshot has a container image.
 func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template, err error) {
-	t := &template{}
+	t := &template{scratch: scratchPath}
 	if t.tool, err = r.criu(); err != nil {
 		return nil, err
 	}
@@ -111,6 +111,9 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 	}
 	if err == nil {
 		names, _ := t.jail.Root.ReadFile(namesPath) // an older snapshot has none
+		if _, missing := t.jail.Root.Stat(scratchPath); missing != nil {
+			t.scratch = tmpPath
+		}
 		t.names = strings.Fields(string(names))
 		t.secrets, err = restoreSecretFiles(t.jail.Root)
 	}

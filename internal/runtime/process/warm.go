@@ -265,6 +265,7 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 		env[variable] = string(value)
 	}
 	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(jvmOptions(w.fn.MemoryLimitBytes) + " " + env["JAVA_TOOL_OPTIONS"])
+	env["NODE_OPTIONS"] = strings.TrimSpace(nodeOptions(w.fn.MemoryLimitBytes) + " " + env["NODE_OPTIONS"])
 	err = reseed.Install(j.Root, env)
 	for _, name := range slices.Sorted(maps.Keys(env)) {
 		pairs = append(pairs, name+"="+env[name])
@@ -407,7 +408,7 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 	if w.state, err = w.runtime.describeMachine(checkpoint, w.container != nil); err != nil {
 		return err
 	}
-	tmp, err := os.OpenRoot(parent.Path("/tmp"))
+	tmp, err := os.OpenRoot(parent.Path(warden.Scratch))
 	if err != nil {
 		return err
 	}
@@ -420,7 +421,7 @@ func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Check
 		return err
 	}
 	text, err := json.Marshal(checkpoint)
-	if err := errors.Join(err, j.Root.WriteFile(checkpointPath, text, 0o600), j.Root.WriteFile(tmpPath, packedTmp.Bytes(), 0o600)); err != nil {
+	if err := errors.Join(err, j.Root.WriteFile(checkpointPath, text, 0o600), j.Root.WriteFile(scratchPath, packedTmp.Bytes(), 0o600)); err != nil {
 		return err
 	}
 	return archive.Pack(&w.code, j.Root, func(h *tar.Header) { h.Mode &^= 0o022 }, codePaths...)

@@ -69,6 +69,10 @@ func (w *warmup) checkHooksReach(ctx context.Context, parent *instance) error {
 	if l.deferred && l.supervised(parent.cell) {
 		return refuse("TCP_DEFER_ACCEPT hides which of them a request will go to", "Turn that option off")
 	}
+	if at := parent.innerHandOver(ctx, l); at != "" {
+		return refuse(fmt.Sprintf("the process that listens on %s, behind the one on port %d, hands each connection to another process or forks one for it", at, w.fn.Port),
+			fmt.Sprintf("Have the workers listen on port %d themselves, with no proxy before them (for Node's cluster, set NODE_CLUSTER_SCHED_POLICY to none)", w.fn.Port))
+	}
 	conn, err := parent.cell.Dial(w.fn.Port, time.Now().Add(w.fn.Timeout))
 	if err != nil {
 		return err

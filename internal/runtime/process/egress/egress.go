@@ -14,6 +14,10 @@ import (
 	"strings"
 )
 
+// The second bytes of loopback's addresses for hosts that allow_hosts names in full, for
+// those that its wildcards allow, and for their gates.
+const namedNet, wildcardNet, asideNet = 70, 71, 72
+
 // A Route leads from an address in the function's network to a real host.
 type Route struct {
 	Inside netip.AddrPort
@@ -27,7 +31,7 @@ func (r Route) Target() string { return net.JoinHostPort(r.Host, fmt.Sprint(r.In
 // depend on nothing else, so an address that the parent has looked up is right in every clone.
 func Routes(allowed []string) (routes []Route) {
 	addresses := map[string]netip.Addr{"localhost": netip.MustParseAddr("127.0.0.1")}
-	next := netip.MustParseAddr("127.70.0.1")
+	next := netip.AddrFrom4([4]byte{127, namedNet, 0, 1})
 	for _, pattern := range allowed {
 		host := (&url.URL{Host: pattern}).Hostname()
 		if strings.HasPrefix(host, "*") {

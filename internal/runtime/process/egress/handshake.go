@@ -36,8 +36,8 @@ const (
 
 var keep, drop = bpf.RetConstant{Val: 1 << 30}, bpf.RetConstant{}
 
-// openGate must run in the function's network.
-func openGate(at netip.AddrPort) (*gate, error) {
+// openGate must run in the function's network. The gate is for connections to at, which may be steered to it.
+func openGate(at, listenAt netip.AddrPort) (*gate, error) {
 	filtered := net.ListenConfig{KeepAlive: -1, Control: withFilter([]bpf.Instruction{
 		bpf.LoadAbsolute{Off: tcpFlags, Size: 1},
 		bpf.JumpIf{Cond: bpf.JumpBitsNotSet, Val: flagSYN, SkipTrue: 2},
@@ -46,7 +46,7 @@ func openGate(at netip.AddrPort) (*gate, error) {
 		keep, drop,
 	}, func(int) error { return nil })}
 	filtered.SetMultipathTCP(false) // which takes no filter
-	listener, err := filtered.Listen(context.Background(), "tcp4", at.String())
+	listener, err := filtered.Listen(context.Background(), "tcp4", listenAt.String())
 	if err != nil {
 		return nil, err
 	}

@@ -94,8 +94,9 @@ type Session struct {
 	outcomes outcomes
 	lookups  chan struct{} // holds one for each that is under way
 
-	naming sync.Mutex // guards names, and is taken before mu
-	names  []string
+	naming   sync.Mutex // guards these two once lookups are served, and is taken before mu
+	names    []string
+	steering *steering // nil until a route needs it
 
 	mu      sync.Mutex // guards the rest
 	routes  []Route
@@ -223,6 +224,9 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	case s.config.Tap.StandIn != nil:
 		s.config.Tap.StandIn(target, inside)
 	default:
+		carried := make(chan struct{})
+		defer close(carried)
+		go s.closeIfAbandoned(c, carried)
 		c.carry(func(sent []byte) {
 			if s.config.Tap.Copy != nil {
 				s.config.Tap.Copy(target, sent)

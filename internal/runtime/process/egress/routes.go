@@ -17,6 +17,8 @@ type Network interface {
 	InNetwork(f func() error) error
 	// AddAddress makes an address one of the network's own. Each needs a label.
 	AddAddress(label int, addr netip.Addr) error
+	// HasClosed reports whether the server no longer has its socket between two addresses.
+	HasClosed(own, peer netip.AddrPort) bool
 }
 
 // open makes the routes that are known from the start, and the name server.
@@ -46,7 +48,7 @@ func (s *Session) open() error {
 // wildcardRoutes are those of the nth name that a wildcard has allowed.
 func wildcardRoutes(allowed []string, name string, n int) (routes []Route) {
 	for _, port := range portsOf(allowed, name) {
-		routes = append(routes, Route{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 71, byte(n), 1}), port), name})
+		routes = append(routes, Route{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, wildcardNet, byte(n), 1}), port), name})
 	}
 	return routes
 }
@@ -57,7 +59,7 @@ func (s *Session) listen(routes []Route) error {
 		if slices.Contains(s.Routes(), route) {
 			continue
 		}
-		g, err := openGate(route.Inside)
+		g, err := s.openRoute(route.Inside)
 		if err != nil {
 			return fmt.Errorf("opening the way to %s: %w", route.Host, err)
 		}
@@ -70,6 +72,31 @@ func (s *Session) listen(routes []Route) error {
 		go s.acceptAll(g, route)
 	}
 	return nil
+}
+
+// openRoute needs what listen does, and is never called twice at once.
+func (s *Session) openRoute(at netip.AddrPort) (*gate, error) {
+	if !isSteered(at.Addr()) {
+		return openGate(at, at)
+	}
+	if s.steering == nil {
+		steering, err := newSteering()
+		if err != nil {
+			return nil, err
+		}
+		s.steering = steering
+		s.afterDrain(steering.close)
+	}
+	g, err := openGate(at, asideAddress(len(s.Routes())))
+	if err != nil {
+		return nil, err
+	}
+	if err := s.steering.lead(at, g.listener); err != nil {
+		g.raw.Close()
+		g.listener.Close()
+		return nil, err
+	}
+	return g, nil
 }
 
 // addressOf returns the address of an allowed host. One that only a wildcard allows

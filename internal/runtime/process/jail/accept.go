@@ -62,17 +62,27 @@ var ErrDropped = errors.New("the server has dropped the connection")
 // Holder returns the process that has the server's end of a connection to port,
 // or the zero value while none has accepted it.
 func (c *Cell) Holder(conn Conn, port int) (Process, error) {
-	inode, err := c.sockets.inode(c, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)), netip.AddrPortFrom(Peer, uint16(conn.port())))
-	if inode == 0 {
+	facts, err := c.sockets.facts(c, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(port)), netip.AddrPortFrom(Peer, uint16(conn.port())))
+	if err == nil && facts.State != unix.BPF_TCP_ESTABLISHED && facts.State != unix.BPF_TCP_SYN_RECV {
+		err = ErrDropped
+	}
+	if err != nil || facts.Inode == 0 {
 		return Process{}, err
 	}
-	want := fmt.Sprintf("socket:[%d]", inode)
+	want := fmt.Sprintf("socket:[%d]", facts.Inode)
 	for _, pid := range c.PIDs() {
 		if hasLink(c.Path(fmt.Sprintf("/proc/%d/fd", pid)), want) {
 			return c.Process(pid), nil
 		}
 	}
 	return Process{}, nil
+}
+
+// HasClosed reports whether the server has closed its socket between two IPv4 addresses, and
+// not just shut its sending half. The other end cannot tell those apart.
+func (c *Cell) HasClosed(own, peer netip.AddrPort) bool {
+	facts, err := c.sockets.facts(c, own, peer)
+	return err == ErrDropped || err == nil && facts.Inode == 0
 }
 
 func hasLink(folder, target string) bool {
@@ -124,12 +134,12 @@ type (
 	}
 )
 
-// inode returns that of the socket between two IPv4 addresses. It is 0 until that is accepted.
-func (s *sockets) inode(c *Cell, own, peer netip.AddrPort) (_ uint32, err error) {
+// facts describes the socket between two IPv4 addresses. Its inode is 0 while no process has it.
+func (s *sockets) facts(c *Cell, own, peer netip.AddrPort) (facts socketFacts, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
-		return 0, os.ErrClosed
+		return facts, os.ErrClosed
 	}
 	if s.diag == nil {
 		if err := c.InNetwork(func() error {
@@ -139,7 +149,7 @@ func (s *sockets) inode(c *Cell, own, peer netip.AddrPort) (_ uint32, err error)
 			}
 			return err
 		}); err != nil {
-			return 0, err
+			return facts, err
 		}
 	}
 	anyCookie := [2]uint32{^uint32(0), ^uint32(0)}
@@ -149,15 +159,15 @@ func (s *sockets) inode(c *Cell, own, peer netip.AddrPort) (_ uint32, err error)
 	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	binary.BigEndian.PutUint16(query.ID.Port[:], own.Port())
 	binary.BigEndian.PutUint16(query.ID.PeerPort[:], peer.Port())
-	var facts socketFacts // an error's message is as long, since it quotes the query
+	// An error's message is as long as an answer, since it quotes the query.
 	if err = binary.Write(s.diag, binary.NativeEndian, query); err == nil {
 		err = binary.Read(s.diag, binary.NativeEndian, &facts)
 	}
 	if err != nil {
-		return 0, err
+		return facts, err
 	}
-	if facts.Type != unix.SOCK_DIAG_BY_FAMILY || facts.State != unix.BPF_TCP_ESTABLISHED && facts.State != unix.BPF_TCP_SYN_RECV {
-		return 0, ErrDropped
+	if facts.Type != unix.SOCK_DIAG_BY_FAMILY || facts.State == unix.BPF_TCP_LISTEN {
+		return facts, ErrDropped
 	}
-	return facts.Inode, nil
+	return facts, nil
 }

@@ -37,6 +37,7 @@ type Cell struct {
 	sockets  sockets
 	orders   *json.Encoder
 	replies  chan warden.Reply
+	usage    chan warden.Usage
 	gone     chan struct{}
 	cause    atomic.Pointer[error]
 }
@@ -114,7 +115,7 @@ func (j *Jail) launch() (_ *Cell, err error) {
 		group.Remove()
 		return nil, fmt.Errorf("starting a process in new namespaces: %w", err)
 	}
-	c := &Cell{cmd: cmd, group: group, output: output, handOver: near, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), gone: make(chan struct{})}
+	c := &Cell{cmd: cmd, group: group, output: output, handOver: near, orders: json.NewEncoder(orders), replies: make(chan warden.Reply, 1), usage: make(chan warden.Usage), gone: make(chan struct{})}
 	c.network, err = os.Open(c.proc("ns/net"))
 	go c.follow(replies)
 	if err == nil {
@@ -135,6 +136,11 @@ func (c *Cell) follow(replies io.Reader) {
 		}
 		if reply.Last {
 			c.Kill(cmp.Or(c.OutOfMemory(), errors.New(reply.Error)))
+		} else if reply.Routine {
+			select {
+			case c.usage <- reply.Usage:
+			default:
+			}
 		} else {
 			c.replies <- reply // there is one for each order, and one order at a time
 		}
@@ -162,6 +168,15 @@ func (c *Cell) HeldFiles(ctx context.Context) ([]warden.HeldFile, error) {
 	return reply.Held, err
 }
 
+// Measure returns what the server takes now.
+func (c *Cell) Measure(ctx context.Context) (warden.Usage, error) {
+	reply, err := c.ask(ctx, warden.Order{Measure: true})
+	return reply.Usage, err
+}
+
+// Usage gives the warden's own readings to whoever waits for one.
+func (c *Cell) Usage() <-chan warden.Usage { return c.usage }
+
 func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply, err error) {
 	defer context.AfterFunc(ctx, func() { c.Kill(context.Cause(ctx)) })()
 	if order.MemoryLimit > 0 {
@@ -170,6 +185,7 @@ func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply,
 			return reply, cmp.Or(c.Err(), err)
 		}
 	}
+	order.InCgroup = c.group != nil
 	_ = c.orders.Encode(order) // fails only if the warden is gone, which says more
 	select {
 	case reply = <-c.replies:

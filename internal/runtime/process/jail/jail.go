@@ -30,13 +30,13 @@ var shown = []string{
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
 
 var links = map[string]string{
-	"dev/shm": "/tmp", "dev/fd": "/proc/self/fd", "dev/ptmx": "pts/ptmx",
+	"dev/fd": "/proc/self/fd", "dev/ptmx": "pts/ptmx",
 	"dev/stdin": "/proc/self/fd/0", "dev/stdout": "/proc/self/fd/1", "dev/stderr": "/proc/self/fd/2",
 }
 
 // Has reports whether a clean, absolute path means in a jail what it does on the machine.
 func Has(path string) bool {
-	if path == "/tmp" || slices.Contains(devices, path) || links[path[1:]] != "" {
+	if warden.ScratchFolders[path] != "" || slices.Contains(devices, path) || links[path[1:]] != "" {
 		return true
 	}
 	for ; path != "/"; path = filepath.Dir(path) {
@@ -169,7 +169,7 @@ func enterNewRoot() error {
 // populate fills the working directory.
 func populate() error {
 	err := errors.Join(
-		os.Mkdir("run", 0o711), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755), os.MkdirAll("dev/pts", 0o755),
+		os.Mkdir("run", 0o711), os.Mkdir("tmp", 0o755), os.Mkdir("proc", 0o755), os.Mkdir("etc", 0o755), os.MkdirAll("dev/pts", 0o755), os.Mkdir("dev/shm", 0o755),
 		unix.Mount("proc", "proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""), // each warden covers it with its own
 		os.WriteFile("etc/passwd", nil, 0o644), os.WriteFile("etc/group", nil, 0o644),
 		os.WriteFile("etc/nsswitch.conf", []byte("passwd: files\ngroup: files\nhosts: files dns\n"), 0o644),

@@ -51,16 +51,6 @@ func readLine(folder *os.File, name string) string {
 	return string(line[:max(n, 0)])
 }
 
-// PrivateBytes is the anonymous memory of all the cell's processes.
-func (c *Cell) PrivateBytes() (total int64) {
-	for _, process := range c.processes() {
-		var size, resident, shared int64 // pages
-		fmt.Sscan(read(process, "statm"), &size, &resident, &shared)
-		total += (resident - shared) * int64(os.Getpagesize())
-	}
-	return total
-}
-
 // CompiledBytes is the resident memory of the cell's processes that can be run and is
 // no file's, which is where a just-in-time compiler puts its code.
 func (c *Cell) CompiledBytes() (total int64) {

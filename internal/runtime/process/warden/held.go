@@ -2,6 +2,7 @@ package warden
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -33,6 +34,8 @@ const (
 	Listing  HeldKind = "listing"
 	Locked   HeldKind = "lock"
 	Database HeldKind = "SQLite database"
+	// Contested is an exclusive lock on a file of the node's, which all its clones see.
+	Contested HeldKind = "contested lock"
 )
 
 // SQLiteHeader begins each of its databases.
@@ -58,6 +61,8 @@ func heldFiles() (held []HeldFile) {
 			fmt.Sscanf(string(text), "pos: %d\nflags: %o", &offset, &flags)
 			file := HeldFile{Descriptor: link, Name: name, Identity: fmt.Sprint(stat.Ino), RealDevice: !strings.Contains(string(maps), devicesFile)}
 			switch kind := stat.Mode & unix.S_IFMT; {
+			case strings.Contains(string(text), " WRITE ") && isNodes(link, name):
+				file.Kind, file.RealDevice = Contested, false
 			case kind == unix.S_IFDIR && offset != 0 && !strings.HasPrefix(strings.TrimPrefix(name, ImageRoot)+"/", "/proc/"):
 				file.Kind, file.Identity, file.RealDevice = Listing, restOfListing(link, offset), false
 			case kind != unix.S_IFREG || !slices.Contains(devices[:], stat.Dev):
@@ -74,6 +79,19 @@ func heldFiles() (held []HeldFile) {
 		}
 	}
 	return held
+}
+
+// isNodes reports whether all of a node's clones have the same inode for a file.
+func isNodes(link, name string) bool {
+	var file, jail unix.Stat_t
+	var fs unix.Statfs_t
+	if errors.Join(unix.Stat(link, &file), unix.Stat("/", &jail), unix.Statfs(link, &fs)) != nil || !strings.HasPrefix(name, "/") {
+		return false
+	}
+	if file.Dev == jail.Dev {
+		return !strings.HasPrefix(name+"/", App+"/")
+	}
+	return fs.Flags&unix.ST_RDONLY != 0
 }
 
 func reopen(link string) (*os.File, error) {

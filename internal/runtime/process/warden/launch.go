@@ -91,7 +91,7 @@ func become(order Order) error {
 		return err
 	}
 	// As root this could leave an image, by way of /proc.
-	if err := os.Chdir(cmp.Or(order.Dir, "/app")); err != nil {
+	if err := os.Chdir(cmp.Or(order.Dir, App)); err != nil {
 		return err
 	}
 	program, err := findProgram(order, inImage)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"os"
 	"strconv"
 	"syscall"
 	"time"
@@ -24,7 +23,7 @@ const (
 
 // setLimits sets those that the kernel enforces on each process. The server
 // inherits them, and CRIU gives them to its clones.
-func setLimits(memory int64) error {
+func setLimits(order Order) error {
 	lower := func(resource int, to uint64) error {
 		var limit syscall.Rlimit
 		err := syscall.Getrlimit(resource, &limit)
@@ -34,46 +33,36 @@ func setLimits(memory int64) error {
 	// A clone could not get limits above its own node's, so those that vary with
 	// the machine are given values that every machine allows.
 	const tasksOfAllClones, pendingSignals, lockedBytes = 15000, 4096, 64 << 10
+	// This one counts each thread's whole stack, so it is only for want of a cgroup.
+	data := uint64(unix.RLIM_INFINITY)
+	if !order.InCgroup {
+		data = uint64(order.MemoryLimit + untouched)
+	}
 	return errors.Join(
-		lower(unix.RLIMIT_DATA, uint64(memory+untouched)), lower(unix.RLIMIT_NOFILE, maxFiles), lower(unix.RLIMIT_CORE, 0),
+		lower(unix.RLIMIT_DATA, data), lower(unix.RLIMIT_NOFILE, maxFiles), lower(unix.RLIMIT_CORE, 0),
 		lower(unix.RLIMIT_NPROC, tasksOfAllClones), lower(unix.RLIMIT_SIGPENDING, pendingSignals), lower(unix.RLIMIT_MEMLOCK, lockedBytes),
 	)
 }
 
-// checkLimits looks at the function's processes together, at its /tmp and at its other files in memory.
-func checkLimits(memory int64, shmem *shmemMeter) error {
-	var tmp, changes unix.Statfs_t
-	_ = unix.Statfs(changesMount, &changes) // only a server from an image has any
-	entries, err := os.ReadDir("/proc")
-	if err := errors.Join(err, unix.Statfs("/tmp", &tmp)); err != nil {
-		return err
+// boundData is for a clone without a cgroup, whose parent may have had one.
+func boundData(memory int64) {
+	limit := unix.Rlimit{Cur: uint64(memory + untouched), Max: uint64(memory + untouched)}
+	for _, pid := range serversProcesses() {
+		_ = unix.Prlimit(pid, unix.RLIMIT_DATA, &limit, nil) // it takes CAP_SYS_RESOURCE, and check holds the clone without
 	}
-	used, tasks := int64(tmp.Blocks-tmp.Bfree+changes.Blocks-changes.Bfree)*tmp.Bsize, int64(0)
-	var processes []string
-	var mappedShmem int64
-	for _, entry := range entries {
-		if pid, _ := strconv.Atoi(entry.Name()); pid > 1 {
-			status, _ := os.ReadFile("/proc/" + entry.Name() + "/status") // it may just have ended
-			if field(status, "Uid") != 0 {
-				processes = append(processes, "/proc/"+entry.Name())
-				used += (field(status, "RssAnon") + field(status, "VmSwap")) << 10
-				mappedShmem += field(status, "RssShmem") << 10
-				tasks += field(status, "Threads")
-			}
-		}
-	}
-	// The two overlap. Only the first has the pages that are shared with the snapshot.
-	used += max(mappedShmem, shmem.bytes(processes))
+}
+
+func (u Usage) check(memory int64) error {
 	switch {
-	case used > memory:
-		return fmt.Errorf("the server used %d MB of memory, and its limit is %d; raise memory_limit_mb in the manifest", used>>20, memory>>20)
-	case tasks > MaxTasks:
-		return fmt.Errorf("the server ran %d processes and threads, and the limit is %d", tasks, MaxTasks)
+	case u.Bytes() > memory:
+		return fmt.Errorf("the server used %d MB of memory, and its limit is %d; raise memory_limit_mb in the manifest", u.Bytes()>>20, memory>>20)
+	case u.Tasks > MaxTasks:
+		return fmt.Errorf("the server ran %d processes and threads, and the limit is %d", u.Tasks, MaxTasks)
 	}
 	return nil
 }
 
-// field returns the first number on a line of /proc/PID/status, or 0.
+// field returns the first number on a line of a file such as /proc/PID/status, or 0.
 func field(status []byte, name string) (value int64) {
 	_, rest, _ := bytes.Cut(status, []byte("\n"+name+":"))
 	line, _, _ := bytes.Cut(rest, []byte("\n"))

@@ -24,6 +24,11 @@ const (
 	changesMount = "/run/image-changes"
 )
 
+// App is the folder of a function without an image.
+const App = "/app"
+
+const appChanges = "/run/app-changes"
+
 // ImageMounts are the folders of the jail that such a server sees too, if they exist.
 // The image must have each as a real folder.
 var ImageMounts = []string{"/dev", "/proc", "/sys", "/tmp", "/run/secrets"}
@@ -74,6 +79,26 @@ func mountImage(order Order) error {
 	}
 	// Many images listen on port 80, and container runtimes allow that.
 	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
+}
+
+// ownApp gives a clone inodes of its own for the function's folder, so that its locks on them
+// are its own too. The contents stay shared. Nothing can be written to the upper layer, since
+// the files are root's. Without one a write would fail with another error than the parent's did.
+func ownApp() error {
+	const upper, work = appChanges + "/upper", appChanges + "/work"
+	var app unix.Stat_t
+	err := errors.Join(
+		unix.Stat(App, &app), os.MkdirAll(appChanges, 0o700), unix.Mount("tmpfs", appChanges, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=700,size=1m"),
+		os.Mkdir(upper, 0o755), os.Mkdir(work, 0o700),
+	)
+	if err == nil {
+		err = errors.Join(unix.UtimesNano(upper, []unix.Timespec{app.Atim, app.Mtim}),
+			unix.Mount("overlay", App, "overlay", unix.MS_NOSUID|unix.MS_NODEV, "lowerdir="+App+",upperdir="+upper+",workdir="+work+",xino=on,index=off"))
+	}
+	if err != nil {
+		return fmt.Errorf("mounting an overlay on the function's folder: %w", err)
+	}
+	return nil
 }
 
 func copyFolder(from, to string, owner Account) error {

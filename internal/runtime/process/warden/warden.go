@@ -59,6 +59,8 @@ type Order struct {
 	Terminate bool
 	// Inspect starts no program, but asks for Reply.Held.
 	Inspect bool
+	// Measure starts no program, but asks for Reply.Usage.
+	Measure bool
 
 	Dir        string            // where the server starts, if not in /app
 	Account    Account           // the server's, and the owner of what /tmp starts with
@@ -70,7 +72,9 @@ type Order struct {
 	Notes map[string]string // for the agents of package reseed, by name
 
 	MemoryLimit int64  // bytes
-	Tmp         string // an archive of what /tmp starts with
+	InCgroup    bool   // that holds the cell to about that
+	Scratch     string // an archive of what the folder Scratch starts with
+	OneFolder   bool   // the archive is an older snapshot's, whose /dev/shm is its /tmp
 	Mark        bool   // map the image, so that /proc shows which snapshot runs here
 }
 
@@ -101,6 +105,9 @@ type Reply struct {
 	Error string
 	Last  bool
 	Held  []HeldFile
+	Usage Usage
+	// Routine marks the reports of Usage that come five times a second, and answer no order.
+	Routine bool
 }
 
 // Leaving from an initialiser saves running those of the rest of the binary.
@@ -144,6 +151,7 @@ func run(replies *json.Encoder) error {
 	if err != nil {
 		return err
 	}
+	meter := meter{limit: first.MemoryLimit, shmem: shmem}
 	next := make(chan Order, 1)
 	next <- first
 	go func() {
@@ -162,7 +170,15 @@ func run(replies *json.Encoder) error {
 		var err error
 		select {
 		case order := <-next:
+			if order.Measure {
+				shmem.looks = mapsEvery - 1 // so this look is a whole one
+				err = replies.Encode(Reply{Usage: meter.measure()})
+				break
+			}
 			if order.Resume {
+				if !order.InCgroup {
+					boundData(first.MemoryLimit)
+				}
 				if err = followLinks(true); err == nil {
 					err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
 				}
@@ -200,13 +216,24 @@ func run(replies *json.Encoder) error {
 				tool, err = 0, replies.Encode(Reply{Error: e.String()})
 			}
 		case <-ticks:
-			err = checkLimits(first.MemoryLimit, shmem)
+			usage := meter.measure()
+			if err = usage.check(first.MemoryLimit); err == nil {
+				report(usage)
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return fmt.Errorf("the server %v", server)
+}
+
+// report drops the reading if the node has not read the last, so that a node that has frozen
+// does not hold up the watch on limits.
+func report(usage Usage) {
+	if unread, err := unix.IoctlGetInt(unix.Stdout, unix.TIOCINQ); err == nil && unread == 0 {
+		_ = json.NewEncoder(os.Stdout).Encode(Reply{Usage: usage, Routine: true}) // the node may be gone
+	}
 }
 
 // reap reports every process that ends. Orphans become the warden's children.
@@ -245,7 +272,7 @@ func furnish(order Order) error {
 			return err
 		}
 	}
-	if err := unix.Mount("tmpfs", "/tmp", "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprint("mode=1777,nr_inodes=64k,size=", order.MemoryLimit)); err != nil {
+	if err := mountScratch(order); err != nil {
 		return err
 	}
 	// Opening /dev/stdout needs the pipe's permission.
@@ -257,16 +284,12 @@ func furnish(order Order) error {
 		if err := mountImage(order); err != nil {
 			return err
 		}
+	} else if order.Restores != 0 {
+		if err := ownApp(); err != nil {
+			return err
+		}
 	}
-	if err := errors.Join(writeDevices(), writeNotes(order.Notes)); err != nil || order.Tmp == "" {
-		return err
-	}
-	packed, err := os.Open(order.Tmp)
-	if err != nil {
-		return err
-	}
-	defer packed.Close()
-	return unpackInto("/tmp", packed, order.Account)
+	return errors.Join(writeDevices(), writeNotes(order.Notes))
 }
 
 func start(order Order) (int, error) {
@@ -288,7 +311,7 @@ func start(order Order) (int, error) {
 	}
 	defer anchor.Close()
 	attr.Files[AnchorFD] = anchor.Fd()
-	if err := setLimits(order.MemoryLimit); err != nil {
+	if err := setLimits(order); err != nil {
 		return 0, err
 	}
 	return launch(order, attr.Files)

@@ -119,6 +119,24 @@ for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync']
   });
 }
 
+// A clone's files have new inodes and times of change, which fs.watchFile would take for a change.
+const watched = new WeakSet();
+replace(require('fs'), 'watchFile', (original) => function (...args) {
+  const watcher = original.apply(this, args);
+  if (!isParent[0] || watched.has(watcher)) return watcher;
+  watched.add(watcher);
+  const { emit } = watcher;
+  let inherited = true; // the last reading is the parent's
+  watcher.emit = function (event, now, before, ...rest) {
+    if (event === 'change' && inherited && !isParent[0]) {
+      inherited = false;
+      if (now.ino && before.ino && ['size', 'mtimeMs', 'mode'].every((key) => now[key] === before[key])) return false;
+    }
+    return emit.call(this, event, now, before, ...rest);
+  };
+  return watcher;
+});
+
 // A worker that is given an environment of its own would not load this file.
 threads.Worker = new Proxy(threads.Worker, {
   construct(Worker, [file, options], target) {

@@ -1,0 +1,162 @@
+package egress
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A host's address is one of the function's own. A server that listens on all its addresses
+// would so answer its own calls to a host on the same port, and leave that port to no gate.
+// So gates listen out of the way, and a BPF program picks the listener for each connection to a
+// host's address: the route's gate, or none. See the kernel's prog_sk_lookup.
+
+// maxSteered bounds an instance's routes.
+const maxSteered = 4096
+
+// isSteered is false for the addresses at which a server does mean itself. The program asks the same.
+func isSteered(addr netip.Addr) bool {
+	bytes := addr.As4()
+	return bytes[0] != 127 || bytes[1] == namedNet || bytes[1] == wildcardNet
+}
+
+// asideAddress is where the nth gate listens. No server wants that port.
+func asideAddress(n int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, asideNet, byte(n >> 8), byte(n)}), 1)
+}
+
+// A steering is the program's table, and its hold on the network.
+type steering struct{ table, link *os.File }
+
+// A steeringKey is a route's address as the program is given it.
+type steeringKey struct {
+	Address [4]byte
+	Port    uint32
+}
+
+// newSteering must run in the function's network.
+func newSteering() (_ *steering, err error) {
+	s := &steering{}
+	defer func() {
+		if err != nil {
+			s.close()
+			err = fmt.Errorf("steering connections to allowed hosts, for which a node needs CAP_BPF and CONFIG_BPF_SYSCALL: %w", err)
+		}
+	}()
+	table := struct{ Type, KeyBytes, ValueBytes, Entries uint32 }{unix.BPF_MAP_TYPE_SOCKHASH, uint32(binary.Size(steeringKey{})), 8, maxSteered}
+	if s.table, err = bpfObject(unix.BPF_MAP_CREATE, &table); err != nil {
+		return nil, err
+	}
+	code, license := steeringProgram(int32(s.table.Fd())), []byte("Apache-2.0\x00")
+	program, err := bpfObject(unix.BPF_PROG_LOAD, &struct {
+		Type, Length  uint32
+		Code, License unsafe.Pointer
+		_             [11]uint32 // for a log, flags, a name and a device
+		Attachment    uint32
+	}{Type: unix.BPF_PROG_TYPE_SK_LOOKUP, Length: uint32(len(code)), Code: unsafe.Pointer(&code[0]), License: unsafe.Pointer(&license[0]), Attachment: unix.BPF_SK_LOOKUP})
+	if err != nil {
+		return nil, err
+	}
+	defer program.Close()
+	network, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	s.link, err = bpfObject(unix.BPF_LINK_CREATE, &struct{ Program, Target, Attachment uint32 }{uint32(program.Fd()), uint32(network.Fd()), unix.BPF_SK_LOOKUP})
+	return s, err
+}
+
+// lead sends an address's connections to a listener, until that is closed.
+func (s *steering) lead(from netip.AddrPort, to *net.TCPListener) error {
+	err := net.ErrClosed
+	control(s.table, func(table int) {
+		control(to, func(fd int) {
+			_, err = callBPF(unix.BPF_MAP_UPDATE_ELEM, &struct {
+				Table uint64
+				Key   *steeringKey
+				Value *uint64
+				Flags uint64
+			}{uint64(table), &steeringKey{from.Addr().As4(), uint32(from.Port())}, new(uint64(fd)), unix.BPF_ANY})
+		})
+	})
+	return err
+}
+
+func (s *steering) close() {
+	s.link.Close()
+	s.table.Close()
+}
+
+// callBPF takes a member of the kernel's bpf_attr, as a little-endian machine of 64 bits lays it out.
+func callBPF[T any](command uintptr, attributes *T) (uintptr, error) {
+	defer runtime.KeepAlive(attributes)
+	for {
+		result, _, errno := unix.Syscall(unix.SYS_BPF, command, uintptr(unsafe.Pointer(attributes)), unsafe.Sizeof(*attributes))
+		if errno == 0 {
+			return result, nil
+		} else if errno != unix.EAGAIN && errno != unix.EINTR { // the verifier gives way to any signal
+			return 0, os.NewSyscallError("bpf", errno)
+		}
+	}
+}
+
+func bpfObject[T any](command uintptr, attributes *T) (*os.File, error) {
+	fd, err := callBPF(command, attributes)
+	if err != nil {
+		return nil, err
+	}
+	return os.NewFile(fd, "bpf"), nil
+}
+
+// An instruction is the kernel's bpf_insn.
+type instruction struct {
+	code, registers uint8
+	offset          int16
+	value           int32
+}
+
+func steeringProgram(table int32) []instruction {
+	const (
+		r0, r1, r2, r3, lookup, socket, stack = 0, 1, 2, 3, 6, 7, 10 // registers
+		family, protocol, address, port       = 8, 12, 40, 60        // offsets into bpf_sk_lookup
+		find, release, assign                 = 1, 86, 124           // the kernel's functions
+		drop, pass                            = 0, 1
+	)
+	op := func(code, to, from uint8, offset int16, value int32) instruction {
+		return instruction{code, from<<4 | to, offset, value}
+	}
+	move := func(to, from uint8) instruction { return op(unix.BPF_ALU64|unix.BPF_MOV|unix.BPF_X, to, from, 0, 0) }
+	set := func(to uint8, value int32) instruction { return op(unix.BPF_ALU64|unix.BPF_MOV, to, 0, 0, value) }
+	load := func(size uint8, offset int16) instruction {
+		return op(unix.BPF_LDX|unix.BPF_MEM|size, r2, lookup, offset, 0)
+	}
+	store := func(offset int16) instruction { return op(unix.BPF_STX|unix.BPF_MEM|unix.BPF_W, stack, r2, offset, 0) }
+	skipIf := func(register, test uint8, value int32, count int16) instruction {
+		return op(unix.BPF_JMP|test, register, 0, count, value)
+	}
+	call := func(function int32) instruction { return op(unix.BPF_JMP|unix.BPF_CALL, 0, 0, 0, function) }
+	exit := op(unix.BPF_JMP|unix.BPF_EXIT, 0, 0, 0, 0)
+	return []instruction{
+		move(lookup, r1),
+		// Leave alone all but TCP over IPv4, to an address that is steered.
+		load(unix.BPF_W, family), skipIf(r2, unix.BPF_JEQ, unix.AF_INET, 2), set(r0, pass), exit,
+		load(unix.BPF_W, protocol), skipIf(r2, unix.BPF_JEQ, unix.IPPROTO_TCP, 2), set(r0, pass), exit,
+		load(unix.BPF_B, address), skipIf(r2, unix.BPF_JNE, 127, 5),
+		load(unix.BPF_B, address+1), skipIf(r2, unix.BPF_JEQ, namedNet, 3), skipIf(r2, unix.BPF_JEQ, wildcardNet, 2), set(r0, pass), exit,
+		// Look the address up, and refuse the connection if it has no gate.
+		load(unix.BPF_W, address), store(-8), load(unix.BPF_W, port), store(-4),
+		op(unix.BPF_LD|unix.BPF_IMM|unix.BPF_DW, r1, unix.BPF_PSEUDO_MAP_FD, 0, table), {},
+		move(r2, stack), op(unix.BPF_ALU64|unix.BPF_ADD, r2, 0, 0, -8), call(find),
+		skipIf(r0, unix.BPF_JNE, 0, 2), set(r0, drop), exit,
+		// Give it to the gate.
+		move(socket, r0), move(r1, lookup), move(r2, socket), set(r3, 0), call(assign),
+		move(r1, socket), call(release), set(r0, pass), exit,
+	}
+}

@@ -1,0 +1,131 @@
+package process_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os/exec"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+func TestCallToAHostOnTheServersOwnPortNeverReachesTheServer(t *testing.T) {
+	t.Parallel()
+	var accepted atomic.Int32
+	port := echo(t, &accepted)
+	resolver := startDNS(t, "--host-record=holds.shop.test,late.shop.test,127.0.0.1")
+	before := fmt.Sprintf(`import threading
+def talk(host):
+    try:
+        with socket.create_connection((host, %d), timeout=20) as conn:
+            conn.sendall(b"host")
+            return conn.recv(9).decode()
+    except OSError as error:
+        return error.errno
+def answer_itself():
+    while True:
+        with own.accept()[0] as conn: conn.recv(9); conn.sendall(b"itself")
+early = talk("holds.shop.test")
+own = socket.create_server(("", %[1]d), family=socket.AF_INET6, dualstack_ipv6=True); threading.Thread(target=answer_itself).start()
+late = talk("holds.shop.test")`, port)
+	const ask = `answer = {early, late, talk("holds.shop.test")}, talk("127.0.0.1")`
+	refusal := fmt.Sprint(int(syscall.ECONNREFUSED))
+	for name, c := range map[string]struct{ allowed, ask, want string }{
+		"exact":        {fmt.Sprint("holds.shop.test:", port), ask, "({'host'}, 'itself')"},
+		"wildcard":     {fmt.Sprint("*.shop.test:", port), ask + `, talk("late.shop.test")`, "({'host'}, 'itself', 'host')"},
+		"another port": {"holds.shop.test", ask, "({" + refusal + "}, 'itself')"},
+		"an address":   {"192.0.2.7:5432", `answer = talk("192.0.2.7")`, refusal},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			v := newVault(nil)
+			v.resolver = resolver
+			s, err := v.warm(t, before, func(fn *manifest.Function) { fn.AllowHosts = []string{c.allowed} })
+			if err != nil {
+				t.Fatal(err)
+			}
+			expect(t, s.clone(s.whole()), c.ask, c.want)
+		})
+	}
+}
+
+func TestAbandonedCallsDoNotCutACloneOffFromItsHost(t *testing.T) {
+	t.Parallel()
+	listener, host, port := upstream(t)
+	s := warmUnruly(t, fmt.Sprintf(`dial = lambda: socket.create_connection(("localhost", %d), timeout=30)`, port), host)
+	listener.SetDeadline(time.Time{})
+	answerLate := make(chan struct{})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				switch asked, _ := io.ReadAll(conn); string(asked) {
+				case "hang":
+					<-t.Context().Done()
+				case "late":
+					<-answerLate
+				}
+				conn.Write([]byte("paid"))
+			}()
+		}
+	}()
+	in := s.clone(s.whole())
+	expect(t, in, `global patient; patient = dial(); patient.sendall(b"late"); patient.shutdown(socket.SHUT_WR)`, "")
+	expect(t, in, `
+for _ in range(600):
+    with dial() as conn: conn.sendall(b"hang")
+conn = dial(); conn.shutdown(socket.SHUT_WR); answer = conn.recv(9)`, "b'paid'")
+	close(answerLate)
+	expect(t, in, `answer = patient.recv(9)`, "b'paid'")
+}
+
+// onePermit is a limit of one connection.
+type onePermit chan struct{}
+
+func (p onePermit) Acquire(ctx context.Context, _ string, _ int) (func(), error) {
+	select {
+	case p <- struct{}{}:
+		return func() { <-p }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func TestClosedConnectionToASilentHostGivesUpItsPermit(t *testing.T) {
+	runtime.LockOSThread() // the isolated process ends with this thread, and a jail ends those that it takes
+	defer runtime.UnlockOSThread()
+	nft := testenv.Tool(t, "nft")
+	testenv.Need(t, syscall.Geteuid() == 0, "root")
+	if !testenv.Isolated(t) {
+		return
+	}
+	var accepted atomic.Int32
+	port := echo(t, &accepted)
+	host := fmt.Sprint("localhost:", port)
+	s := warmUnruly(t, fmt.Sprintf(`
+def reconnect():
+    global conn
+    for _ in range(15):
+        try:
+            conn = socket.create_connection(("localhost", %d)); conn.sendall(b"ping")
+            return conn.recv(4)
+        except ConnectionRefusedError: pass`, port), host)
+	s.fn.ConnectionLimits, s.Runtime = map[string]int{host: 1}, process.New(process.Config{Permits: make(onePermit, 1)})
+	defer s.Close()
+	in := s.clone(s.whole())
+	expect(t, in, `answer = reconnect()`, "b'ping'")
+	// As after a failover, the connection that is open goes silent, and new ones work.
+	rules := fmt.Sprintf(`add table ip f; add set ip f new { type inet_service; flags dynamic; }; add chain ip f c { type filter hook input priority 0; };
+		add rule ip f c tcp dport %d tcp flags syn add @new { tcp sport }; add rule ip f c tcp dport %[1]d tcp sport != @new drop`, port)
+	if out, err := exec.Command(nft, rules).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	expect(t, in, `conn.sendall(b"lost"); conn.close(); answer = reconnect()`, "b'ping'")
+}
