@@ -68,6 +68,7 @@ in_parent = {}
 // Each way takes MB of memory, against a limit of 200, and leaves little of it mapped.
 func TestMemoryInNamelessFilesCountsAgainstTheLimit(t *testing.T) {
 	s := warmUnruly(t, `kept = []; libc.shmat.restype = ctypes.c_long`)
+	s.grow = spareMemory // or the clone is replaced before it comes to its limit
 	img := s.whole()
 	for name, hoard := range map[string]string{
 		"memfd": `fd = os.memfd_create("hoard")
