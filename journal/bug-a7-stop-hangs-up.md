@@ -7,6 +7,6 @@
 **Fix.** It now ends the requests first: it hangs up on its peers, kills its instances, empties its queues and tries nothing again. The clients get 502 with `may_have_run`, or 429, and 2 s to read it.
 Waiting out every timeout was rejected, since `--drain-timeout` would then bound nothing.
 
-**Tests.** `TestRequestThatOutlastsAStopGetsAnError`, for a forwarded request. The paths for a running and a queued one were only read.
+**Tests.** `TestRequestThatOutlastsAStopGetsAnError`, for a forwarded request and one that runs on the node. The path for a queued one was only read.
 
 **Cost.** Such a stop takes up to 2 s longer.

@@ -45,7 +45,9 @@ const (
 	// wholeQuotaPatience is how long a stop waits for etcd and an heir, if the node
 	// has all of a function's rights. It outlasts a stall and the election after it.
 	wholeQuotaPatience = 10 * time.Second
-	drainPoll          = 20 * time.Millisecond
+	// copiesPatience is how long a stop waits for etcd, if the node has stored copies. It outlasts an election.
+	copiesPatience = 5 * time.Second
+	drainPoll      = 20 * time.Millisecond
 	// heirCount spreads the rights a little; planners move them on from there.
 	heirCount = 4
 )
@@ -324,17 +326,26 @@ func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) err
 	}
 }
 
-// moveCopies does not hold a stop up for want of etcd. The copies stay on the disk, and
+// moveCopies holds a stop up for etcd only briefly. The copies stay on the disk, and
 // the node cannot be removed while one of them is the last.
 func (dr *drainer) moveCopies(ctx context.Context, handOver func(context.Context) error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var patience time.Duration
+	if len(dr.depot.Stored()) > 0 {
+		patience = copiesPatience
+	}
 	go func() {
 		defer cancel()
-		for catalogAnswers(ctx, dr.catalog) && poll.Sleep(ctx, planningRound) {
+		for heard := time.Now(); poll.Sleep(ctx, planningRound); {
+			if catalogAnswers(ctx, dr.catalog) {
+				heard = time.Now()
+			} else if time.Since(heard) > patience {
+				return
+			}
 		}
 	}()
-	if err := handOver(ctx); err != nil {
+	if err := handOver(ctx); err != nil && len(dr.depot.Stored()) > 0 {
 		dr.log.Warn("stopping with stored copies that may be needed, so keep this node's disk", "err", err)
 	}
 }

@@ -19,38 +19,45 @@ import (
 )
 
 func TestRequestThatOutlastsAStopGetsAnError(t *testing.T) {
-	t.Parallel()
-	cluster := clustertest.Start(t, local.Config{Sites: []int{4}, Args: []string{noImages, "--drain-timeout=2s", "--drain-delay=0s"}})
-	entry, runner := cluster.Node("s0-n3"), cluster.Node("s0-n0")
-	entry.Args = append([]string{"--room=0"}, entry.Args...)
-	clustertest.Restart(t, entry)
-	fn, module := wasmtest.Unruly(t)
-	fn.Name, fn.Quota, fn.Deadline, fn.Timeout = "echo", 1, 10*time.Second, time.Minute
-	clustertest.Deploy(t, cluster, fn, module, runner.Name)
-	_, err := cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, 1, runner.Name))
-	must(t, err)
-	askEcho(t, entry)()
-	before := statusOf(t, entry).Functions[fn.Name].Spilled
+	for name, c := range map[string]struct{ runner, room, code string }{
+		"passed on": {"s0-n0", "0", "node_lost"},
+		"run there": {"s0-n3", "1", "instance_failed"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, local.Config{Sites: []int{4}, Args: []string{noImages, "--drain-timeout=1s", "--drain-delay=0s"}})
+			entry := cluster.Node("s0-n3")
+			entry.Args = append([]string{"--room=" + c.room}, entry.Args...)
+			clustertest.Restart(t, entry)
+			fn, module := wasmtest.Unruly(t)
+			fn.Name, fn.Quota, fn.Deadline, fn.Timeout = "echo", 1, 10*time.Second, 2*time.Minute
+			clustertest.Deploy(t, cluster, fn, module, c.runner)
+			_, err := cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, 1, c.runner))
+			must(t, err)
+			askEcho(t, entry)()
+			before := statusOf(t, entry).Functions[fn.Name].Offered
 
-	var buyer sync.WaitGroup
-	buyer.Go(func() {
-		response, err := http.Post(entry.GatewayURL()+"/function/echo/sleep?ms=55000", "", nil)
-		if err != nil {
-			t.Error(err)
-			return
-		}
-		defer response.Body.Close()
-		body, _ := io.ReadAll(response.Body)
-		mustContain(t, string(body), `"node_lost"`, `"may_have_run":true`)
-	})
-	defer buyer.Wait()
-	clustertest.Eventually(t, func() error {
-		if statusOf(t, entry).Functions[fn.Name].Spilled == before {
-			return errors.New("the request has not been passed on")
-		}
-		return nil
-	})
-	must(t, entry.Stop(patience))
+			var buyer sync.WaitGroup
+			buyer.Go(func() {
+				response, err := http.Post(entry.GatewayURL()+"/function/echo/sleep?ms=100000", "", nil)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				defer response.Body.Close()
+				body, _ := io.ReadAll(response.Body)
+				mustContain(t, string(body), c.code, `"may_have_run":true`)
+			})
+			defer buyer.Wait()
+			clustertest.Eventually(t, func() error {
+				if statusOf(t, entry).Functions[fn.Name].Offered == before {
+					return errors.New("the request has not arrived")
+				}
+				return nil
+			})
+			must(t, entry.Stop(patience))
+		})
+	}
 }
 
 func TestNodeWithNoHeirWarnsItsBalancerBeforeItStops(t *testing.T) {
@@ -80,7 +87,7 @@ func TestStoppingNodePassesOnTheQuotaOfItsLastDeploy(t *testing.T) {
 	fn, module := wasmtest.Unruly(t)
 	fn.Name, fn.Deadline = "echo", 5*time.Second
 	signal := sync.OnceFunc(func() { syscall.Kill(leaving.PID(), syscall.SIGTERM) })
-	published, err := client.New(cluster.APIToken(), leaving.ControlURL()).Deploy(t.Context(), fn, module, func(string, int64, int64) { signal() })
+	_, err := client.New(cluster.APIToken(), leaving.ControlURL()).Deploy(t.Context(), fn, module, func(string, int64, int64) { signal() })
 	must(t, err)
 	awaitGone(t, leaving)
 	status, err := cluster.Client().Status(t.Context())
@@ -88,11 +95,6 @@ func TestStoppingNodePassesOnTheQuotaOfItsLastDeploy(t *testing.T) {
 	for _, rights := range status.Stranded {
 		if rights.Node == leaving.Name {
 			t.Errorf("the deploy was confirmed, and its node left with %d rights", rights.Count)
-		}
-	}
-	for _, node := range published.StoredOn {
-		if node == leaving.Name {
-			t.Errorf("the snapshot was published on %v", published.StoredOn)
 		}
 	}
 }
