@@ -64,7 +64,7 @@ allocations more, and with 64 callers took 17 µs where it took 13.
 - When idle connections alone fill the budget, the least used are closed, and a close can cross with a request. That is probably
   the one checkout lost above. In the first and last rows the idle attack came last, beside checkouts on new connections only.
   That hid whatever it does to buyers, so they now stay for it. Three runs with six such floods each lost none of their 44,930 checkouts.
-- A 50 KB answer fits in the kernel's buffers, so the node never waits for its reader. One of several hundred KB, or a request that is
-  more than half a second late, is over the floor, and is ranked with the attackers.
+- A 50 KB answer fits in the kernel's buffers, so the node never waits for its reader. A request that is
+  more than half a second late is over the floor, and is ranked with the attackers.
 - The kernel's receive buffers are outside the budget. Its send buffers hold 64 KiB of unsent answer each.
 - A long header that is refused is not counted as demand, as its function is not known yet.

@@ -13,6 +13,10 @@ const (
 	// A client is stalled if the node is blocked on its socket, and it has not
 	// moved progressBytes for stallTime.
 	stallTime, progressBytes = 20 * time.Millisecond, 16 << 10
+	// A large body or answer is never stalled while it moves at steadyRate, in bytes a second. What
+	// it moves faster counts for later, up to its credit. A reader is seen to move only a whole piece at a time.
+	steadyRate                   = 8 << 10
+	sendingCredit, readingCredit = 2 * time.Second, rawio.SmallBytes / steadyRate * time.Second
 	// lastWordTime is all that is left to a client that was shed, to be told so.
 	lastWordTime = 100 * time.Millisecond
 )
@@ -27,10 +31,12 @@ type account struct {
 
 	mu       sync.Mutex
 	held     int64
-	blocked  int16 // POLLIN or POLLOUT during a read or a write, else 0
+	owner    *share        // nil if it counts for no client
+	credit   time.Duration // 0 unless a large body or answer is on its way
+	blocked  int16         // POLLIN or POLLOUT during a read or a write, else 0
 	deadline time.Time
 	uses     int       // how often it has been used, while it is idle; otherwise 0
-	since    time.Time // when the client last made progress
+	since    time.Time // when the client last made progress, or with credit when it will have fallen behind
 	moved    int       // bytes since then
 	shed     bool      // the budget counts neither its bytes nor its descriptor
 }
@@ -88,9 +94,19 @@ func (a *account) end(moved int, err error) {
 		a.setShed(false)
 		a.SetDeadline(a.deadline)
 	}
-	if a.blocked, a.moved = 0, a.moved+moved; a.moved >= progressBytes {
+	if a.blocked, a.moved = 0, a.moved+moved; a.credit > 0 {
+		now := time.Now()
+		a.since = now.Add(min(a.since.Sub(now)+time.Duration(moved)*time.Second/steadyRate, a.credit))
+	} else if a.moved >= progressBytes {
 		a.since, a.moved = time.Now(), 0
 	}
+}
+
+// beginTransfer says that the client's step is a large body or answer, and what credit it begins with.
+func (a *account) beginTransfer(first, most time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.since, a.credit = time.Now().Add(first), most
 }
 
 // awaitClient gives the client that long for its next step, to send or to read.
@@ -104,7 +120,7 @@ func (a *account) await(patience time.Duration, uses int) {
 	if a.shed {
 		patience = lastWordTime
 	}
-	a.since, a.moved, a.uses = time.Now(), 0, uses
+	a.since, a.moved, a.uses, a.credit = time.Now(), 0, uses, 0
 	a.deadline = a.since.Add(patience)
 	a.SetDeadline(a.deadline)
 }
@@ -140,6 +156,7 @@ func (a *account) setShed(shed bool) {
 	}
 	a.budget.held.Add(sign * a.held)
 	a.budget.connections.Add(sign)
+	a.owner.add(sign*a.held, sign)
 }
 
 func (a *account) wasShed() bool {
@@ -157,7 +174,13 @@ func (a *account) hold(bytes int64) bool {
 	}
 	more := a.fixed + bytes - a.held
 	a.held += more
+	a.owner.add(more, 0)
+	if a.credit > 0 { // it will not be shed, so it gets none of the overdraft
+		bytes = max(bytes, smallRequest+1)
+	}
 	a.mu.Unlock()
-	a.budget.add(more)
-	return a.budget.admits(bytes)
+	b := a.budget
+	b.add(more)
+	short := b.held.Load() > b.limit.Load() || bytes > smallRequest && b.tight()
+	return b.admits(bytes) && !(short && a.ofHog())
 }

@@ -37,6 +37,9 @@ func (x *Exchange) readBody(limit int) *problem {
 	} else if most > limit {
 		return tooLarge
 	}
+	if !x.chunked() && most > smallRequest {
+		x.account.beginTransfer(0, sendingCredit)
+	}
 	if x.request.MayContinue() {
 		io.WriteString(x.conn, "HTTP/1.1 100 Continue\r\n\r\n") // if this fails, so does the read
 	}
@@ -68,6 +71,9 @@ func (x *Exchange) readBody(limit int) *problem {
 
 // grow makes x.encoded hold at least that many bytes, if the budget allows. It will need no more than most.
 func (x *Exchange) grow(least, most int) bool {
+	if x.chunked() && least > smallRequest && cap(x.encoded) <= smallRequest {
+		x.account.beginTransfer(sendingCredit, sendingCredit)
+	}
 	var larger []byte
 	if least > keptBuffer {
 		if spare, ok := largeBuffers.Get().(*[]byte); ok && cap(*spare) >= least && cap(*spare) <= 2*most {

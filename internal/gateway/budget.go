@@ -35,18 +35,25 @@ const (
 
 // A Budget bounds what a node holds for its clients: descriptors, and memory for
 // connections, headers, bodies and answers. When either runs out, stalled clients
-// are shed. If that is not enough, new requests are refused.
+// are shed. If that is not enough, new requests are refused. Both come first to a hog.
 type Budget struct {
 	base           int64
 	maxConnections int64
 	limit, held    atomic.Int64 // bytes
 	connections    atomic.Int64 // those that were shed no longer count
 	garbage        atomic.Int64 // bytes discarded, and not yet collected
+	answers        atomic.Int64 // of held, the bytes of large answers
 	collecting     sync.Mutex
 
-	mu       sync.Mutex // taken before any account's
-	accounts map[*account]struct{}
-	shedAt   time.Time // no search before this
+	born         time.Time
+	shares       [shares]share
+	lastCaller   atomic.Pointer[share]
+	companyUntil atomic.Int64 // since born
+
+	mu        sync.Mutex // taken before any account's
+	accounts  map[*account]struct{}
+	shedAt    time.Time // no search before this
+	readersAt time.Time // nor one for stalled readers before this
 }
 
 // newBudget returns a budget of that many bytes, and of three quarters of the
@@ -54,7 +61,7 @@ type Budget struct {
 func newBudget(bytes int64) *Budget {
 	files := unix.Rlimit{Cur: math.MaxInt32}
 	unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for a bad argument
-	b := &Budget{base: bytes, maxConnections: int64(files.Cur / 4 * 3), accounts: map[*account]struct{}{}}
+	b := &Budget{base: bytes, born: time.Now(), maxConnections: int64(files.Cur / 4 * 3), accounts: map[*account]struct{}{}}
 	b.limit.Store(bytes)
 	return b
 }
@@ -110,8 +117,21 @@ func (b *Budget) shed(maxConnections int64) {
 	}
 	maxBytes, maxConnections = maxBytes-maxBytes/8, maxConnections-maxConnections/8
 
-	idle, stalled := b.suspects(now)
+	idle, stalled, steadyBytes := b.suspects(now)
 	before := b.held.Load()
+	// A hog can keep each of its connections too busy to count as stalled for long.
+	ofHog := func(s suspect) bool {
+		if !over() || !s.ofHog() {
+			return false
+		}
+		s.shedIfStalled(now)
+		return true
+	}
+	idle, stalled = slices.DeleteFunc(idle, ofHog), slices.DeleteFunc(stalled, ofHog)
+	if steadyBytes > maxBytes/2 && !b.strained() && b.connections.Load() <= maxConnections {
+		// Steady transfers may fill the budget. A late buyer is what the overdraft is for.
+		stalled = slices.DeleteFunc(stalled, func(s suspect) bool { return s.bytes <= smallRequest+s.fixed })
+	}
 	// To close an idle connection loses a request only if one crosses with it. That is
 	// not worth risking for a few, so together they may keep half of the budget.
 	var idleBytes int64
@@ -139,22 +159,25 @@ type suspect struct {
 	waste float64
 }
 
-// suspects returns the idle connections and the stalled requests, each in the order of shedding.
+// suspects returns the idle connections and the stalled requests, each in the order of shedding,
+// and what the transfers hold that are not stalled.
 // A connection that was used often is likely to be used again, so it goes late. mu is held.
-func (b *Budget) suspects(now time.Time) (idle, stalled []suspect) {
+func (b *Budget) suspects(now time.Time) (idle, stalled []suspect, steadyBytes int64) {
 	for a := range b.accounts {
 		a.mu.Lock()
 		if s := (suspect{a, a.held, a.uses, a.waste(now)}); s.waste > 0 && s.uses > 0 {
 			idle = append(idle, s)
 		} else if s.waste > 0 {
 			stalled = append(stalled, s)
+		} else if a.credit > 0 && !a.shed {
+			steadyBytes += s.bytes
 		}
 		a.mu.Unlock()
 	}
 	worstFirst := func(a, b suspect) int { return cmp.Or(cmp.Compare(a.uses, b.uses), cmp.Compare(b.waste, a.waste)) }
 	slices.SortFunc(idle, worstFirst)
 	slices.SortFunc(stalled, worstFirst)
-	return idle, stalled
+	return idle, stalled, steadyBytes
 }
 
 // tight reports whether more than half of the budget is held.

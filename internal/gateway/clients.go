@@ -26,10 +26,18 @@ var clientSeed = maphash.MakeSeed()
 // clientOf tells whose an encoded request is, on any node.
 func clientOf(request []byte) fair.Client {
 	if key := abi.RequestField(request, []byte(clientKeyHeader)); key != nil {
-		return fair.Client(maphash.Bytes(clientSeed, key))
+		return clientBy(key, netip.Addr{})
 	}
 	socket, _ := netip.ParseAddrPort(string(abi.RequestField(request, []byte(abi.ClientAddrHeader))))
-	return fair.Client(maphash.Comparable(clientSeed, lobby.Subscriber(socket.Addr()).As16()))
+	return clientBy(nil, socket.Addr())
+}
+
+// clientBy goes by the key, if there is one.
+func clientBy(key []byte, ip netip.Addr) fair.Client {
+	if len(key) > 0 {
+		return fair.Client(maphash.Bytes(clientSeed, key))
+	}
+	return fair.Client(maphash.Comparable(clientSeed, lobby.Subscriber(ip).As16()))
 }
 
 // withinRateLimit counts a request against its client's limit, of so many in a

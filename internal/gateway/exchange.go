@@ -27,6 +27,7 @@ type connection struct {
 	https    bool    // the client speaks TLS
 	hangUp   *hangUp
 	account  *account
+	owner    *share // of the account, between requests; nil for a trusted proxy
 	draining *atomic.Bool
 }
 
@@ -163,6 +164,9 @@ func (x *Exchange) write(header, body []byte) error {
 	first := min(len(body), keptBuffer/2)
 	x.out = append(header, body[:first]...)
 	x.account.awaitClient(writeTimeout)
+	if len(body) > smallRequest {
+		x.account.beginTransfer(readingCredit, readingCredit) // at first the kernel's buffers hide whether it reads
+	}
 	x.hold(cap(body))
 	x.answering = true
 	_, err := x.conn.Write(x.out)

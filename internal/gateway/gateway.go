@@ -23,6 +23,7 @@ import (
 type Peers interface {
 	Usable(node string) bool
 	Connect(node string)
+	Backlog(node string) (bytes int)
 	Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
 }
 
@@ -53,6 +54,8 @@ type Gateway struct {
 	lastID    atomic.Uint64
 	budget    *Budget
 	directory atomic.Pointer[directory]
+
+	largeCallers, largePaths marks // those that have lately had large answers
 }
 
 // New returns a gateway with no functions. wake is called, and must not block,

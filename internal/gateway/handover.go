@@ -44,7 +44,7 @@ type handBack struct {
 }
 
 // peerProblems numbers the outcomes on the wire. Add only at the end.
-var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare, notIdempotent}
+var peerProblems = []*problem{nil, overloaded, instanceFailed, nodeLost, timedOut, badResponse, hungUp, overShare, notIdempotent, answerDropped}
 
 func (h handOver) appendHeader(dst []byte) []byte {
 	return appendHeader(dst, tagOf(int(h.origin), h.repeatable), h.budget, h.function)

@@ -10,6 +10,8 @@ import (
 type Hosts struct {
 	Functions map[string]string // by host; these win over a manifest's
 	Domain    string            // if set, each function is also <name>.<Domain>
+	// Own is the name by which the commands reach this node. There /function/<name> is that function's, whoever else has the host.
+	Own string
 }
 
 // A directory finds the function that a request is for. It is replaced, never changed.
@@ -20,7 +22,8 @@ type directory struct {
 
 // list makes the gateway serve f under a name, or nothing if f is nil.
 func (g *Gateway) list(name string, f *Function) {
-	d := &directory{functions: maps.Clone(g.directory.Load().functions), hosts: Hosts{map[string]string{}, g.options.Hosts.Domain}}
+	d := &directory{functions: maps.Clone(g.directory.Load().functions), hosts: g.options.Hosts}
+	d.hosts.Functions = map[string]string{}
 	if d.functions[name] = f; f == nil {
 		delete(d.functions, name)
 	}
@@ -40,6 +43,9 @@ func (h Hosts) locate(host, uri string) (function, rest string, ok bool) {
 	}
 	host, _, _ = strings.Cut(host, ":")
 	host = strings.ToLower(strings.TrimSuffix(host, "."))
+	if function, rest, ok := splitURI(uri); ok && host != "" && strings.EqualFold(host, strings.TrimSuffix(h.Own, ".")) {
+		return function, rest, true
+	}
 	label, domain, _ := strings.Cut(host, ".")
 	if function, ok := h.Functions[host]; ok {
 		return function, uri, true

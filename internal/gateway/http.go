@@ -55,6 +55,7 @@ func (g *Gateway) Handle(x *Exchange) {
 
 func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 	span := f.traceClient(x)
+	defer x.account.assign(x.owner)
 	answer, trouble := f.admit(x, uri, host, id)
 	if span != nil {
 		span.End(outcomeOf(id.Value, answer, trouble))
@@ -65,7 +66,10 @@ func (f *Function) handle(x *Exchange, uri, host string, id abi.Field) {
 			trouble = badResponse
 		case isStream(response):
 			trouble = streamAnswered
+		case !f.holdAnswer(x, uri, answer.Response):
+			trouble = answerDropped
 		default:
+			defer x.account.budget.releaseAnswer(answer.Response)
 			f.answered.Add(1)
 			x.answer(response, id,
 				abi.Field{Name: InstanceHeader, Value: answer.Instance},
@@ -113,12 +117,18 @@ func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.
 	if name := g.options.ClientHeader; name != "" {
 		from.key = x.request.Header.Peek(name)
 	}
+	client := clientBy(from.key, from.ip)
+	share := x.account.budget.shareOf(client)
+	x.account.budget.noteCaller(share)
+	if x.account.assign(share); from.proxied && g.options.Proxies.include(from.ip) && len(from.key) == 0 {
+		x.account.assign(nil) // the proxy has named no client
+	}
 	trouble := x.encode(uri, host, from, id, int(spec.MaxBodyBytes))
 	if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
-		f.pause(x.hangUp.ctx, clientOf(x.encoded))
+		f.pause(x.hangUp.ctx, client)
 		return dispatch.Answer{}, rateLimited
 	}
-	if trouble == nil && !x.hold(0) {
+	if trouble == nil && !(x.hold(0) && f.expectsRoom(x, uri)) {
 		trouble = x.refusal()
 	}
 	if trouble == nil || trouble == overloaded { // a refusal is demand too

@@ -39,6 +39,7 @@ var (
 	badResponse     = &problem{"bad_response", http.StatusBadGateway, true, "The function's response is missing, too large or not well formed."}
 	nodeLost        = &problem{"node_lost", http.StatusBadGateway, true, "The node that had the request stopped answering."}
 	timedOut        = &problem{"function_timeout", http.StatusGatewayTimeout, true, "The function ran past its timeout and was killed."}
+	answerDropped   = &problem{"answer_dropped", http.StatusServiceUnavailable, true, "The function answered, but too many large answers are waiting to be sent."}
 	nodeFailed      = &problem{"internal_error", http.StatusInternalServerError, true, "The node failed on the request. Its log says why."}
 	noTunnel        = &problem{"streaming_unsupported", http.StatusNotImplemented, false, "CONNECT is not supported: a gateway makes no tunnels."}
 	// notIdempotent is for other nodes alone.

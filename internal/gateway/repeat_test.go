@@ -124,6 +124,7 @@ func (panickingPeers) Call(context.Context, string, time.Duration, ...[]byte) ([
 func TestAPanicInTheGatewayIsAnsweredAndHoldsNothing(t *testing.T) {
 	s := newShop(t, true, Options{})
 	s.front.gateway.peers = panickingPeers{s.peers}
+	s.Server = serve(t, s.handler)
 	c := call(t, s.Server, getOf("/"))
 	c.expect(t, "GET", http.StatusInternalServerError, `"may_have_run":true`)
 	c.expectEnd(t)

@@ -172,7 +172,7 @@ func (f *Function) forward(ctx context.Context, to route.Choice, request []byte,
 var peerBuffers = sync.Pool{New: func() any { return new([newBuffer]byte) }}
 
 // ServePeer answers a request that another node has handed over.
-func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byte {
+func (g *Gateway) ServePeer(ctx context.Context, from string, payload []byte) []byte {
 	call, ok := parseHandOver(payload)
 	f := g.directory.Load().functions[call.function]
 	if !ok || f == nil {
@@ -188,11 +188,22 @@ func (g *Gateway) ServePeer(ctx context.Context, _ string, payload []byte) []byt
 		wait, _ := f.pool.Outlook()
 		return handBack{wait: wait, problem: overloaded, repeatable: call.repeatable}.encode()
 	}
+	caller := callerOf(call)
+	if g.fillsLink(caller, from, refuseRepliesAt) { // unlike overloaded, this leaves the link open to other clients
+		wait, _ := f.pool.Outlook()
+		return handBack{wait: wait, problem: overShare, repeatable: call.repeatable}.encode()
+	}
 	buffer := peerBuffers.Get().(*[newBuffer]byte)
 	defer peerBuffers.Put(buffer)
 	reply := handBack{repeatable: call.repeatable}
 	span := g.tracePeer(call)
 	reply.answer, reply.problem = f.place(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget), call.repeatable)
+	if len(reply.answer.Response) > smallRequest {
+		if g.fillsLink(caller, from, dropRepliesAt) {
+			reply.answer, reply.problem = dispatch.Answer{}, answerDropped
+		}
+		g.largeCallers.add(g.now(), caller)
+	}
 	if span != nil {
 		span.End(outcomeOf("", reply.answer, reply.problem))
 	}

@@ -88,6 +88,10 @@ func (s *Server) Serve() {
 			time.Sleep(shedPause)
 		}
 		if s.budget.strained() {
+			if s.budget.isHog(s.ownerOf(addressOf(conn.RemoteAddr())), 0) { // to wait for it would keep the others waiting too
+				conn.Close()
+				continue
+			}
 			time.Sleep(shedPause)
 		}
 		c := s.newClient(conn.(*net.TCPConn))
@@ -164,8 +168,17 @@ func (s *Server) newClient(socket *net.TCPConn) *client {
 		c.conn = c.proxied
 	}
 	c.conn = s.streamOf(c.conn, account)
-	c.hangUp = newHangUp(c.conn)
+	c.hangUp, c.owner = newHangUp(c.conn), s.ownerOf(c.peer)
+	account.assign(c.owner)
 	return c
+}
+
+// ownerOf returns the share that a connection counts against, or nil.
+func (s *Server) ownerOf(peer address) *share {
+	if s.proxies.include(peer.ip) {
+		return nil
+	}
+	return s.budget.shareOf(clientBy(nil, peer.ip))
 }
 
 func (c *client) close() {
@@ -215,6 +228,8 @@ func (c *client) await(uses int) bool {
 	var err error
 	if c.proxied != nil && uses == 0 {
 		err = c.proxied.readHeader(&c.connection)
+		c.owner = c.server.ownerOf(c.peer)
+		c.account.assign(c.owner)
 	}
 	if err == nil {
 		err = c.conn.Await()

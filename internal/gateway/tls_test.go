@@ -19,9 +19,10 @@ import (
 	"testing"
 )
 
-func serveTLS(t *testing.T) *Server {
+func serveTLS(t *testing.T, curves ...tls.CurveID) *Server {
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
+	donor.TLS.CurvePreferences = curves
 	return serve(t, echo, func(s *Server) { s.tls = donor.TLS.Clone() })
 }
 
@@ -49,8 +50,7 @@ func TestALongHelloIsPaidForAndALongerOneRefused(t *testing.T) {
 
 	// The key that the client offers first is not one that this server takes, so it sends two hellos.
 	s.Close()
-	s = serveTLS(t)
-	s.tls.CurvePreferences = []tls.CurveID{tls.CurveP384}
+	s = serveTLS(t, tls.CurveP384)
 	if tls.Client(call(t, s, "").TCPConn, offering(protocols)).Handshake() == nil {
 		t.Error("two hellos of 10 KB were taken")
 	}

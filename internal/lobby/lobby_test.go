@@ -40,6 +40,7 @@ func TestAFloodFromOneSubscriberCostsOnlyItself(t *testing.T) {
 			t.Errorf("the other address's guest was closed: %v, and the lobby holds %d bytes", slow.closed.Load(), l.held)
 		}
 		time.Sleep(2 * time.Hour)
+		synctest.Wait()
 		if !slow.closed.Load() || l.held != 0 || len(l.hosts) != 0 {
 			t.Errorf("after everybody's time the lobby holds %d bytes of %d hosts", l.held, len(l.hosts))
 		}

@@ -125,6 +125,18 @@ func (m *Mesh) Call(ctx context.Context, node string, timeout time.Duration, par
 	return c.call(ctx, timeout, parts)
 }
 
+// Backlog is the bytes of long calls and replies that wait to be sent to the node.
+func (m *Mesh) Backlog(node string) (bytes int) {
+	for _, c := range m.allConns(nil) {
+		if c.node == node {
+			c.mu.Lock()
+			bytes += c.outbox.long.bytes
+			c.mu.Unlock()
+		}
+	}
+	return bytes
+}
+
 // Accept serves a connection that the named node has dialled, until it ends.
 func (m *Mesh) Accept(raw net.Conn, node string) {
 	c := newConn(m, raw, node)

@@ -130,6 +130,7 @@ func Run(ctx context.Context, config Config) error {
 		},
 	})
 	defer n.mesh.Close()
+	n.Hosts.Own, _, _ = net.SplitHostPort(n.advertised(n.GatewayListen))
 	n.gateway = gateway.New(n.Name, n.mesh, n.loop.wake, gateway.Options{
 		Hosts: n.Hosts, Proxies: n.TrustedProxies, ClientHeader: n.ClientHeader, Memory: n.ClientMemoryMB << 20, Tracer: tracer,
 	})

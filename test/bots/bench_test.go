@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -55,6 +56,7 @@ func besiege(b *testing.B, front string, bots *attack, seed uint64) {
 	var buyers sync.WaitGroup
 	var times []time.Duration
 	var offered, lost [2]float64 // in the onset, and after it
+	var late, overShare float64  // of all those lost
 	var stop func()
 	began := time.Now()
 	for number, due := 0, time.Duration(0); due < calm+siege; number++ {
@@ -74,7 +76,11 @@ func besiege(b *testing.B, front string, bots *attack, seed uint64) {
 			if part := min((due-calm)/onset, 1); due > calm {
 				times = append(times, took)
 				if offered[part]++; err != nil || took > deadline {
-					lost[part]++
+					if lost[part]++; err == nil {
+						late++
+					} else if strings.Contains(err.Error(), "had its share") {
+						overShare++
+					}
 				}
 			}
 		})
@@ -92,6 +98,8 @@ func besiege(b *testing.B, front string, bots *attack, seed uint64) {
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(100*(lost[0]+lost[1])/(offered[0]+offered[1]), "lost-%")
 	b.ReportMetric(100*lost[1]/offered[1], "lost-after-onset-%")
+	b.ReportMetric(100*late/(offered[0]+offered[1]), "late-%")
+	b.ReportMetric(100*overShare/(offered[0]+offered[1]), "over-share-%")
 	b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(times[len(times)*99/100].Seconds()*1000, "p99-ms")
 	b.ReportMetric(100*botTime.Seconds()/siege.Seconds()/float64(quota), "bots-%")

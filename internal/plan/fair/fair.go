@@ -75,6 +75,7 @@ type account struct {
 	overdue    time.Duration // how long one has been running, if that is long
 	keepUntil  time.Duration // when a long cost is no longer believed
 	yieldUntil time.Duration // after a long request, others go first until then
+	owedUntil  time.Duration // see owe
 	open, long int32         // its requests that have joined, and the long among them
 }
 

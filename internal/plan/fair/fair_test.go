@@ -1,6 +1,7 @@
 package fair
 
 import (
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -18,7 +19,7 @@ const ms, deadline = time.Millisecond, 250 * time.Millisecond
 
 // A source is one line of a scenario's traffic.
 type source struct {
-	name                     string
+	name, as                 string
 	connections, every, cost int
 	crowd                    bool
 
@@ -63,7 +64,7 @@ func (n *node) again(s *source, refusals *int) {
 
 func (n *node) ask(s *source) {
 	hash := fnv.New64()
-	if fmt.Fprint(hash, s.name); s.crowd {
+	if fmt.Fprint(hash, cmp.Or(s.as, s.name)); s.crowd {
 		fmt.Fprint(hash, n.now)
 	}
 	client, wait := Client(hash.Sum64()), n.wait()
@@ -132,9 +133,9 @@ func (n *node) step(sources []*source) {
 // TestScenarios runs the scripts in testdata. Pass -rewrite to accept new output.
 //
 //	node lanes=N   starts afresh.
-//	start name=S cost=MS [connections=N] [every=MS] [crowd]
+//	start name=S cost=MS [connections=N] [every=MS] [crowd] [as=S]
 //	        adds a client that keeps connections busy, or that asks at a steady rate.
-//	        In a crowd, every request is another client's.
+//	        In a crowd, every request is another client's. With as, all are that client's.
 //	change name=S cost=MS
 //	run ms=N       lets time pass, and prints what each client got meanwhile.
 func TestScenarios(t *testing.T) {
@@ -145,7 +146,7 @@ func TestScenarios(t *testing.T) {
 			var out strings.Builder
 			s := &source{crowd: d.HasArg("crowd")}
 			var span int
-			for name, value := range map[string]any{"name": &s.name, "cost": &s.cost, "connections": &s.connections, "every": &s.every, "ms": &span} {
+			for name, value := range map[string]any{"name": &s.name, "as": &s.as, "cost": &s.cost, "connections": &s.connections, "every": &s.every, "ms": &span} {
 				d.MaybeScanArgs(t, name, value)
 			}
 			switch d.Cmd {

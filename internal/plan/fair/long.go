@@ -17,6 +17,9 @@ const (
 	// A node with no lane to spare still gives long requests one part in spareOneIn
 	// of a lane's time. Otherwise a client that was taken for long could never show better.
 	spareOneIn = 32
+	// A short request repays this many times its length, and a long one adds lessonLasts times its own.
+	// So a client is long if it spends over a fifth of its instance time in long requests.
+	repays = 2
 )
 
 // longRequests is the state of the rule that keeps lanes for short requests.
@@ -60,13 +63,28 @@ func (s *Shares) expected(now time.Duration, a *account) time.Duration {
 	case cost == 0, now >= a.keepUntil && s.isLong(cost):
 		cost = s.long.typical
 	}
+	if a.owedUntil > now+memory {
+		cost = max(cost, s.long.lately)
+	}
 	return max(cost, a.overdue)
+}
+
+// owe counts time against a client, which is taken for long while it owes more than memory. A mean
+// cost goes by the number of requests, so a few long ones can hide among many quick ones. This goes by their time.
+// The debt runs off with the clock, and what is not yet counted is room for a few stalls of the machine.
+func (a *account) owe(now, more time.Duration) {
+	a.owedUntil = min(max(a.owedUntil, now)+more, now+2*memory)
 }
 
 func (s *Shares) learnCost(now time.Duration, a *account, took time.Duration) {
 	if a.cost == 0 {
 		a.cost = took
 		s.long.typical += (min(took, 2*s.long.typical+time.Millisecond) - s.long.typical) / 16
+	}
+	if !s.isLong(took) {
+		a.owe(now, -repays*took)
+	} else if !s.isLong(a.cost) { // the mean did not foretell it
+		a.owe(now, lessonLasts*took)
 	}
 	// It rises more slowly than it falls, or a few stalls of the machine would make it long.
 	a.cost += min((min(took, 8*a.cost)-a.cost)/4, (took-a.cost)/2)

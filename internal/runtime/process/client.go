@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -41,6 +42,7 @@ var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
+	hangUps      *hangUps // nil if the server is told of none
 }
 
 type connection interface {
@@ -57,8 +59,8 @@ type unanswered struct{ error }
 // one of package runtime's. unframed is a body of no stated length, which the
 // connection's end ended. The death of the server ends one in just the same way.
 //
-// When ctx ends the server reads the end of the connection. do then waits for its
-// next sign of life, because until then it is still at work on the request.
+// When ctx ends the server reads the end of the connection, if hangUps allows. do then waits
+// for its next sign of life, because until then it is still at work on the request.
 func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time) (response []byte, unframed bool, err error) {
 	asked, err := abi.ParseRequest(request)
 	if err != nil || !fitsOnLines(asked) {
@@ -80,8 +82,22 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	} else {
 		go conn.Write(text) // a server that answers as it reads would otherwise stop both
 	}
-	defer context.AfterFunc(ctx, func() { _ = conn.CloseWrite() })()
-	response, unframed, err = readResponse(dst, wanted{ctx, conn}, asked.Method, c.maxBodyBytes)
+	from, decided := &wanted{from: conn}, make(chan struct{})
+	stop := context.AfterFunc(ctx, func() {
+		defer close(decided)
+		if c.hangUps != nil && c.hangUps.tell() {
+			from.told.Store(true)
+			_ = conn.CloseWrite()
+		}
+	})
+	response, unframed, err = readResponse(dst, from, asked.Method, c.maxBodyBytes)
+	if !stop() {
+		<-decided
+	}
+	if from.told.Load() {
+		conn.Close()
+		c.hangUps.end(err != nil && from.ended, deadline)
+	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, false, runtime.ErrTimeout
@@ -93,16 +109,21 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	return response, unframed, nil
 }
 
-// wanted fails a read that ends after ctx has, so that a server which streams
-// finds its connection closed.
+// wanted fails a read that ends after the server was told of a hang-up, so that one which
+// streams finds its connection closed.
 type wanted struct {
-	ctx  context.Context
-	from io.Reader
+	from  io.Reader
+	told  atomic.Bool
+	ended bool // by the server
 }
 
-func (w wanted) Read(p []byte) (int, error) {
+func (w *wanted) Read(p []byte) (int, error) {
 	n, err := w.from.Read(p)
-	return n, cmp.Or(err, w.ctx.Err())
+	w.ended = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
+	if err == nil && w.told.Load() {
+		err = errHungUp
+	}
+	return n, err
 }
 
 func fitsOnLines(r abi.Request) bool {

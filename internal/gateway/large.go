@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"hash/maphash"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An answer of over smallRequest bytes is large. It stays in memory for as long as its
+// reader or a link takes, and nothing in a request says that it will have one. So a gateway
+// remembers which paths have had them lately, and for links which clients. When too many wait, it refuses
+// those before they run. An answer that still finds no room gives way to an error.
+
+// The sixteenths of the budget that large answers may hold before more are refused,
+// and before they are dropped. A hog leaves room for the others.
+const (
+	refuseAnswersAt, dropAnswersAt       = 10, 14
+	refuseHogAnswersAt, dropHogAnswersAt = 6, 9
+)
+
+// The same for what waits for the link to one peer, in bytes. Soon beyond, the mesh turns every call away.
+const refuseRepliesAt, dropRepliesAt = 32 << 20, 64 << 20
+
+// markTime is how long a large answer is remembered.
+const markTime = writeTimeout
+
+// marks is a set of hashes that forgets. An entry is the upper half of a hash, and the second at which it ends.
+type marks [4096]atomic.Uint64
+
+func (m *marks) add(now time.Duration, hash uint64) {
+	m[hash%uint64(len(m))].Store(hash>>32<<32 | uint64((now+markTime)/time.Second))
+}
+
+func (m *marks) has(now time.Duration, hash uint64) bool {
+	entry := m[hash%uint64(len(m))].Load()
+	return entry>>32 == hash>>32 && uint32(now/time.Second) < uint32(entry)
+}
+
+func (f *Function) pathOf(uri string) uint64 {
+	path, _, _ := strings.Cut(uri, "?")
+	return maphash.Comparable(clientSeed, [2]string{f.spec.Load().Name, path})
+}
+
+func (b *Budget) answersOver(sixteenths int64) bool {
+	return b.answers.Load() > b.limit.Load()/16*sixteenths
+}
+
+// expectsRoom reports whether there will probably be room for the answer to a request.
+func (f *Function) expectsRoom(x *Exchange, uri string) bool {
+	g, b := f.gateway, x.account.budget
+	if !b.answersOver(refuseHogAnswersAt) {
+		return true
+	}
+	b.shedStalledReaders()
+	return !g.largePaths.has(g.now(), f.pathOf(uri)) || !b.answersOver(refuseAnswersAt) && !x.account.ofHog()
+}
+
+// holdAnswer reports whether there is room for an answer. If so, call releaseAnswer once it is sent.
+func (f *Function) holdAnswer(x *Exchange, uri string, answer []byte) bool {
+	if len(answer) <= smallRequest {
+		return true
+	}
+	g, b := f.gateway, x.account.budget
+	g.largePaths.add(g.now(), f.pathOf(uri))
+	if b.answersOver(dropAnswersAt) || b.answersOver(dropHogAnswersAt) && x.account.ofHog() {
+		b.discard(int64(cap(answer)))
+		return false
+	}
+	b.answers.Add(int64(cap(answer)))
+	return true
+}
+
+func (b *Budget) releaseAnswer(answer []byte) {
+	if len(answer) > smallRequest {
+		b.answers.Add(-int64(cap(answer)))
+	}
+}
+
+// shedStalledReaders ends the large answers that are no longer being read.
+func (b *Budget) shedStalledReaders() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := time.Now()
+	if now.Before(b.readersAt) {
+		return
+	}
+	b.readersAt = now.Add(readingCredit / 16)
+	for a := range b.accounts {
+		a.mu.Lock()
+		reader := a.credit > 0 && a.blocked == unix.POLLOUT
+		a.mu.Unlock()
+		if reader {
+			a.shedIfStalled(now)
+		}
+	}
+}
+
+// callerOf is a hash of a call's client and function.
+func callerOf(call handOver) uint64 {
+	return uint64(clientOf(call.request)) ^ maphash.String(clientSeed, call.function)
+}
+
+// fillsLink reports whether a caller has had large answers, and more than that many bytes wait to go to the peer.
+func (g *Gateway) fillsLink(caller uint64, peer string, bytes int) bool {
+	return g.largeCallers.has(g.now(), caller) && g.peers.Backlog(peer) > bytes
+}
