@@ -6,6 +6,6 @@
 
 **Fix** (`voter/space.go`). A member that sees the alarm compacts, defragments, and clears it if there is room. A joining node keeps trying, and meanwhile catches up from its peers and forwards.
 
-**Test.** `TestDatabaseThatIsFullOfOldVersionsTakesWritesAgain`, with a quota of 8 MB, fails without it.
+**Test.** `TestDatabaseThatIsFullOfOldVersionsTakesWritesAgain`, with a quota of 8 MB, fails without it. That nodes restart on a full database was run once at the real size, and has no test.
 
 **Cost.** Commands are refused until that is done. A database that is full of live records would stay full, but a node reads no more than 64 MB of the fleet's records anyway.
