@@ -6,8 +6,8 @@
 
 **Fix, by refusal.** The preloaded library wraps `clock_gettime`, `gettimeofday` and `time`, and adds a month in that trial clone alone. It moves files' `ctime` too, which gunicorn compares with the date.
 The check of background calls then sees the job. If its host is listed, a call that the parent never made, and that a clone with the true date does not make, needs `repeating_jobs`.
-Go does not ask the C library, so a Go server with a known cron library is refused by that; no test has one.
+Go does not ask the C library, so a Go server with a known cron library is refused by that.
 
-**Test.** `TestJobForATimeOfDayIsNotRunByEachClone`.
+**Test.** `TestJobForATimeOfDayIsNotRunByEachClone`, and for Go a stub in `TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused`.
 
 **Cost.** One more indirect call for each reading of a clock, in every server. A call that a token's expiry causes is now seen too, and needs `background_hosts`.

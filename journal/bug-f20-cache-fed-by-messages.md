@@ -5,6 +5,7 @@
 **Cause.** Only `LISTEN` was refused, and any hook lifted that.
 
 **Fix, by refusal.** A subscription is refused too, if the parent asked any host for data. One that has loaded nothing only passes messages on, and is warned of.
+Under TLS either is inferred: the server opens its connection again unasked, and its memory holds the statement, or the command or its reply.
 A hook lifts this, and the other refusals of old data, only if a trial clone is seen to ask for data as it starts. `stale_hosts` excuses a host.
 
 **Test.** `TestCacheThatFollowsMessagesIsReloaded`.

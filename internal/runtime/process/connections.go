@@ -97,7 +97,7 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 		case outbound.Lists(w.fn.CheckedConnections, host):
 		case known.Protocol == egress.HTTP: // web servers close idle connections, so their clients expect that
 		case !clone.wasUnready && slices.Contains(slices.Collect(maps.Values(replaced)), host): // its pool checks them as it needs them
-		case used && w.checksConnections(host, known.Protocol):
+		case used && w.checksConnections(host, known):
 		case !used || callsHost(hook.calls, host) || timerRetries():
 			w.warn(fmt.Sprintf("the server holds connections to %s. They are dead in every clone, and a timer or request that uses one "+
 				"unchecked fails. Use a pool that checks them, or close them in the before_checkpoint hook", host))
@@ -111,11 +111,11 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 }
 
 // checksConnections reports whether the server has loaded a client for the host that always does.
-func (w *warmup) checksConnections(host string, protocol egress.Protocol) bool {
-	if protocol == egress.Redis || protocol == egress.Unknown && (strings.HasSuffix(host, ":6379") || strings.HasSuffix(host, ":6380")) {
+func (w *warmup) checksConnections(host string, known egress.Host) bool {
+	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
 		return slices.Contains(w.libraries, redisPy)
 	}
-	return (protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && slices.Contains(w.libraries, hikari)
+	return (known.Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && slices.Contains(w.libraries, hikari)
 }
 
 // warnOfFloods looks at the connections that the parent had open after its warm-up,

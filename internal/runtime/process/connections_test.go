@@ -115,9 +115,14 @@ load()
 		}
 	}
 	inParallel(t, map[string]func(*testing.T){
-		"never":                     deploy("misses every notification", cache),
-		"not by a hook that idles":  deploy("misses every notification", cache, withHook),
-		"by the hook":               deploy("", cache+`route("/hook", load)`, withHook),
+		"never":                    deploy("misses every notification", cache),
+		"not by a hook that idles": deploy("misses every notification", cache, withHook),
+		"by the hook":              deploy("", cache+`route("/hook", load)`, withHook),
+		"nor under TLS": deploy("misses every notification", `
+def follow():
+    while True:
+        with connect_with_tls() as session: statement = "LISTEN prices"; session.recv(1)
+threading.Thread(target=follow, daemon=True).start()`, withHook),
 		"a server that has no data": deploy("", `loaded = True; threading.Thread(target=lambda: command(b"SUBSCRIBE").recv(1)).start()`),
 	})
 }

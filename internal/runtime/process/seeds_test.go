@@ -166,6 +166,24 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 		"Go's math/rand":    goIsRefused("math/rand", "rand.Intn(1000)"),
 		"Go's math/rand/v2": goIsRefused("math/rand/v2", "rand.Uint64()"),
 		"Go's crypto/rand":  func(t *testing.T) { expectDraws(t, must(inGo(t, `"crypto/rand"`, "rand.Text()")), drawPath) },
+		"Go's xid and cron": func(t *testing.T) {
+			const build = `go mod init shop; for name in rs/xid robfig/cron; do
+				mkdir -p $name; echo "module github.com/$name" >$name/go.mod; go mod edit -require github.com/$name@v0.0.0 -replace github.com/$name=./$name
+				printf 'package %s\n//go:noinline\nfunc NewWithTime() int { return 1 }\n' ${name#*/} >$name/stub.go; done; CGO_ENABLED=0 go build -buildvcs=false -o server`
+			deploy := func(generators, jobs []string) string {
+				_, err := deploySource(t, "main.go", fmt.Sprintf(drawingGo, `"github.com/rs/xid"; "github.com/robfig/cron"`, "xid.NewWithTime(), cron.NewWithTime()"), build, []string{"./server"},
+					func(fn *manifest.Function) {
+						fn.AllowHosts, fn.SharedGenerators, fn.RepeatingJobs = []string{"db:5432"}, generators, jobs
+					})
+				return fmt.Sprint(err)
+			}
+			xid, cron := []string{"github.com/rs/xid"}, []string{"github.com/robfig/cron"}
+			for want, got := range map[string]string{"repeating_jobs: [": deploy(xid, nil), "shared_generators: [": deploy(nil, cron), "<nil>": deploy(xid, cron)} {
+				if !strings.Contains(got, want) {
+					t.Errorf("got %s, want %q", got, want)
+				}
+			}
+		},
 		"a lock library": func(t *testing.T) {
 			const loads = `loaded = "org/redisson/RedissonLock"`
 			expectRefusal(t, "shared_generators: [Redisson]", nil, loads)

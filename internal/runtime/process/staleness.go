@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -58,6 +59,21 @@ func (w *warmup) noteHolds(parent *instance) error {
 	return nil
 }
 
+// hiddenHolds returns the subscriptions that the parent's memory suggests, on connections that could
+// not be read. A server that follows messages opens its connection again when that is closed.
+func (w *warmup) hiddenHolds() (holds []egress.Hold) {
+	for _, target := range slices.Sorted(maps.Keys(w.reopened)) {
+		switch host := w.hosts[target]; {
+		case !host.Unread:
+		case host.Protocol == egress.Postgres && slices.Contains(w.libraries, listening):
+			holds = append(holds, egress.Hold{Target: target, Kind: egress.Listen})
+		case host.Protocol == egress.Unknown && slices.Contains(w.libraries, subscribing):
+			holds = append(holds, egress.Hold{Target: target, Kind: egress.Subscription})
+		}
+	}
+	return holds
+}
+
 // A hookTrial is what trial clones showed of the after_clone hook.
 type hookTrial struct {
 	calls []preflight.Call // of a clone up to its first rest; none if there is no hook
@@ -92,11 +108,12 @@ func (w *warmup) judgeStaleness(due []preflight.Call, dead func() []preflight.Ca
 			warnings = append(warnings, text+". If requests rely on that, reload it in the after_clone hook")
 		}
 	}
-	for _, hold := range w.holds {
+	for _, hold := range append(w.hiddenHolds(), w.holds...) {
 		rereads := slices.ContainsFunc(due, func(c preflight.Call) bool { return c.To == hold.Target && !c.Later })
 		// A server that has loaded nothing only passes messages on, and a new replica would miss them too.
 		keeps := hold.Kind == egress.Listen || slices.ContainsFunc(w.sent.all(), asksForData)
-		found(keeps && !rereads && !hook.asks(), []string{hold.Target}, "the server has %s at %s, and a clone misses every notification between the snapshot and its start", hold.Kind, hold.Target)
+		hooked := hook.asks() && (!w.hosts[hold.Target].Unread || hook.fails()) // under TLS a reconnection looks like a reload
+		found(keeps && !rereads && !hooked, []string{hold.Target}, "the server has %s at %s, and a clone misses every notification between the snapshot and its start", hold.Kind, hold.Target)
 	}
 	var startUpHosts []string
 	for _, call := range w.startUp {

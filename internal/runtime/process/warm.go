@@ -72,6 +72,7 @@ type warmup struct {
 	connections []heldConnection       // that it held then
 	held        []warden.HeldFile      // the files that it held then
 	holds       []egress.Hold          // that hosts kept for it
+	reopened    map[string]int         // those that it had again, unasked, after they were closed
 	hosts       map[string]egress.Host // that had answered it
 	sources     sources
 	libraries   []string         // see loadedLibraries
@@ -371,7 +372,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if cause := parent.dismissal.Load(); cause != nil {
 		return *cause
 	}
-	w.hosts, w.sources = parent.calls.Hosts(), sources{}
+	w.hosts, w.reopened, w.sources = parent.calls.Hosts(), parent.calls.Open(), sources{}
 	for host := range w.hosts {
 		w.sources[host] = polls[host]
 	}

@@ -9,6 +9,7 @@ import (
 // A Host is what a session has learnt of one that has answered it.
 type Host struct {
 	Protocol Protocol
+	TLS      bool // from a connection's first byte on
 	Unread   bool // some of its answers were encrypted, or in an unknown protocol
 }
 
@@ -18,7 +19,7 @@ func (o *outcomes) answered(target string, d *dialogue) {
 	defer o.mu.Unlock()
 	host := o.hosts[target]
 	host.Protocol, host.Unread = max(host.Protocol, d.protocol), host.Unread || d.begun && d.unread()
-	if host.Protocol == Unknown && d.tls && strings.HasSuffix(target, ":443") {
+	if host.TLS = host.TLS || d.tls; host.Protocol == Unknown && d.tls && strings.HasSuffix(target, ":443") {
 		host.Protocol = HTTP
 	}
 	o.hosts[target] = host
