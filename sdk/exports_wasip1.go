@@ -3,10 +3,12 @@ package sdk
 import (
 	"cmp"
 	"context"
+	"log"
 	"math/rand/v2"
 	"strings"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
@@ -43,10 +45,12 @@ func start(restMillis uint32) {
 		panic("the function has no handler; call sdk.Handle from an init function, since main never runs")
 	}
 	host.AllowPreemption(true)
+	host.Allow = requests.checkData
 	go requests.serve()
 	restLimit = time.Duration(restMillis) * time.Millisecond
 	restOrFail("its init functions")
 	background.addAll()
+	startUp.sealed = true
 }
 
 // restLimit is how long a function that is to become a snapshot may take to rest.
@@ -166,6 +170,11 @@ type server struct {
 	cancel     context.CancelFunc // nil if there is none
 	beganAlone bool               // there was no other work when the open request began
 	abandoned  bool               // the host no longer waits for its answer
+
+	goroutine uint64 // the handler's
+	request   []byte // the open one
+	checked   bool   // the open request has been through checkData
+	stale     error  // what that found
 }
 
 var requests = server{next: make(chan []byte, 1)}
@@ -173,7 +182,22 @@ var requests = server{next: make(chan []byte, 1)}
 func (s *server) Begin(request []byte) {
 	s.beganAlone = atRest() && goruntime.NextTimer() == goruntime.Never && len(function.flush) == 0
 	s.ctx, s.cancel = context.WithCancel(baseContext)
+	s.request, s.checked, s.stale = request, false, nil
 	s.next <- request
+}
+
+// checkData comes before each call, and before the answer. A request is checked only before the
+// first of them, so that it is never failed halfway through.
+func (s *server) checkData() error {
+	if goruntime.GoroutineID() != s.goroutine || s.cancel == nil {
+		return nil
+	}
+	if !s.checked {
+		if s.checked, s.stale = true, startUp.check(s.ctx); s.stale != nil && isSample(s.request) {
+			s.stale = nil // no client sees its answer
+		}
+	}
+	return s.stale
 }
 
 func (s *server) HangUp() {
@@ -187,10 +211,20 @@ func (s *server) serve() {
 		s.respond(nil)
 		go s.serve()
 	}()
+	s.goroutine = goruntime.GoroutineID()
 	for request := range s.next {
 		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
+		if err := s.checkData(); err != nil {
+			log.Print("forktree: ", err)
+			s.buffer = s.buffer[:0]
+		}
 		s.respond(s.buffer)
 	}
+}
+
+func isSample(encoded []byte) bool {
+	request, _ := abi.ParseRequest(encoded)
+	return abi.HTTPHeader(request.Header).Get(abi.SampleHeader) == "1"
 }
 
 func (s *server) respond(response []byte) {

@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"hash/maphash"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -79,6 +80,11 @@ func (e *ending) isFinished() bool {
 
 // await reports false at the deadline. done is called while pinned.
 func (e *ending) await(done func() bool) bool {
+	// A life that asks the host to wait is replaced, and a quick round should not cost that.
+	const quickTurns = 8
+	for range quickTurns {
+		runtime.Gosched()
+	}
 	mayPause := e.isLast && len(roles) > 0
 	return host.RunUntil(e.deadline, func() bool {
 		if mayPause && atRest() {

@@ -68,15 +68,18 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if trace != nil && ctx.Err() == nil {
 		traceSending(trace)
 	}
-	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, abi.AppendRequest(nil, method, r.URL.String(), r.Host, header, body))
+	var response abi.Response
+	url := r.URL.String()
+	done := startUp.watch(method, url, r.URL.Host)
+	defer func() { done(response) }()
+	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, abi.AppendRequest(nil, method, url, r.Host, header, body))
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
 	}
 	if err != nil {
 		return nil, callError(err.Error())
 	}
-	response, err := abi.ParseResponse(answer)
-	if err != nil {
+	if response, err = abi.ParseResponse(answer); err != nil {
 		return nil, err
 	}
 	if abi.IsFailure(response.Status) {

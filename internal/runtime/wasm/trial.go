@@ -31,10 +31,14 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	if w.warning != "" {
 		warn(w.warning)
 	}
-	err := secrets.RedactError(preflight.Check(w.ctx, w.fn, w.startTrial, warn))
+	err := preflight.CheckBackground(w.ctx, w.fn, w.startTrial, warn)
 	if err == nil {
 		err = preflight.CheckSchedules(w.fn, w.sightings)
 	}
+	if err == nil {
+		err = preflight.CheckSamples(w.ctx, w.fn, w.startTrial, warn)
+	}
+	err = secrets.RedactError(err)
 	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
 		err = cmp.Or(w.inNewProcess(w.findHotMemory), err)
 	}

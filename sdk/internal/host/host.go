@@ -22,6 +22,9 @@ const (
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once. Calls that may all stall together have the same to.
 func Call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
+	if err := Allow(); err != nil {
+		return nil, err
+	}
 	if observe := Observe; observe != nil {
 		observe(service, payload)
 	}
@@ -31,6 +34,9 @@ func Call(ctx context.Context, service Service, to string, payload []byte) ([]by
 	}
 	return answer, err
 }
+
+// Allow may hold a call back or refuse it, in its caller's goroutine.
+var Allow = func() error { return nil }
 
 // Observe, if set, hears of each call in its caller's goroutine.
 var Observe func(service Service, payload []byte)

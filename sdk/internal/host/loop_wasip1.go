@@ -90,10 +90,32 @@ func loopDuringInit() {
 	})
 }
 
+var (
+	turnsLeft int // 0 unless a goroutine is in Yield
+	resume    = make(chan struct{}, 1)
+)
+
+// Yield returns once no other goroutine can run, or each has had a few turns. It has one caller at most.
+func Yield() {
+	turnsLeft = 3
+	<-resume
+}
+
+func endTurn() {
+	if turnsLeft == 0 {
+		return
+	}
+	if turnsLeft--; turnsLeft == 0 || !goruntime.OthersRunnable() {
+		turnsLeft = 0
+		resume <- struct{}{}
+	}
+}
+
 func loop(deadline int64, done func() bool) bool {
 	for {
 		runtime.Gosched() // fires the timers that are due, too
 		goruntime.Pin()
+		endTurn()
 		finished := done()
 		goOn := !finished && awaitEvent(deadline)
 		goruntime.Unpin()

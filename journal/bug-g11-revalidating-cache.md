@@ -1,0 +1,23 @@
+# G11: A cache that revalidates in the background served the deploy's data
+
+**How it showed.** `init` loaded prices, and a request that found them old started `go reload()` and answered. Long after a change,
+about one buyer in ten got the deploy's price.
+
+**Cause.** Each life begins with the deploy's cache, and catches up only with timers.
+
+**Fix.** It is made loud, not right. The SDK keeps a hash of what each `GET` from `init` returned. Before a request's first call or its
+answer, it lets the handler's new goroutines run. If one is fetching such a URL for the first time in this life, the request waits. If the
+body is the same, it goes on. Otherwise its calls fail, it gets 502, and the log says to reload in `sdk.AfterClone`. Later requests find the
+new data. The sample only waits, so one that reaches the cache readies a new instance.
+
+A first version yielded with one `runtime.Gosched`, and let one old price in 1,000 through. The cause was not traced; the scheduler does not promise
+that others run first. It now waits until none can run, for three turns at most.
+
+Rejected on paper: refusing the deploy, which needs a sample that reaches the cache; and running the request again, or an earlier one in each
+life, which would repeat what it had queued.
+
+**Tests.** `TestRequestThatOvertakesTheFirstReloadGetsNoOldData`.
+
+**Cost and limits.** One failed request in each life of such a program, once its data has changed or if its body differs each time. A program
+that fetched anything in `init` yields once more in each request. J61 is what is left: reloads by SQL or `POST`, ones that wait first or have
+failed, caches that are filled on first use, and requests that have already made a call, which are not failed halfway through.
