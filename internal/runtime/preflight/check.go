@@ -26,23 +26,13 @@ const (
 	maxCalls, maxCallBytes = 1024, 4 << 20
 )
 
-// Step words what Check does, for a deploy's progress.
+// Step words what the checks do, for a deploy's progress.
 func Step(fn manifest.Function) string {
 	return fmt.Sprintf("checking trial clones: their background calls, and their ids for %s alone", sampleName(fn))
 }
 
-// Check returns an error if clones would never become ready, multiply a call that
-// no request asked for, or give out the same ids. It runs three trial clones, one
-// after another, and more only if those are slow and soon worn.
-func Check(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
-	// This comes first, because the other two clones' calls reach their hosts.
-	if err := CheckBackground(ctx, fn, start, warn); err != nil {
-		return err
-	}
-	return CheckSamples(ctx, fn, start, warn)
-}
-
-// CheckBackground is the part of Check in which no call reaches its host.
+// CheckBackground returns an error if clones would multiply a call that no request asked
+// for. It comes before CheckSamples, because none of its trial clone's calls reaches its host.
 func CheckBackground(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) error {
 	calls, err := watchBackground(ctx, start)
 	if err != nil {
@@ -51,7 +41,8 @@ func CheckBackground(ctx context.Context, fn manifest.Function, start Starter, w
 	return judgeBackground(fn, calls).report(warn)
 }
 
-// CheckSamples is the rest of Check.
+// CheckSamples returns an error if clones would never become ready, or give out the same
+// ids. It runs two trial clones, one after the other, and more only if those are slow and soon worn.
 func CheckSamples(ctx context.Context, fn manifest.Function, start Starter, warn func(string)) (err error) {
 	// The clones do not overlap, so what comes from the clock cannot repeat.
 	var clones [2][]exchange
