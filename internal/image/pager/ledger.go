@@ -58,6 +58,7 @@ func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)
 			}
 		}
 		if l.extents = kept; err != nil {
+			l.forked, l.doubted = false, slices.DeleteFunc(slices.Clone(kept), func(e Extent) bool { return !e.unmapped })
 			return err
 		}
 	}
