@@ -10,6 +10,6 @@
 - An unmap only marks its pages. Once no event is on its way, the pager asks whether they still have a mapping. One that has grown there meanwhile would look the same, so shared pages in the way of an `mremap` are now filled first, and only a failed call leaves them in place. Where it cannot tell, the pages are unsure, and a touch kills the clone.
 - The kernel copies shared pages itself, for a `process_vm_writev` from an address that cannot be read. Only those that it has not copied, being read-only, are written back.
 
-**Test.** `TestMemoryCallsThatFailLeaveEveryByte` and `TestUnmapCountsOnlyOnceItIsConfirmed`. The memory fuzzer's children now make calls of `mmap` that fail.
+**Test.** `TestMemoryCallsThatFailLeaveEveryByte` and `TestUnmapCountsOnlyOnceItIsConfirmed`. The memory fuzzer's children now make calls of `mmap` that fail. Of 600 lazy clones each way, it had 18.5% killed as unsure when they copied their memory, and 19.8% when they shared it. Before, with the old workload, that was 17.8% of 500 that copied. A first version gave 28%: it kept its doubts until every unmap was confirmed, and the failing calls came just before forks.
 
 **Cost and limits.** A lazy clone may wait for more chunks at an `mremap`. By reading, a failed unmap can still lose pages in two cases, neither of which we could bring about: the kernel has swapped out a page that was filled for an `mremap`; or a mapping lands just below them within the same microseconds, while another process asks for more at the same address.

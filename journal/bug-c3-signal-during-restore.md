@@ -6,6 +6,6 @@
 
 **Fix.** CRIU runs under the pager's seccomp filter, so its first `PTRACE_DETACH` now waits until every shared extent is registered. The page tables are read at that moment, in every clone and not only in a deploy's, and a clone that has touched one is killed. Pinning signal stacks was the other way. It would have copied Go's whole heap, which holds them, and done nothing for stored snapshots.
 
-**Test.** `TestSignalsThatComeAsACloneIsRestoredSpoilNoPage`; without the fix its deploy is refused. The memory fuzzer now has a signal stack, an idle child and a timer.
+**Test.** `TestSignalsThatComeAsACloneIsRestoredSpoilNoPage`; without the fix its deploy is refused. The memory fuzzer now has a signal stack, an idle child and a timer. Once, by hand, 2,000 lazy clones each of that C server and of gunicorn with `PYTHONFAULTHANDLER=1`, half from sparse images, gave no wrong answer, failed start or spoilt image.
 
 **Cost and limits.** A round trip to the node for each thread, and 8 bytes read for each shared page; neither was timed. The order of calls in CRIU was read in 3.17.1, and only that was run. With another order the check fails the clone.
