@@ -16,4 +16,4 @@ until it has it. A site that heard of a release and was then cut off without the
 cores; the longest that [was measured](rollout.md) took 20 s. Reports to the planner have a new field, which older planners ignore.
 
 **Tests.** `TestNodeThatRefreshesOutpaceIsNamedAndThenForwards` fails without the fix. A third of `TestRandomReleaseSchedules` have releases that outpace a copy, and all check
-the limit. In the original case the node's buyers got newer prices 45 s after the cut had healed.
+the limit; in another third a planner alone loses etcd. 10,000 further seeds passed, once. In the original case the node's buyers got newer prices 45 s after the cut had healed.
