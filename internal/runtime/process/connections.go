@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 )
@@ -135,4 +136,15 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 				"Have its pool close idle connections soon, or put a pooler such as PgBouncer before the database", each, target, limit, limit/each, w.fn.Quota))
 		}
 	}
+}
+
+// calledTooLate reports whether a parent that has just been checkpointed has made a connection since it came to
+// rest. One that keeps dead connections may make new ones all the time, and is judged by those at the last try.
+func (w *warmup) calledTooLate(parent *instance) bool {
+	if w.checkpoints++; !w.rested || len(w.connections) > 0 && w.checkpoints >= criu.Tries {
+		return false
+	}
+	return slices.ContainsFunc(heldConnections(parent.cell, parent.calls.Routes()), func(now heldConnection) bool {
+		return !slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == now.port && c.route == now.route })
+	})
 }

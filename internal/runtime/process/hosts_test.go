@@ -13,6 +13,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -128,4 +129,32 @@ def reconnect():
 		t.Fatalf("%v: %s", err, out)
 	}
 	expect(t, in, `conn.sendall(b"lost"); conn.close(); answer = reconnect()`, "b'ping'")
+}
+
+// A pool may keep a dead connection. The first parent also makes a new one as its checkpoint begins.
+func TestCallThatTheCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
+	t.Parallel()
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	go func() {
+		for first := true; ; first = false {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			defer conn.Close()
+			fmt.Fprint(conn, first)
+		}
+	}()
+	fn, artifact := processtest.Unruly(t)
+	fn.AllowHosts, fn.BackgroundHosts, fn.CheckedConnections = []string{host}, []string{host}, []string{host}
+	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
+dial = lambda: socket.create_connection(("localhost", %d))
+pooled, late = dial(), []
+def call_late():
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    late.append(dial())
+if pooled.recv(9) == b"true": threading.Thread(target=call_late, daemon=True).start()`, port)
+	s := warm(t, fn, artifact)
+	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
 }

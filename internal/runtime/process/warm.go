@@ -68,6 +68,7 @@ type warmup struct {
 	concurrency float64 // see runtime.Fit
 	effects     bool    // the samples made calls other than reads
 
+	checkpoints int                    // that have been taken
 	rested      bool                   // the parent was at rest at its checkpoint
 	connections []heldConnection       // that it held then
 	held        []warden.HeldFile      // the files that it held then
@@ -192,7 +193,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	parent.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
-	if w.rested && len(w.connections) == 0 && len(heldConnections(parent.cell, parent.calls.Routes())) > 0 {
+	if w.calledTooLate(parent) {
 		return errCalledTooLate
 	}
 	w.held, err = parent.cell.HeldFiles(ctx)
