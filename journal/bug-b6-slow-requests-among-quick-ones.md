@@ -8,7 +8,7 @@
 the client counts as long. To count every long request was tried first: it kept down a client that had turned quick.
 
 **Tests.** The scenario `hidden-among-quick` of `TestScenarios`, and `TestOneAddressCannotHideSlowRequestsAmongQuickOnes`, which also logs the onset.
-It lost 1 of 267 buyers at the onset and none of 400 after; the old code 97 of 135, and 246. The case that first showed it now loses none of 200.
+In two runs it lost 1 of 267 and 47 of 202 buyers at the onset, and none of 400 after; the old code 97 of 135, and 246. The case that first showed it now loses none of 200.
 
 **Cost.** Under overload, a busy honest client is held to the lanes that others leave, for a while after some four seconds of its instance time went into requests that were long.
 

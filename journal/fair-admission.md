@@ -48,6 +48,16 @@ The machine's load average was 60 to 280 on 32 cores, and we ran three cases at 
 buyers share one address. They were run again one at a time, and the table has those. So a starved node does not keep the promise. We think that its stalls make a busy
 client's requests look long, but did not confirm it. HAProxy also needed a scheduling group apart from the bots: without one it was the bottleneck, and 23 to 72% were late.
 
+**Why those runs lost.** The benchmark now says how each buyer was lost. Two cases were run with all nodes, bots and buyers confined to one core, once each on the code of then and of now:
+
+| Of all buyers, then and now | Lost | Answered, but late | Refused as over their share |
+|---|---|---|---|
+| The flood of seed 1 | 11.8, 12.2% | 9.3, 8.0% | 0.8, 0.9% |
+| 200 ms, seed 5, whose buyers share one address | 4.6, 1.8% | 1.4, 0.5% | 2.7, 1.3% |
+
+On eight cores these two and the flood of seed 5 lost 0.1% at most. So a flood is lost mostly for want of processor time, which admission does not share out. Buyers behind one address
+are mostly refused as one heavy client, as we had guessed; which of the two rules refuses them was not traced. The original runs cannot be examined, and a starved node still does not keep the promise.
+
 **Without overload** a request's way through gateway and pool, with no sockets and an instance that does nothing, took 4.5 µs of CPU before, 4.8 with the
 `Forwarded` headers and 6.0 with fair admission (medians of seven, in turn). A node spends 110 to 180 µs on a request in `test/cost`, where the shared machine's noise hid the difference.
 
