@@ -12,5 +12,5 @@ it.
 
 **Tests.** `TestJobForATimeOfDayMustBeListed`, `TestRolesAndSchedulesOfLoops`.
 
-**Cost and limits.** A cron library that only reloads must be listed too. Not found: a loop that ticks often and looks at the clock, and one
+**Cost and limits.** A cron library that only reloads must be listed too. Not found (J62): a loop that ticks often and looks at the clock, and one
 that sleeps until midnight once and then starts a daily ticker. Their calls still need `background_hosts`.

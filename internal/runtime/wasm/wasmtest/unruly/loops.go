@@ -112,7 +112,18 @@ var loops = map[string]func(url string){
 			call(url + "?closed")
 		}()
 	},
-	"cache":    func(url string) { price = read(url) },
+	"cache": func(url string) { price = read(url) },
+	"new day": func(url string) {
+		go func() {
+			day := time.Now().Format(time.DateOnly)
+			for now := range time.Tick(time.Minute) {
+				if today := now.Format(time.DateOnly); today != day {
+					day = today
+					call(url)
+				}
+			}
+		}()
+	},
 	"midnight": func(string) { go atMidnight() },
 	"jittered sleep": func(string) {
 		go func() {
