@@ -12,3 +12,6 @@ It also stops if the copy says that it was removed. Rights that were given to su
 
 **Cost.** While etcd is down for all, each node opens up to four connections a second. That was not measured on a large fleet. A peer's copy has two more fields, which older versions ignore.
 The node lags by the seconds that it takes to give up on etcd and to find a peer, and rights that it is given in that time wait for the link to heal.
+
+**Second reading.** Run: a peer's copy that took over 4 s never arrived, so behind a slow link the bug was as before. A running node now waits while bytes keep coming, for two minutes at most (`TestNodeWithoutEtcdFollowsOverASlowLink`, which failed first).
+By reading, an upgraded node takes no copy from an older version, which names no epoch.

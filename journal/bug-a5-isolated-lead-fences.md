@@ -9,3 +9,5 @@
 **Test.** `TestLeadThatReachesFewMembersPowersNothingOff` on real nodes, and `plan/fencing/testdata/proof.txt`.
 
 **Cost and limits.** Availability: if half of the fleet or more dies at once, nothing is powered off and an event says why. `--fence-confirm-command`, which stops nothing, still runs then. Members that were stopped and never removed count against the lead.
+
+**Second reading.** Read, and its test rerun; nothing found. A site's report expires at the lead within a few periods, so a lead that has just been cut off does not go on counting the others.

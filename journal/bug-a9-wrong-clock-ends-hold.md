@@ -9,3 +9,5 @@
 **Test.** `TestHoldStampedByAWrongClockOutlastsARestartOfAllNodes`.
 
 **Cost and limits.** One more field in a request's record, `clock_error`. Older records read as having none.
+
+**Second reading.** Read, and its test rerun; nothing found. A request that is stamped before the node has been overruled records no error.

@@ -9,3 +9,5 @@
 **Test.** `TestReasonsAreValidAndShort`, `TestMessageWithABrokenLetterIsStillRead` and `TestAnswerThatQuotesABrokenLetterArrives`.
 
 **Cost and limits.** Each answer of the API is walked once more; that was not measured. A long reason loses its middle.
+
+**Second reading.** Read, and its tests rerun; nothing found. A map's keys are not mended, but those in answers are names, which are checked.

@@ -10,3 +10,5 @@ batches would have needed somebody to finish them after a crash.
 **Test.** `TestRightsOfOverAThousandFunctionsCanBeTaken` fails with the old transaction.
 
 **Limit.** etcd takes 1.5 MB in one request. By arithmetic that is some 8,000 functions with the longest names.
+
+**Second reading.** Read, and its test run several times; nothing found. The two ranges also cover a function that is named `holder`.

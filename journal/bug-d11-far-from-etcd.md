@@ -9,3 +9,5 @@
 **Test.** `TestRightsLeaveANodeThatIsFarFromEtcd` fails with the fixed wait.
 
 **Limit.** By reading, the other waits for etcd are two seconds or more, which allows some 600 ms between sites.
+
+**Second reading.** Only read, beside a rerun of its test; nothing found.

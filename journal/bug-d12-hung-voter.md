@@ -10,3 +10,5 @@ shows a command that the watch has not delivered eight seconds later.
 **Test.** `TestIdleNodeLeavesAServerThatHasFallenSilent` imitates both faults in front of a real etcd, and fails without the audit.
 
 **Cost.** One linearizable read for each node every two seconds, which would be 400 a second for 800 nodes; not measured. A node can be some four seconds behind, or about twelve if only its watch stalls.
+
+**Second reading.** Read, and its test run several times, also with the race detector; nothing found. The audit looks only for commands, so a watch that stalls while only scale requests or rights change is noticed at the next command.

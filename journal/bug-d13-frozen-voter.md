@@ -9,3 +9,5 @@
 **Test.** `TestEtcdCannotSpareAVoterWhileAnothersIsFrozen` fails without it.
 
 **Cost.** The answer takes two more round trips, so `node drain` waits two seconds for it and not one. `status` still does not name such a voter.
+
+**Second reading.** Read, and its test run several times; nothing found. Rolling restarts across an upgrade were run with signals, not with `node stop`.

@@ -9,3 +9,5 @@
 **Test.** `TestLogIsPurgedOnlyBehindTheCheckpoint` finds the gap when etcd purges, and also checks that the log still shrinks.
 
 **Cost.** Up to 500 more entries stay on the disk.
+
+**Second reading.** Read, and its test run several times; nothing found. A segment goes only if the next one begins at or before a checkpoint that is already synced.

@@ -9,3 +9,5 @@
 **Test.** `TestDeletionAtACompactedRevisionReachesANodeThatWasAway` runs on the system's etcd, and fails with the old watch.
 
 **Cost.** A node that changes servers reads all of the fleet's records, as it does at its start, and not only what it missed. That was not measured on a large fleet.
+
+**Second reading.** Read, and its test run several times; nothing found. Events of the revision that was read are skipped, so none is applied twice.

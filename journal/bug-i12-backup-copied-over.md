@@ -10,3 +10,5 @@ one until the older is gone. The recipe now says to remove the folders first. Ch
 **Test.** `TestVoterRefusesABackupThatWasCopiedOverItsFolder` fails without the check.
 
 **Cost.** A folder that an older version left in the middle of a start is refused too, and nothing is deleted. By reading, a voter whose own number equals the backup's does not notice; the one that gave the backup does.
+
+**Second reading.** Read for crashes at each step of a start, and run with voters killed at random while they started; none was refused. A backup from a snapshot of the file system, with no restart since, has the voter's own number, so by reading only the nodes' notes ([C12](bug-c12-another-catalog.md)) would object.

@@ -9,4 +9,6 @@ its rights and images belong to the lost history, and follows at its next start 
 
 **Test.** `TestNodeThatWasAwayDuringARecoveryStopsAndThenFollows` fails with the check taken out.
 
-**Cost.** Such a node restarts. So does, by reading, one that has no etcd and hears of a new epoch from a peer, whether or not it lost anything.
+**Cost.** Such a node restarts. So does one that hears of a new epoch from a peer and still has no etcd 16 s later, whether or not it lost anything.
+
+**Second reading.** Run on nine real nodes: a recovery that lost nothing stopped three of the eight that ran, since they heard of the new epoch before etcd answered them. That is [J100](bug-j100-recovery-stops-healthy-nodes.md), and is fixed.

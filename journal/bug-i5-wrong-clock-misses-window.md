@@ -9,3 +9,5 @@
 **Test.** `TestWindowOpensThoughTheLeadsClockIsBehind` and `TestOnlyMostClocksMoveTheTime`.
 
 **Cost and limits.** A new protocol on the peer port, which older nodes simply do not answer, and about one handshake every 2 s for each node. A start takes up to a second longer if most members are silent. Two nodes that start with different clocks each keep their own. A node that starts with a wrong clock and reaches too few members goes by it until they answer.
+
+**Second reading.** A node that booted with a wrong clock while half of the members were down kept that time even after its clock was put right, which it did not before this fix. A time that most members never confirmed now yields to the own clock (`TestJumpIsResistedOnlyByATimeThatWasConfirmed`, which failed first).

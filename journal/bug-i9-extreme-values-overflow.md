@@ -9,3 +9,5 @@
 **Test.** `TestExtremeScaleRequestsSpoilNoLaterOne` and `TestTimesThatCouldOverflowAreRefused`.
 
 **Cost and limits.** A function that was deployed with a longer time keeps it until its next deploy, which is refused until the manifest is changed.
+
+**Second reading.** Read, and its tests rerun; nothing found. After a request with an order of exactly 2^62, later ones work, but each retry gets a new order.

@@ -9,3 +9,5 @@
 **Test.** `TestSettingsInASecondDocumentAreNotIgnored`.
 
 **Cost and limits.** None.
+
+**Second reading.** Read, and its test rerun; nothing found. A leading or trailing `---` alone is still accepted.

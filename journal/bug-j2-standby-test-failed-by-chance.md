@@ -9,3 +9,5 @@
 **Test.** The test itself.
 
 **Cost and limits.** None.
+
+**Second reading.** Compared with the old test, and rerun. It is as strict: only the layout changed, and one check was added.

@@ -9,3 +9,5 @@
 **Test.** `TestSoakThatHardlyRecoversFails`.
 
 **Cost and limits.** A soak on a starved machine can now fail for slowness alone. One run of three rounds, at a load average of 65 on 32 cores, recovered in all three.
+
+**Second reading.** Only read, beside a rerun of its test. The third is rounded down, so 3 of 10 passes, and a soak of under three rounds is not judged by it.

@@ -103,6 +103,7 @@ type Catalog struct {
 	objects               atomic.Bool // the last session found a catalog that this node must not use
 	following             atomic.Bool // a session has loaded the cache, and feeds it
 	secondHand            atomic.Bool // a peer that has etcd feeds it
+	news                  atomic.Pointer[epochNews]
 
 	registered   chan struct{} // closed once this process holds the node's name
 	registeredAt int64         // a revision at which it did; set before that

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 func TestObjectionsToACatalog(t *testing.T) {
@@ -214,4 +216,56 @@ func TestVoterRefusesABackupThatWasCopiedOverItsFolder(t *testing.T) {
 	if !strings.Contains(lone.output(), "more than one state of etcd") {
 		t.Fatal("the voter did not object")
 	}
+}
+
+// Nothing on the voter's machine tells this from a backup that was restored on purpose.
+func TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J101")
+	c := newCluster(t, 1, 0, "a")
+	lone := c.voters[0]
+	lone.config.PeersFile = filepath.Join(lone.config.Dir, "peers.json")
+	node := c.start().resident("a").mustStart()
+	withdrawn := node.publish(t, 1).Snapshot.ID()
+	lone.kill()
+	old := lone.saveDisk()
+	c.start()
+	node.publish(t, 1)
+	node.stop()
+	c.restartOn(old)
+	if c.join("new").View().Functions["f"].Snapshot.ID() == withdrawn {
+		bug.Errorf("the withdrawn release is the current one again")
+	}
+}
+
+func TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J102")
+	c := newCluster(t, 1, 0, "a").start()
+	a := c.resident("a")
+	node := a.mustStart()
+	old := c.voters[0].saveDisk()
+	node.publish(t, 1)
+	node.stop()
+	c.restartOn(old)
+	other := c.join("other")
+	for range 10 {
+		other.publish(t, 1)
+	}
+	must(t, other.forgetOldCommands(2))
+	if _, err := a.start(); !errors.Is(err, ErrRolledBack) {
+		bug.Errorf("the node joined a catalog that lacks its last release: %v", err)
+	}
+}
+
+// As when a node has been started once before its flags were set.
+func TestNodeWhoseCatalogWasNeverUsedJoinsAnother(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0, "a").start()
+	a := c.resident("a")
+	join := a.Join
+	a.Join, a.Dir = nil, t.TempDir()
+	a.mustStart().stop()
+	a.Join = join
+	a.mustStart()
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,7 +20,18 @@ const (
 	hearsayInterval = 500 * time.Millisecond
 	// peersPerRound are asked in the node's own site, and as many in the others.
 	peersPerRound = 2
+	// longestCopy bounds the transfer of a copy that keeps arriving.
+	longestCopy = 2 * time.Minute
+	// verdictWait is how long a node that has heard of a new epoch waits for etcd, which
+	// alone can say whether anything was lost. It is time enough to try every voter.
+	verdictWait = 4 * maxPatience
 )
+
+// epochNews is a peer's word that another epoch has replaced the node's.
+type epochNews struct {
+	epochs lineage
+	heard  time.Time
+}
 
 // CutOff reports whether this node lacks etcd while another has it. Rights that were
 // given to it now could be neither used nor given back.
@@ -32,6 +44,11 @@ func (c *Catalog) followPeers() {
 		if pause = hearsayInterval; c.following.Load() || !poll.Closed(c.cache.loaded) {
 			c.secondHand.Store(false)
 			continue
+		}
+		if news := c.news.Load(); news != nil && !news.epochs.replaces(c.past().Epochs) {
+			c.news.Store(nil) // etcd has answered since
+		} else if news != nil && time.Since(news.heard) > verdictWait {
+			c.end(errReplaced)
 		}
 		if len(sources) == 0 {
 			sources = slices.Concat(c.nextPeers(&near, true), c.nextPeers(&far, false))
@@ -59,18 +76,21 @@ func (c *Catalog) nextPeers(queue *[]string, sameSite bool) (next []string) {
 	return next
 }
 
-// hear takes what the peers know, and returns those that have etcd, the quickest first.
+// hear takes what the peers know, until one that has etcd has answered. It returns that one first.
 func (c *Catalog) hear(addrs []string) (sources []string) {
+	ctx, cancel := context.WithTimeout(c.life, longestCopy)
+	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, addr := range addrs {
 		asking.Go(func() {
 			has, _ := c.cache.revision(&c.cache.fleet)
-			theirs, err := c.fetchCopy(c.life, addr, has, maxPatience)
+			theirs, err := c.fetchCopy(ctx, addr, has)
 			if err == nil && c.heed(theirs) && theirs.Following {
 				mu.Lock()
 				defer mu.Unlock()
 				sources = append(sources, addr)
+				cancel()
 			}
 		})
 	}
@@ -84,8 +104,8 @@ func (c *Catalog) heed(theirs fleetCopy) bool {
 	switch {
 	case c.following.Load():
 		return false
-	case theirs.Epochs.replaces(known): // only etcd can say whether anything was lost
-		c.end(errReplaced)
+	case theirs.Epochs.replaces(known):
+		c.news.CompareAndSwap(nil, &epochNews{theirs.Epochs, time.Now()})
 		return false
 	case !theirs.Epochs.continues(known):
 		return false

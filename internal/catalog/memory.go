@@ -44,6 +44,9 @@ func (c *Catalog) keepRemembering(path string, before remembered) {
 		// A start that is refused leaves nothing of what its peers told it, since they may be in the wrong history.
 		if p, loaded := c.cache.past(); loaded && (c.Registered() || !errors.Is(ended, ErrRolledBack)) {
 			r = remembered{Revision: p.Revision, Epochs: p.Epochs, Commands: p.Commands}
+			if len(p.Commands) == 0 && len(view.Functions) == 0 && len(p.Epochs) < 2 {
+				r = remembered{} // a catalog that was never used has nothing to lose
+			}
 			for _, m := range view.Members {
 				if m.Name != c.self.Name {
 					r.Peers = append(r.Peers, m.PeerAddr)

@@ -53,6 +53,7 @@ func (c *Catalog) serveCopy(conn net.Conn, _ string) {
 	}
 	ours := c.cache.export(has)
 	ours.Seen, ours.Following = c.current.furthest(), c.following.Load()
+	conn.SetDeadline(time.Now().Add(longestCopy))
 	io.WriteString(conn, encode(ours)) // whoever misses it asks again
 }
 
@@ -153,9 +154,14 @@ func (p *peerPoll) fetch(ctx context.Context, addr string) (fleetCopy, error) {
 	p.mu.Lock()
 	newest := p.newest
 	p.mu.Unlock()
-	theirs, err := p.catalog.fetchCopy(ctx, addr, newest.Revision, copyPatience)
+	copyAfter := func(has int64) (fleetCopy, error) {
+		ctx, cancel := context.WithTimeout(ctx, copyPatience) // a start waits for every member
+		defer cancel()
+		return p.catalog.fetchCopy(ctx, addr, has)
+	}
+	theirs, err := copyAfter(newest.Revision)
 	if err == nil && len(theirs.Records) == 0 && theirs.Epochs.replaces(newest.Epochs) { // its revisions have begun again
-		theirs, err = p.catalog.fetchCopy(ctx, addr, 0, copyPatience)
+		theirs, err = copyAfter(0)
 	}
 	if known := p.catalog.before.Epochs; err == nil && !theirs.Epochs.continues(known) && !theirs.Epochs.replaces(known) {
 		err = errors.New("it has another catalog")
@@ -163,16 +169,30 @@ func (p *peerPoll) fetch(ctx context.Context, addr string) (fleetCopy, error) {
 	return theirs, err
 }
 
-func (c *Catalog) fetchCopy(ctx context.Context, addr string, has int64, patience time.Duration) (theirs fleetCopy, err error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+// fetchCopy waits for as long as the copy keeps arriving.
+func (c *Catalog) fetchCopy(ctx context.Context, addr string, has int64) (theirs fleetCopy, err error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	silence := time.AfterFunc(maxPatience, cancel)
+	defer silence.Stop()
 	err = c.converse(ctx, "", addr, copyProtocol, func(conn net.Conn) error {
 		if _, err := fmt.Fprintln(conn, has); err != nil {
 			return err
 		}
-		return json.NewDecoder(io.LimitReader(conn, maxAnswerBytes)).Decode(&theirs)
+		return json.NewDecoder(io.LimitReader(watchedReader{conn, silence}, maxAnswerBytes)).Decode(&theirs)
 	})
 	return theirs, err
+}
+
+// A watchedReader puts a timer off whenever a read has ended.
+type watchedReader struct {
+	io.Reader
+	silence *time.Timer
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	defer r.silence.Reset(maxPatience)
+	return r.Reader.Read(p)
 }
 
 // converse runs talk on a connection to another node, which it closes if ctx ends first.

@@ -43,6 +43,8 @@ type Clock struct {
 	mu     sync.Mutex
 	agreed time.Time // with no monotonic reading
 	at     time.Time // when it was that time
+
+	confirmed bool // most members have once agreed; only compare uses it
 }
 
 // Error is how far the node's own clock is ahead, or 0 if it agrees.
@@ -110,7 +112,10 @@ func (c *Clock) compare(ctx context.Context, config Config) (decided bool) {
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	others = others[:min(len(others), sampleSize)]
 	began := time.Now()
-	believed := c.errorAt(began)
+	var believed time.Duration // a time that nobody has confirmed yields to a correction of the own clock
+	if c.confirmed {
+		believed = c.errorAt(began)
+	}
 
 	// Each answer is how far the node's own clock was ahead of another when it began.
 	answers := make(chan *time.Duration, len(others))
@@ -136,6 +141,7 @@ func (c *Clock) compare(ctx context.Context, config Config) (decided bool) {
 		}
 	}
 	c.set(began, ahead)
+	c.confirmed = c.confirmed || decided
 	return decided
 }
 

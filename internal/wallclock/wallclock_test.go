@@ -1,6 +1,8 @@
 package wallclock
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 )
@@ -26,6 +28,24 @@ func TestOnlyMostClocksMoveTheTime(t *testing.T) {
 	} {
 		if got, _ := settle(c.believed, c.differences, c.asked); got != c.want {
 			t.Errorf("%s: the own clock is taken to be %v ahead, not %v", name, got, c.want)
+		}
+	}
+}
+
+// A machine that boots with a wrong clock is often put right a moment later.
+func TestJumpIsResistedOnlyByATimeThatWasConfirmed(t *testing.T) {
+	alone := Config{Others: func() []string { return nil }}
+	unanswered := Config{
+		Others: func() []string { return []string{"down"} },
+		Dial:   func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed },
+	}
+	for want, first := range map[time.Duration]Config{0: unanswered, time.Hour: alone} {
+		var c Clock
+		c.compare(t.Context(), first)
+		c.set(time.Now(), time.Hour) // as if the own clock had jumped
+		c.compare(t.Context(), unanswered)
+		if got := c.Error().Round(time.Minute); got != want {
+			t.Errorf("the own clock is taken to be %v ahead, not %v", got, want)
 		}
 	}
 }
