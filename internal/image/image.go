@@ -24,7 +24,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -65,11 +64,14 @@ type Image struct {
 	sleepers    map[int][]*watch // the clones that wait for each chunk
 }
 
+// serverRuntime is manifest.RuntimeProcess. Workers import this package, and must not get net/http through that one.
+const serverRuntime = "process"
+
 // Footprint returns the memory that a snapshot's image needs once it is whole.
 // Until DropPayloads it also takes the manifest's PackedBytes.
 func Footprint(m snapshot.Manifest) int64 {
 	bytes := m.CodeBytes + m.MemoryBytes + int64(m.Chunks()*m.SealSize())
-	if m.Runtime == manifest.RuntimeProcess {
+	if m.Runtime == serverRuntime {
 		bytes += m.CodeBytes // a server's files are also kept unpacked, for as long as the image is
 	}
 	return bytes
