@@ -10,7 +10,9 @@ A stop tries too, and only warns. Deploys and repairs use a draining node only f
 
 **Tests.** `TestEveryNodeIsRetiredAndReplacedUnderLoad`, `TestDrainOutlivesASuccessorThatCrashesAtAnyStep`, `TestStoppingNodeMovesItsStoredCopies`,
 `TestLastHolderIsNotRemovedAndALostRevisionGetsNoTraffic`, `TestBothHoldersHandOverAtOnce`, `TestDeployThatSleptThroughADrainChoosesAgain`.
-A crash of the draining node itself was only reasoned about: its one write replaces the list after both copies are synced.
+A crash of the draining node is safe because its one write replaces the list after both copies are synced.
 
 **Cost.** A holder's restart now sends its copies, and has the other holder read its own. The old files stay while the revision is kept. In a cluster of two, `node drain` needs `--force`.
 `RemoveNodeRequest` has a new field. The simulator's drains move no copies.
+
+**Second reading.** Ran two more cases, now tests: a holder that is killed and wiped at four moments of its drain (`TestHolderThatLosesItsDiskInMidDrainLosesNoRevision`), and all nodes stopped at once (`TestAllNodesThatStopAtOnceKeepEveryRevision`). No revision was lost. By reading, `node remove` still allows one copy to be left, until its keeper makes the second.

@@ -10,3 +10,5 @@ Waiting out every timeout was rejected, since `--drain-timeout` would then bound
 **Tests.** `TestRequestThatOutlastsAStopGetsAnError`, for a forwarded request and one that runs on the node. The path for a queued one was only read.
 
 **Cost.** Such a stop takes up to 2 s longer.
+
+**Second reading.** Only read. Nothing was found.

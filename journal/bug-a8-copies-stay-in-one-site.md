@@ -9,3 +9,5 @@
 **Tests.** `TestCopyMovesToASecondSiteOnceThatAnswers`.
 
 **Cost.** One more copy crosses between sites. While the others are away, each such revision costs a round of probes every 10 s.
+
+**Second reading.** Only read. One of the two holders moves the copy, so they cannot undo each other, and a site whose nodes all drain is no target. Nothing was found.

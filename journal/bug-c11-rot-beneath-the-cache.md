@@ -10,3 +10,5 @@
 **Tests.** `TestVerifyingReadsTheDiskAndNotItsCache`, on a loop device.
 
 **Cost.** Each check reads the disk: at a start, every six hours, and when a copy moves. A drive's or a hypervisor's own cache is out of reach.
+
+**Second reading.** Read the change, and ran the store's tests under the race detector. Nothing was found.

@@ -7,3 +7,5 @@
 **Fix.** `Store.Create` makes it again, and syncs its parent.
 
 **Tests.** `TestStoreOutlivesItsFolder`.
+
+**Second reading.** Read the change, and ran the store's tests under the race detector. Nothing was found.

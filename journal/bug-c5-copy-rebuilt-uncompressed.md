@@ -12,3 +12,5 @@ damaged in different chunks make a whole one, though not if a file's head is dam
 **Tests.** `TestCopyFromPlainChunksIsAsSmallAsTheFirst`, `TestCopiesThatAreDamagedInDifferentChunksMakeAWholeOne`, `TestDamagedCopyMakesRoomOnlyForOneThatCanBeHad`.
 
 **Cost.** A repair from plain chunks compresses them. One on a full disk fetches the snapshot twice.
+
+**Second reading.** Read the change, and ran the store's tests under the race detector. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestFormerKeyIsNotNeededOnceTheDepotIsOpen`, `TestDepotDoesNotOpenWhileACopyNeedsTheFormerKey`. `TestFormerTokenCanBeThrownAwayOnceEveryNodeIsReady` follows the recipe.
 
 **Cost.** That one start takes as long as rewriting the node's copies, and a SIGTERM waits for it. A node with no room for one more copy does not start until it has some.
+
+**Second reading.** Only read. A kill in mid-way leaves the old file, so the next start needs the former token again, and the node was never ready. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestStoppedNodeReturnsItsPartOfAConnectionLimit`, `TestClosingReturnsThePermits`.
 
 **Cost.** A node that holds permits stops about half a second later, or 5 s without etcd. They then stay taken until it restarts or is removed.
+
+**Second reading.** Read the change, and ran the limiter's tests under the race detector. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestStoppingNodePassesOnTheQuotaOfItsLastDeploy`, `TestDrainingNodeIsGivenNoRights`. Removals and fencing during a stop were only read.
 
 **Cost.** In its last moments a node answers changes with an error that says to ask another. The simulator's ledger still accepts such gifts.
+
+**Second reading.** Read the order of a stop's steps, and ran a stop of all nodes at once: all exited, and served again afterwards. Nothing was found.

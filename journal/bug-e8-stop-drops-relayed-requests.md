@@ -9,3 +9,5 @@
 **Tests.** `TestDrainAnswersTheCallsThatItHasAndTurnsOthersAway`. The case on four real nodes was run again by hand; it depends on routing, so it is no test here.
 
 **Cost.** A stop takes one more round trip, or 2 s if a peer has frozen.
+
+**Second reading.** Read the change, and ran the mesh's tests under the race detector. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestNodeWithNoHeirWarnsItsBalancerBeforeItStops`.
 
 **Cost.** The last node of a cluster now stays for its delay too, if anything checks its `/readyz`.
+
+**Second reading.** Only read. Nothing was found.

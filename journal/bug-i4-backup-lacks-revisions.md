@@ -10,3 +10,5 @@
 **Tests.** `TestLastHolderIsNotRemovedAndALostRevisionGetsNoTraffic` shows the refusals, `TestStatusNamesRevisionsThatAreShortOfCopies` the warnings, and `TestBackupHoldsEveryKeptRevision` follows the recipe.
 
 **Cost.** A change of traffic first asks the revision's holders, and the whole fleet if both fail it. A lost revision keeps `status` failing until later deploys push it out. `NodeStatusResponse` has a new field.
+
+**Second reading.** Read the checks and their callers, and ran changes of traffic just after a restart of all nodes, which were not wrongly refused. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestLowestLimitOfAnyFunctionHolds`.
 
 **Cost.** The function with the higher limit now gets the lower. A function that names no limit is still not counted.
+
+**Second reading.** Read the change, and ran the limiter's tests under the race detector. Limits are matched by the host's spelling, so two names of one database are still two hosts.
