@@ -139,12 +139,24 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 }
 
 // calledTooLate reports whether a parent that has just been checkpointed has made a connection since it came to
-// rest. One that keeps dead connections may make new ones all the time, and is judged by those at the last try.
+// rest. A pool may fill itself at that moment every time. So at the last try those with no call open pass.
 func (w *warmup) calledTooLate(parent *instance) bool {
-	if w.checkpoints++; !w.rested || len(w.connections) > 0 && w.checkpoints >= criu.Tries {
+	if w.checkpoints++; !w.rested {
 		return false
 	}
-	return slices.ContainsFunc(heldConnections(parent.cell, parent.calls.Routes()), func(now heldConnection) bool {
-		return !slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == now.port && c.route == now.route })
+	late := slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(now heldConnection) bool {
+		return slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == now.port && c.route == now.route })
 	})
+	if len(late) == 0 || len(w.connections) == 0 || w.checkpoints < criu.Tries {
+		return len(late) > 0
+	}
+	open := parent.calls.Busy()
+	parent.cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
+		if slices.ContainsFunc(late, func(c heldConnection) bool { return c.Descriptor == d }) {
+			unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+			open = open || unread > 0
+		}
+	})
+	w.connections = append(w.connections, late...) // trial clones must cope with these too
+	return open
 }

@@ -10,9 +10,6 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-// maxZombies leaves a clone half of its processes and threads. Most servers never reap the orphans that they adopt.
-const maxZombies = warden.MaxTasks / 2
-
 var (
 	errKilled    = errors.New("it was killed")
 	errGraceOver = errors.New("it outlasted its grace")
@@ -111,11 +108,14 @@ func (in *instance) watch(spec runtime.CloneSpec, weighed platform) {
 	for readings := in.cell.Usage(); ; {
 		select {
 		case used := <-readings:
+			if used.Zombies > fewZombies {
+				go in.stopAdopting()
+			}
 			switch {
 			case b.outgrown(used):
 				fmt.Fprintf(in.output, "forktree: this clone is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used.Bytes()>>20)
 			case used.Zombies > maxZombies:
-				fmt.Fprintf(in.output, "forktree: this clone is replaced, since %d of its processes have ended and not been reaped; start the server under an init such as tini\n", used.Zombies)
+				fmt.Fprintf(in.output, "forktree: this clone is replaced, since %d of its processes have ended and not been reaped; have the server wait for its children\n", used.Zombies)
 			default:
 				continue
 			}

@@ -26,6 +26,8 @@ const (
 	timedRequests, timingLimit = 16, time.Second
 	// fewTimedRequests take their place if samples have effects.
 	fewTimedRequests = 3
+	// zombiesEvery is how many samples a lane sends between looks for zombies.
+	zombiesEvery = 8
 )
 
 // exercise leaves the server warm.
@@ -131,7 +133,10 @@ func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration
 	var all errgroup.Group
 	for range lanes {
 		all.Go(func() error {
-			for sample := next(0); sample != nil; {
+			for sample, n := next(0), 0; sample != nil; n++ {
+				if n%zombiesEvery == 0 {
+					in.limitZombies()
+				}
 				asked := time.Now()
 				if err := in.sample(sample); err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -131,6 +132,29 @@ def reconnect():
 	expect(t, in, `conn.sendall(b"lost"); conn.close(); answer = reconnect()`, "b'ping'")
 }
 
+// A database counts a connection until its query ends, though the client has long given up.
+func TestClosedConnectionKeepsItsPermitWhileItsHostHoldsIt(t *testing.T) {
+	t.Parallel()
+	listener, host, port := upstream(t)
+	s := warmUnruly(t, fmt.Sprintf(`
+def connects_within(seconds):
+    until = time.monotonic() + seconds
+    while time.monotonic() < until:
+        try: return bool(socket.create_connection(("localhost", %d)).sendall(b"slow query") or True)
+        except ConnectionRefusedError: pass
+    return False`, port), host)
+	s.fn.Timeout = time.Minute
+	s.fn.ConnectionLimits, s.Runtime = map[string]int{host: 1}, process.New(process.Config{Permits: make(onePermit, 1)})
+	defer s.Close()
+	in := s.clone(s.whole())
+	expect(t, in, `answer = connects_within(30)`, "True")
+	listener.SetDeadline(time.Time{})
+	busy := must(listener.Accept())
+	expect(t, in, `answer = connects_within(12)`, "False")
+	busy.Close()
+	expect(t, in, `answer = connects_within(30)`, "True")
+}
+
 // A pool may keep a dead connection. The first parent also makes a new one as its checkpoint begins.
 func TestCallThatTheCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
 	t.Parallel()
@@ -157,4 +181,60 @@ def call_late():
 if pooled.recv(9) == b"true": threading.Thread(target=call_late, daemon=True).start()`, port)
 	s := warm(t, fn, artifact)
 	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
+}
+
+func TestCallThatEveryCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
+	t.Parallel()
+	var accepted atomic.Int32
+	port := echo(t, &accepted)
+	hosts := []string{fmt.Sprint("localhost:", port)}
+	fn, artifact := processtest.Unruly(t)
+	fn.AllowHosts, fn.BackgroundHosts, fn.CheckedConnections = hosts, hosts, hosts
+	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
+dial = lambda: socket.create_connection(("localhost", %d))
+pooled, late = dial(), []
+def call_late():
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    conn = dial(); conn.send(b"prices"); late.append(conn)
+threading.Thread(target=call_late, daemon=True).start()`, port)
+	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
+	if err != nil {
+		if !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
+			t.Fatal(err)
+		}
+		return
+	}
+	defer closer.Close()
+	s.contents = contents // a checkpoint came before its parent's call
+	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
+}
+
+// The node cannot tell this from a failover, after which the permit must be free.
+func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
+	runtime.LockOSThread() // the isolated process ends with this thread, and a jail ends those that it takes
+	defer runtime.UnlockOSThread()
+	nft := testenv.Tool(t, "nft")
+	testenv.Need(t, syscall.Geteuid() == 0, "root")
+	if !testenv.Isolated(t) {
+		return
+	}
+	bug := testenv.KnownBug(t, "J150")
+	_, host, port := upstream(t) // which closes nothing
+	s := warmUnruly(t, "", host)
+	permit := make(onePermit, 1)
+	s.fn.ConnectionLimits, s.Runtime = map[string]int{host: 1}, process.New(process.Config{Permits: permit})
+	defer s.Close()
+	in := s.clone(s.whole())
+	expect(t, in, fmt.Sprintf(`global conn; conn = socket.create_connection(("localhost", %d))`, port), "")
+	rules := fmt.Sprintf(`add table ip f; add chain ip f c { type filter hook input priority 0; }; add rule ip f c tcp dport %d drop`, port)
+	if out, err := exec.Command(nft, rules).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	expect(t, in, `conn.close()`, "")
+	select {
+	case permit <- struct{}{}:
+		bug.Errorf("another node could connect, though the host has not heard of the close")
+	case <-time.After(10 * time.Second):
+	}
 }

@@ -28,10 +28,13 @@ type instance struct {
 	cell    *jail.Cell
 	pages   *pager.Pager // nil unless it is a clone
 	pid     int
-	client  client
-	calls   *egress.Session
-	missed  atomic.Int64 // requests in a row that it left unanswered
-	gone    chan struct{}
+
+	adoptsNoMore atomic.Bool // see stopAdopting
+
+	client client
+	calls  *egress.Session
+	missed atomic.Int64 // requests in a row that it left unanswered
+	gone   chan struct{}
 
 	sources    sources           // of its snapshot; a trial clone has none
 	polls      map[string]int    // the calls that it left open as it started, by host

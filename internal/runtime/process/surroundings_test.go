@@ -1,8 +1,10 @@
 package process_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"syscall"
@@ -64,6 +66,21 @@ func TestNothingWrittenInAVolumeIsLostUnasked(t *testing.T) {
 	})
 }
 
+func TestVolumeOfAnOlderSnapshotLosesNoWrite(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J151")
+	s := warmImage(t, v1.Config{Volumes: map[string]struct{}{"/data": {}}}, "pass", texts("data/.keep", ""))
+	code, list := must(io.ReadAll(s.contents.Code)), []byte(`"ReadOnly":["/data"],`)
+	if !bytes.Contains(code, list) {
+		t.Fatal("the snapshot does not list its Volumes")
+	}
+	code = bytes.Replace(code, list, bytes.Repeat([]byte(" "), len(list)), 1)
+	s.contents.Code = io.NewSectionReader(bytes.NewReader(code), 0, int64(len(code)))
+	if got := ask(t, s.clone(s.whole()), python(`open("/data/order", "w")`)); got != refused(syscall.EROFS) {
+		bug.Errorf("a write that will end with its clone gives %q", got)
+	}
+}
+
 func TestPHPHasTheNodesSettings(t *testing.T) {
 	t.Parallel()
 	fn, artifact := processtest.Unruly(t)
@@ -101,6 +118,13 @@ def lock(name):
 			t.Errorf("with a lock on %s: %v", name, err)
 		}
 	}
+}
+
+// Node.js has inode numbers as floats, in which large ones run together.
+func TestFilesOfTheFolderHaveInodeNumbersThatAFloatTellsApart(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, "")
+	expect(t, s.clone(s.whole()), `answer = float(os.stat("/app/server.py").st_ino) == float(os.stat("/app/state.py").st_ino)`, "False")
 }
 
 func TestSharedMemoryFolderIsNotTmp(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -117,11 +118,39 @@ func TestClonesFilesCountAsItsMemory(t *testing.T) {
 	})
 }
 
-func TestCloneThatReapsNoOrphansIsReplacedInTime(t *testing.T) {
+func TestCloneThatReapsNoChildrenIsReplacedInTime(t *testing.T) {
 	t.Parallel()
 	s := warmUnruly(t, "")
 	s.grow = spareMemory
 	in := s.clone(s.whole())
-	expect(t, in, `answer = os.system("for i in $(seq 600); do (true &); done")`, "0")
+	expect(t, in, `for _ in range(600): os.posix_spawn("/bin/true", ["true"], {})`, "")
 	awaitRetiring(t, in)
+}
+
+// PHP's exec("notify &") leaves such an orphan, which a machine's init would reap.
+func TestOrphansOfRequestsDoNotUseUpAServersTasks(t *testing.T) {
+	t.Parallel()
+	t.Run("parent", func(t *testing.T) {
+		fn, artifact := processtest.Unruly(t)
+		fn.Sample.Body, fn.WarmupRequests, fn.WarmupTimeout = `assert os.system("true &") == 0`, 1200, 5*time.Minute
+		s := warm(t, fn, artifact)
+		expect(t, s.clone(s.whole()), `answer = os.system("true &")`, "0")
+	})
+	t.Run("clone", func(t *testing.T) {
+		s := warmUnruly(t, daemon+"; ours.settimeout(20)")
+		s.grow, s.fn.Timeout = spareMemory, 2*time.Minute
+		in := s.clone(s.whole())
+		expect(t, in, `
+os.system("for i in $(seq 100); do (true &); done")
+adopts, until = ctypes.c_int(1), time.monotonic() + 30
+while adopts and time.monotonic() < until:
+    time.sleep(0.05); libc.prctl(37, ctypes.byref(adopts)) # PR_GET_CHILD_SUBREAPER
+answer = os.system("for i in $(seq 1200); do (true &) || exit 1; done")`, "0")
+		expect(t, in, `ours.send(b"here"); answer = ours.recv(9)`, "b'here'")
+		select {
+		case <-in.Retiring():
+			t.Error("the clone is replaced")
+		default:
+		}
+	})
 }

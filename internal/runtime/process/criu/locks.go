@@ -60,7 +60,7 @@ func retakeLocks(cell *jail.Cell, locks map[int][]Lock) error {
 	return nil
 }
 
-// A tracee is a thread of a process that has been restored, and is stopped.
+// A tracee is a thread of a server's, which is stopped.
 type tracee struct {
 	pid       int
 	memory    *os.File
@@ -70,10 +70,15 @@ type tracee struct {
 }
 
 // trace leaves the thread as it was, unless it fails. The process must then be killed.
-func trace(pid int, use func(*tracee) error) (err error) {
+func trace(pid int, use func(*tracee) error) error {
+	awaitStop(pid)
+	return seize(pid, use)
+}
+
+// seize is trace for a thread that may be running.
+func seize(pid int, use func(*tracee) error) (err error) {
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
-	awaitStop(pid)
 	t := &tracee{pid: pid}
 	if t.memory, err = os.OpenFile(fmt.Sprintf("/proc/%d/mem", pid), os.O_RDWR, 0); err != nil {
 		return err

@@ -16,16 +16,19 @@ const (
 	// hostLinger is for the host to close its side. It is short of permitWait, so that
 	// a driver that connects again at once gets the permit.
 	hostLinger = time.Second
-	// limitedLinger takes its place under a limit, if the host has heard of the close. It is there, and counts the connection.
-	limitedLinger = 10 * time.Second
-	// stalledLinger does if the relay still has bytes for the host, which are then lost.
+	// stalledLinger takes its place if the relay still has bytes for the host, which are then lost.
 	stalledLinger = 30 * time.Second
 )
+
+// A host that still answers counts the connection until it closes it, as a database does until the
+// query ends. So under a limit the host is probed, and waited for until it has missed a few probes.
+const probePeriod, missedProbes = 2 * time.Second, 3
 
 // closeIfAbandoned runs until carried is closed. It counts looks and not time, so that a freeze of the node uses up only one.
 func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 	inside, outside := c.inside.Load(), c.outside.Load()
 	server, route := inside.RemoteAddr().(*net.TCPAddr).AddrPort(), inside.LocalAddr().(*net.TCPAddr).AddrPort()
+	limited := LimitOf(s.config.Limits, c.target) > 0
 	var closed bool
 	var quiet time.Duration
 	var acknowledged uint64
@@ -35,11 +38,15 @@ func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 			return
 		case <-ticks:
 		}
-		if closed = closed || mayBeClosed(inside) && s.config.Network.HasClosed(server, route); !closed {
-			continue
+		if !closed {
+			if closed = mayBeClosed(inside) && s.config.Network.HasClosed(server, route); !closed {
+				continue
+			}
+			_ = outside.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probePeriod, Interval: probePeriod}) // fails only if it is closed
 		}
 		host := infoOf(outside)
-		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged {
+		answers := host.State != unix.BPF_TCP_CLOSE && host.Unacked == 0 && host.Probes < missedProbes
+		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged || limited && answers {
 			quiet, acknowledged = 0, host.Bytes_acked
 		}
 		switch host.State {
@@ -49,8 +56,7 @@ func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 				reset(inside)
 			}
 		default:
-			limited := host.State == unix.BPF_TCP_FIN_WAIT2 && LimitOf(s.config.Limits, c.target) > 0
-			if quiet >= limitedLinger || quiet >= hostLinger && !limited {
+			if quiet >= hostLinger {
 				c.close() // the kernel goes on sending what it has, as the server's would
 			}
 		}

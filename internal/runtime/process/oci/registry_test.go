@@ -1,8 +1,10 @@
 package oci
 
 import (
+	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os/exec"
 	"strings"
 	"sync/atomic"
@@ -46,5 +48,20 @@ func TestLoginIsNotSentInTheClearUnasked(t *testing.T) {
 	}
 	if err := pull(host); !heard.Load() {
 		t.Errorf("a host that is excused got no login: %v", err)
+	}
+}
+
+func TestConfigurationThatIsTooLargeIsNotRead(t *testing.T) {
+	registry := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/blobs/") {
+			t.Error("the configuration was asked for")
+		}
+		w.Header().Set("Content-Type", "application/vnd.oci.image.manifest.v1+json")
+		fmt.Fprintf(w, `{"schemaVersion": 2, "config": {"size": %d, "digest": "sha256:%064d"}}`, maxConfigBytes+1, 0)
+	}))
+	defer registry.Close()
+	_, err := fromRegistry(t.Context(), registry.Listener.Addr().String()+"/shop:1", []byte(`{"username": "deployer", "password": "canary"}`), nil)
+	if err == nil || !strings.Contains(err.Error(), "its configuration has") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -84,6 +84,7 @@ func mountImage(order Order) error {
 // ownApp gives a clone inodes of its own for the function's folder, so that its locks on them
 // are its own too. The contents stay shared. Nothing can be written to the upper layer, since
 // the files are root's. Without one a write would fail with another error than the parent's did.
+// With xino, the files' inode numbers would be so large that Node.js took them all for one.
 func ownApp() error {
 	const upper, work = appChanges + "/upper", appChanges + "/work"
 	var app unix.Stat_t
@@ -93,7 +94,7 @@ func ownApp() error {
 	)
 	if err == nil {
 		err = errors.Join(unix.UtimesNano(upper, []unix.Timespec{app.Atim, app.Mtim}),
-			unix.Mount("overlay", App, "overlay", unix.MS_NOSUID|unix.MS_NODEV, "lowerdir="+App+",upperdir="+upper+",workdir="+work+",xino=on,index=off"))
+			unix.Mount("overlay", App, "overlay", unix.MS_NOSUID|unix.MS_NODEV, "lowerdir="+App+",upperdir="+upper+",workdir="+work+",xino=off,index=off"))
 	}
 	if err != nil {
 		return fmt.Errorf("mounting an overlay on the function's folder: %w", err)
