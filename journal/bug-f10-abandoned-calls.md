@@ -9,3 +9,5 @@
 **Test.** `TestAbandonedCallsDoNotCutACloneOffFromItsHost`.
 
 **Cost, and what is left.** Each open connection is looked at four times a second.
+
+**Second reading.** Ran the reproduction, and a 30 MB upload with a half-close from a dual-stack socket, as Java has, to a host that stalls and answers late. Nothing was cut.

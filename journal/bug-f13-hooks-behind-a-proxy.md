@@ -9,3 +9,5 @@
 **Test.** `TestHookBehindAProxyReachesEveryWorkerOrIsRefused`, also with one process behind the proxy, and with the workers on the port as the error advises.
 
 **Cost, and what is left.** A pool that is fed by pipes is still not seen.
+
+**Second reading.** Ran the reproduction, which ends in a refusal whose advice the test follows, and read the probe. Nothing further found.

@@ -12,3 +12,5 @@ turned away the many that inherit one and never write in it. `/tmp`, `/var/tmp`,
 
 **Cost, and what is left.** `image.json` in a snapshot has a further field. A snapshot from before leaves Volumes writable; deploy again. Files outside
 Volumes are as short-lived as a container's, and are still only warned of.
+
+**Second reading.** Ran the reproduction, in which the order fails and is not confirmed. A snapshot from before does not list its Volumes and still loses the write, which is open as J151. By reading, a scratch Volume inside another Volume stays read-only unless that is listed too.

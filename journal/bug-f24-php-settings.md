@@ -9,3 +9,5 @@
 **Test.** `TestPHPHasTheNodesSettings`.
 
 **Cost, and what is left.** Every function from a folder can read what anybody may read in those folders.
+
+**Second reading.** Ran the reproduction, and read the list of folders. Nothing found.

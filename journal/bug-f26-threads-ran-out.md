@@ -9,3 +9,5 @@
 **Test.** `TestThreadsStacksDoNotCountUntilTheyAreUsed`. `TestCloneIsConfined` now expects a mapping of 2 GB to fail only without a cgroup.
 
 **Cost, and what is left.** A snapshot from before keeps its limit until it is deployed again. Nodes without cgroups keep the low ceiling.
+
+**Second reading.** Ran the reproduction. `TestCloneIsConfined` had to lose its check of a mapping under a cgroup, since that limit was the bug; it still shows that a clone which touches too much is killed. A node without cgroups was only read.

@@ -9,4 +9,6 @@
 **Test.** `TestFolderKeepsItsDaemonsInClones`, which replaces the test of the warning.
 
 **Cost, and what is left.** As in a container without an init, an orphan that ends stays a zombie unless the first process reaps it. So a clone with over 512 is
-replaced before they use up its tasks (`TestCloneThatReapsNoOrphansIsReplacedInTime`).
+replaced before they use up its tasks (`TestCloneThatReapsNoChildrenIsReplacedInTime`).
+
+**Second reading.** Ran Redis as a daemon, a double fork, and orphans in sessions and groups of their own, all of which clones keep. But a folder's server that leaves an orphan for each request, as PHP's `exec("notify &")` does, ran out of tasks in a warm-up of 1,500 requests, which it had passed before the fix. Now the node has the first process stop adopting, by ptrace, once over 32 wait to be reaped (`TestOrphansOfRequestsDoNotUseUpAServersTasks`, and by hand with PHP and Node.js); a daemon that such a server starts later in its warm-up is only warned of.

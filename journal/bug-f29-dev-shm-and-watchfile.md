@@ -10,3 +10,5 @@ of a watcher from before the checkpoint, if size, mode and `mtime` are the same.
 **Test.** `TestSharedMemoryFolderIsNotTmp` and `TestWatchedFileChangesOnlyWhenItDoes`.
 
 **Cost, and what is left.** A snapshot has `scratch.tar` in place of `tmp.tar`, and nodes from before find themselves unfit for it. A snapshot from before is restored with one folder for both, as it had.
+
+**Second reading.** Ran the reproduction, and a server with inotify watches, a Unix socket and a deleted file in `/dev/shm`. Nothing found. A snapshot from before keeps one folder for both (J151).

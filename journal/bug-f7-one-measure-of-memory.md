@@ -10,3 +10,5 @@ tenths of the limit. Node.js gets `--max-old-space-size`.
 **Test.** `TestGrowingCloneIsReplacedBeforeItIsKilled` and `TestNodeJSIsToldItsMemoryLimit`.
 
 **Cost, and what is left.** A clone can now have its limit on top of the snapshot, as its cgroup always allowed. One that takes the last tenth within a request is still killed.
+
+**Second reading.** Ran the reproduction, in which no clone needed replacing, and read the meter and the budget. Nothing found.

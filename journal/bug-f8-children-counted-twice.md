@@ -9,3 +9,5 @@
 **Test.** `TestChildDoesNotCountAsACopyOfItsParent`, with `fork` and `posix_spawn`.
 
 **Cost, and what is left.** Shares take a walk of the page tables. That is done every 2 s, when sizes change by 8 MB, and before a kill, so copying by a child can be seen 2 s late. The cgroup bounds it meanwhile.
+
+**Second reading.** Ran the reproduction, and Node.js and PHP servers that start a subprocess for each of 1,200 requests. The measure held; their orphans did not (see F28).

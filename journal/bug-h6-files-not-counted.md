@@ -10,3 +10,5 @@
 
 **Cost, and what is left.** Fewer such clones fit a node, and files count against `dirty_budget_mb`. A snapshot's state says whether it was weighed with its files. One from before is
 counted as it was until it is deployed again.
+
+**Second reading.** Ran the reproduction, and read the budget. Nothing found.

@@ -7,3 +7,5 @@
 **Fix.** Arguments and variables travel as bytes (`warden.Words`). Nothing that is stored changes.
 
 **Test.** `TestSecretVariableArrivesByteForByte`.
+
+**Second reading.** Ran the reproduction, and read the encoding. Nothing found.

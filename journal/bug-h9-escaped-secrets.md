@@ -10,3 +10,5 @@ URL-safe base64 are spellings too.
 **Test.** `TestSecretIsHiddenWhicheverOfItsBytesAreEscaped`.
 
 **Cost, and what is left.** The search takes more steps for each byte, on at most 50 lines a second from an instance. HTML's entities are not searched for.
+
+**Second reading.** Ran the reproduction; the search was only read. Nothing found.

@@ -20,6 +20,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/sandbox"
 	"github.com/forktree/forktree/internal/transport"
@@ -200,6 +201,9 @@ func toolchain(ctx context.Context) Finding {
 func processRuntime(ctx context.Context) Finding {
 	if _, err := criu.Find(ctx); err != nil {
 		return Finding{"CRIU", Warning, "only WebAssembly functions can run here", err.Error()}
+	}
+	if err := egress.Check(); err != nil {
+		return Finding{"CRIU", Warning, "servers can be cloned here, but not those with allow_hosts", err.Error()}
 	}
 	return Finding{"CRIU", OK, "a threaded server was checkpointed and restored, and answered", ""}
 }

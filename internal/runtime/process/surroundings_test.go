@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -162,4 +163,21 @@ require('http').createServer((request, response) => {
 }).listen(8080);`}
 	s := warm(t, fn, artifact)
 	expect(t, s.clone(s.whole()), "", "/tmp/prices 3")
+}
+
+// Rack trusts loopback and private addresses as proxies, and the node's is neither.
+func TestRackSeesEachClientsAddress(t *testing.T) {
+	t.Parallel()
+	ruby := testenv.Tool(t, "ruby")
+	testenv.Need(t, exec.Command(ruby, "-e", "require 'rack'").Run() == nil, "ruby-rack")
+	fn, artifact := processtest.Unruly(t)
+	fn.Command = []string{ruby, "-rrack", "-rsocket", "-e", `Socket.tcp_server_loop('127.0.0.1', 8080) do |client, peer|
+  nil until client.gets.to_s.strip.empty?
+  ip = Rack::Request.new('REMOTE_ADDR' => peer.ip_address, 'HTTP_X_FORWARDED_FOR' => '203.0.113.9').ip
+  client.write "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: #{ip.size}\r\n\r\n#{ip}" rescue nil
+  client.close
+end`}
+	fn.Sample.Body = ""
+	s := warm(t, fn, artifact)
+	expect(t, s.clone(s.whole()), "", "203.0.113.9")
 }

@@ -40,8 +40,36 @@ type steeringKey struct {
 	Port    uint32
 }
 
+// Check reports whether this machine can steer connections. It attaches the program to no network.
+func Check() error {
+	s, program, err := loadSteering()
+	if err != nil {
+		return err
+	}
+	s.close()
+	return program.Close()
+}
+
 // newSteering must run in the function's network.
-func newSteering() (_ *steering, err error) {
+func newSteering() (*steering, error) {
+	s, program, err := loadSteering()
+	if err != nil {
+		return nil, err
+	}
+	defer program.Close()
+	network, err := os.Open("/proc/thread-self/ns/net")
+	if err == nil {
+		defer network.Close()
+		s.link, err = bpfObject(unix.BPF_LINK_CREATE, &struct{ Program, Target, Attachment uint32 }{uint32(program.Fd()), uint32(network.Fd()), unix.BPF_SK_LOOKUP})
+	}
+	if err != nil {
+		s.close()
+		return nil, fmt.Errorf("steering connections to allowed hosts: %w", err)
+	}
+	return s, nil
+}
+
+func loadSteering() (_ *steering, program *os.File, err error) {
 	s := &steering{}
 	defer func() {
 		if err != nil {
@@ -51,26 +79,16 @@ func newSteering() (_ *steering, err error) {
 	}()
 	table := struct{ Type, KeyBytes, ValueBytes, Entries uint32 }{unix.BPF_MAP_TYPE_SOCKHASH, uint32(binary.Size(steeringKey{})), 8, maxSteered}
 	if s.table, err = bpfObject(unix.BPF_MAP_CREATE, &table); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	code, license := steeringProgram(int32(s.table.Fd())), []byte("Apache-2.0\x00")
-	program, err := bpfObject(unix.BPF_PROG_LOAD, &struct {
+	program, err = bpfObject(unix.BPF_PROG_LOAD, &struct {
 		Type, Length  uint32
 		Code, License unsafe.Pointer
 		_             [11]uint32 // for a log, flags, a name and a device
 		Attachment    uint32
 	}{Type: unix.BPF_PROG_TYPE_SK_LOOKUP, Length: uint32(len(code)), Code: unsafe.Pointer(&code[0]), License: unsafe.Pointer(&license[0]), Attachment: unix.BPF_SK_LOOKUP})
-	if err != nil {
-		return nil, err
-	}
-	defer program.Close()
-	network, err := os.Open("/proc/thread-self/ns/net")
-	if err != nil {
-		return nil, err
-	}
-	defer network.Close()
-	s.link, err = bpfObject(unix.BPF_LINK_CREATE, &struct{ Program, Target, Attachment uint32 }{uint32(program.Fd()), uint32(network.Fd()), unix.BPF_SK_LOOKUP})
-	return s, err
+	return s, program, err
 }
 
 // lead sends an address's connections to a listener, until that is closed.
