@@ -58,6 +58,18 @@ func TestFilterThatWouldLeaveClonesRootIsRefused(t *testing.T) {
 	inFolderAndImage(t, ownFilter(0, unix.SYS_SETRESUID, unix.SYS_SETRESGID, unix.SYS_CAPSET), refusedFor("does not always allow setresuid"))
 }
 
+// CRIU adds the second filter under the first, by another call than the server used.
+func TestFilterThatActsOnTheRestoringOfALaterOneIsRefused(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.Unruly(t)
+	fakesSeccomp, harmless := ownFilter(0, unix.SYS_SECCOMP), ownFilter(unix.EDOM, unix.SYS_MKDIRAT)
+	fn.Env["BEFORE"] = fakesSeccomp + "\n" + harmless
+	refusedFor("does not always allow seccomp")(t, fn, artifact)
+
+	s := warmUnruly(t, harmless+"\n"+fakesSeccomp)
+	expect(t, s.clone(s.whole()), `os.mkdir("new", dir_fd=os.open("/tmp", 0))`, fmt.Sprintf("OSError %d", unix.EDOM))
+}
+
 func TestClonesKeepAHarmlessFilterOfTheServers(t *testing.T) {
 	t.Parallel()
 	inFolderAndImage(t, ownFilter(unix.EDOM, unix.SYS_MKDIRAT), func(t *testing.T, fn manifest.Function, artifact []byte) {

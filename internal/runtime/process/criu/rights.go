@@ -23,11 +23,13 @@ import (
 // the pager's. A filter that faked the calls that follow would leave the thread root. It could
 // also divert CRIU's code, so it is not enough to look at the result.
 
-// restorersCalls are those that CRIU makes in a thread from its first filter on.
-var restorersCalls = []struct {
+type systemCall struct {
 	name   string
 	number uint32
-}{
+}
+
+// restorersCalls are those that CRIU makes in a thread after its last filter.
+var restorersCalls = []systemCall{
 	{"setresuid", unix.SYS_SETRESUID}, {"setresgid", unix.SYS_SETRESGID}, {"setfsuid", unix.SYS_SETFSUID}, {"setfsgid", unix.SYS_SETFSGID},
 	{"setgroups", unix.SYS_SETGROUPS}, {"getgroups", unix.SYS_GETGROUPS}, {"capset", unix.SYS_CAPSET}, {"prctl", unix.SYS_PRCTL},
 	{"getresuid", unix.SYS_GETRESUID}, {"getresgid", unix.SYS_GETRESGID},
@@ -62,7 +64,11 @@ func (s *splitter) checkFilters(account warden.Account) error {
 			if _, err := binary.Decode(filter.Filter, binary.NativeEndian, program); err != nil {
 				return err
 			}
-			for _, call := range restorersCalls {
+			calls := restorersCalls
+			if filter.Prev != nil { // the next is added under this one
+				calls = append(slices.Clip(calls), systemCall{"seccomp", unix.SYS_SECCOMP})
+			}
+			for _, call := range calls {
 				if !seccomp.AlwaysAllows(program, call.number) {
 					return fmt.Errorf("the server has a seccomp filter of its own that does not always allow %s, which each clone needs to give up root; "+
 						"allow that call, or install the filter in the after_clone hook", call.name)
