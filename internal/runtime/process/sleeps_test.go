@@ -4,6 +4,8 @@ import (
 	goruntime "runtime"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // Each of these waits for a length of time, and goes by what the kernel says is left of it.
@@ -30,6 +32,7 @@ later("command", lambda: subprocess.run(["sleep", str(PERIOD)]))
 later("stopped", once_stopped)
 later("nanosleep", lambda: retrying("syscall", PERIOD, 35, "left", "left"))
 later("no remainder", lambda: retrying("nanosleep", PERIOD, "left", None))
+later("bare call", lambda: retrying("syscall", PERIOD, 35, "left", None))
 later("select", lambda: retrying("select", PERIOD, 0, None, None, None, "left"))
 later("due later", lambda: libc.sleep(2 * PERIOD))
 later("far off", lambda: libc.sleep(100_000_000))
@@ -39,12 +42,40 @@ time.sleep(0.5)`)
 	in := s.clone(lazy.Image)
 	// Without the age, each would have most of its period left.
 	expect(t, in, `born = time.monotonic()
-while len(ended) < 6 and time.monotonic() < born + 40:
+while len(ended) < 7 and time.monotonic() < born + 40:
     time.sleep(0.05)
 due = dict.fromkeys(ended, PERIOD) | {"due later": 2 * PERIOD}
 wrong = []
 for name, at in ended.items():
     if not began + due[name] <= at < max(born, began + due[name]) + PERIOD / 2:
         wrong.append(name)
-answer = wrong, len(ended)`, "([], 6)")
+answer = wrong, len(ended)`, "([], 7)")
+}
+
+// endedInClone returns those of some long sleeps that a new clone has been woken from.
+func endedInClone(t *testing.T, sleeps string) string {
+	if goruntime.GOARCH != "amd64" {
+		t.Skip("sleeps are told by the registers of x86-64")
+	}
+	t.Parallel()
+	s := warmUnruly(t, `import threading
+HOUR, ended = (ctypes.c_long * 2)(3600, 0), []
+for name, sleep in `+sleeps+`.items():
+    threading.Thread(target=lambda name=name, sleep=sleep: (sleep(), ended.append(name)), daemon=True).start()
+time.sleep(0.5)`)
+	lazy, _ := s.lazy()
+	return ask(t, s.clone(lazy.Image), python(`time.sleep(1); answer = sorted(ended)`))
+}
+
+func TestLibrarysSleepThatAsksForNoRemainderLastsInAClone(t *testing.T) {
+	if ended := endedInClone(t, `{"usleep": lambda: libc.usleep(2_000_000_000), "nanosleep": lambda: libc.nanosleep(HOUR, None)}`); ended != "[]" {
+		t.Errorf("%s ended early", ended)
+	}
+}
+
+func TestBareSleepThatAsksForNoRemainderLastsInAClone(t *testing.T) {
+	bug := testenv.KnownBug(t, "J120")
+	if ended := endedInClone(t, `{"system call": lambda: libc.syscall(35, HOUR, None), "clock_nanosleep": lambda: libc.clock_nanosleep(1, 0, HOUR, None)}`); ended != "[]" {
+		bug.Errorf("%s ended early", ended)
+	}
 }
