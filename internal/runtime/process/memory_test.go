@@ -42,12 +42,13 @@ func TestCloneOfARecycledImageFindsNothingOfItsPredecessor(t *testing.T) {
 		// The kernel grants a write lease only on a file that nobody else has open or mapped.
 		file := must(os.Open(path))
 		defer file.Close()
-		lazy.Image.Close()
-		for began := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-			if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err != unix.EAGAIN {
+		lazy.Image.Recycle() // unlike Close, it waits until the node has let go
+		for began := time.Now(); ; time.Sleep(time.Millisecond) {
+			late := time.Since(began) > 50*time.Millisecond // as long as Image.Recycle waits
+			if _, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK); err == nil {
 				break
-			} else if time.Since(began) > 10*time.Second {
-				t.Fatal("something still holds the file after the clone has gone")
+			} else if late || err != unix.EAGAIN {
+				t.Fatalf("something still holds the file after the clone has gone: %v", err)
 			}
 		}
 	})

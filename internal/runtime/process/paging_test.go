@@ -2,10 +2,16 @@ package process_test
 
 import (
 	"fmt"
+	"os"
+	"strings"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The kernel writes a signal's frame as soon as CRIU lets go of a thread. This stack ends in the middle of a page.
@@ -129,5 +135,41 @@ for fd in memoryview(control[0][2]).cast("i"):
 	case <-in.Gone():
 	case <-time.After(time.Minute):
 		panic("a clone that was killed has not gone") // closing the runtime would wait for it too
+	}
+}
+
+// evict has the kernel take a range out of a clone's page table, as it does before it swaps pages out.
+// It leaves alone what another process maps, so the node's own mappings of images go first.
+func evict(t *testing.T, pid int, start, length uintptr) {
+	for line := range strings.Lines(string(must(os.ReadFile("/proc/self/maps")))) {
+		var from, to uintptr
+		var mode string
+		if fmt.Sscanf(line, "%x-%x %s", &from, &to, &mode); strings.Contains(line, "memfd:forktree-memory") && strings.HasSuffix(mode, "s") {
+			unix.Syscall(unix.SYS_MADVISE, from, to-from, unix.MADV_DONTNEED)
+		}
+	}
+	clone := must(unix.PidfdOpen(pid, 0))
+	defer unix.Close(clone)
+	area := [2]uintptr{start, length}
+	if _, _, errno := unix.Syscall6(unix.SYS_PROCESS_MADVISE, uintptr(clone), uintptr(unsafe.Pointer(&area)), 1, unix.MADV_PAGEOUT, 0, 0); errno != 0 {
+		t.Skip("the kernel does not evict pages on request: ", errno)
+	}
+}
+
+func TestFailedUnmapKeepsEvictedPagesThatAMappingTriedToGrowOver(t *testing.T) {
+	bug := testenv.KnownBug(t, "J121")
+	s := warmUnruly(t, lowHeap+"\nimport resource")
+	lazy := imagetest.Empty(t, s.contents)
+	lazy.FeedCode()
+	lazy.FeedFaults()
+	in := s.clone(lazy.Image)
+	expect(t, in, `attempt("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 0)`, "")
+	evict(t, in.PID(), 3<<20, 1<<20)
+	if got := ask(t, in, python(`limit = resource.getrlimit(resource.RLIMIT_AS)
+resource.setrlimit(resource.RLIMIT_AS, (1 << 20, limit[1]))
+failure = attempt("mmap", LOW + LENGTH // 2, LENGTH // 2, 3, 0x32, -1, 0)
+resource.setrlimit(resource.RLIMIT_AS, limit)
+answer = failure, set(ctypes.string_at(LOW, LENGTH))`)); got != "(12, {7})" {
+		bug.Errorf("got the error and the bytes %s", got)
 	}
 }

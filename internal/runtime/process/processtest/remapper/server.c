@@ -147,8 +147,11 @@ static void fork_and_check(int forks)
 {
 	int status = 0, child = fork();
 	if (child == 0) {
-		for (int i = draw(20); i > 0; i--)
+		for (int i = draw(20); i > 0; i--) {
+			if (draw(4) == 0)
+				fail_to_map();
 			step(forks - 1);
+		}
 		for (int i = draw(6); i > 0; i--)
 			fail_to_map(), step(0);
 		check_all();
