@@ -9,3 +9,5 @@
 **Test.** `TestSignalsThatComeAsACloneIsRestoredSpoilNoPage`; without the fix its deploy is refused. The memory fuzzer now has a signal stack, an idle child and a timer. Once, by hand, 2,000 lazy clones each of that C server and of gunicorn with `PYTHONFAULTHANDLER=1`, half from sparse images, gave no wrong answer, failed start or spoilt image.
 
 **Cost and limits.** A round trip to the node for each thread, and 8 bytes read for each shared page; neither was timed. The order of calls in CRIU was read in 3.17.1, and only that was run. With another order the check fails the clone.
+
+**Second reading.** Ran the reproduction (none wrong of 508 lazy clones) and 2,400 clones of the fuzzer on a crowded machine, and found nothing. Other versions of CRIU were not tried.

@@ -9,3 +9,5 @@
 **Test.** `TestImageThatAServerHasMappedIsNotGivenToAnother`.
 
 **Cost and limits.** The image that takes its place arrives in fresh memory. When [overwriting](overwriting.md) was measured, that took 770 ms for 600 MB in place of 139; it was not measured again. WebAssembly's images, and standby images that no clone has used, are overwritten as before.
+
+**Second reading.** Ran the reproduction, and read `Recycle` and `Suits`; nothing found. The fix had eased `TestCloneOfARecycledImageFindsNothingOfItsPredecessor` from 50 ms to 10 s for the last holder of the file to go, and it has 50 ms again.

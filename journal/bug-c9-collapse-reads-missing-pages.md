@@ -9,3 +9,5 @@
 **Test.** `TestAdviceOnMemoryShowsNoPageThatHasNotComeOrWasFreed`. The memory fuzzer now gives advice of every number.
 
 **Cost and limits.** `MADV_COLLAPSE` fails on a clone's own memory too. `MADV_HUGEPAGE` works.
+
+**Second reading.** Ran the reproduction and the fuzzer, and read the list of advice; nothing found.

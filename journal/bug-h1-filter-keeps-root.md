@@ -9,3 +9,5 @@
 **Test.** `TestFilterThatWouldLeaveClonesRootIsRefused`, `TestClonesKeepAHarmlessFilterOfTheServers`, `TestFilterIsJudgedForEveryArgumentAndAddress` and `TestThreadWithMoreThanItsRightsIsFound`. A snapshot of 0.1, which has no filter of the warden's, was cloned by hand.
 
 **Cost and limits.** A harmless filter that allows `prctl`, `futex` or `munmap` only with some arguments is refused too. It can be installed in `after_clone`. One file of `/proc` is read for each thread of each clone.
+
+**Second reading.** Ran stacked filters, and found a hole: CRIU adds a later filter with `seccomp` while it is root and under the earlier one, which was not judged for that call. Faking it dropped the later filter from clones, and trapping it hung the restore; neither was seen to leave a clone root. Such a filter is now refused (`TestFilterThatActsOnTheRestoringOfALaterOneIsRefused`).

@@ -9,3 +9,5 @@
 **Test.** `TestNamesThatAFileRepeatsAreNotCopiedEachTime`; without the fix it takes 2 GB.
 
 **Cost and limits.** What lies beyond those bounds is not examined, and neither is a 32-bit file.
+
+**Second reading.** Only ran the reproduction and the test, which pass; the reader of symbols was not read.

@@ -9,3 +9,5 @@
 **Test.** `TestCheckpointIsBoundedByTheMemoryLimit`.
 
 **Cost and limits.** A server that has read more such memory than its limit must raise that. On a node without cgroups the size is checked only once CRIU has written the checkpoint.
+
+**Second reading.** Ran the reproduction, and a heap of 215 MB under a limit of 256, as a folder and as an image; both were deployed and cloned.

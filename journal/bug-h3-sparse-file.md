@@ -9,3 +9,5 @@
 **Test.** `TestHolesInTmpTakeNoRoom` and `TestHolesInAnImagesRootCountAgainstTheLimit`.
 
 **Cost and limits.** Earlier versions refuse to unpack a snapshot with holes in `/tmp`, and say that the entry is of an unknown kind. Their own snapshots are read as before.
+
+**Second reading.** Ran servers with a mapped file of 10 GiB in `/dev/shm`, a preallocated file with two names and one that is all hole, as folders and as images; their clones read the same bytes.

@@ -9,3 +9,5 @@
 **Test.** `TestNodeKeepsABoundedListOfAServersFiles`.
 
 **Cost and limits.** A clone that passes its budget gets the warning without names. One that is born beyond it is watched only in part. The same 128 MB bound a function's folder.
+
+**Second reading.** Ran the reproduction and read `Walk`; nothing found.

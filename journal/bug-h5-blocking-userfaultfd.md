@@ -9,3 +9,5 @@
 **Test.** `TestCloneThatMakesItsUserfaultfdBlockStillEnds`.
 
 **Cost and limits.** One more system call for each read. Such a clone stalls itself until its request times out.
+
+**Second reading.** Ran the reproduction, and read the pager for other waits that a clone controls; none outlasts its being killed.

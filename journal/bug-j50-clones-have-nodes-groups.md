@@ -9,3 +9,5 @@
 **Test.** `TestClonesHaveNoneOfTheirNodesGroups`.
 
 **Cost and limits.** None.
+
+**Second reading.** Ran its test, and read the check of groups; nothing found.

@@ -9,3 +9,5 @@
 **Test.** `TestAdviceOnMemoryShowsNoPageThatHasNotComeOrWasFreed`.
 
 **Cost and limits.** A program must then use `mprotect`, as it does on those kernels.
+
+**Second reading.** Ran its test and the fuzzer, which installs guards; nothing found.
