@@ -14,4 +14,4 @@
 
 **Cost and limits.** A lazy clone may wait for more chunks at an `mremap`. By reading, a failed unmap can still lose pages in two cases: the kernel has swapped out a page that was filled for an `mremap` (J121); or, which we could not bring about, a mapping lands just below them within the same microseconds, while another process asks for more at the same address.
 
-**Second reading.** The fuzzer's failing calls had been moved behind its forks; they now also come before them, and 21.5% of 400 lazy clones were killed as unsure (19.2% of 600 without), with no wrong byte. The case of the swapped page is real, and is [J121](bug-j121-evicted-page-lost.md); the other was only read. A server that frees only with `MADV_FREE` reaches its limit as it did on 1cf09d3 (run).
+**Second reading.** The fuzzer's failing calls had been moved behind its forks; they now also come before them, and 21.5% of 400 lazy clones were killed as unsure (19.2% of 600 without), with no wrong byte. The case of the swapped page is real, and is [J121](bug-j121-evicted-page-lost.md); the other was only read. A server that frees only with `MADV_FREE` reaches its limit as it did on 1cf09d3, and one under jemalloc kept its bytes (both run).

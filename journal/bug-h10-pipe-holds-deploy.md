@@ -10,4 +10,4 @@
 
 **Cost and limits.** The server itself is only stopped, and a timer that sends SIGCONT could wake it. By reading, it could then spoil nothing but its own files.
 
-**Second reading.** Ran the reproduction, and a server that a timer wakes with SIGCONT and that then keeps turning its files into pipes: the deploy did not hang.
+**Second reading.** Ran the reproduction, and a server that a timer wakes with SIGCONT to turn its files into pipes: the deploy did not hang, but it was not checked that the two overlapped.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** What lies beyond those bounds is not examined, and neither is a 32-bit file.
 
-**Second reading.** Only ran the reproduction and the test, which pass; the reader of symbols was not read.
+**Second reading.** Ran the reproduction, and read the readers of symbols and of Go's table of functions for unbounded work; nothing found.
