@@ -135,7 +135,7 @@ func (e exit) String() string {
 func run(replies *json.Encoder) error {
 	orders := json.NewDecoder(os.Stdin)
 	var first Order
-	if err := errors.Join(prepare(), receiveFiles(), orders.Decode(&first)); err != nil {
+	if err := errors.Join(prepare(), receiveFiles(AnchorFD, MemoryFD), orders.Decode(&first)); err != nil {
 		return err
 	}
 	if err := furnish(first); err != nil {
@@ -193,7 +193,10 @@ func run(replies *json.Encoder) error {
 				break
 			}
 			var pid int
-			if pid, err = start(order); err != nil {
+			if pid, err = start(order); err == nil && order.Mark {
+				err = takeMark()
+			}
+			if err != nil {
 				return err
 			}
 			if order.Server {
@@ -267,11 +270,6 @@ func prepare() error {
 }
 
 func furnish(order Order) error {
-	if order.Mark {
-		if _, err := unix.Mmap(MarkFD, 0, 1, unix.PROT_NONE, unix.MAP_PRIVATE); err != nil {
-			return err
-		}
-	}
 	if err := mountScratch(order); err != nil {
 		return err
 	}
