@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	oldrand "math/rand"
 	"math/rand/v2"
 	"net/http"
@@ -58,7 +59,8 @@ func (u *upstream) aged(t *testing.T, background string, age time.Duration) subj
 }
 
 func TestEndingLifeEmptiesEveryLoopsQueue(t *testing.T) {
-	for _, kind := range []string{"paced with a ticker", "paced with a timer", "one each tick", "slow ticker", "slow sleep", "slow function"} {
+	for _, kind := range []string{"paced with a ticker", "paced with a timer", "one each tick", "slow ticker", "slow sleep", "slow function",
+		"one each tick beside a reload", "reload and post one each tick"} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			clone := u.subject(t, kind).clone(t)
@@ -77,6 +79,47 @@ func TestLoopThatBeginsOnFirstUseIsBackground(t *testing.T) {
 	want := placeOrders(t, clone, 3)
 	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) || cutOff != "" {
 		t.Errorf("of %d buyers the upstream heard of %q, and %q was cut off", len(want), got, cutOff)
+	}
+}
+
+func TestLoopOfAKnownLibraryIsBackground(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "").clone(t)
+	get(t, clone, "/audit?buyer=ann")
+	if cutOff, got := stop(t, clone), u.takeBuyers(); len(got) != 1 || cutOff != "" {
+		t.Errorf("the upstream heard of %q, and %q was cut off", got, cutOff)
+	}
+}
+
+func TestIdleLoopThatARequestStartedHoldsNothingUp(t *testing.T) {
+	bug := testenv.KnownBug(t, "J111")
+	fn, module := newUpstream(t).function(t, "")
+	fn.Grace = time.Second
+	clone := newSubject(t, fn, module).clone(t)
+	get(t, clone, "/janitor")
+	if cutOff := stop(t, clone); cutOff != "" {
+		bug.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestEndingLifeRunsNoJobBeforeItsTime(t *testing.T) {
+	for _, kind := range []string{"daily", "daily sleep", "daily function", "daily from a hook", "hourly goroutine", "one tick"} {
+		t.Run(kind, func(t *testing.T) {
+			u := newUpstream(t)
+			if cutOff, calls := stop(t, u.aged(t, kind, 0).clone(t)), u.take(); len(calls) > 0 || cutOff != "" {
+				t.Errorf("the job ran %d times, and %q was cut off", len(calls), cutOff)
+			}
+		})
+	}
+}
+
+func TestLoopThatSendsAsItReloadsIsEmptiedOrCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J110")
+	u := newUpstream(t)
+	clone := u.subject(t, "reload and get one each tick").clone(t)
+	want := placeOrders(t, clone, 900)
+	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) && cutOff == "" {
+		bug.Errorf("of %d buyers the upstream heard of %d, and nothing was cut off", len(want), len(got))
 	}
 }
 
@@ -181,6 +224,13 @@ func TestReloadIsDoneBeforeALifeServesWhateverItsPauses(t *testing.T) {
 	}
 }
 
+func TestReloadIsDoneBeforeALifeServesIfItPausesAfterASuccess(t *testing.T) {
+	u := newUpstream(t)
+	if u.aged(t, "pause after a success", time.Hour).clone(t); !slices.Contains(u.take(), "/?reload") {
+		t.Error("the clone was ready before it had reloaded")
+	}
+}
+
 func TestReloadOnOnlySomeRoundsIsRefused(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "tenth reload")
 	wantWarmError(t, t.Context(), fn, module, "reloads what start-up read")
@@ -271,6 +321,16 @@ func TestOwnGeneratorsDifferInEachLifeUnlessTheirSeedIsConstant(t *testing.T) {
 			t.Errorf("the constant seeds gave %s, and here %s", got, constant)
 		}
 		wearOut(t, clone)
+	}
+}
+
+func TestGeneratorWithAComputedSeedIsLeftAlone(t *testing.T) {
+	bug := testenv.KnownBug(t, "J112")
+	u := newUpstream(t)
+	get(t, u.subject(t, "").clone(t), "/seat?url="+u.URL)
+	want := fmt.Sprint(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the show"))), 1).Uint64())
+	if got := u.takeBuyers(); !slices.Equal(got, []string{want}) {
+		bug.Errorf("a clone drew %s, and a server draws %s", got, want)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"fmt"
+	"hash/crc32"
 	"io"
 	oldrand "math/rand"
 	"math/rand/v2"
@@ -13,6 +14,8 @@ import (
 	"os"
 	"strings"
 	"time"
+
+	"go.uber.org/zap/zapcore"
 
 	"github.com/forktree/forktree/sdk"
 )
@@ -30,13 +33,7 @@ var loops = map[string]func(url string){
 		go sendPaced(url, func() <-chan time.Time { return time.After(time.Minute) })
 	},
 	"one each tick": func(url string) {
-		go func() {
-			for range time.Tick(period) {
-				if len(orders) > 0 {
-					call(url + "?buyers=" + <-orders)
-				}
-			}
-		}()
+		every(period, func() { sendOrder(url, call) })
 	},
 	"slow ticker": func(url string) {
 		go func() {
@@ -86,6 +83,45 @@ var loops = map[string]func(url string){
 		}()
 	},
 
+	"one each tick beside a reload": func(url string) {
+		every(time.Minute, func() { call(url) })
+		every(period, func() { sendOrder(url, call) })
+	},
+	"reload and post one each tick": func(url string) {
+		every(period, func() { call(url); sendOrder(url, post) })
+	},
+	"reload and get one each tick": func(url string) {
+		every(period, func() { call(url); sendOrder(url, call) })
+	},
+
+	// These are jobs, which hold no orders.
+	"daily sleep": func(url string) {
+		go func() {
+			for {
+				time.Sleep(24 * time.Hour)
+				post(url)
+			}
+		}()
+	},
+	"daily function": func(url string) {
+		var again func()
+		again = func() { post(url); time.AfterFunc(24*time.Hour, again) }
+		time.AfterFunc(24*time.Hour, again)
+	},
+	"daily from a hook": func(url string) { sdk.AfterClone(func() { every(24*time.Hour, func() { post(url) }) }) },
+	"hourly goroutine":  func(url string) { every(time.Hour, func() { go post(url) }) },
+	"one tick": func(url string) {
+		go func() { <-time.Tick(48 * time.Hour); post(url) }()
+	},
+
+	"pause after a success": func(url string) {
+		every(time.Minute, func() {
+			if _, err := http.Head(url); err == nil {
+				time.Sleep(30 * time.Second)
+				call(url + "?reload")
+			}
+		})
+	},
 	"short jitter": func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
 	"long jitter":  func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
 	"two pauses": func(url string) {
@@ -172,6 +208,36 @@ func sendPaced(url string, idle func() <-chan time.Time) {
 	}
 }
 
+func every(period time.Duration, work func()) {
+	go func() {
+		for range time.Tick(period) {
+			work()
+		}
+	}()
+}
+
+func post(url string) {
+	if response, err := http.Post(url, "", nil); err == nil {
+		response.Body.Close()
+	}
+}
+
+func sendOrder(url string, send func(url string)) {
+	if len(orders) > 0 {
+		send(url + "?buyers=" + <-orders)
+	}
+}
+
+// auditLog starts its loop at its first use.
+var auditLog = zapcore.BufferedWriteSyncer{WS: zapcore.AddSync(auditor{}), FlushInterval: time.Hour}
+
+type auditor struct{}
+
+func (auditor) Write(buyer []byte) (int, error) {
+	post(os.Getenv("URL") + "?buyers=" + string(buyer))
+	return len(buyer), nil
+}
+
 func sendOrders(url string) {
 	var buyers []string
 	for len(orders) > 0 {
@@ -206,6 +272,9 @@ var generators = []rand.Source{
 	rand.NewPCG(1, 0xdecafbadc0ffee),
 	rand.NewChaCha8([32]byte([]byte("the same seat map on each server"))),
 }
+
+// seatMap has the same seed on each replica, which is not written in the program.
+var seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the show"))), 1)
 
 // database has connections that do nothing, and last for half an hour.
 var database = func() *sql.DB {

@@ -58,6 +58,10 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		url := r.FormValue("url")
 		batcher.Do(func() { loops["slow ticker"](url) })
 	},
+	"audit": func(r *http.Request, _ time.Duration) { auditLog.Write([]byte(r.FormValue("buyer"))) },
+	"seat": func(r *http.Request, _ time.Duration) {
+		call(r.FormValue("url") + "?buyers=" + strconv.FormatUint(seatMap.Uint64(), 10))
+	},
 	"query":   func(*http.Request, time.Duration) { database.Ping() },
 	"reserve": func(*http.Request, time.Duration) { garbage = make([]byte, 4<<20) }, // and never writes to it
 	"janitor": func(*http.Request, time.Duration) {
