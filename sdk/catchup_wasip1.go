@@ -40,17 +40,21 @@ type catchUp struct {
 	failures uint32
 	starts   map[hostcall.Place]bool // where the snapshot's timers are waited for
 	passed   map[hostcall.Place]bool
+	periods  map[uint64]time.Duration // of the overdue tickers, by goroutine
 }
 
 // beginCatchUp makes the overdue timers due now, in their order. A timer's channel gets the
 // time at which it was due, and programs take that for the present. The caller is pinned.
 func beginCatchUp() *catchUp {
 	now := goruntime.Now()
-	c := &catchUp{now, host.Failures(), map[hostcall.Place]bool{}, map[hostcall.Place]bool{}}
+	c := &catchUp{now, host.Failures(), map[hostcall.Place]bool{}, map[hostcall.Place]bool{}, map[uint64]time.Duration{}}
 	var overdue []*goruntime.Timer
 	for _, t := range timersWhere(anyTimer) {
 		if c.starts[placeOf(t)] = true; t.When() < now {
 			overdue = append(overdue, t)
+			if owner := t.Owner(); owner.Repeats && roleOf(t) == hostcall.Interval {
+				c.periods[owner.Goroutine] = t.Period()
+			}
 		}
 	}
 	slices.SortFunc(overdue, func(a, b *goruntime.Timer) int { return cmp.Compare(a.When(), b.When()) })
@@ -121,6 +125,8 @@ func (c *catchUp) endOf(t *goruntime.Timer) (end int64, wanted bool) {
 		return t.When(), true
 	case role == hostcall.Pause, role == hostcall.Interval && !c.passed[place]:
 		return now, true
+	case !inTime && !c.passed[place] && !t.Repeats() && host.Failures() == c.failures && time.Duration(t.When()-now) < c.periods[t.Owner().Goroutine]:
+		return now, true // it is within a ticker's round, after a call that failed in the trial
 	default:
 		return t.When(), inTime && !c.passed[place] && isWork(t)
 	}

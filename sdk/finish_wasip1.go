@@ -103,7 +103,7 @@ func (e *ending) skipPauses() (skipped bool) {
 	return skipped
 }
 
-func isIntervalLoop(t *goruntime.Timer) bool { return background.has(t) && isInterval(t) }
+func isIntervalLoop(t *goruntime.Timer) bool { return background.has(t) && isInterval(t) && !isJob(t) }
 
 // beginRound returns the wanted timers. The intervals among them fire at a time, or sooner.
 func beginRound(at int64, wanted func(*goruntime.Timer) bool) dueTimes {
@@ -163,7 +163,7 @@ func (e *ending) runLoops() bool {
 			failures = host.Failures()
 			// A loop whose time has not come holds nothing if it has made only routine calls.
 			loops = beginRound(deadlineIn(longestPause), func(t *goruntime.Timer) bool {
-				return background.has(t) && (near[t.Owner()] || e.news > 0 && isInterval(t))
+				return background.has(t) && (near[t.Owner()] || e.news > 0 && isIntervalLoop(t))
 			})
 			if len(loops) > 0 {
 				unsettled = "background loop whose last call failed"
@@ -188,14 +188,15 @@ var callSeed = maphash.MakeSeed()
 // the same each time.
 func (e *ending) noteCall(service hostcall.Service, payload []byte) {
 	const mostKept = 1 << 14
+	place := originOf(service, payload)
 	if service == hostcall.ServiceDatabase {
 		call, _ := abi.ParseSessionCall(payload)
 		payload = call.Data // without the number of its loan
 	}
-	place, hash := origin(), maphash.Bytes(callSeed, payload)
+	hash := maphash.Bytes(callSeed, payload)
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	if roles[place] == hostcall.Routine || e.sent[hash] {
+	if isRoutine(place) || e.sent[hash] {
 		return
 	}
 	if e.news++; len(e.sent) < mostKept {

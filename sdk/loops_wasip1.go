@@ -1,9 +1,14 @@
 package sdk
 
 import (
+	"bytes"
+	"fmt"
+	"net/http"
 	"runtime"
+	"runtime/debug"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 )
@@ -21,11 +26,62 @@ func roleOf(t *goruntime.Timer) hostcall.Role {
 // isInterval reports whether a timer only parts the rounds of a loop, so that it may fire early.
 func isInterval(t *goruntime.Timer) bool { return t.Repeats() || roleOf(t) == hostcall.Interval }
 
-// origin returns where the calling goroutine began.
+// isJob reports whether a slow timer's round is work of its own, such as a daily settlement: its
+// loop calls with no request to work on, or it is no loop. A life's end does not bring that forward.
+func isJob(t *goruntime.Timer) bool {
+	const slow = 30 * time.Minute
+	owner := t.Owner()
+	if max(t.Period(), background.delays[owner]) <= slow || background.places[owner] == nil {
+		return false
+	}
+	loop := hostcall.Place(owner.Function)
+	if owner.Goroutine != 0 {
+		loop = loopOf(owner.Goroutine, t.Stack())
+	}
+	return roleOf(t) != hostcall.Interval || isRoutine(loop) || isRoutine(loop|writes) || isRoutine(loop|delegates)
+}
+
+func isRoutine(place hostcall.Place) bool { return roles[place] == hostcall.Routine }
+
+// A loop's place has one of these bits for some of its calls.
+const (
+	writes    hostcall.Place = 1 << 63 // HTTP, other than GET and HEAD
+	delegates hostcall.Place = 1 << 62 // by goroutines that it starts
+)
+
+// inherited holds the goroutines that waited for a timer in the snapshot.
+var inherited = map[uint64]bool{}
+
+// loopOf names a goroutine alike in every life. Several loops may share their code, so
+// only one that is not from the snapshot is known by where it began.
+func loopOf(goroutine uint64, stack []uintptr) hostcall.Place {
+	if inherited[goroutine] {
+		return hostcall.Place(goroutine)
+	}
+	return hostcall.Place(runtime.FuncForPC(stack[len(stack)-2] - 1).Entry()) // the last is runtime.goexit
+}
+
+// origin names the calling goroutine.
 func origin() hostcall.Place {
 	var callers [128]uintptr
-	count := runtime.Callers(0, callers[:])
-	return hostcall.Place(runtime.FuncForPC(callers[count-2] - 1).Entry()) // the last is runtime.goexit
+	return loopOf(goruntime.GoroutineID(), callers[:runtime.Callers(0, callers[:])])
+}
+
+// originOf also tells a loop's reloads from what it sends.
+func originOf(service hostcall.Service, payload []byte) hostcall.Place {
+	if service == hostcall.ServiceHTTP {
+		if request, _ := abi.ParseRequest(payload); request.Method != http.MethodGet && request.Method != http.MethodHead {
+			return origin() | writes
+		}
+	}
+	return origin()
+}
+
+// parent returns the goroutine that started the caller's, or 0.
+func parent() (goroutine uint64) {
+	_, creator, _ := bytes.Cut(debug.Stack(), []byte(" in goroutine "))
+	_, _ = fmt.Sscan(string(creator), &goroutine)
+	return goroutine
 }
 
 // A loopSurvey holds a trial clone's sightings in one round. It is nil in any other life.
@@ -66,8 +122,16 @@ func (s loopSurvey) noteTimers(kind hostcall.SightingKind, timers []*goruntime.T
 }
 
 // noteRoutineCall is for the calls that a life makes before any request.
-func noteRoutineCall(hostcall.Service, []byte) {
-	place := origin()
+func noteRoutineCall(service hostcall.Service, payload []byte) {
+	noteRoutine(originOf(service, payload))
+	if survey != nil {
+		if loop := parent(); inherited[loop] {
+			noteRoutine(hostcall.Place(loop) | delegates)
+		}
+	}
+}
+
+func noteRoutine(place hostcall.Place) {
 	goruntime.Pin()
 	defer goruntime.Unpin()
 	if roles == nil {

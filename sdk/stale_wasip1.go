@@ -7,7 +7,6 @@ import (
 	"net/http"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
@@ -39,7 +38,7 @@ func (s *startUpReads) watch(method, url, to string) (done func(abi.Response)) {
 		return func(abi.Response) {}
 	}
 	isClone := function.identity != ""
-	beside := isClone && goruntime.GoroutineID() != requests.goroutine && roles[origin()] != hostcall.Routine
+	beside := isClone && goruntime.GoroutineID() != requests.goroutine && !isRoutine(origin())
 	if beside {
 		s.open++
 	}

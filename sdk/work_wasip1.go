@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
@@ -17,14 +18,26 @@ import (
 // part of the background. The background is the loops that would go on for ever,
 // around a ticker or a one-shot timer. They are known by having been there before
 // any request. The same goroutine is at work while it waits anywhere else. A ticker
-// is background too if a sync.Once from the snapshot started its goroutine.
+// is background too if a sync.Once from the snapshot started its goroutine, or it is a known library's.
 
 type backgroundTimers struct {
 	places map[goruntime.Owner][]hostcall.Place
+	delays map[goruntime.Owner]time.Duration // of its one-shot timer, when that was first seen
 	timers map[*goruntime.Timer]bool
 }
 
-var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[*goruntime.Timer]bool{}}
+var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[goruntime.Owner]time.Duration{}, map[*goruntime.Timer]bool{}}
+
+// endlessLoops are those that libraries start on first use, or for each cache.
+var endlessLoops = []string{
+	"github.com/hashicorp/golang-lru/v2/expirable.", "github.com/patrickmn/go-cache.",
+	"github.com/rcrowley/go-metrics.(*meterArbiter).", "go.uber.org/zap/zapcore.(*BufferedWriteSyncer).",
+}
+
+func isEndless(t *goruntime.Timer) bool {
+	name := nameOf(t)
+	return slices.ContainsFunc(endlessLoops, func(loop string) bool { return strings.HasPrefix(name, loop) })
+}
 
 // has needs a caller that is pinned, as does all that looks at one timer.
 func (b backgroundTimers) has(t *goruntime.Timer) bool {
@@ -32,12 +45,20 @@ func (b backgroundTimers) has(t *goruntime.Timer) bool {
 	if places := b.places[owner]; places != nil {
 		return slices.Contains(places, placeOf(t))
 	}
-	return b.timers[t] || owner.Repeats && goruntime.StartedOnce(owner.Goroutine)
+	return b.timers[t] || owner.Repeats && (goruntime.StartedOnce(owner.Goroutine) || isEndless(t))
 }
 
 func (b backgroundTimers) addPlace(t *goruntime.Timer) {
-	if !b.has(t) {
-		b.places[t.Owner()] = append(b.places[t.Owner()], placeOf(t))
+	if b.has(t) {
+		return
+	}
+	owner := t.Owner()
+	if b.places[owner] == nil && !owner.Repeats && t.When() != held {
+		b.delays[owner] = time.Duration(t.When() - goruntime.Now())
+	}
+	b.places[owner] = append(b.places[owner], placeOf(t))
+	if owner.Goroutine != 0 && function.identity == "" {
+		inherited[owner.Goroutine] = true
 	}
 }
 

@@ -50,19 +50,21 @@ func (t track) aimsAtTheClock() bool {
 }
 
 // keepsASchedule reports whether the delay depends on the time of day. Jitter varies too,
-// but aims at no whole second, and not over hours.
+// but aims at no whole second, and not over hours. A loop that backs off, since a trial's calls
+// fail, begins with a short delay and never lowers it.
 func (t track) keepsASchedule() bool {
 	var delays []time.Duration
 	for _, s := range t {
 		if s.Due != 0 {
-			delays = append(delays, s.Delay)
+			delays = append(delays, s.Delay.Round(100*time.Millisecond))
 		}
 	}
 	if len(delays) < LeastSightings {
 		return false
 	}
 	least, most := slices.Min(delays), slices.Max(delays)
-	return t.aimsAtTheClock() && most-least > 2*time.Second || most > 2*time.Hour && least < most/4
+	backsOff := least < 10*time.Minute && slices.IsSorted(delays)
+	return t.aimsAtTheClock() && most-least > 2*time.Second || most > 2*time.Hour && least < most/4 && !backsOff
 }
 
 // RolesOf says what the places are for that a trial clone came to again and again.

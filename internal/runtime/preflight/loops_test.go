@@ -11,7 +11,7 @@ import (
 
 func TestRolesAndSchedulesOfLoops(t *testing.T) {
 	const day = 24 * time.Hour
-	random := rand.New(rand.NewPCG(1, 2))
+	random, backOff := rand.New(rand.NewPCG(1, 2)), time.Second
 	upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
 	for _, c := range []struct {
 		name    string
@@ -22,6 +22,7 @@ func TestRolesAndSchedulesOfLoops(t *testing.T) {
 	}{
 		{"main.sleeps", hostcall.Rested, func(now time.Duration) time.Duration { return now + day }, hostcall.Interval, false},
 		{"main.sleepsAbout", hostcall.Rested, func(now time.Duration) time.Duration { return now + 6*time.Hour + upTo(time.Hour) }, hostcall.Interval, false},
+		{"main.backsOff", hostcall.Rested, func(now time.Duration) time.Duration { backOff = min(2*backOff, 6*time.Hour); return now + backOff }, hostcall.Interval, false},
 		{"main.jitters", hostcall.Paused, func(now time.Duration) time.Duration { return now + upTo(time.Minute) }, hostcall.Pause, false},
 		{"main.eachSecond", hostcall.Rested, func(now time.Duration) time.Duration { return now.Truncate(time.Second) + time.Second }, 0, false},
 		{"main.nextCentury", hostcall.Rested, func(time.Duration) time.Duration { return 36500 * day }, 0, false},
