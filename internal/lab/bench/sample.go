@@ -50,8 +50,12 @@ func (r *run) sampleWindow(ctx context.Context, s *samples) {
 		return
 	}
 	first, statuses := read()
+	atStart := statuses
+	if r.Scenario.Score.From == 0 {
+		atStart = s.statuses // on a busy machine, those just read may show what the load has brought about
+	}
 	for _, f := range r.Scenario.Functions {
-		s.staged[f.Name] = len(wholeImages(statuses, f.Name))
+		s.staged[f.Name] = len(wholeImages(atStart, f.Name))
 		s.executions[f.Name] = -int64(r.totals(f.Name).executed)
 	}
 	s.idle = r.weighIdleNodes(statuses)
