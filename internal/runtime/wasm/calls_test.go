@@ -2,6 +2,8 @@ package wasm_test
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -17,6 +19,7 @@ import (
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -40,7 +43,7 @@ func startCallerRig(t *testing.T) *callerRig {
 			t.Fatal(err)
 		}
 	}
-	r.server, err = database.Start(t.Context(), `CREATE SEQUENCE tries;
+	r.server, err = database.Start(t.Context(), `CREATE SEQUENCE tries; CREATE TABLE sales (buyer text);
 		CREATE FUNCTION price(show int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
 			IF nextval('tries') = 1 THEN RAISE lock_not_available; END IF; RETURN show; END $$`)
 	check()
@@ -151,6 +154,45 @@ func TestCallsToHostsAndDatabases(t *testing.T) {
 				t.Errorf("when the first of %q fails, the start gives %v", c.steps, err)
 			}
 		}
+	})
+
+	shop := func(t *testing.T) runtime.Instance {
+		prices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, rand.Text()) }))
+		t.Cleanup(prices.Close)
+		fn := r.function("SHOP", prices.URL)
+		fn.AllowHosts, fn.Grace = append(fn.AllowHosts, prices.Listener.Addr().String()), manifest.MaxGrace
+		clone, err := r.deploy(t, fn)
+		var instance runtime.Instance
+		if err == nil {
+			instance, err = clone()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return instance
+	}
+	wantSales := func(t *testing.T, count int) {
+		if got, err := r.server.Exec(t.Context(), "DELETE FROM sales"); err != nil || fmt.Sprint(got) != fmt.Sprint("DELETE ", count) {
+			t.Errorf("got %v and %v, want %d sales", got, err, count)
+		}
+	}
+
+	t.Run("a reload's statements do not hide another loop's", func(t *testing.T) {
+		instance := shop(t)
+		for buyer := range 15 {
+			get(t, instance, fmt.Sprint("/queue?buyer=", buyer))
+		}
+		if cutOff := stop(t, instance); cutOff != "" {
+			t.Errorf("%q was cut off", cutOff)
+		}
+		wantSales(t, 15)
+	})
+
+	t.Run("a request that overtakes the first reload stores nothing", func(t *testing.T) {
+		if _, err := wasmtest.Get(shop(t), "/buy?buyer=ann"); !errors.Is(err, runtime.ErrBadResponse) {
+			t.Errorf("got %v", err)
+		}
+		wantSales(t, 0)
 	})
 
 	t.Run("calls that wait hold up only their like", func(t *testing.T) {

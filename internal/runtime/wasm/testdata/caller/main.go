@@ -2,7 +2,7 @@
 //
 // START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
 // steps with "|" between them: URLs to get, each perhaps with a header's name and
-// value after spaces, or else statements.
+// value after spaces, or else statements. SHOP is the URL of a price, and makes it the shop in shop.go.
 package main
 
 import (
@@ -71,7 +71,11 @@ func init() {
 			step(text)
 		}
 	})
-	sdk.Handle(http.HandlerFunc(many))
+	if url := os.Getenv("SHOP"); url != "" {
+		sdk.Handle(newShop(url))
+	} else {
+		sdk.Handle(http.HandlerFunc(many))
+	}
 }
 
 func main() {}
