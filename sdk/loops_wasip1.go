@@ -38,7 +38,7 @@ func isJob(t *goruntime.Timer) bool {
 	if owner.Goroutine != 0 {
 		loop = loopOf(owner.Goroutine, t.Stack())
 	}
-	return roleOf(t) != hostcall.Interval || isRoutine(loop) || isRoutine(loop|writes) || isRoutine(loop|delegates)
+	return roleOf(t) != hostcall.Interval || isRoutine(loop) || isRoutine(loop|writes) || isRoutine(loop|delegates) || isRoutine(loop|queries)
 }
 
 func isRoutine(place hostcall.Place) bool { return roles[place] == hostcall.Routine }
@@ -47,6 +47,7 @@ func isRoutine(place hostcall.Place) bool { return roles[place] == hostcall.Rout
 const (
 	writes    hostcall.Place = 1 << 63 // HTTP, other than GET and HEAD
 	delegates hostcall.Place = 1 << 62 // by goroutines that it starts
+	queries   hostcall.Place = 1 << 61 // to a database; with no place, by any other goroutine
 )
 
 // inherited holds the goroutines that waited for a timer in the snapshot.
@@ -69,10 +70,16 @@ func origin() hostcall.Place {
 
 // originOf also tells a loop's reloads from what it sends.
 func originOf(service hostcall.Service, payload []byte) hostcall.Place {
-	if service == hostcall.ServiceHTTP {
-		if request, _ := abi.ParseRequest(payload); request.Method != http.MethodGet && request.Method != http.MethodHead {
-			return origin() | writes
+	if service == hostcall.ServiceDatabase {
+		// A pool connects in a goroutine of its own, and a trial may get no further. That
+		// is traced back only to a loop from the snapshot.
+		if goroutine := goruntime.GoroutineID(); inherited[goroutine] {
+			return hostcall.Place(goroutine) | queries
 		}
+		return queries
+	}
+	if request, _ := abi.ParseRequest(payload); request.Method != http.MethodGet && request.Method != http.MethodHead {
+		return origin() | writes
 	}
 	return origin()
 }
@@ -124,9 +131,14 @@ func (s loopSurvey) noteTimers(kind hostcall.SightingKind, timers []*goruntime.T
 // noteRoutineCall is for the calls that a life makes before any request.
 func noteRoutineCall(service hostcall.Service, payload []byte) {
 	noteRoutine(originOf(service, payload))
+	kind := delegates
+	if service == hostcall.ServiceDatabase {
+		kind = queries
+		noteRoutine(queries)
+	}
 	if survey != nil {
 		if loop := parent(); inherited[loop] {
-			noteRoutine(hostcall.Place(loop) | delegates)
+			noteRoutine(hostcall.Place(loop) | kind)
 		}
 	}
 }

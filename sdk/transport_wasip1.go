@@ -72,7 +72,11 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	url := r.URL.String()
 	done := startUp.watch(method, url, r.URL.Host)
 	defer func() { done(response) }()
-	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, abi.AppendRequest(nil, method, url, r.Host, header, body))
+	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)
+	if err := host.Announce(host.HTTP, payload); err != nil {
+		return nil, callError(err.Error())
+	}
+	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, payload)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
 	}

@@ -142,6 +142,10 @@ func (s *socket) interrupted() error {
 // start needs the lock.
 func (s *socket) start(steps abi.Step, data []byte) {
 	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
+	if err := host.Announce(host.Database, payload); err != nil {
+		s.err = cmp.Or(s.err, err)
+		return
+	}
 	s.open |= steps
 	// Calls that wait for a session must not hold up those that have one.
 	to := "sessions of " + s.database

@@ -22,17 +22,23 @@ const (
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once. Calls that may all stall together have the same to.
 func Call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
-	if err := Allow(); err != nil {
-		return nil, err
-	}
-	if observe := Observe; observe != nil {
-		observe(service, payload)
-	}
 	answer, err := call(ctx, service, to, payload)
 	if err != nil && err != context.Canceled {
 		NoteFailure()
 	}
 	return answer, err
+}
+
+// Announce comes before a call that the program asks for, in the goroutine that asks.
+// After an error the call must not be made.
+func Announce(service Service, payload []byte) error {
+	if err := Allow(); err != nil {
+		return err
+	}
+	if observe := Observe; observe != nil {
+		observe(service, payload)
+	}
+	return nil
 }
 
 // Allow may hold a call back or refuse it, in its caller's goroutine.
