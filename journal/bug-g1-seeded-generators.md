@@ -15,3 +15,7 @@ the like is refused, unless `shared_generators` lists the library.
 **Cost and limits.** One comparison for each number drawn, and a new import, `go_constant`. A seed that is computed from constants, such as
 a name's hash, counts as random; that shows only if the first draw comes after the snapshot. Up to 7 bytes that `Rand.Read` had left over
 are still shared. Libraries that we do not know are still found only by the sample.
+
+**Second reading.** Ran a generator that is seeded with a name's hash at start-up: it now gives other numbers in each life, where it used to
+agree with a server. That is open as J112, since nothing in one start tells such a seed from a random one, and no fix was tried. The list of
+id libraries was only read.

@@ -12,4 +12,7 @@ what start-up read that comes only on some rounds refuses the deploy.
 **Tests.** `TestReloadIsDoneBeforeALifeServesWhateverItsPauses`, `TestReloadOnOnlySomeRoundsIsRefused`.
 
 **Cost and limits.** Lives do not spread their reloads by their jitter. The trial holds calls back, so it does not see a pause that follows
-only a call that succeeded; such a pause is waited for once, and only within the 5 s.
+only a call that succeeded; such a pause is waited for once, or cut short if it is beyond the 5 s and within its ticker's period.
+
+**Second reading.** Ran a reload that pauses for 30 s after a call that succeeds: the life served before it had reloaded. Such a pause is
+now cut short (`TestReloadIsDoneBeforeALifeServesIfItPausesAfterASuccess`). An ending life still counts it as cut off.

@@ -21,3 +21,7 @@ life, which would repeat what it had queued.
 **Cost and limits.** One failed request in each life of such a program, once its data has changed or if its body differs each time. A program
 that fetched anything in `init` yields once more in each request. J61 is what is left: reloads by SQL or `POST`, ones that wait first or have
 failed, caches that are filled on first use, and requests that have already made a call, which are not failed halfway through.
+
+**Second reading.** Ran a request whose first call is an `INSERT`: it was not checked until its answer, so the sale was stored from the
+deploy's data, and confirmed. Statements are now checked in the goroutine that makes them (`TestCallsToHostsAndDatabases`). By reading,
+calls from a goroutine that the handler starts are still unchecked, which belongs to J61.

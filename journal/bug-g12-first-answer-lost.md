@@ -9,3 +9,5 @@
 **Test.** `TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower` stalls that one write.
 
 **Cost and limits.** One more round trip, and only after such a stall.
+
+**Second reading.** Read the code; found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestStalledDestinationsLeaveSlotsForOthers` and `TestCallsToHostsAndDatabases`.
 
 **Cost and limits.** One host gets 64 calls at once from an instance, not 128. Eight hosts that all stall under many calls still take every slot. An ending life still waits for its stalled calls, up to `grace`.
+
+**Second reading.** Read the code and ran its tests; found nothing.

@@ -12,3 +12,6 @@ the SDK, which sees that the two clocks have slipped, takes every loop to be ove
 
 **Cost and limits.** `time.Now` can go back when a node's clock does. Once the wrong hour has passed, the snapshot looks an hour younger
 than it is, so a reload can be one period late, and a cache that goes by `time.Since` expires late by the hour.
+
+**Second reading.** Read the code and ran its tests; found nothing. The changed test is as strict, and now also wants the wall clock to
+move.

@@ -13,3 +13,7 @@ and not counted.
 quota, for the whole grace. The cut-off names it and says to start it in `init`. The usual case, a janitor or batcher that a
 `sync.Once` starts on first use, is spared: the build edits package sync, and a ticker whose goroutine began inside a `Once` from the
 snapshot is background (`TestLoopThatBeginsOnFirstUseIsBackground`).
+
+**Second reading.** Ran go-cache, golang-lru, go-metrics and zap's buffer, each started by a request: every life was now counted as cut off,
+the first three after most of its grace. Their loops are now background by name (`TestLoopOfAKnownLibraryIsBackground`). A program's own
+such loop is open as J111.

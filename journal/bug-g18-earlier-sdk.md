@@ -11,3 +11,6 @@ affected.
 **Tests.** `TestFunctionWithAnEarlierSDKIsRefused`.
 
 **Cost and limits.** Every project with its own copy needs `forktree new --update-sdk` once.
+
+**Second reading.** Made a snapshot with the release before, then cloned it, wore it out and refreshed it three times with this one; all
+worked. A snapshot of 0.1 was not tried.

@@ -11,3 +11,5 @@ a deploy does. The snapshot's timers then keep their old times.
 
 **Cost and limits.** A refresh can make those loops' calls, and change more memory. A buffer that only a slower loop empties is found as a
 background call, unless its host is listed.
+
+**Second reading.** Read the code, and ran its test and the reproduction; found nothing.

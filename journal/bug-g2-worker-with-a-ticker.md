@@ -15,4 +15,9 @@ reload does.
 
 **Cost and limits.** A stack walk for each timer at a life's start and end. A loop that is silent until the first request, and then says
 something new on every round, holds each life for its grace and counts as cut off. One that both reloads and drains a queue slowly gets no
-further rounds.
+further rounds if both are calls of one kind (J110).
+
+**Second reading.** Ran about thirty background loops, many from libraries, before and after the fix. A queue was still lost, silently,
+beside a reload that shared a helper function with it, ran in the same goroutine, or also used the database, since all statements counted as
+one goroutine's. Loops are now told apart by goroutine and by kind of call (`TestEndingLifeEmptiesEveryLoopsQueue`,
+`TestCallsToHostsAndDatabases`); J110 and J111 are what is left.

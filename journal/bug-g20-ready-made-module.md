@@ -14,3 +14,5 @@ by name. `forktree build` makes a module with the edits. Refusing every unmarked
 **Cost and limits.** The same string is `runtime.GOOS`, so printing that is refused too, as is a constant seed. `os.Getpid` leaves only
 the number 3 in the code, so a module that uses it without the host name passes, and is like containers that all have process 1. So does
 one that calls `os.Hostname` through a variable. A client that uploads a module by the API is not checked.
+
+**Second reading.** Read the code and ran its test; found nothing beyond the stated limits.

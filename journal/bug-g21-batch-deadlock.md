@@ -9,3 +9,5 @@
 **Test.** `TestBatchesThatFillBothDirectionsEnd`.
 
 **Cost and limits.** One more call to the node for a message over 64 KiB.
+
+**Second reading.** Read the code and ran its test; found nothing.

@@ -10,6 +10,9 @@ and each life is told. A timer that fires only once, such as a sale's end, never
 
 **Tests.** `TestEndingLifeEmptiesEveryLoopsQueue`, `TestRolesAndSchedulesOfLoops`.
 
-**Cost and limits.** A slow ticker's work, such as an hourly reload, is now done at each life's end too, up to three times. If it calls, the
+**Cost and limits.** A slow ticker's work, such as a reload each minute, is now done at each life's end too, up to three times. If it calls, the
 instance is replaced and not reborn. The snapshot's state has a new field, `Loops`, which older snapshots do without. A batcher with no
 timer at all still loses its rest (J60): parked on its channel, it cannot be told from an idle worker.
+
+**Second reading.** Ran batchers, OpenTelemetry's exporters and daily jobs. The batches arrived, but the fix ran each daily job at every
+life's end, which is [J113](bug-j113-jobs-ran-as-each-life-ended.md). No fix for J60 was found.

@@ -11,3 +11,5 @@ work grew it.
 **Tests.** `TestLifeEndsBeforeItsMemoryDoes`.
 
 **Cost and limits.** Such programs are reborn more often. A single request that takes over half of that room can still crash its instance.
+
+**Second reading.** Read the code and ran its test; found nothing.

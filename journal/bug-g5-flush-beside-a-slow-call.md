@@ -11,3 +11,5 @@ passes over a hook that has not returned from the time before, so one stuck hook
 
 **Cost and limits.** A hook may now run beside other work, and more often. A goroutine that spins without calling a function still stops
 everything; that is counted as cut off.
+
+**Second reading.** Read the code, and ran its test and the reproduction; found nothing.

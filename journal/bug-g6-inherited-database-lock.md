@@ -9,3 +9,6 @@
 **Test.** `TestCallsToHostsAndDatabases`, which also deploys the advised form, and `TestWhatALoanHoldsIsNamed`.
 
 **Cost and limits.** One query for each open loan at a deploy. A lock that was left in a `Conn` which has been closed, and a lease that is only a row or a call to a host, are not seen.
+
+**Second reading.** Read the code and ran its test. `database/sql`, otelsql and a pgxpool with idle connections and a reload at start-up
+were all deployed, as they should be.

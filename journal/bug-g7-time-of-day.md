@@ -14,3 +14,7 @@ it.
 
 **Cost and limits.** A cron library that only reloads must be listed too. Not found (J62): a loop that ticks often and looks at the clock, and one
 that sleeps until midnight once and then starts a daily ticker. Their calls still need `background_hosts`.
+
+**Second reading.** Ran robfig/cron, which is refused, and loops that sleep and retry. One that backed off for up to six hours was refused
+as a schedule; delays that begin short and only grow no longer are (`TestRolesAndSchedulesOfLoops`). J62 stays open, and includes a plain
+daily ticker.

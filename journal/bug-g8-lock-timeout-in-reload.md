@@ -9,3 +9,5 @@
 **Test.** `TestFaultsAreToldFromRefusalsOfData`, which used to expect 55P03 to pass, and `TestCallsToHostsAndDatabases`.
 
 **Cost and limits.** Availability: a timer whose statement raises an error on purpose in every round now keeps lives from starting, and the deploy's trial says so.
+
+**Second reading.** Read the code and ran its tests; found nothing. The changed test is stricter than the one before.

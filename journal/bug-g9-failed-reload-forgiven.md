@@ -9,3 +9,5 @@
 **Test.** `TestCallsToHostsAndDatabases`.
 
 **Cost and limits.** Availability: a retry that differs in its query or body, by a nonce or a renewed token for instance, no longer makes its failure good, and that start fails.
+
+**Second reading.** Read the code and ran its test; found nothing beyond the stated cost.

@@ -9,3 +9,5 @@
 **Test.** `TestCallsToHostsAndDatabases` has uploads and downloads. Adding the count to the node's limit has no test of its own.
 
 **Cost and limits.** A function with many large calls at once now sees some fail. The node's real use is two to three times the count, since bodies are copied and buffers grow.
+
+**Second reading.** Read the code and ran its test; found nothing.

@@ -9,3 +9,5 @@
 **Test.** `TestBatchThatWouldLoseItsStateIsRefused`.
 
 **Cost and limits.** None.
+
+**Second reading.** Read the code and ran its test; found nothing.

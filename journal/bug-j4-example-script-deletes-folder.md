@@ -9,3 +9,5 @@
 **Test.** `TestBoxOfficeScriptDeletesOnlyItsOwnFolder`.
 
 **Cost and limits.** A database whose folder was moved is refused; it could not have started there either.
+
+**Second reading.** Only read; found nothing.
