@@ -56,6 +56,7 @@ type toyFleet struct {
 	ramps   map[string]toyRamp
 	spills  map[string]float64
 	history strings.Builder
+	events  []event.Event
 }
 
 type toyLetter struct {
@@ -261,6 +262,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	for _, order := range actions.Orders {
 		w.obey(n, order, elapsed)
 	}
+	w.events = append(w.events, actions.Events...)
 	for _, e := range actions.Events {
 		switch e.Kind {
 		case event.Placed:

@@ -19,7 +19,7 @@ type testimony struct {
 	tellAt    time.Duration
 }
 
-// testify names a witness as soon as a scale-out has begun or ended. It then repeats
+// testify tells a witness as soon as a scale-out has begun or ended. It then repeats
 // itself for as long as the witness could be waiting.
 func (p *planner) testify(now time.Duration, events []event.Event) {
 	t := &p.testimony
@@ -30,9 +30,7 @@ func (p *planner) testify(now time.Duration, events []event.Event) {
 		if node := p.chooseWitness(); node != "" {
 			t.witnesses[node] = now + tuning.WitnessWaits
 		}
-		if e.Kind == event.ScaleOutBegan {
-			t.tellAt = now
-		}
+		t.tellAt = now
 	}
 	maps.DeleteFunc(t.witnesses, func(_ string, until time.Duration) bool { return now > until })
 	if now < t.tellAt || len(t.witnesses) == 0 {

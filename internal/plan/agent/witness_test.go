@@ -1,13 +1,17 @@
 package agent
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/datadriven"
 
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // Each site has one node, so one of the two is the lead's own.
@@ -32,5 +36,61 @@ func TestAutomaticScaleOutEndsThoughItsWholeSiteDies(t *testing.T) {
 				t.Errorf("with %s dead: %v, the other site did this:\n%s", name, dies, history)
 			}
 		}
+	}
+}
+
+// openScaleOut loads a node's site until that node, as its planner, has begun a scale-out.
+func openScaleOut(t *testing.T, planner string, sites ...string) (w *toyFleet, id string) {
+	w = newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+		{Key: "sites", Vals: sites}, {Key: "holders", Vals: []string{planner[:1] + "0"}}, {Key: "quota", Vals: []string{"32"}},
+	}})
+	w.run(3 * time.Second)
+	n := w.node(planner)
+	for _, other := range w.nodes {
+		other.transfer = time.Minute // so that it stays open
+	}
+	w.ramps[n.site] = toyRamp{from: 5000, to: 5000}
+	for began := w.now; w.now < began+5*time.Second; w.run(time.Millisecond) {
+		if at := slices.IndexFunc(w.events, func(e event.Event) bool { return e.Kind == event.ScaleOutBegan }); at >= 0 {
+			return w, w.events[at].ScaleOut
+		}
+	}
+	t.Fatal("no scale-out began")
+	return nil, ""
+}
+
+func (w *toyFleet) results(id string) (reasons []string) {
+	for _, e := range w.events {
+		if e.ScaleOut == id && e.Kind != event.ScaleOutBegan {
+			reasons = append(reasons, fmt.Sprint(e.Kind, ": ", e.Reason))
+		}
+	}
+	return reasons
+}
+
+func TestAutomaticScaleOutHasOneResultThoughItsPlannerDies(t *testing.T) {
+	for _, sites := range [][]string{{"3", "3"}, {"2", "1"}, {"2", "2", "2"}} {
+		for _, planner := range []string{"a0", "b0"} {
+			for _, after := range []time.Duration{0, 5 * time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, 19 * time.Second} {
+				w, id := openScaleOut(t, planner, sites...)
+				w.run(after)
+				w.node(planner).dead = true
+				w.run(30 * time.Second)
+				if results := w.results(id); len(results) != 1 {
+					t.Errorf("sites %v, %s dead after %v: %q", sites, planner, after, results)
+				}
+			}
+		}
+	}
+}
+
+func TestAutomaticScaleOutHasAResultThoughItsWitnessDiesToo(t *testing.T) {
+	bug := testenv.KnownBug(t, "J160")
+	w, id := openScaleOut(t, "b0", "1", "1", "1")
+	w.run(time.Millisecond)
+	planner := w.node("b0")
+	planner.dead, w.node(planner.planner.chooseWitness()).dead = true, true
+	if w.run(30 * time.Second); len(w.results(id)) == 0 {
+		bug.Errorf("the node that is left reports nothing")
 	}
 }
