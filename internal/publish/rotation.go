@@ -16,7 +16,7 @@ import (
 )
 
 // A failed rotation is tried again after a pause that doubles up to this, or as soon
-// as a secret changes again.
+// as a secret changes again or an upgrade is over.
 const maxRotationPause = 15 * time.Minute
 
 // mark records which values of its secrets a server is about to be started with. It
@@ -33,7 +33,7 @@ func (p *Publisher) mark(fn *manifest.Function) {
 
 // A rotation is a function's need for a new snapshot, as one node sees it.
 type rotation struct {
-	cause string    // the snapshot, and the secrets' new values
+	cause string    // see rotationCause
 	heard time.Time // when a node that has the first turn last answered
 	due   time.Time
 	pause time.Duration
@@ -53,10 +53,7 @@ func (p *Publisher) rotate(ctx context.Context) {
 			if len(stale) == 0 || fn.Canary != (catalog.Canary{}) {
 				continue
 			}
-			cause := fn.Snapshot.ID().String()
-			for _, secret := range stale {
-				cause += view.Secrets[secret].Updated.String()
-			}
+			cause := rotationCause(view, fn)
 			r := earlier[name]
 			if r == nil || r.cause != cause {
 				r = &rotation{cause: cause, heard: time.Now(), pause: p.timing.lacking}
@@ -67,6 +64,15 @@ func (p *Publisher) rotate(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// rotationCause changes whenever a rotation that has failed is worth trying again at once.
+func rotationCause(view *catalog.View, fn catalog.Function) string {
+	cause := fmt.Sprint(fn.Snapshot.ID(), view.CheckFormats() == nil)
+	for _, secret := range view.RotatedSince(fn.Spec) {
+		cause += view.Secrets[secret].Updated.String()
+	}
+	return cause
 }
 
 // hasTurn prefers the node that took the snapshot, since a node with a newer processor
