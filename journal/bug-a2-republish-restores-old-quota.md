@@ -10,3 +10,5 @@ which the rollback had made current again.
 sets those. Host names are checked after that. It costs nothing.
 
 **Test.** `TestRefreshKeepsTheFunctionsLatestSettings` fails without the fix. Both cases that first showed the bug were rerun, and pass.
+
+**Second reading.** Read: the settings are taken inside the transaction, from the record that is replaced, and no path round that was found. The case that first showed the bug was rerun.

@@ -18,3 +18,5 @@ instances and its catalog revision. `status` names a node that is behind, but do
 **Tests.** `TestCommandsNameASilentNodeThatMayStillSell` and `TestNodeThatRefreshesOutpaceIsNamedAndThenForwards` fail without the fix.
 `TestNodeIsALaggardUntilItHasHeardAndServesNothingElse` and `TestWaitForAMoveOutlastsNodesThatDoNotAnswer` cover the new code for the other two
 ways, which were not staged on a cluster. The cases that first showed the bug were rerun, and pass.
+
+**Second reading.** Run: 36 `traffic` commands on six nodes under load, while nodes were paused, killed and restarted; none of the 7,000 answers that followed a success came from a replaced revision. Idle, drained and stopped nodes, a 0% side and nodes of the last development version failed no command wrongly. A node that answers but has not heard was staged only as an old version that could not read the record; `rollback` named it and failed.

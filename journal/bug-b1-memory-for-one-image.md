@@ -17,3 +17,5 @@ failed, and led to the planner.
 has no instance until one has started from the disk.
 
 **Tests.** `TestOldImageMakesWayOnNodesWithMemoryForOne` fails without the fix. Half of `TestRandomReleaseSchedules` have such nodes. The original case was rerun, and passes.
+
+**Second reading.** The code was only read, and nothing was found. Its test was run twice on a crowded machine, and the case that first showed the bug once.

@@ -11,3 +11,5 @@ Each failure is a `refused` event.
 **Cost.** That load may overwrite another function's idle image, as a release does on any other node.
 
 **Test.** `TestStoredReleaseIsLoadedOnceMemoryIsFree` fails without the fix. Both cases that first showed the bug were rerun, and pass.
+
+**Second reading.** The code was only read, and nothing was found. Its test was run twice on a crowded machine, and the case that first showed the bug once.

@@ -8,3 +8,5 @@
 evict the main revision's idle image, or the two would take turns for ever.
 
 **Test.** `TestSmallerSideOfASplitIsLoadedAgainAfterEachPause` fails without the fix. The original case was rerun, and passes.
+
+**Second reading.** The code was only read, and nothing was found. Its test was run twice on a crowded machine, and the case that first showed the bug once.

@@ -13,3 +13,5 @@ stay until the named ones are ready, and come back when those go. At a full quot
 Reports and plans have new fields; a site whose planner is older behaves as before.
 
 **Test.** `TestMinimumHoldsWhateverNodesARequestNames` draws fleets, minimums and requests in the simulator, and kills a named node. It fails without the fix. The original case was rerun, and passes.
+
+**Second reading.** Run: 1,500 new seeds of its test, and the case that first showed the bug. Those and a reading found nothing.

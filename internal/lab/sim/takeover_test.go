@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/scenario"
 	"github.com/forktree/forktree/internal/plan/takeover"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // releaseSchedule writes a scenario with releases among its faults. In one of three they
@@ -124,4 +125,41 @@ func TestRandomReleaseSchedules(t *testing.T) {
 			return found
 		})
 	})
+}
+
+// A copy takes longer than the gap between two releases.
+func TestFleetKeepsSellingThoughReleasesOutpaceItsCopies(t *testing.T) {
+	bug := testenv.KnownBug(t, "J161")
+	text := `name: outpaced
+fleet: {sites: [4, 4, 4], site_link_mbit: 10000, node_link_mbit: 10000, site_rtt_ms: [10, 20], node_rtt_ms: 0.2, link_slots: 16, instances_per_node: 4, node_memory_mb: 4096}
+functions:
+  - name: first
+    heap_mb: 600
+    incompressible: 0.3
+    cold_start_s: 4
+    service_ms: 100
+    service_p99_ms: 100
+    lookups: 20
+    quota: 48
+    start: {instances: 36, where: spread}
+    traffic: {rps: [[0, 300], [80, 300]], key_skew: 1.1, site_skew: 0, retry: {after_ms: 100, max: 2}}
+deadline_ms: 1000
+score: [50, 80]
+events:
+  - {at_s: 1, do: slow_link, target: all, mbit: 100}
+`
+	for at := 2; at < 75; at += 10 {
+		text += fmt.Sprintf("  - {at_s: %d, do: publish, function: first}\n", at)
+	}
+	s, err := scenario.Parse("outpaced.yaml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	w := newWorld(Options{Scenario: s, Policy: policy.All()[0], Costs: FleetCosts()})
+	if err := w.play(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if lost := w.report().Functions["first"].LostPct; lost > maxLostAfterwards {
+		bug.Errorf("%.0f%% of the buyers are lost", lost)
+	}
 }
