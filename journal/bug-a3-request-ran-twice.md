@@ -14,3 +14,5 @@ a request that has not run goes again unmarked, and one that has gets its first 
 
 **Cost.** One bit in the first byte of both messages between gateways, and one more outcome. While the entry believes in `idempotent` and an instance does not, a request
 may queue twice. An older node refuses a marked call, which then goes again unmarked; that was tested against a stand-in, not an old binary. As an entry node it keeps the bug.
+
+**Second reading.** Ran 500 requests for an idempotent function through a new entry node to real nodes of 1cf09d3, and all were answered. The reruns themselves were read, and their tests run; nothing was found.

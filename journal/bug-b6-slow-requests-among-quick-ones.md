@@ -13,3 +13,5 @@ In two runs it lost 1 of 267 and 47 of 202 buyers at the onset, and none of 400 
 **Cost.** Under overload, a busy honest client is held to the lanes that others leave, for a while after some four seconds of its instance time went into requests that were long.
 
 **Left.** The first round or two are not prevented, and a bot that rests for half a minute has another.
+
+**Second reading.** Its attack was run six times on a crowded machine: up to 62 of 207 buyers were lost at the onset, and none after. The code was read, and nothing found.

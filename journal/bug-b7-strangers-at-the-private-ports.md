@@ -12,6 +12,8 @@ and one that has shown a token may idle for ten minutes.
 **Tests.** `TestStrangersAtThePrivatePortsCostANodeLittleMemoryAndNoOperator`, `TestSilentStrangersKeepNoNodeOut`, `TestAFloodFromOneSubscriberCostsOnlyItself`.
 The first case was run again: the node grew by 45 MB.
 
-**Cost.** The metrics port keeps no connection alive, and a scrape has ten seconds. More than about 600 honest handshakes at the same moment would cost some of them a second try.
+**Cost.** The metrics port keeps no connection alive, and a scrape has ten seconds. More than about 1,300 honest handshakes at the same moment would cost some of them a second try.
 
 **Left.** Whoever has thousands of addresses, and opens some 1,500 connections within a round trip, can still push a handshake out.
+
+**Second reading.** Ran handshakes at the peer port that each paused for 1.5 s: 800 at once all succeeded, but of 1,600 or 2,400 only 1,344, where 1cf09d3 took all. It was only read that a token frees a connection of the lobby's bounds before an upload or a log's tail begins.

@@ -12,3 +12,5 @@ which ends a test's own process. `clustertest` and `forktree bench` search the n
 `TestARecoveredPanicFailsTheTestThatMeetsIt`. The case that first showed it was run again on real nodes, and passed.
 
 **Left.** The deferred calls were read, not each provoked. A panic in the middle of a pool's own counting can still leave a count wrong.
+
+**Second reading.** The deferred calls were only read, and the gateway's tests run; nothing was found. The three older panic tests, which now panic with `panics.ErrOnPurpose`, check what they did before.

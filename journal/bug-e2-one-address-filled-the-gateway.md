@@ -13,3 +13,5 @@ A trusted proxy's connection counts for the client whose request it carries.
 **Cost.** A balancer that is not named with `--trusted-proxy` can be a hog. The tallies are a table of 8,192, so one buyer in that many shares a hog's fate.
 
 **Left.** More than eight addresses can share the attack, and none be a hog.
+
+**Second reading.** Its attack was run six times on a crowded machine, and cost no buyer. By reading, a sale from one address is never a hog, and one from two unnamed balancers is refused sooner only once half of the budget is held.

@@ -9,3 +9,5 @@
 **Test.** `TestNothingIsReadAsARequestAfterADoubtfulOne`. The case that first showed it was run again behind HAProxy, and passed.
 
 **Cost.** No function sees `CONNECT`. `TestRequestThatAServerHangsUpOnCostsNoInstance` used it to make Node.js hang up, and now has a server that hangs up on `DELETE`.
+
+**Second reading.** Only read, and its tests run; nothing was found. The changed test checks as much as before, of a Python server in place of Node.js.

@@ -10,3 +10,5 @@ By reading, TLS would also gather a message of 256 KiB after the handshake, so e
 **Test.** `TestALongHelloIsPaidForAndALongerOneRefused`. The case that first showed it was run again, and passed.
 
 **Cost.** A client whose handshake is over 16 KiB cannot connect. A usual one has about 2.
+
+**Second reading.** Only read, and its test run. Nothing was found.

@@ -7,3 +7,5 @@
 **Fix.** Each pair is read by itself, and a bad one keeps what it had. At the start any bad pair is still an error.
 
 **Test.** `TestABadPairKeepsItsCertificateAndTheOthersAreRenewed`. The case that first showed it was run again, and passed.
+
+**Second reading.** Only read, and its test run. Nothing was found.

@@ -10,3 +10,5 @@ so a single machine may advertise the name of its shop.
 **Test.** `TestAtANodesOwnNameAPathNamesItsFunction`. The case that first showed it was run again on real nodes, and passed.
 
 **Left.** A node knows one name of its own. A balancer's name under somebody's wildcard is that function's.
+
+**Second reading.** Only read, and its test run. Nothing was found.

@@ -39,9 +39,20 @@ func (m *marks) has(now time.Duration, hash uint64) bool {
 	return entry>>32 == hash>>32 && uint32(now/time.Second) < uint32(entry)
 }
 
+// pathOf is a hash of the function and the path. A part with a digit is taken for an id, and all ids are alike.
 func (f *Function) pathOf(uri string) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(clientSeed)
+	hash.WriteString(f.spec.Load().Name)
 	path, _, _ := strings.Cut(uri, "?")
-	return maphash.Comparable(clientSeed, [2]string{f.spec.Load().Name, path})
+	for part := range strings.SplitSeq(path, "/") {
+		if strings.ContainsAny(part, "0123456789") {
+			part = "0"
+		}
+		hash.WriteString(part)
+		hash.WriteByte('/')
+	}
+	return hash.Sum64()
 }
 
 func (b *Budget) answersOver(sixteenths int64) bool {

@@ -132,19 +132,33 @@ func TestSteadyUploadersAreServedOrRefusedButNeverTakenForStalled(t *testing.T) 
 	}
 }
 
+// newLargePath is like no other number's.
+func newLargePath(number int) string { return "/large/" + strings.Repeat("x", number) }
+
+func TestLargeAnswersAtPathsThatDifferByAnIDAreRefusedBeforeTheyRun(t *testing.T) {
+	p := newPrinter(t, Options{Memory: 4 << 20})
+	for i := range 40 {
+		if c := callFrom(t, p.Server, i, getOf(fmt.Sprintf("/large/order-%x/ticket.pdf", 4096+i))); c.status(t) != http.StatusOK {
+			c.expect(t, "GET", http.StatusTooManyRequests, `"may_have_run":false`)
+			return
+		}
+	}
+	t.Error("five times the budget waits for readers")
+}
+
 func TestAClientThatReadsNoAnswerLeavesRoomForOthersLargeOnes(t *testing.T) {
 	p := newPrinter(t, Options{Memory: 8 << 20})
 	callFrom(t, p.Server, 1, getOf("/small")).expect(t, "GET", 200, "/small")
 	for i := range 40 {
-		callFrom(t, p.Server, 0, getOf(fmt.Sprint("/large/", i))).status(t)
+		callFrom(t, p.Server, 0, getOf(newLargePath(i))).status(t)
 	}
-	callFrom(t, p.Server, 2, getOf("/large/0")).expect(t, "GET", 200, "")
+	callFrom(t, p.Server, 2, getOf(newLargePath(0))).expect(t, "GET", 200, "")
 }
 
 func TestAnswersThatNobodyCouldForeseeGiveWayToAnError(t *testing.T) {
 	p := newPrinter(t, Options{Memory: 4 << 20})
 	for i := range 40 {
-		if c := callFrom(t, p.Server, i, getOf(fmt.Sprint("/large/", i))); c.status(t) != http.StatusOK {
+		if c := callFrom(t, p.Server, i, getOf(newLargePath(i))); c.status(t) != http.StatusOK {
 			c.expect(t, "GET", http.StatusServiceUnavailable, `"may_have_run":true`)
 			callFrom(t, p.Server, 100, getOf("/small")).expect(t, "GET", 200, "/small")
 			return

@@ -24,6 +24,8 @@ const (
 	maxHeaderBytes = 64 << 10
 	// smallBody fits in a socket's buffers, so writing it does not wait for the server.
 	smallBody = 32 << 10
+	// chunkingVersion is that of a server which could have sent chunks.
+	chunkingVersion = "HTTP/1.1"
 )
 
 // hopByHop are the header fields that speak of one connection, not of the message.
@@ -31,14 +33,16 @@ var hopByHop = []string{"Connection", "Content-Length", "Expect", "Keep-Alive", 
 
 var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 
+var errNoLength = errors.New("its body looks like HTTP, so it said Connection: close, and then the answer had no length and may not be whole; set Content-Length")
+
 // A client speaks HTTP/1.1 to one server. Unlike package http's, it never sends
 // a request twice, and it knows whether one was sent at all.
 //
 // Each request has a connection of its own. On a shared one nothing shows whose
 // answer arrives: a server may take a body that it left unread for a further
-// request, or answer twice. Such a server must not run that request either, so one
-// with a body says "Connection: close". The others do not, since on that some
-// servers stop stating their answers' lengths.
+// request, or answer twice. Such a server must not run that request either, so one whose
+// body may hide another says "Connection: close". The others do not, since on that some
+// servers stop sending chunks, and an answer that is cut short then looks whole.
 type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
@@ -82,16 +86,16 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	} else {
 		go conn.Write(text) // a server that answers as it reads would otherwise stop both
 	}
-	from, decided := &wanted{from: conn}, make(chan struct{})
+	from, over, decided := &wanted{from: conn}, make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if c.hangUps != nil && c.hangUps.tell() {
+		if c.hangUps != nil && c.hangUps.tell(over) {
 			from.told.Store(true)
 			_ = conn.CloseWrite()
 		}
 	})
 	response, unframed, err = readResponse(dst, from, asked.Method, c.maxBodyBytes)
-	if !stop() {
+	if close(over); !stop() {
 		<-decided
 	}
 	if from.told.Load() {
@@ -105,6 +109,8 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 		return nil, false, errHungUp
 	case err != nil:
 		return nil, false, unanswered{err}
+	case unframed && string(from.first) == chunkingVersion && mayHideRequest(asked.Body):
+		return nil, false, unanswered{errNoLength}
 	}
 	return response, unframed, nil
 }
@@ -114,11 +120,13 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 type wanted struct {
 	from  io.Reader
 	told  atomic.Bool
-	ended bool // by the server
+	ended bool   // by the server
+	first []byte // of what it said, as much as a version takes
 }
 
 func (w *wanted) Read(p []byte) (int, error) {
 	n, err := w.from.Read(p)
+	w.first = append(w.first, p[:min(n, len(chunkingVersion)-len(w.first))]...)
 	w.ended = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	if err == nil && w.told.Load() {
 		err = errHungUp
@@ -140,7 +148,7 @@ func appendRequest(dst []byte, r abi.Request) []byte {
 			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
 		}
 	}
-	if len(r.Body) > 0 {
+	if mayHideRequest(r.Body) {
 		dst = append(dst, "Connection: close\r\n"...)
 	}
 	if len(r.Body) > 0 || r.Method != http.MethodGet && r.Method != http.MethodHead {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // spareOneIn is the part of its lanes that an instance may lose to requests whose end it will never hear of.
@@ -15,11 +16,14 @@ const spareOneIn = 4
 // Many servers answer all the same, which shows that the work is over. Others, such as Node.js,
 // close the connection while the handler goes on, so the lane must stay taken until the timeout.
 // Once a server has done that, it is told only while it has such lanes to spare. The other
-// requests run as if their clients waited.
+// requests run as if their clients waited. Until its first has shown which kind it is, they wait to be told.
 type hangUps struct {
 	spare int
 	grace time.Duration   // how long a lane that cannot be spared stays taken
 	gone  <-chan struct{} // the server has ended
+
+	known    chan struct{} // closed once it has acted on a hang-up
+	nowKnown func()
 
 	mu    sync.Mutex
 	drops bool // it has closed a connection on being told
@@ -27,13 +31,25 @@ type hangUps struct {
 }
 
 func newHangUps(fn manifest.Function, gone <-chan struct{}) *hangUps {
-	return &hangUps{spare: fn.Lanes() / spareOneIn, grace: fn.Deadline, gone: gone}
+	known := make(chan struct{})
+	return &hangUps{spare: fn.Lanes() / spareOneIn, grace: fn.Deadline, gone: gone, known: known, nowKnown: sync.OnceFunc(func() { close(known) })}
 }
 
-// tell reports whether the server may be told. If so, end must follow.
-func (h *hangUps) tell() bool {
+// tell reports whether the server may be told. If so, end must follow. over is closed once the request has ended.
+func (h *hangUps) tell(over <-chan struct{}) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.told >= max(h.spare, 1) {
+		h.mu.Unlock()
+		select {
+		case <-h.known:
+		case <-over:
+		}
+		h.mu.Lock()
+	}
+	if poll.Closed(over) {
+		return false
+	}
 	if h.drops && h.told >= h.spare {
 		return false
 	}
@@ -45,9 +61,9 @@ func (h *hangUps) tell() bool {
 func (h *hangUps) end(dropped bool, timeout time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if dropped {
+	if h.nowKnown(); dropped {
 		wait := time.Until(timeout)
-		if h.drops = true; h.told > h.spare { // it was told before its ways were known
+		if h.drops = true; h.told > h.spare { // it was told before it had dropped one
 			wait = min(wait, h.grace)
 		}
 		h.mu.Unlock()
