@@ -12,3 +12,5 @@ Since endings are real now, everything that is judged by held-back calls is judg
 
 **Cost.** With `allow_hosts`, one more restore in a deploy, and up to four times `grace` for a server that ignores SIGTERM. Calls on SIGTERM now reach their hosts during a deploy.
 A parent is still killed if the deploy is cancelled during the checkpoint itself, or if its files cannot be packed.
+
+**Second reading.** Read, and deployed Express, Fastify, Flask, Django, FastAPI, Sinatra, PHP, Java and Go servers, most against PostgreSQL or Redis under TLS, and several with an orderly end on SIGTERM. Nothing was found; no job queue was run but the tests'.

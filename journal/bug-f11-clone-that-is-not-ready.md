@@ -9,3 +9,5 @@
 **Test.** `TestCloneServesOnlyOnceItSaysThatItIsReady`.
 
 **Cost.** One more request in each clone's start. A health check that calls a database does so for each clone.
+
+**Second reading.** Ran Fastify with Sequelize and ioredis under TLS, whose health check gives 503 while ioredis reconnects. Three clones answered every request.

@@ -10,3 +10,5 @@ A generator whose seed that start does not have is renewed in each clone, as an 
 **Test.** `TestGeneratorWhoseSeedDiffersBetweenReplicasIsRenewed`.
 
 **Cost.** A second start for such a server. A snapshot's state has the new field `Seeds`; an older node ignores it, and renews none of them. A seed that is fetched, and changes between the two starts, counts as a replica's own.
+
+**Second reading.** Ran FastAPI with `random.Random(time.time())`, which deployed. Its draws were not compared apart from the tests'; the rest was only read.

@@ -13,3 +13,5 @@ Go's id libraries and Java's ObjectId are refused too. `shared_generators` excus
 **Cost.** A constant that a long-lived PHP process gave `mt_srand` at start-up is lost. `default_rng` returns a subclass.
 
 **Still open, as J71.** C's, Perl's and Rust's generators, NumPy's other ones, and private or bundled copies of the libraries. Nothing shows from outside whether a request draws from them.
+
+**Second reading.** Ran. A Go server that never draws, but calls `http.Post` from a ticker, was refused for `math/rand`: a package's list of files holds more than its code uses. Each of the module's functions is now asked for its own files, with a new case in `TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused`. J71 stands.

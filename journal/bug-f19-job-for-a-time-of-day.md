@@ -11,3 +11,5 @@ Go does not ask the C library, so a Go server with a known cron library is refus
 **Test.** `TestJobForATimeOfDayIsNotRunByEachClone`, and for Go a stub in `TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused`.
 
 **Cost.** One more indirect call for each reading of a clock, in every server. A call that a token's expiry causes is now seen too, and needs `background_hosts`.
+
+**Second reading.** Ran a Go server's own daily loop, which passes; the date cannot be moved for it, so that is J142. By reading, so does any sleep until midnight once its host is listed. Fastify with node-cron and no hosts deploys.

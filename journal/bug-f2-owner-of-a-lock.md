@@ -14,3 +14,5 @@ Renewing the id was not possible: it is an ordinary string by then.
 **Cost.** A second start, only where there is such a value.
 
 **Still open, as J70.** An id that the sample does not send, or sends under TLS, or a host name and process id, which a second start has too.
+
+**Second reading.** Express, Fastify, Flask, Django, FastAPI, Sinatra, PHP, Java and Go servers with session ids, request ids and CSRF tokens were deployed, and none was refused for an owner. The rest was only read. J70 stands.

@@ -11,3 +11,5 @@ A hook lifts this, and the other refusals of old data, only if a trial clone is 
 **Test.** `TestCacheThatFollowsMessagesIsReloaded`.
 
 **Cost.** A server that relays messages, and also reads a database as it starts, needs the key.
+
+**Second reading.** Only read, but for ioredis under TLS with no subscription, which is not taken for a subscriber. A subscriber that paused over 100 ms before it reconnected would have been missed, and now has 2 s.

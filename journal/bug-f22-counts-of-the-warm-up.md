@@ -10,3 +10,5 @@ A sample whose calls are not plainly reads is run once, and three times for each
 **Test.** `TestWhatTheWarmUpCountedIsNotReportedByClones`.
 
 **Cost.** A Java or Node.js server whose sample writes, or calls under TLS, is less warm until `warmup_requests` is set. Trial clones still run the sample some 20 times.
+
+**Second reading.** Ran servers with Prometheus's counters and request logs, and one whose sample inserts a row; none was refused for a count. The rest was only read.

@@ -8,3 +8,5 @@
 numbers and quoted strings, so a retry clears the failure and a `ROLLBACK` does not. A refused login is cleared by the next that works.
 
 **Test.** `TestWhichCallsHaveFailed`. **Cost.** None once a clone has started, since nothing is read from then on.
+
+**Second reading.** Only its page and its callers were read. Servers that query PostgreSQL without TLS through pg, JDBC and pgx started their clones.

@@ -5,3 +5,5 @@
 **Cause.** `start` replaced the trial's `whileStopped`, which did the check, with its own.
 
 **Fix.** It calls both. **Test.** `TestHookLeavesTheCheckOfHeldFilesOn`. It costs nothing.
+
+**Second reading.** Only read. Nothing was found.

@@ -10,3 +10,5 @@ The trial clone that is a month old is asked at `ready` too, unless it has hosts
 **Tests.** `TestCloneServesOnlyOnceItSaysThatItIsReady`, `TestDeployWarnsOfAnOldCloneThatIsNeverReady`.
 
 **Cost.** Such a clone starts as late as its next reading. A server that sheds buyers while both `ready` and the sample pass still answers them with its own 503, as it would after a pause of its machine.
+
+**Second reading.** Only read. Nothing was found.

@@ -11,3 +11,5 @@ Redis's blocking commands do not. Failing on every open call would have kept a s
 **Tests.** `TestCloneDoesNotStartWhileItsReloadHangs`, which also has an answer after 7 s; `TestCloneStartsThoughItsHookBeginsALongPoll` guards the other side.
 
 **Cost.** No new clone starts while such a host hangs. A snapshot's state has the new field `Sources`. One from before has none, and behaves as it did until it is deployed again.
+
+**Second reading.** Only read. Nothing was found.

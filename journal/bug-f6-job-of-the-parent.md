@@ -13,3 +13,5 @@ A read counts if it names something that the parent's real ending wrote to. A ca
 **Cost.** A second start and checkpoint for a server with such calls. Reports that hold a replica's id or its counters, and any under TLS, now need their host under `repeating_jobs`.
 SQLAlchemy's goodbye under TLS was at first refused as such a call, since it takes two records; the stand-in now allows for that.
 A job is not seen if its first call goes under TLS to a host that is excused as a reload, or if it only sends `GET`s and ignores SIGTERM.
+
+**Second reading.** Ran. A job whose next call is `GET /order/7`, in a server that ignores SIGTERM, passed; such reads are now compared with the second start too, and what remains is J140, since an id in a query cannot be told from a reload's cursor. ioredis's `quit()` under TLS would have been refused as a job, and is now known by its length (`TestClientThatOnlyReconnectsOrQuitsUnderTLSNeedsNoExcuse`).

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -34,6 +36,19 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 		}
 	})
 	return held
+}
+
+// awaitReconnection gives a client that connects again after a pause the time for that. Its timer
+// would otherwise be in the snapshot, or not, by chance, and look like a job. open is what was closed.
+func awaitReconnection(ctx context.Context, parent *instance, open map[string]int) {
+	const longestPause = 2 * time.Second
+	hosts := parent.calls.Hosts()
+	maps.DeleteFunc(open, func(host string, _ int) bool { return hosts[host].Protocol == egress.HTTP })
+	for until := time.Now().Add(longestPause); len(open) > 0 && time.Until(until) > 0 && poll.Sleep(ctx, settleTime); {
+		for _, c := range heldConnections(parent.cell, parent.calls.Routes()) {
+			delete(open, c.route.Target())
+		}
+	}
 }
 
 // reconnect leads a stopped trial clone's dead connections back to the node, from the
@@ -116,7 +131,11 @@ func (w *warmup) checksConnections(host string, known egress.Host) bool {
 	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
 		return slices.Contains(w.libraries, redisPy)
 	}
-	return (known.Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && slices.Contains(w.libraries, hikari)
+	has := func(library string) bool { return slices.Contains(w.libraries, library) }
+	if known.Protocol == egress.Postgres && has(pgxPool) {
+		return true
+	}
+	return (known.Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && (has(hikari) || has(pingingPools) && !has(otherPools))
 }
 
 // warnOfFloods looks at the connections that the parent had open after its warm-up,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // newStore returns a host that answers as PostgreSQL and Redis do to whatever comes, and code for its clients.
@@ -46,17 +47,18 @@ command = lambda name: say(dial(), b"*2\r\n$%%d\r\n%%s\r\n$5\r\nprice\r\n" %% (l
 `, port)
 }
 
-func TestConnectionThatACloneWouldUseUncheckedIsRefused(t *testing.T) {
-	const pool = `
+const checkingPool = `
 pool = [connect()]
 def checked(*_):
     try: query(pool[0])
     except OSError: pool[0] = connect()
 `
+
+func TestConnectionThatACloneWouldUseUncheckedIsRefused(t *testing.T) {
 	works := func(code string, change func(*manifest.Function)) func(*testing.T) {
 		return func(t *testing.T) {
 			store, clients := newStore(t)
-			s := mustDeployShop(t, store, clients+pool+code, change)
+			s := mustDeployShop(t, store, clients+checkingPool+code, change)
 			in := s.clone(s.whole())
 			ask(t, in, s.fn.SampleRequest())
 			expect(t, in, "query(pool[0] if pool else connect()); answer = 7", "7")
@@ -65,17 +67,75 @@ def checked(*_):
 	inParallel(t, map[string]func(*testing.T){
 		"the sample does not use it": func(t *testing.T) {
 			store, clients := newStore(t)
-			expectRefusal(t, "checked_connections: [", store, clients+pool)
+			expectRefusal(t, "checked_connections: [", store, clients+checkingPool)
 		},
 		"a hook leaves it alone": func(t *testing.T) {
 			store, clients := newStore(t)
-			expectRefusal(t, "checked_connections: [", store, clients+pool, withHook)
+			expectRefusal(t, "checked_connections: [", store, clients+checkingPool, withHook)
 		},
 		"the pool checks it":           works(`route("/", checked)`, func(*manifest.Function) {}),
 		"the hook replaces it":         works(`route("/hook", checked)`, withHook),
 		"closed before the checkpoint": works(`route("/close", lambda _: pool.clear())`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/close" }),
 	})
 }
+
+// ioredis opens its connection again after a pause that it draws, and many a server says QUIT as it ends.
+func TestClientThatOnlyReconnectsOrQuitsUnderTLSNeedsNoExcuse(t *testing.T) {
+	const client = `
+def follow():
+    global session
+    while True:
+        with say(dial(), b"\x16\x03\x01 hello, in code") as session:
+            try: session.recv(1)
+            except OSError: pass
+        time.sleep(pause)
+def last_words(text): at_the_end(lambda: (globals().update(pause=9), session.sendall(b"\x17\x03\x03\0" + bytes([len(text) + 17] * (len(text) + 18))), time.sleep(0.4)))
+pause = 0; threading.Thread(target=follow, daemon=True).start()
+`
+	deploy := func(code, refusal string) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			_, _, err := deployShop(t, store, clients+client+code, func(fn *manifest.Function) { fn.BackgroundHosts = nil })
+			if !strings.Contains(fmt.Sprint(err), refusal) {
+				t.Errorf("got %v, want %s", err, refusal)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"after a pause":   deploy(`pause = 0.7`, "<nil>"),
+		"QUIT":            deploy(`last_words("*1\r\n$4\r\nquit\r\n")`, "<nil>"),
+		"another command": deploy(`last_words("*2\r\n$3\r\nDEL\r\n$1\r\na\r\n")`, "repeating_jobs: ["),
+	})
+}
+
+func TestBareConnectionBesideACheckingPoolIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J141")
+	store, clients := newStore(t)
+	s, _, err := deployShop(t, store, clients+checkingPool+`route("/", checked); bare = connect()`)
+	if err == nil && ask(t, s.clone(s.whole()), python("query(bare); answer = 7")) != "7" {
+		bug.Errorf("the deploy passed, and a clone's first use of the bare connection fails")
+	}
+}
+
+// leadingGo leaves no copy of its statement on the heap, as happens once the collector has run.
+const leadingGo = `package main
+
+import (
+	"net"
+	"net/http"
+	"os"
+)
+
+func main() {
+	session, _ := net.Dial("tcp", os.Args[1])
+	for _, message := range []string{"\x00\x00\x00\x08\x04\xd2\x16\x2f", "\x16\x03\x01 hello, in code", "\x17\x03\x03select pg_try_advisory_lock(1)"} {
+		session.Write([]byte(message[:min(len(message), 12)]))
+		session.Read(make([]byte, 99))
+	}
+	go func() { session.Read(make([]byte, 1)); session.Close() }()
+	http.ListenAndServe("127.0.0.1:8080", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+}`
 
 func TestLockThatTLSHidesIsRefused(t *testing.T) {
 	const leader = `
@@ -87,6 +147,13 @@ def lead(*_):
 		"taken at start-up": func(t *testing.T) {
 			store, clients := newStore(t)
 			expectRefusal(t, "takes an advisory lock", store, clients+leader+"lead()")
+		},
+		"a constant of a compiled program": func(t *testing.T) {
+			store, _ := newStore(t)
+			_, err := deploySource(t, "main.go", leadingGo, "CGO_ENABLED=0 go build -o server main.go", []string{"./server", store.host}, func(fn *manifest.Function) { fn.AllowHosts = []string{store.host} })
+			if !strings.Contains(fmt.Sprint(err), "takes an advisory lock") {
+				t.Errorf("got %v", err)
+			}
 		},
 		"taken in the hook": func(t *testing.T) {
 			store, clients := newStore(t)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"time"
 
@@ -97,7 +98,7 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 	}
 	// Only a job's first call is seen, since that fails. It may be a read of what the real ending then wrote to.
 	jobs := preflight.SharingValues(withEffect(due, egress.Read), withEffect(w.lastSent.all(), egress.Write))
-	err := preflight.CheckLeftovers(w.fn, append(jobs, withEffect(due, egress.Write)...),
+	err := preflight.CheckLeftovers(w.fn, slices.Concat(jobs, w.readsOfNewItems(due), withEffect(due, egress.Write)),
 		func() ([]preflight.Call, error) { return w.unusedReplicasCalls(ctx, view) },
 		func() []preflight.Call { return w.callsAhead(ctx, t, view) })
 	if err != nil {
@@ -113,6 +114,23 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 		}
 	}
 	return w.judgeSchedules(ctx, t, due, view)
+}
+
+// itemPath matches a request for a path of which a part is a number or an id, and no version such as v2.
+var itemPath = regexp.MustCompile(`/(\d+|[\w-]*\d[\w-]{6,}|[\w-]{6,}\d[\w-]*)(/|$)`)
+
+// readsOfNewItems returns the requests for such paths that the parent never made. Their
+// queries are left out, since a reload may well ask for the changes since the parent's.
+func (w *warmup) readsOfNewItems(due []preflight.Call) (reads []preflight.Call) {
+	sent := w.sent.all()
+	for _, call := range withEffect(due, egress.Read) {
+		subject := egress.Subject(call.Bytes)
+		if itemPath.MatchString(subject) && !slices.ContainsFunc(sent, func(c preflight.Call) bool { return c.To == call.To && egress.Subject(c.Bytes) == subject }) {
+			call.Bytes = []byte(subject + " HTTP/1.1\r\n\r\n")
+			reads = append(reads, call)
+		}
+	}
+	return reads
 }
 
 // judgeSchedules refuses a job that only the wall clock made due. A replica that starts

@@ -41,6 +41,11 @@ route("/", lambda _: fetch("/lock", f"owner={owner}:{threading.get_ident()}") an
 	})
 }
 
+// oneJob takes a job as the server starts, and does nothing about SIGTERM.
+const oneJob = `job = fetch("/take", "one")
+def later(work): timer = threading.Timer(600, work); timer.daemon = True; timer.start()
+`
+
 func TestJobThatTheParentTookIsDoneOnce(t *testing.T) {
 	inParallel(t, map[string]func(*testing.T){
 		"from start-up on": func(t *testing.T) {
@@ -53,6 +58,13 @@ func TestJobThatTheParentTookIsDoneOnce(t *testing.T) {
 			reads := strings.Replace(consumer, `fetch("/refund/"`, `fetch("/order/" + job); fetch("/refund/"`, 1)
 			expectRefusal(t, "left over from the parent", queue, reads+"consume()")
 			expectEachJobDoneOnce(t, queue, taken)
+		},
+		"one that begins with a read, and ignores SIGTERM": func(t *testing.T) {
+			queue, _ := newQueue(t)
+			expectRefusal(t, "left over from the parent", queue, oneJob+`later(lambda: fetch("/order/" + job))`)
+		},
+		"a read that every replica makes": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), `since = time.time_ns(); every(3600, lambda: fetch(f"/shows/7/changes?since={since}"))`)
 		},
 		"once the warm-up is over": func(t *testing.T) {
 			queue, taken := newQueue(t)
@@ -148,5 +160,49 @@ func TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone(t *testing.T) {
 route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`)
 	if owner := python("answer = owner"); err == nil && ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
 		bug.Errorf("the deploy passed, and two clones take locks under one id")
+	}
+}
+
+func TestJobThatBeginsWithAQueryIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J140")
+	queue, _ := newQueue(t)
+	if _, _, err := deployShop(t, queue, oneJob+`later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`); err == nil {
+		bug.Errorf("the deploy passed, and every clone that is ten minutes old sends the parent's refund")
+	}
+}
+
+const dailyGo = `package main
+
+import (
+	"net/http"
+	"os"
+	"time"
+)
+
+func main() {
+	due := time.Now().Unix() + 86400
+	go func() {
+		for now := range time.Tick(time.Second) {
+			if now.Unix() >= due {
+				due = now.Unix() + 86400
+				http.Post(os.Getenv("PROVIDER")+"/mail", "", nil)
+			}
+		}
+	}()
+	http.ListenAndServe("127.0.0.1:8080", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+}`
+
+func TestGoServersOwnDailyLoopIsRefused(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J142")
+	mailer := newProvider(t, inTheClear, nil)
+	_, err := deploySource(t, "main.go", dailyGo, "CGO_ENABLED=0 go build -o server main.go", []string{"./server"}, func(fn *manifest.Function) {
+		fn.Env["PROVIDER"], fn.AllowHosts = mailer.url, []string{mailer.host}
+	})
+	if err == nil {
+		bug.Errorf("the deploy passed, and every clone that is a day old sends the mail")
+	} else if !strings.Contains(err.Error(), "The call") {
+		t.Fatal(err) // it was not refused for its call
 	}
 }

@@ -166,6 +166,11 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 		"Go's math/rand":    goIsRefused("math/rand", "rand.Intn(1000)"),
 		"Go's math/rand/v2": goIsRefused("math/rand/v2", "rand.Uint64()"),
 		"Go's crypto/rand":  func(t *testing.T) { expectDraws(t, must(inGo(t, `"crypto/rand"`, "rand.Text()")), drawPath) },
+		"Go that only calls a host": func(t *testing.T) {
+			if _, err := inGo(t, `"time"`, `func() error { <-time.Tick(1); _, err := http.Post("http://mail", "", nil); return err }()`); err != nil {
+				t.Error(err)
+			}
+		},
 		"Go's xid and cron": func(t *testing.T) {
 			const build = `go mod init shop; for name in rs/xid robfig/cron; do
 				mkdir -p $name; echo "module github.com/$name" >$name/go.mod; go mod edit -require github.com/$name@v0.0.0 -replace github.com/$name=./$name

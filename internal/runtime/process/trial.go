@@ -230,7 +230,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 			}
 		}
 		heard := &overheard{Conn: conn}
-		if standin.Serve(heard, target, inherited, func() { report(true) }) {
+		if standin.Serve(heard, target, inherited, func() { report(true) }) && !(stopped.Load() && inherited && standin.IsQuit(heard.bytes)) {
 			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load(), Inherited: inherited}
 			if !outbound.Lists(w.fn.BackgroundHosts, target) {
 				unlisted.Store(true)

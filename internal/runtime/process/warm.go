@@ -217,6 +217,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		if w.libraries, err = loadedLibraries(w.memory); err != nil {
 			return err
 		}
+		w.libraries = append(w.libraries, compiledIn(server)...)
 	}
 	if err := j.Root.WriteFile(namesPath, []byte(strings.Join(parent.calls.Names(), "\n")), 0o600); err != nil {
 		return err
@@ -360,8 +361,10 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	w.warnOfFloods(w.open)
 	// A timer may happen to make a new connection meanwhile. A pool does so every time.
 	for range severTries {
+		open := parent.calls.Open()
 		parent.calls.Sever()
 		time.Sleep(settleTime)
+		awaitReconnection(ctx, parent, open)
 		w.rested = parent.awaitRest(ctx, parentRestLimit)
 		if err := parent.cell.Err(); err != nil {
 			return fmt.Errorf("while it came to rest and its connections were closed: %w", err)

@@ -3,6 +3,7 @@ package reseed
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"regexp"
 	"runtime"
 	"slices"
@@ -33,12 +34,26 @@ func (t goTable) text(at uint64) string {
 	return string(text)
 }
 
+// values yields what a function's table gives for each run of its code. Offset 0 stands for no table.
+func (t goTable) values(base, offset uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		rest := bytes.NewReader(t[min(base+offset, uint64(len(t))):])
+		for value := int64(-1); offset != 0; {
+			change, err := binary.ReadVarint(rest)
+			if value += change; err != nil || change == 0 || !yield(uint64(value)) {
+				return
+			}
+			_, _ = binary.ReadUvarint(rest) // the run's length; the next read fails too
+		}
+	}
+}
+
 // ownGoGenerators returns those of math/rand and math/rand/v2 that a Go program's own module
 // uses. Nearly every program links them, for the standard library's pauses and shuffles.
 func ownGoGenerators(table goTable, buildInfo []byte, code func() []byte) (packages []string) {
-	const magic, mostFunctions = 0xfffffff1, 1 << 20
-	const countField, namesField, unitsField, filesField, functionsField = 8, 32, 40, 48, 64 // of the header
-	const nameField, unitField = 4, 32                                                       // of a function
+	const magic, mostFunctions, mostRuns = 0xfffffff1, 1 << 20, 1 << 20
+	const countField, namesField, unitsField, filesField, runsField, functionsField = 8, 32, 40, 48, 56, 64 // of the header
+	const nameField, fileRunsField, unitField = 4, 20, 32                                                   // of a function
 	if table.word(0) != magic {
 		return nil
 	}
@@ -47,28 +62,27 @@ func ownGoGenerators(table goTable, buildInfo []byte, code func() []byte) (packa
 		own = append(own, string(module[1])+".", string(module[1])+"/")
 	}
 	names, units, files, functions := table.word(namesField), table.word(unitsField), table.word(filesField), table.word(functionsField)
-	draws, ownUnits := map[uint64]string{}, map[uint64]bool{}
+	draws, ownFiles, runs := map[uint64]string{}, map[uint64]bool{}, 0
 	var ownCode [][2]uint64
 	for i := range min(table.word(countField), mostFunctions) {
 		entry, function := table.word(functions+8*i), functions+table.word(functions+8*i+4)
 		name, unit := table.text(names+table.word(function+nameField)), table.word(function+unitField)
-		isOwn := slices.ContainsFunc(own, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
-		if ownUnits[unit] = ownUnits[unit] || isOwn; isOwn {
+		if slices.ContainsFunc(own, func(prefix string) bool { return strings.HasPrefix(name, prefix) }) {
+			for file := range table.values(table.word(runsField), table.word(function+fileRunsField)) {
+				if runs++; runs > mostRuns {
+					break
+				}
+				ownFiles[unit+file] = true
+			}
 			ownCode = append(ownCode, [2]uint64{entry, table.word(functions + 8*i + 8)})
 		} else if found := goRandFunction.FindStringSubmatch(name); found != nil {
 			draws[entry] = found[1]
 		}
 	}
-	// A function that was inlined leaves its file among those of the calling package.
-	inOwnUnit := false
-	for i := uint64(0); units+4*i < min(files, uint64(len(table))); i++ {
-		if isOwn, begins := ownUnits[i]; begins {
-			inOwnUnit = isOwn
-		}
-		if inOwnUnit {
-			if found := goRandFile.FindStringSubmatch(table.text(files + table.word(units+4*i))); found != nil && !slices.Contains(packages, found[1]) {
-				packages = append(packages, found[1])
-			}
+	// A function that was inlined leaves its file among those of its caller.
+	for entry := range ownFiles {
+		if found := goRandFile.FindStringSubmatch(table.text(files + table.word(units+4*entry))); found != nil && !slices.Contains(packages, found[1]) {
+			packages = append(packages, found[1])
 		}
 	}
 	text, scanned := goTable(code()), uint64(0)
@@ -90,4 +104,14 @@ func (t goTable) call(at uint64) (target uint64, calls bool) {
 		return at + uint64(int32(t.word(at))<<6>>4), at%4 == 0 && t.word(at)>>26 == arm64Call
 	}
 	return at + 5 + uint64(int32(t.word(at+1))), t[at] == amd64Call
+}
+
+// ReadProgram returns a program's constants, and its table of functions if it is Go's.
+func ReadProgram(path string) (functions, constants []byte) {
+	file := openProgram(path, new(int64(maxExamined)))
+	if file == nil {
+		return nil, nil
+	}
+	defer file.close()
+	return file.section(".gopclntab"), file.section(".rodata")
 }

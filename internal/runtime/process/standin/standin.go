@@ -53,6 +53,13 @@ func Serve(conn net.Conn, target string, inherited bool, upkeep func()) (work bo
 	return true
 }
 
+// IsQuit reports whether all that an ending client sent is one record of TLS 1.3 that has the length
+// of Redis's QUIT. A command that names a key is longer.
+func IsQuit(sent []byte) bool {
+	const header, sealed = "\x17\x03\x03\x00\x1f", 0x1f // 14 bytes, their type and a tag of 16
+	return len(sent) == len(header)+sealed && bytes.HasPrefix(sent, []byte(header))
+}
+
 func isText(data []byte) bool {
 	return !bytes.ContainsFunc(data, func(r rune) bool { return r < '\t' || r > '~' })
 }

@@ -117,7 +117,7 @@ def _watch_generators():
     random.seed()
     os.register_at_fork(after_in_child=random.seed)  # as the module does, but with the method above
 
-    watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids}
+    watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
@@ -185,6 +185,32 @@ def _watch_object_ids(module, note_seed, is_due):
         return draw()
 
     cls._random = classmethod(_random)
+
+
+def _watch_pools(module, *_):
+    """Keeps a note in the parent's memory of whether SQLAlchemy would check each connection before it is next used."""
+    import weakref
+
+    cls, pools, note = getattr(module, "QueuePool", None), weakref.WeakKeyDictionary(), bytearray(b"forktree\0pools\0?")
+    if not all(hasattr(cls, name) for name in ("_do_get", "_do_return_conn", "checkedout")):
+        return
+
+    def noting(method):
+        def noted(self, *args):
+            try:
+                return method(self, *args)
+            finally:
+                pools[self] = None
+                while note[-1] != verdict():  # another thread may come between
+                    note[-1] = verdict()
+
+        return noted
+
+    def verdict():
+        live = filter(None, [ref() for ref in pools.keyrefs()])
+        return ord("+" if all(getattr(pool, "_pre_ping", False) and not pool.checkedout() for pool in live) else "-")
+
+    cls._do_get, cls._do_return_conn = noting(cls._do_get), noting(cls._do_return_conn)
 
 
 class _AfterImport:
