@@ -145,7 +145,7 @@ func TestIDsOfLibrariesDiffer(t *testing.T) {
 			if err != nil || strings.Contains(warnings, "in bulk") {
 				t.Fatalf("the deploy ended with %v, and warned %q", err, warnings)
 			}
-			if library == "v1" && !strings.Contains(warnings, "version 1") { // its machine number is not renewed
+			if library == "v1" && !strings.Contains(warnings, "a machine's number") { // which is not renewed
 				t.Errorf("the warnings are %q", warnings)
 			}
 			const random = len(`0123456789ab"}`) // the end, since some begin with the time

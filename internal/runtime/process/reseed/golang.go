@@ -12,9 +12,9 @@ import (
 
 var (
 	goModule = regexp.MustCompile(`\nmod\t([^\t\n]+)`)
-	// These match a function of math/rand or math/rand/v2, and the file that has their draws.
+	// These match a function of math/rand or math/rand/v2, and any of their files.
 	goRandFunction = regexp.MustCompile(`^(math/rand(?:/v2)?)\.`)
-	goRandFile     = regexp.MustCompile(`(?:^|/src/)(math/rand(?:/v2)?)/rand\.go$`)
+	goRandFile     = regexp.MustCompile(`(?:^|/src/)(math/rand(?:/v2)?)/\w+\.go$`)
 )
 
 // A goTable is the table of functions of a program that Go 1.20 or later has linked.
