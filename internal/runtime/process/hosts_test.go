@@ -84,6 +84,19 @@ func TestAbandonedCallsDoNotCutACloneOffFromItsHost(t *testing.T) {
 for _ in range(600):
     with dial() as conn: conn.sendall(b"hang")
 conn = dial(); conn.shutdown(socket.SHUT_WR); answer = conn.recv(9)`, "b'paid'")
+	// The kernel may give a new connection the port of one that has just been abandoned.
+	expect(t, in, `
+with dial() as conn:
+    conn.sendall(b"hang"); own, host = conn.getsockname(), conn.getpeername()
+for _ in range(2000):
+    try:
+        conn = socket.create_connection(host, 30, own)
+        break
+    except TimeoutError:
+        raise
+    except OSError:
+        time.sleep(0.01)
+conn.shutdown(socket.SHUT_WR); answer = conn.recv(9)`, "b'paid'")
 	close(answerLate)
 	expect(t, in, `answer = patient.recv(9)`, "b'paid'")
 }

@@ -82,7 +82,8 @@ func (c *Cell) Holder(conn Conn, port int) (Process, error) {
 // not just shut its sending half. The other end cannot tell those apart.
 func (c *Cell) HasClosed(own, peer netip.AddrPort) bool {
 	facts, err := c.sockets.facts(c, own, peer)
-	return err == ErrDropped || err == nil && facts.Inode == 0
+	// A socket that is still connecting is a later one, which has been given the same port.
+	return err == ErrDropped || err == nil && (facts.Inode == 0 || facts.State == unix.BPF_TCP_SYN_SENT)
 }
 
 func hasLink(folder, target string) bool {
