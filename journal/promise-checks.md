@@ -14,14 +14,31 @@ Every run known when this was written is here, failed ones too. The machine had 
 | not noted; before 312b6d7 | `commands`, `runtimes` | 1 | not noted | held |
 | the same | `faults` | 1 | not noted | **broke P43:** 6 processes for 4, for under 0.5 s |
 | 312b6d7 | all 36, four at a time | 270101 | 26 to 292, median 174 | held: 371,890 requests, 252 faults, 834 commands; all finished, and the machine never stalled |
+| f69b9c6 | `faults`, `churn` | 270103, 270104 | 41 to 207 | held |
+| f69b9c6 | `orphans`, `servers` | 270103 | the same | held; with the row above, 158,373 requests, 127 faults and 2,890 counts against a quota |
+| 016443b | `faults`, `skew`, `servers`, `runtimes`, `commands` | 270105 | 29 to 73 | held: 116,152 requests, 95 faults |
 
 ## The quota
 
 In both records each extra process appeared within 10 ms after a real instance on the same node, and ended before that one was ready. The nodes' events show four instances.
 That fits a warden's child before it has become CRIU: [J130](bug-j130-criu-counted-as-an-instance.md). 1cf09d3 had that child too, though the checker never caught it there;
-on a crowded machine it presumably waits longer for its exec. The whole run at 312b6d7 came before the fix, so it held by chance.
+on a crowded machine it presumably waits longer for its exec. The whole run at 312b6d7 came before the fix, so P43 held there by luck. The runs from f69b9c6 on have the fix.
+
+## Orders and charges
+
+P70 is left to `forktree soak`, here with its defaults and seed 270102. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
+
+| Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
+|---|---|---|---|---|---|---|---|
+| 6d56373 with J130's fix | 3 min | 77 to 181 | 74% | 186,262 | 33% | 1 of 12 | **failed:** too few recovered |
+| 1cf09d3, beside the next | 90 s | 84 to 232 | 82% | 41,170 | 13% | 0 of 6 | passed, as it [did not judge that](bug-j5-soak-passed-without-recovering.md) |
+| f69b9c6 | 90 s | 84 to 232 | 83% | 37,922 | 12% | 0 of 6 | **failed:** too few recovered |
+| f69b9c6 | 3 min | 26 to 97 | 53% | 372,807 | 67% | 8 of 12 | passed |
+
+The later three were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
+So the machine was starved. No soak was run on an idle machine.
 
 ## What it does not check
 
-P52, a manifest's `priority`, is not built. P70, orders and charges, is left to `forktree soak`. A kill drops no unsynced write, so a loss of power is not tested.
+P52, a manifest's `priority`, is not built. A kill drops no unsynced write, so a loss of power is not tested.
 Standby memory, automatic scale-outs and most counts of slots are the nodes' own word. "Held" means only that no breach was seen.
