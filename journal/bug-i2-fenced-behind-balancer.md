@@ -8,6 +8,6 @@
 
 **Test.** `TestNodeThatOnlyItsBalancerReachesIsSpared`, and `plan/fencing/testdata/proof.txt`.
 
-**Cost and limits.** One request to `/healthz` from each neighbour every 15 s, and one new value in the witnesses' protocol. A neighbour that has restarted since the node died cannot testify. If a node loses all other nodes on both ports at once and keeps its balancer, every probe gives what a dead machine gives; no rule that rests on probes can tell them apart.
+**Cost and limits.** One request to `/healthz` from each neighbour every 15 s, and one new value in the witnesses' protocol. A neighbour that has restarted since the node died cannot testify. If a node loses all other nodes on both ports at once and keeps its balancer, every probe gives what a dead machine gives; no rule that rests on probes can tell them apart (known issue J7).
 
 **Second reading.** Read, and its test rerun; nothing new found. During an upgrade, an older witness still calls an unseen gateway silent.

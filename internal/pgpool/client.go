@@ -1,6 +1,7 @@
 package pgpool
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -27,6 +28,8 @@ type Client struct {
 
 	mu    sync.Mutex
 	loans map[uint32]*loan
+	// leftLock is a database in which a warm-up gave back a session that had an advisory lock.
+	leftLock string
 
 	legacyMu sync.Mutex
 	legacy   map[string]*legacyLoan // by database
@@ -72,6 +75,7 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	case call.Steps == abi.Greet:
 		return c.greet(ctx, call.Database)
 	case call.Steps == abi.GiveBack:
+		c.noteLeftLock(call.Loan)
 		c.end(call.Loan)
 		return nil, nil
 	case call.Steps&abi.Borrow != 0:
@@ -85,6 +89,9 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	}
 	defer l.calls.Done()
 	defer context.AfterFunc(ctx, func() { c.end(call.Loan) })()
+	if c.tenant.warmup != nil && bytes.Contains(bytes.ToLower(call.Data), []byte("advisory_lock")) {
+		l.mayLock.Store(true)
+	}
 	answer, err := l.do(ctx, call)
 	if err != nil {
 		c.end(call.Loan)
@@ -146,8 +153,11 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 // another word to the database. It is empty if there is none. The guest must be stopped.
 func (c *Client) Held() (what, database string) {
 	c.mu.Lock()
-	numbers := slices.Sorted(maps.Keys(c.loans))
+	numbers, leftLock := slices.Sorted(maps.Keys(c.loans)), c.leftLock
 	c.mu.Unlock()
+	if leftLock != "" {
+		return advisoryLock + " that it never released", leftLock
+	}
 	for _, number := range numbers {
 		if l := c.enter(number); l != nil {
 			what = l.held()
@@ -157,6 +167,24 @@ func (c *Client) Held() (what, database string) {
 		}
 	}
 	return "", ""
+}
+
+// noteLeftLock looks at a warm-up's session before it is cleaned. A normal server's
+// pool would keep the session, and with it a lock that the program may rely on.
+func (c *Client) noteLeftLock(number uint32) {
+	if c.tenant.warmup == nil {
+		return
+	}
+	l := c.enter(number)
+	if l == nil {
+		return
+	}
+	defer l.calls.Done()
+	if l.mayLock.Load() && l.held() == advisoryLock {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.leftLock = l.pool.database
+	}
 }
 
 // enter counts a call among the loan's. It returns nil if there is no such loan.

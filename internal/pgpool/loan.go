@@ -23,6 +23,8 @@ type loan struct {
 	conn   net.Conn
 	calls  sync.WaitGroup
 	broken atomic.Bool
+	// mayLock says that a warm-up has sent a statement that names an advisory lock.
+	mayLock atomic.Bool
 	// abandoned ends the loan when the server gives up on its idle transaction.
 	// One that a guest has leaked would otherwise keep its slot for a whole life.
 	abandoned *time.Timer

@@ -95,11 +95,13 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 // a slow write pgconn starts a reader of its own, which would take the borrower's answer.
 func (s *session) handOver(ctx context.Context) error { return s.SyncConn(ctx) }
 
+const advisoryLock = "an advisory lock"
+
 // holdings names what the session holds that others can tell, or is empty.
 func (s *session) holdings() (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyTimeout)
 	defer cancel()
-	const query = `SELECT 'an advisory lock' FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+	const query = `SELECT '` + advisoryLock + `' FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
 		UNION ALL SELECT 'a LISTEN' FROM pg_listening_channels() LIMIT 1`
 	result := s.ExecParams(ctx, query, nil, nil, nil, nil).Read()
 	if result.Err != nil {

@@ -32,6 +32,10 @@ type network struct {
 }
 
 func start(t *testing.T, sites []int, functions ...trial.Function) *network {
+	return startWithArgs(t, nil, sites, functions...)
+}
+
+func startWithArgs(t *testing.T, args []string, sites []int, functions ...trial.Function) *network {
 	n := &network{t: t, ip: testenv.Tool(t, "ip"), nft: testenv.Tool(t, "nft"), hosts: map[string]string{}}
 	// ip keeps namespaces as mounts under /run, which must not be the machine's.
 	if err := syscall.Mount("tmpfs", "/run", "tmpfs", 0, ""); err != nil {
@@ -54,7 +58,7 @@ func start(t *testing.T, sites []int, functions ...trial.Function) *network {
 			n.run(n.ip, "-n %s link set lo up", node)
 		}
 	}
-	n.Trial = trial.Start(t, trial.Config{Functions: functions, Config: local.Config{Sites: sites, Customize: func(spec *local.NodeSpec) {
+	n.Trial = trial.Start(t, trial.Config{Functions: functions, Config: local.Config{Sites: sites, Args: args, Customize: func(spec *local.NodeSpec) {
 		host := n.hosts[spec.Name]
 		spec.Prefix = []string{n.ip, "netns", "exec", spec.Name}
 		spec.GatewayAddr, spec.ControlAddr, spec.PeerAddr = host+":7700", host+":7701", host+":7702"

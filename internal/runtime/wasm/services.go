@@ -50,7 +50,7 @@ func (l *life) checkNothingIsHeld() error {
 	}
 	if what, database := l.database.Held(); what != "" {
 		return fmt.Errorf("at the snapshot the function still has %s in the database %s. Every clone would believe that it has it too, and none would. "+
-			"End each Tx, Rows and Conn before start-up is over. Take a lock for each round of work, as with pg_try_advisory_xact_lock in a transaction", what, database)
+			"Release each lock, and end each Tx, Rows and Conn, before start-up is over. Take a lock for each round of work, as with pg_try_advisory_xact_lock in a transaction", what, database)
 	}
 	return nil
 }
