@@ -10,6 +10,9 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
+// leastRoundsJudged is how many rounds it takes to judge recovery, since each gives only one second.
+const leastRoundsJudged = 6
+
 // A Result sums up a soak.
 type Result struct {
 	Length   time.Duration `json:"length_ns"`
@@ -70,7 +73,7 @@ func Judge(r *report.Report) Result {
 	if result.Good*10 < result.Requests {
 		result.Failures = append(result.Failures, "under a tenth of the requests got a good answer")
 	}
-	if result.Recovered < result.Rounds/3 {
+	if result.Rounds >= leastRoundsJudged && result.Recovered < result.Rounds/3 {
 		result.Failures = append(result.Failures, "under a third of the rounds recovered")
 	}
 	return result
