@@ -47,6 +47,8 @@ type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
 	hangUps      *hangUps // nil if the server is told of none
+	// omitsLengths, if there is one, notes that the server has sent neither length nor chunks unprompted, as PHP's own does.
+	omitsLengths *atomic.Bool
 }
 
 type connection interface {
@@ -109,10 +111,22 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 		return nil, false, errHungUp
 	case err != nil:
 		return nil, false, unanswered{err}
-	case unframed && string(from.first) == chunkingVersion && mayHideRequest(asked.Body):
+	case unframed && string(from.first) == chunkingVersion && c.droppedChunks(asked):
 		return nil, false, unanswered{errNoLength}
 	}
 	return response, unframed, nil
+}
+
+// droppedChunks reports whether an answer may have had no chunks only because its request said "Connection: close".
+func (c client) droppedChunks(asked abi.Request) bool {
+	prompted := mayHideRequest(asked.Body)
+	if c.omitsLengths == nil {
+		return prompted
+	}
+	if !prompted {
+		c.omitsLengths.Store(true)
+	}
+	return !c.omitsLengths.Load()
 }
 
 // wanted fails a read that ends after the server was told of a hang-up, so that one which

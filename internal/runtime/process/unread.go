@@ -10,6 +10,7 @@ const blanks = "\t\n\v\f\r\x1c\x1d\x1e\x1f \x85\xa0"
 
 // mayHideRequest reports whether a server that left some or all of a body unread could
 // find a request in it. One names its version, or else is HTTP/0.9's: GET, one word, and the line's end.
+// The connection's end ends a line too, which matters if that word is a path.
 func mayHideRequest(body []byte) bool {
 	if bytes.Contains(body, []byte("HTTP/")) {
 		return true
@@ -19,7 +20,7 @@ func mayHideRequest(body []byte) bool {
 	}
 	for line := range bytes.Lines(body) {
 		beforeTarget := trimEnd(trimEnd(trimEnd(line, true), false), true)
-		if bytes.HasSuffix(line, []byte("\n")) && bytes.HasSuffix(beforeTarget, []byte("GET")) {
+		if bytes.ContainsAny(line[len(beforeTarget):], "\n/") && bytes.HasSuffix(beforeTarget, []byte("GET")) {
 			return true
 		}
 	}

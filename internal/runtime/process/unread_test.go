@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func TestHalfAnAnswerToARequestWithABodyIsNotPassedOn(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	c := client{maxBodyBytes: 100, dial: func(time.Time) (connection, error) {
+	c := client{maxBodyBytes: 100, omitsLengths: new(atomic.Bool), dial: func(time.Time) (connection, error) {
 		return net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	}}
 	post := func(uri, body string) error {
@@ -57,6 +58,7 @@ func TestWhichBodiesMayHideARequest(t *testing.T) {
 		"":                                     false,
 		`{"button":"GET TICKETS"}`:             false,
 		"GET YOUR TICKETS\nhttp://shop/\n":     false,
+		"GET /after-clone":                     true, // the connection's end ends the line
 		"POST /after-clone HTTP/1.1":           true,
 		"seats=2POST\xa0/\x85HTTP/1.0\n\n":     true,
 		"GET /admin\r\nForktree-Seed: 1\r\n\n": true,

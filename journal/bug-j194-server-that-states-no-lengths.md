@@ -1,0 +1,11 @@
+# J194: a server that never states a length got 502 for a body with `HTTP/` in it
+
+**How it showed.** PHP's own server sends neither length nor chunks. A stand-in that does the same ran a POST that quoted an error message, and the buyer got 502.
+
+**Cause.** [J170](bug-j170-half-an-answer-to-a-post.md)'s fix blamed every such answer on `Connection: close`.
+
+**Fix.** Once an instance has answered so without that header, as it may when it is asked whether it is ready, these answers are treated like its others.
+
+**Test.** `TestServerThatNeverStatesALengthAnswersABodyThatLooksLikeHTTP`, which failed before.
+
+**Limits.** Until then such a request still gets 502, as it may if `ready` is a static file.
