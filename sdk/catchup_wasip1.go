@@ -125,9 +125,16 @@ func (c *catchUp) endOf(t *goruntime.Timer) (end int64, wanted bool) {
 		return t.When(), true
 	case role == hostcall.Pause, role == hostcall.Interval && !c.passed[place]:
 		return now, true
-	case !inTime && !c.passed[place] && !t.Repeats() && host.Failures() == c.failures && time.Duration(t.When()-now) < c.periods[t.Owner().Goroutine]:
+	case !inTime && !c.passed[place] && !t.Repeats() && host.Failures() == c.failures && time.Duration(t.When()-now) < c.periods[t.Owner().Goroutine] && !endsOnAMinute(t):
 		return now, true // it is within a ticker's round, after a call that failed in the trial
 	default:
 		return t.When(), inTime && !c.passed[place] && isWork(t)
 	}
+}
+
+// endsOnAMinute reports whether a timer seems to be set for a time of day, such as a sale's opening.
+func endsOnAMinute(t *goruntime.Timer) bool {
+	const tolerance = 25 * time.Millisecond // the program read the clock a little before it set the timer
+	due := time.Duration(t.When() + readClockOffset())
+	return (due - due.Round(time.Minute)).Abs() < tolerance
 }

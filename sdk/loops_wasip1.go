@@ -53,6 +53,16 @@ const (
 // inherited holds the goroutines that waited for a timer in the snapshot.
 var inherited = map[uint64]bool{}
 
+// knownLoops holds what loopOf says of those, and of the goroutines that a life's start has left waiting for one.
+var knownLoops = map[uint64]hostcall.Place{}
+
+func knownLoop(goroutine uint64) (loop hostcall.Place, known bool) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	loop, known = knownLoops[goroutine]
+	return loop, known
+}
+
 // loopOf names a goroutine alike in every life. Several loops may share their code, so
 // only one that is not from the snapshot is known by where it began.
 func loopOf(goroutine uint64, stack []uintptr) hostcall.Place {
@@ -72,9 +82,12 @@ func origin() hostcall.Place {
 func originOf(service hostcall.Service, payload []byte) hostcall.Place {
 	if service == hostcall.ServiceDatabase {
 		// A pool connects in a goroutine of its own, and a trial may get no further. That
-		// is traced back only to a loop from the snapshot.
-		if goroutine := goruntime.GoroutineID(); inherited[goroutine] {
-			return hostcall.Place(goroutine) | queries
+		// is traced back only to a known loop. One that begins on first use is in no trial.
+		goroutine := goruntime.GoroutineID()
+		if loop, known := knownLoop(goroutine); known {
+			return loop | queries
+		} else if goruntime.StartedOnce(goroutine) {
+			return origin() | queries
 		}
 		return queries
 	}
@@ -137,8 +150,8 @@ func noteRoutineCall(service hostcall.Service, payload []byte) {
 		noteRoutine(queries)
 	}
 	if survey != nil {
-		if loop := parent(); inherited[loop] {
-			noteRoutine(hostcall.Place(loop) | kind)
+		if loop, known := knownLoop(parent()); known {
+			noteRoutine(loop | kind)
 		}
 	}
 }

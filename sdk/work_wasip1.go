@@ -57,9 +57,13 @@ func (b backgroundTimers) addPlace(t *goruntime.Timer) {
 		b.delays[owner] = time.Duration(t.When() - goruntime.Now())
 	}
 	b.places[owner] = append(b.places[owner], placeOf(t))
-	if owner.Goroutine != 0 && function.identity == "" {
+	if owner.Goroutine == 0 {
+		return
+	}
+	if function.identity == "" {
 		inherited[owner.Goroutine] = true
 	}
+	knownLoops[owner.Goroutine] = loopOf(owner.Goroutine, t.Stack())
 }
 
 // addAll is for a time when no request has left a timer. Later ones of the same

@@ -113,6 +113,45 @@ func (r *callerRig) instance(t *testing.T) runtime.Instance {
 	return instance
 }
 
+// salesOfALife sends a shop 15 buyers, and ends it.
+func (r *callerRig) salesOfALife(t *testing.T, path string) (sales, cutOff string) {
+	fn := r.function("SHOP", r.host.URL)
+	fn.Grace = manifest.MaxGrace
+	clone, err := r.deploy(t, fn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	instance, err := clone()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for buyer := range 15 {
+		get(t, instance, fmt.Sprint(path, "?buyer=", buyer))
+	}
+	cutOff = stop(t, instance)
+	tag, err := r.server.Exec(t.Context(), "DELETE FROM sales")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.TrimPrefix(fmt.Sprint(tag), "DELETE "), cutOff
+}
+
+func TestReloadsStatementsDoNotHideThoseOfALoopThatBeganLater(t *testing.T) {
+	r := startCallerRig(t)
+	for _, path := range []string{"/first-use", "/hook"} {
+		if sales, cutOff := r.salesOfALife(t, path); sales != "15" || cutOff != "" {
+			t.Errorf("%s: %s rows were stored for 15 buyers, and %q was cut off", path, sales, cutOff)
+		}
+	}
+}
+
+func TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines(t *testing.T) {
+	bug := testenv.KnownBug(t, "J192")
+	if sales, cutOff := startCallerRig(t).salesOfALife(t, "/delegated"); sales != "15" && cutOff == "" {
+		bug.Errorf("%s of 15 sales were stored, and nothing was cut off", sales)
+	}
+}
+
 func TestCallsToHostsAndDatabases(t *testing.T) {
 	r := startCallerRig(t)
 

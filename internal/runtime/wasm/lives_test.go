@@ -231,6 +231,25 @@ func TestReloadIsDoneBeforeALifeServesIfItPausesAfterASuccess(t *testing.T) {
 	}
 }
 
+func opensEarly(t *testing.T, background string) bool {
+	u := newUpstream(t)
+	u.aged(t, background, 2*time.Hour).clone(t)
+	return slices.Contains(u.take(), "/?open")
+}
+
+func TestSleepUntilAWholeMinuteThatAHostGaveLasts(t *testing.T) {
+	if opensEarly(t, "sleep until a minute") {
+		t.Error("the sale opened as the life began")
+	}
+}
+
+func TestSleepUntilAnyMomentThatAHostGaveLasts(t *testing.T) {
+	bug := testenv.KnownBug(t, "J191")
+	if opensEarly(t, "sleep until a moment") {
+		bug.Errorf("the sale opened as the life began")
+	}
+}
+
 func TestReloadOnOnlySomeRoundsIsRefused(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "tenth reload")
 	wantWarmError(t, t.Context(), fn, module, "reloads what start-up read")

@@ -122,8 +122,10 @@ var loops = map[string]func(url string){
 			}
 		})
 	},
-	"short jitter": func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
-	"long jitter":  func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
+	"sleep until a minute": func(url string) { openAt(url, 0) },
+	"sleep until a moment": func(url string) { openAt(url, 1500*time.Millisecond) },
+	"short jitter":         func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
+	"long jitter":          func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
 	"two pauses": func(url string) {
 		go reloadAfter(url, func() { time.Sleep(period); time.Sleep(period) })
 	},
@@ -214,6 +216,16 @@ func every(period time.Duration, work func()) {
 			work()
 		}
 	}()
+}
+
+// openAt acts as if the upstream told it each hour of a sale that opens so long after a whole minute.
+func openAt(url string, past time.Duration) {
+	every(time.Hour, func() {
+		if _, err := http.Head(url); err == nil {
+			time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(20*time.Minute + past)))
+			call(url + "?open")
+		}
+	})
 }
 
 func post(url string) {

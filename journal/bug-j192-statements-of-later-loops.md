@@ -1,0 +1,11 @@
+# J192 (open in part): a reload's statements hid those of other loops
+
+**How it shows.** One loop reloaded from a database, and another, which a `sync.Once` had started, stored one sale on each tick. Of 15 sales 3 were stored, and nothing was counted.
+
+**Cause.** All statements from goroutines that are not in the snapshot counted as one loop's ([G2](bug-g2-worker-with-a-ticker.md)), and so as the reload's.
+
+**Fix.** A loop that `sdk.AfterClone` or a `sync.Once` starts is known by where it began, as it is for its HTTP calls. So a hook's daily job on a database also counts as [a job](bug-j113-jobs-ran-as-each-life-ended.md).
+
+**Tests.** `TestReloadsStatementsDoNotHideThoseOfALoopThatBeganLater`, which failed before, and passed once with a pgxpool for the reloads too. `TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines` is an expected failure.
+
+**What is left.** The goroutines that a loop starts are still all alike, since a pool connects in such ones. By reading, so are a hook's loops that share a helper; if one of them reloads, another whose rounds are over 30 minutes apart is now taken for a job, and gets no last round.
