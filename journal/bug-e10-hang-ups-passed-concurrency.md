@@ -15,3 +15,5 @@ hang-ups only while a quarter of its lanes can be spared for them. The others ru
 A handler that writes a part of its answer after the hang-up, and then goes on, is taken to have ended.
 
 **Second reading.** Ran 100 buyers a second on Node.js, of whom one in 21 hung up and asked again, from 1, 2 and 1,500 addresses: none was lost. A server that was slow to act on its first hang-up was told of more than it could spare, and so could pass its `concurrency`; those now wait until it has acted (`TestHangUpsBeyondTheSpareLanesWaitUntilAServersWaysAreKnown`, seen to fail).
+
+**Third reading.** Only read the wait for a server's first hang-up, for a lane or a goroutine that it could strand; nothing was found.

@@ -16,3 +16,5 @@ To refuse by client too was tried, and failed `TestStalledClientsCostANodeLittle
 **Left.** `answer_dropped` comes after the function has run. It is met when requests ask for many new paths, or were all queued before the first large answer.
 
 **Second reading.** Downloads at paths with an id, such as `/order-17/ticket.pdf`, were each new to the gateway, so the excess ran and then got `answer_dropped`; parts with a digit now count as alike (`TestLargeAnswersAtPathsThatDifferByAnIDAreRefusedBeforeTheyRun`, seen to fail). That error says `may_have_run`, and by reading is tried again only for an idempotent revision.
+
+**Third reading.** Only read how paths with ids are grouped; nothing was found.

@@ -11,3 +11,5 @@
 **Cost and limits.** It needs x86-64 and a new deploy. The kernel tells nobody what is left of a sleep that did not ask, such as a static program's `usleep` (J120). That returns 0 once the snapshot is older than all of it, and before then ends early with `EINTR`, as it did. So does one whose thread has a signal to handle.
 
 **Second reading.** Ran it: a `usleep` of half an hour ended at once in a new clone. The preloaded library now has `usleep` and `nanosleep` ask for the remainder (`TestLibrarysSleepThatAsksForNoRemainderLastsInAClone`). What it cannot reach is [J120](bug-j120-bare-sleep-ends-early.md).
+
+**Third reading.** Ran a C program with the library: `usleep` lasted through many stops, and a thread was cancelled in it. Nothing was found; musl was not run.

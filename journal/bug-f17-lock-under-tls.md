@@ -12,3 +12,5 @@ That holds also if it notices the closing. One that goes on holding the connecti
 **Cost.** A server with TLS whose migrations took such a lock, and released it, needs `checked_connections`.
 
 **Second reading.** Ran a Go server with pgx against PostgreSQL under TLS. It was refused in two runs and passed in a third, since its statement is a constant of the program and was on the heap only as garbage. Programs' constants are now searched too (`TestLockThatTLSHidesIsRefused`), so a Go server with TLS that links a migration library with such a lock needs `checked_connections`.
+
+**Third reading.** Only read the search of constants; nothing was found beyond the cost above.

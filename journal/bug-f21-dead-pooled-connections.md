@@ -11,3 +11,5 @@ Reviving the connections was not tried: the node would have to log in for the se
 **Cost.** A pool that does check needs a sample that uses it, or the key. A bare connection beside a checking pool to the same host passes.
 
 **Second reading.** Ran pg, Knex, Sequelize, Sequel, PDO, Django, HikariCP, SQLAlchemy and pgx against PostgreSQL, mostly under TLS. SQLAlchemy with `pool_pre_ping`, pgxpool and `database/sql` were refused if the sample did not use them, and are now known (`TestPoolThatIsKnownToCheckItsConnectionsNeedsNoExcuse`), at the cost of a wrapper around each of SQLAlchemy's checkouts. A bare connection beside a pool looks like one of its idle ones from outside, and is J141.
+
+**Third reading.** Only read. The exemption for pgx also passes a connection that was taken from the pool and kept, which belongs to J141.

@@ -12,3 +12,5 @@
 replaced before they use up its tasks (`TestCloneThatReapsNoChildrenIsReplacedInTime`).
 
 **Second reading.** Ran Redis as a daemon, a double fork, and orphans in sessions and groups of their own, all of which clones keep. But a folder's server that leaves an orphan for each request, as PHP's `exec("notify &")` does, ran out of tasks in a warm-up of 1,500 requests, which it had passed before the fix. Now the node has the first process stop adopting, by ptrace, once over 32 wait to be reaped (`TestOrphansOfRequestsDoNotUseUpAServersTasks`, and by hand with PHP and Node.js); a daemon that such a server starts later in its warm-up is only warned of.
+
+**Third reading.** Stopped a C program in this way 600 times, outside a cell: its sleeps, polls, signal mask and 5,000 queued signals were unharmed, while `epoll_wait` and a read with a time-out gave `EINTR`, as after any stop. By reading, each clone of a snapshot with over 32 zombies is stopped so once. The late daemon is now [J190](bug-j190-daemon-after-many-orphans.md).

@@ -16,3 +16,5 @@ only a call that succeeded; such a pause is waited for once, or cut short if it 
 
 **Second reading.** Ran a reload that pauses for 30 s after a call that succeeds: the life served before it had reloaded. Such a pause is
 now cut short (`TestReloadIsDoneBeforeALifeServesIfItPausesAfterASuccess`). An ending life still counts it as cut off.
+
+**Third reading.** Ran a loop that sleeps until a time after a call that succeeds. The new rule woke it early, which is [J191](bug-j191-sleep-until-a-time-cut-short.md).

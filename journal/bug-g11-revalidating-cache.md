@@ -25,3 +25,5 @@ failed, caches that are filled on first use, and requests that have already made
 **Second reading.** Ran a request whose first call is an `INSERT`: it was not checked until its answer, so the sale was stored from the
 deploy's data, and confirmed. Statements are now checked in the goroutine that makes them (`TestCallsToHostsAndDatabases`). By reading,
 calls from a goroutine that the handler starts are still unchecked, which belongs to J61.
+
+**Third reading.** Only read what a refused statement leaves in its socket, and ran the test; nothing was found.

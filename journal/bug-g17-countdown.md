@@ -17,3 +17,5 @@ snapshot is background (`TestLoopThatBeginsOnFirstUseIsBackground`).
 **Second reading.** Ran go-cache, golang-lru, go-metrics and zap's buffer, each started by a request: every life was now counted as cut off,
 the first three after most of its grace. Their loops are now background by name (`TestLoopOfAKnownLibraryIsBackground`). A program's own
 such loop is open as J111.
+
+**Third reading.** Only read the list of libraries, and ran its test; nothing was found.

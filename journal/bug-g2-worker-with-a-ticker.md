@@ -21,3 +21,5 @@ further rounds if both are calls of one kind (J110).
 beside a reload that shared a helper function with it, ran in the same goroutine, or also used the database, since all statements counted as
 one goroutine's. Loops are now told apart by goroutine and by kind of call (`TestEndingLifeEmptiesEveryLoopsQueue`,
 `TestCallsToHostsAndDatabases`); J110 and J111 are what is left.
+
+**Third reading.** Ran a loop that begins on first use or in a hook, beside a reload from the same database. It still lost its queue, which is [J192](bug-j192-statements-of-later-loops.md).

@@ -14,3 +14,5 @@ Events are in memory, so a report is still lost if the witness dies too, if the 
 **Test.** `TestAutomaticScaleOutEndsThoughItsWholeSiteDies` fails without the fix, for the lead's site and for another. The original case was rerun, and passes.
 
 **Second reading.** Run with toy nodes, killing the planner at six moments in several fleets: an end was told only with the next repeat, so a site that died within a second of `scale-out-ready` had the same scale-out reported as failed too. An end is now told at once, for one more message (`TestAutomaticScaleOutHasOneResultThoughItsPlannerDies`). The report that is lost when the witness dies too is known issue J160.
+
+**Third reading.** Only read the change; nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestNewsOfAnEpochStopsOnlyANodeThatStaysWithoutEtcd` fails without the wait.
 
 **Cost.** A node that did see a lost release, and reaches a peer but not etcd, serves it for those 16 s more.
+
+**Third reading.** Only read. A node keeps the news if an etcd of its own epoch then answers, and exits at once when it next loses that etcd; before the fix it exited on the news.

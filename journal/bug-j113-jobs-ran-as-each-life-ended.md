@@ -12,3 +12,5 @@ call with no request, or did not see it go round.
 
 **Cost and limits.** Such a loop that also empties a buffer loses it again (J110). A faster job still runs as each life ends, and any job
 runs as each life begins once its time has passed (J62); the refusal that asks for `background_hosts` says both.
+
+**Third reading.** By reading, a daily job that a hook starts was not known as one if it only used a database. The fix for [J192](bug-j192-statements-of-later-loops.md) sees to that, and its test has such a job.

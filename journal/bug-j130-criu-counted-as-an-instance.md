@@ -12,3 +12,5 @@ The record does not name the fifth process, so that it was this child is inferre
 **Test.** `TestOnlyOneProcessOfACloneEverShowsItsSnapshot` failed three times of three without the fix.
 
 **Cost, and what is left.** One more message for each clone. An observer that opens the child's memory map before the exec, and reads it only after, still sees the warden's.
+
+**Third reading.** Only read, for a server that runs before the mark is taken and for a descriptor that leaks; nothing was found.

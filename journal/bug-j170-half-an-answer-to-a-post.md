@@ -11,3 +11,5 @@ with neither length nor chunks, the call gets 502 `bad_response`, and `forktree 
 **Tests.** `TestHalfAnAnswerToARequestWithABodyIsNotPassedOn`, which failed before, and `TestWhichBodiesMayHideARequest`. E7's case was run again with Python, and passed.
 
 **Cost.** Each body is searched. Jetty cannot answer such a body, an uploaded access log for one, with more than it buffers, unless the handler sets `Content-Length`.
+
+**Third reading.** Ran Python's and PHP's own servers, and found [J193](bug-j193-body-that-ends-in-a-request.md) and [J194](bug-j194-server-that-states-no-lengths.md), which are fixed.
