@@ -130,7 +130,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		for _, s := range c.counted {
 			has := held[s.name]
 			least := max(keep(s), s.plan.Outlook.Floor, s.staged, s.Rights-int(math.Ceil(tuning.RecallShare*float64(s.Rights))))
-			if short := min(need(s), s.Spendable) - has; short > 0 && has >= s.Rights {
+			if short := min(need(s), max(s.Spendable, s.Pins.Startable)) - has; short > 0 && has >= s.Rights {
 				takers = append(takers, quota.Move{To: s.name, Count: short})
 			} else if has > least {
 				donors = append(donors, quota.Move{From: s.name, Count: has - least})
@@ -139,7 +139,7 @@ func (c *census) recall(moves []quota.Move, hold plan.Hold) []quota.Move {
 		return apply(quota.Pair(donors, takers))
 	}
 	if len(hold.Nodes) > 0 {
-		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(s *counted) int { return s.Rights * btoi(s.plan.Outlook.Floor > s.plan.Unpinned) })
+		return round(func(s *counted) int { return s.plan.Outlook.Floor }, func(*counted) int { return 0 })
 	}
 	own := func(s *counted) float64 { return demand.Staff(s.busy(0, cmp.Or(s.Service, c.outlook.Service))) }
 	recalled := round(

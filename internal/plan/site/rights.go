@@ -62,6 +62,9 @@ func (s *survey) moveRights() {
 		}
 		accounts[i], byName[n.Name] = a, n
 	}
+	if len(s.pins) > 0 && !destroying {
+		s.favourPins(accounts)
+	}
 	moves := quota.Rebalance(accounts, quota.Retaining(s.leaving, s.total(usable), s.retained))
 	for _, move := range moves {
 		n := byName[move.From]
