@@ -17,3 +17,5 @@ Read, not run: while part of a `min` runs on unnamed nodes, those still keep up 
 
 **Test.** `TestNamedNodesGetRightsThatDemandUses` runs 90 cases on toy nodes, of which 26 fail without the fix. Some fail without either of the lead's two changes.
 A scratch copy of the cluster test, with requests of 50 ms for 20, failed with the same message in its one run before the fix, and passed three of three after it.
+
+**Second reading.** Ran 180 further cases on toy nodes, with a `min` of up to 8 at a quota of 12. The total never fell below the `min` or passed the quota, and every request was met, where 37 were not before the fix.
