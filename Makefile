@@ -14,6 +14,9 @@ build:
 
 # The packages that run many clusters or servers, which take most of the time.
 LONG := /test/(bots|conformance|e2e|faults|images|netns|ops|process|servers)$$|/lab/(bench|fleet)$$|/runtime/process$$
+# Of those, these count the buyers that an attack costs and the bytes that a copy takes. Both
+# depend on the nodes having processors, so they run when the others have ended.
+APART := /test/(bots|netns)$$
 # The timeout is a whole package's, and only there to end a hang.
 GO_TEST = go test -p $(TEST_PACKAGES_AT_ONCE) -timeout 80m $(TEST_FLAGS)
 
@@ -21,8 +24,10 @@ test: lint
 	$(GO_TEST) $$(go list ./... | grep -Ev '$(LONG)')
 	cd rivals/knative && go test ./...
 
+# test/faults takes longest, so it starts first.
 test-long:
-	$(GO_TEST) $$(go list ./... | grep -E '$(LONG)')
+	$(GO_TEST) ./test/faults $$(go list ./... | grep -E '$(LONG)' | grep -Ev '$(APART)|/test/faults$$')
+	$(GO_TEST) $$(go list ./... | grep -E '$(APART)')
 
 lint:
 	@unformatted=$$($$(go env GOROOT)/bin/gofmt -l .) && test -z "$$unformatted" || \
