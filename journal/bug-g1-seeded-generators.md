@@ -17,5 +17,5 @@ a name's hash, counts as random; that shows only if the first draw comes after t
 are still shared. Libraries that we do not know are still found only by the sample.
 
 **Second reading.** Ran a generator that is seeded with a name's hash at start-up: it now gives other numbers in each life, where it used to
-agree with a server. That is open as J112, since nothing in one start tells such a seed from a random one, and no fix was tried. The list of
+agree with a server. That is [J112](bug-j112-computed-seeds.md). The list of
 id libraries was only read.

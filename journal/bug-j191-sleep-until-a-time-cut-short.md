@@ -4,8 +4,12 @@
 
 **Cause.** The second fix for [G10](bug-g10-reload-with-jitter.md) cuts short a long pause that follows a successful call. A timer does not show whether it was given a length or a time.
 
-**Fix.** A timer that ends within 25 ms of a whole minute is left alone.
+**Fix.** The build makes `time.Until` and `Time.Sub` tell a catch-up of their results. A timer is left alone if, since its goroutine's last call, that goroutine asked how far
+off a time is, and the timer ends within a second of it. What `context` and `net/http` ask does not count, since a timeout may be as long as a pause.
 
-**Tests.** `TestSleepUntilAWholeMinuteThatAHostGaveLasts`, which failed before, and `TestSleepUntilAnyMomentThatAHostGaveLasts`, an expected failure.
+**What failed.** The first fix left alone any timer that ended within 25 ms of a whole minute. That took a mere pause for a time in about one life in 1,200, which then served before it had reloaded. It is gone.
 
-**Cost, and what is left.** A sleep until any other time still ends early. A mere pause of that kind is taken for a time in about one life in 1,200, which then serves before it has reloaded, as every life did before that fix.
+**Tests.** `TestSleepUntilAnyMomentThatAHostGaveLasts`, which was an expected failure, `TestSleepUntilAWholeMinuteThatAHostGaveLasts` and `TestPauseAsLongAsATimeoutIsCutShort`.
+
+**Cost, and what is left.** One comparison in each `Until` and `Sub`. A length that the program works out in another way, as from Unix times or with a margin, still looks like a pause
+and ends early (`TestSleepForTheSecondsUntilAMomentLasts`, an expected failure). A pause that is written as a sleep until a time is not cut short, so the life serves before what follows it.

@@ -2,7 +2,9 @@ package sdk
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -41,13 +43,15 @@ type catchUp struct {
 	starts   map[hostcall.Place]bool // where the snapshot's timers are waited for
 	passed   map[hostcall.Place]bool
 	periods  map[uint64]time.Duration // of the overdue tickers, by goroutine
+
+	appointments []appointment
 }
 
 // beginCatchUp makes the overdue timers due now, in their order. A timer's channel gets the
 // time at which it was due, and programs take that for the present. The caller is pinned.
 func beginCatchUp() *catchUp {
 	now := goruntime.Now()
-	c := &catchUp{now, host.Failures(), map[hostcall.Place]bool{}, map[hostcall.Place]bool{}, map[uint64]time.Duration{}}
+	c := &catchUp{now, host.Failures(), map[hostcall.Place]bool{}, map[hostcall.Place]bool{}, map[uint64]time.Duration{}, nil}
 	var overdue []*goruntime.Timer
 	for _, t := range timersWhere(anyTimer) {
 		if c.starts[placeOf(t)] = true; t.When() < now {
@@ -61,7 +65,7 @@ func beginCatchUp() *catchUp {
 	for i, t := range overdue {
 		t.Move(now - int64(len(overdue)-i))
 	}
-	host.Observe = noteRoutineCall
+	host.Observe, goruntime.WatchSpan = c.noteCall, c.noteSpan
 	return c
 }
 
@@ -75,7 +79,7 @@ func (c *catchUp) run() {
 		}
 		host.RunUntil(goruntime.Never, done)
 	}
-	host.Observe = nil
+	host.Observe, goruntime.WatchSpan = nil, nil
 	if survey != nil {
 		survey.noteTimers(hostcall.Rested, timersWhere(func(t *goruntime.Timer) bool { return !isDeadline(t) }))
 	}
@@ -125,16 +129,53 @@ func (c *catchUp) endOf(t *goruntime.Timer) (end int64, wanted bool) {
 		return t.When(), true
 	case role == hostcall.Pause, role == hostcall.Interval && !c.passed[place]:
 		return now, true
-	case !inTime && !c.passed[place] && !t.Repeats() && host.Failures() == c.failures && time.Duration(t.When()-now) < c.periods[t.Owner().Goroutine] && !endsOnAMinute(t):
+	case !inTime && !c.passed[place] && !t.Repeats() && host.Failures() == c.failures && time.Duration(t.When()-now) < c.periods[t.Owner().Goroutine] && !c.isForATime(t):
 		return now, true // it is within a ticker's round, after a call that failed in the trial
 	default:
 		return t.When(), inTime && !c.passed[place] && isWork(t)
 	}
 }
 
-// endsOnAMinute reports whether a timer seems to be set for a time of day, such as a sale's opening.
-func endsOnAMinute(t *goruntime.Timer) bool {
-	const tolerance = 25 * time.Millisecond // the program read the clock a little before it set the timer
-	due := time.Duration(t.When() + readClockOffset())
-	return (due - due.Round(time.Minute)).Abs() < tolerance
+// An appointment is a time to come, of which a goroutine has asked how far off it is.
+type appointment struct {
+	goroutine uint64
+	due       int64
+}
+
+// noteSpan is the goruntime.WatchSpan of a catch-up.
+func (c *catchUp) noteSpan(end time.Time, span time.Duration) {
+	const mostAppointments = 256
+	due := deadlineIn(span)
+	if span <= 0 || !end.After(time.Now()) {
+		return
+	}
+	caller, _, _, _ := runtime.Caller(2)
+	name := runtime.FuncForPC(caller).Name()
+	for _, prefix := range []string{"time.", "context.", "net/http.", "github.com/forktree/forktree/sdk"} {
+		if strings.HasPrefix(name, prefix) {
+			return // a timeout, which may be as long as a pause
+		}
+	}
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	if len(c.appointments) == mostAppointments {
+		c.appointments = c.appointments[1:]
+	}
+	c.appointments = append(c.appointments, appointment{goruntime.GoroutineID(), due})
+}
+
+// noteCall forgets the caller's appointments, which were the call's deadlines.
+func (c *catchUp) noteCall(service hostcall.Service, payload []byte) {
+	noteRoutineCall(service, payload)
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	c.appointments = slices.DeleteFunc(c.appointments, func(a appointment) bool { return a.goroutine == goruntime.GoroutineID() })
+}
+
+// isForATime reports whether a timer is set for a time, such as a sale's opening, and not for a length.
+func (c *catchUp) isForATime(t *goruntime.Timer) bool {
+	const tolerance = time.Second // the program asks a little before it sets the timer
+	return slices.ContainsFunc(c.appointments, func(a appointment) bool {
+		return a.goroutine == t.Owner().Goroutine && time.Duration(t.When()-a.due).Abs() < tolerance
+	})
 }

@@ -19,22 +19,34 @@ edit_syscall() {
 }
 
 # A generator that is seeded before a snapshot, and not with a constant, notes the generation
-# that will have to renew it. That is 0 in one that nobody renews.
+# that will have to renew it, and above that its seed's digest. That is 0 in one that nobody renews.
 lineage() {
 	cat <<-'END'
 		var thisLineage struct { generation uint32; isClone bool }
 		//go:wasmimport forktree go_constant
 		//go:noescape
 		func isConstant(seed unsafe.Pointer, size uint32) bool
-		func heirOf[Seed any](seeds ...Seed) uint32 {
+		//go:wasmimport forktree go_common
+		func isCommon(digest uint32) bool
+		func heirOf[Seed any](seeds ...Seed) uint64 {
 			for i := range seeds {
-				if !thisLineage.isClone && !isConstant(unsafe.Pointer(&seeds[i]), uint32(unsafe.Sizeof(seeds[i]))) {
-					return thisLineage.generation + 1
+				if size := unsafe.Sizeof(seeds[i]); !thisLineage.isClone && !isConstant(unsafe.Pointer(&seeds[i]), uint32(size)) {
+					digest := uint64(0xcbf29ce484222325) // FNV-1a
+					for _, b := range unsafe.Slice((*byte)(unsafe.Pointer(&seeds[0])), int(size)*len(seeds)) {
+						digest = (digest ^ uint64(b)) * 0x100000001b3
+					}
+					short := uint32(digest>>32^digest) | 1
+					isCommon(short)
+					return uint64(short)<<32 | uint64(thisLineage.generation+1)
 				}
 			}
 			return 0
 		}
-		func isInherited(heir uint32) bool { return heir != 0 && heir <= thisLineage.generation }
+		func isInherited(heir *uint64) bool { return *heir != 0 && uint32(*heir) <= thisLineage.generation && !keep(heir) }
+		func keep(heir *uint64) bool {
+			if digest := uint32(*heir >> 32); digest != 0 && isCommon(digest) { *heir = 0 }
+			return *heir == 0
+		}
 	END
 }
 
@@ -44,34 +56,34 @@ edit_rand() {
 }
 
 edit_rng() {
-	sed -e 's/^type rngSource struct {$/& heir uint32/' \
+	sed -e 's/^type rngSource struct {$/& heir uint64/' \
 		-e 's/^func (rng \*rngSource) Seed(seed int64) {$/& rng.heir = heirOf(seed)/' \
-		-e 's/^func (rng \*rngSource) Uint64() uint64 {$/& if isInherited(rng.heir) { rng.renew() }/' "$1"
+		-e 's/^func (rng \*rngSource) Uint64() uint64 {$/& if isInherited(\&rng.heir) { rng.renew() }/' "$1"
 	echo 'func (rng *rngSource) renew() {'
 	echo '	for i := range rng.vec { rng.vec[i] = int64(runtime_rand()) }'
-	echo '	rng.heir = thisLineage.generation + 1'
+	echo '	rng.heir = uint64(thisLineage.generation + 1)'
 	echo '}'
 }
 
 edit_pcg() {
-	sed -e 's/^type PCG struct {$/& heir uint32/' \
+	sed -e 's/^type PCG struct {$/& heir uint64/' \
 		-e 's/return &PCG{seed1, seed2}$/return \&PCG{heirOf(seed1, seed2), seed1, seed2}/' \
 		-e 's/^func (p \*PCG) Seed(seed1, seed2 uint64) {$/& p.heir = heirOf(seed1, seed2)/' \
 		-e 's/^func (p \*PCG) UnmarshalBinary(.*{$/& p.heir = 0/' \
-		-e 's/^func (p \*PCG) AppendBinary(.*{$/& if isInherited(p.heir) { p.renew() }/' \
-		-e 's/^func (p \*PCG) Uint64(.*{$/& if isInherited(p.heir) { p.renew() }/' "$1"
-	echo 'func (p *PCG) renew() { *p = PCG{thisLineage.generation + 1, runtime_rand(), runtime_rand()} }'
+		-e 's/^func (p \*PCG) AppendBinary(.*{$/& if isInherited(\&p.heir) { p.renew() }/' \
+		-e 's/^func (p \*PCG) Uint64(.*{$/& if isInherited(\&p.heir) { p.renew() }/' "$1"
+	echo 'func (p *PCG) renew() { *p = PCG{uint64(thisLineage.generation + 1), runtime_rand(), runtime_rand()} }'
 }
 
 edit_chacha8() {
-	sed -e 's/^type ChaCha8 struct {$/& heir uint32/' \
+	sed -e 's/^type ChaCha8 struct {$/& heir uint64/' \
 		-e 's/^.c.state.Init(seed)$/&; c.heir = heirOf(seed)/' \
 		-e 's/^func (c \*ChaCha8) UnmarshalBinary(.*{$/& c.heir = 0/' \
-		-e 's/^func (c \*ChaCha8) AppendBinary(.*{$/& if isInherited(c.heir) { c.renew() }/' \
-		-e 's/^func (c \*ChaCha8) Read(.*{$/& if isInherited(c.heir) { c.renew() }/' \
-		-e 's/^func (c \*ChaCha8) Uint64(.*{$/& if isInherited(c.heir) { c.renew() }/' "$1"
+		-e 's/^func (c \*ChaCha8) AppendBinary(.*{$/& if isInherited(\&c.heir) { c.renew() }/' \
+		-e 's/^func (c \*ChaCha8) Read(.*{$/& if isInherited(\&c.heir) { c.renew() }/' \
+		-e 's/^func (c \*ChaCha8) Uint64(.*{$/& if isInherited(\&c.heir) { c.renew() }/' "$1"
 	echo 'func (c *ChaCha8) renew() {'
-	echo '	*c = ChaCha8{heir: thisLineage.generation + 1}'
+	echo '	*c = ChaCha8{heir: uint64(thisLineage.generation + 1)}'
 	echo '	c.state.Init64([4]uint64{runtime_rand(), runtime_rand(), runtime_rand(), runtime_rand()})'
 	echo '}'
 }
@@ -83,12 +95,19 @@ edit_once() {
 	echo 'var watchOnce func(address uintptr) (done func())'
 }
 
-case $TOOLEXEC_IMPORTPATH in syscall | sync | math/rand | math/rand/v2)
+# A timer does not show whether it is for a length or a time. Asking how far off a time is does.
+edit_time() {
+	sed -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
+		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' "$1"
+	echo 'var watchSpan func(end Time, span Duration)'
+}
+
+case $TOOLEXEC_IMPORTPATH in syscall | sync | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
 		case $TOOLEXEC_IMPORTPATH/$file in
-		syscall/syscall_wasip1.go | sync/once.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+		syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/$file:1"

@@ -244,8 +244,21 @@ func TestSleepUntilAWholeMinuteThatAHostGaveLasts(t *testing.T) {
 }
 
 func TestSleepUntilAnyMomentThatAHostGaveLasts(t *testing.T) {
-	bug := testenv.KnownBug(t, "J191")
 	if opensEarly(t, "sleep until a moment") {
+		t.Error("the sale opened as the life began")
+	}
+}
+
+func TestPauseAsLongAsATimeoutIsCutShort(t *testing.T) {
+	u := newUpstream(t)
+	if u.aged(t, "pause as long as a timeout", time.Hour).clone(t); !slices.Contains(u.take(), "/?reload") {
+		t.Error("the clone was ready before it had reloaded")
+	}
+}
+
+func TestSleepForTheSecondsUntilAMomentLasts(t *testing.T) {
+	bug := testenv.KnownBug(t, "J191")
+	if opensEarly(t, "sleep for the seconds left") {
 		bug.Errorf("the sale opened as the life began")
 	}
 }
@@ -343,13 +356,38 @@ func TestOwnGeneratorsDifferInEachLifeUnlessTheirSeedIsConstant(t *testing.T) {
 	}
 }
 
-func TestGeneratorWithAComputedSeedIsLeftAlone(t *testing.T) {
-	bug := testenv.KnownBug(t, "J112")
+// firstSeats returns what two clones draw first from the seat map's generator.
+func firstSeats(t *testing.T, background string) []string {
 	u := newUpstream(t)
-	get(t, u.subject(t, "").clone(t), "/seat?url="+u.URL)
-	want := fmt.Sprint(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the show"))), 1).Uint64())
-	if got := u.takeBuyers(); !slices.Equal(got, []string{want}) {
-		bug.Errorf("a clone drew %s, and a server draws %s", got, want)
+	s := u.subject(t, background)
+	for range 2 {
+		get(t, s.clone(t), "/seat?url="+u.URL)
+	}
+	return u.takeBuyers()
+}
+
+func seatOf(show string) string {
+	return fmt.Sprint(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(show))), 1).Uint64())
+}
+
+func TestGeneratorWithAComputedSeedIsLeftAlone(t *testing.T) {
+	if got, want := firstSeats(t, ""), seatOf("the show"); !slices.Equal(got, []string{want, want}) {
+		t.Errorf("clones drew %s, and a server draws %s", got, want)
+	}
+}
+
+func TestGeneratorSeededFromTheDayOrTheHostIsRenewed(t *testing.T) {
+	for _, kind := range []string{"seed from the day", "seed from the host"} {
+		if got := firstSeats(t, kind); len(got) != 2 || got[0] == got[1] {
+			t.Errorf("%s: clones drew %s", kind, got)
+		}
+	}
+}
+
+func TestGeneratorWithASeedComputedAfterACallIsLeftAlone(t *testing.T) {
+	bug := testenv.KnownBug(t, "J112")
+	if got, want := firstSeats(t, "seed after a call"), seatOf("the encore"); !slices.Equal(got, []string{want, want}) {
+		bug.Errorf("clones drew %s, and a server draws %s", got, want)
 	}
 }
 

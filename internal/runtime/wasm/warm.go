@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,7 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", strings.Split(step.name, ",")[0], err)
 		}
 	}
+	w.state.Seeds = w.commonSeeds()
 	contents, err := w.examine(progress)
 	if err != nil {
 		w.Close()
@@ -136,6 +138,39 @@ func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
 		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Boot, w.module)
 	}
 	return err
+}
+
+// commonSeeds returns those of the cold start's seeds that a second start has too, so that
+// replicas would agree on them. In any doubt a seed is left out, and its generator is renewed.
+func (w *warmup) commonSeeds() (common []uint32) {
+	// A warning means that a seed may come from the host's name or the process id, which
+	// are the same in all cold starts.
+	if len(w.state.Seeds) == 0 || w.warning != "" {
+		return nil
+	}
+	err := w.inNewProcess(func(in *instance) error {
+		memory, err := memfile.New("forktree-warmup", w.fn.MemoryLimitBytes)
+		if err != nil {
+			return err
+		}
+		defer memory.Close()
+		deadline := time.Now().Add(w.fn.WarmupTimeout)
+		in.turn.Lock()
+		err = in.load(deadline, w.code, memory, wire.State{Release: w.state.Release, Seeds: w.state.Seeds})
+		in.turn.Unlock()
+		if err != nil {
+			return err
+		}
+		seeds, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Rehearse, w.module)
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(seeds, &common)
+	})
+	if err != nil {
+		return nil
+	}
+	return slices.DeleteFunc(common, func(seed uint32) bool { return !slices.Contains(w.state.Seeds, seed) })
 }
 
 func (w *warmup) capture(in *instance, deadline time.Time) error {

@@ -38,6 +38,7 @@ const (
 	Compile   Kind = iota + 1 // a module; Done holds its machine code
 	Load                      // Setup, with the code and memory files
 	Boot                      // the module, for its data; runs the cold start
+	Rehearse                  // as Boot, but it makes no call, and answers with its State.Seeds in JSON
 	Capture                   // Done holds the State
 	Restore                   // Life; starts an instance from the snapshot, in place of any before it
 	Invoke                    // a request; Done holds the response and a Ticket
@@ -115,6 +116,9 @@ type State struct {
 	Schedules bool `json:",omitempty"`
 	// Loops is what the deploy's trial found out about the guest's loops. Each life is told.
 	Loops []byte `json:",omitempty"`
+	// Seeds holds the digests of the seeds that Go's generators keep, since a second start had
+	// them too. In the answer to Capture, and for Rehearse, it holds all of the first start's.
+	Seeds []uint32 `json:",omitempty"`
 	// Release names the deploy that the snapshot comes from; a refresh keeps it.
 	// Only the node uses it.
 	Release string `json:",omitempty"`

@@ -34,6 +34,9 @@ func (w *worker) startCall(args []uint64) (int32, error) {
 }
 
 func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeoutMillis uint64) error {
+	if w.rehearses {
+		return errRehearsed
+	}
 	if size > uint64(w.setup.MaxMessageBytes) {
 		w.replies = append(w.replies, reply{id, []byte("the request is too long; raise max_body_kb in the manifest"), true})
 		return nil

@@ -100,6 +100,7 @@ func (w *worker) capture() ([]byte, error) {
 		Wall:        w.clock.wall(),
 		Schedules:   g.serve != nil,
 		Warning:     string(warning),
+		Seeds:       w.seeds,
 	})
 }
 

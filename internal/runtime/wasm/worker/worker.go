@@ -66,11 +66,13 @@ type worker struct {
 	memory *os.File
 	clock  *clock
 
-	source   []byte // the module, after a cold start
-	searches int    // of source, for seeds
-	guest    *guest
-	input    []byte // what the guest's next call of "take" gets
-	response []byte
+	source    []byte   // the module, after a cold start
+	searches  int      // of source, for seeds
+	seeds     []uint32 // the digests of a cold start's other seeds
+	rehearses bool     // the cold start is only to show those
+	guest     *guest
+	input     []byte // what the guest's next call of "take" gets
+	response  []byte
 
 	// For a guest with a scheduler.
 	serving     bool   // it runs serveExport between orders
@@ -136,6 +138,8 @@ func (w *worker) obeyNext() error {
 		err = w.load(payload)
 	case wire.Boot:
 		err = w.boot(payload)
+	case wire.Rehearse:
+		result, err = w.rehearse(payload)
 	case wire.Refresh:
 		err = w.refresh(payload)
 	case wire.Capture:

@@ -122,6 +122,34 @@ var loops = map[string]func(url string){
 			}
 		})
 	},
+	"pause as long as a timeout": func(url string) {
+		every(time.Minute, func() {
+			if _, err := (&http.Client{Timeout: 30 * time.Second}).Head(url); err == nil {
+				_, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+				defer cancel()
+				time.Sleep(30 * time.Second)
+				call(url + "?reload")
+			}
+		})
+	},
+	"sleep for the seconds left": func(url string) {
+		every(time.Hour, func() {
+			if _, err := http.Head(url); err == nil {
+				opens := time.Now().Add(20 * time.Minute).Unix()
+				time.Sleep(time.Duration(opens-time.Now().Unix()) * time.Second)
+				call(url + "?open")
+			}
+		})
+	},
+	"seed after a call": func(url string) {
+		call(url)
+		seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the encore"))), 1)
+	},
+	"seed from the day": func(string) { seatMap = rand.NewPCG(uint64(time.Now().Truncate(24*time.Hour).Unix()), 1) },
+	"seed from the host": func(string) {
+		name, _ := os.Hostname()
+		seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 1)
+	},
 	"sleep until a minute": func(url string) { openAt(url, 0) },
 	"sleep until a moment": func(url string) { openAt(url, 1500*time.Millisecond) },
 	"short jitter":         func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },

@@ -1,0 +1,12 @@
+package goruntime
+
+import (
+	"time"
+	_ "unsafe" // for go:linkname
+)
+
+// WatchSpan mirrors a variable that forktree's build adds to package time. Unless it
+// is nil, time.Until and Time.Sub call it with their result.
+//
+//go:linkname WatchSpan time.watchSpan
+var WatchSpan func(end time.Time, span time.Duration)
