@@ -9,3 +9,5 @@
 **Test.** That test now takes the same port on purpose, and fails without the fix.
 
 **Cost and limits.** Such a call waits a second or two, until the old connection has gone. By reading, under a connection limit it waits for as long as the host keeps the old one.
+
+**Second reading.** Ran eight calls from the port of one that had just been abandoned with 300 KB, and whose host answered up to 2 s late. Each connected within about 2 s and got its own answer, and the host got all of the old bytes.

@@ -7,3 +7,5 @@
 **Fix.** A last line with no newline counts too, if its last word has a slash.
 
 **Test.** `TestWhichBodiesMayHideARequest`, which failed before.
+
+**Second reading.** Ran nine endings against Python's `http.server` alone. It also runs a last target that has no slash, such as `GET refund?order=1`, which the search misses (known issue J201).

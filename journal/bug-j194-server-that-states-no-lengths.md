@@ -9,3 +9,5 @@
 **Test.** `TestServerThatNeverStatesALengthAnswersABodyThatLooksLikeHTTP`, which failed before.
 
 **Limits.** Until then such a request still gets 502, as it may if `ready` is a static file.
+
+**Second reading.** Ran a stand-in that omits the length at one path, and at another only when it is told that the connection ends. After one answer from the first, half an answer from the second was passed on, which this fix made possible again (known issue J200).

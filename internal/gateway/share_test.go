@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	goruntime "runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
 	"github.com/forktree/forktree/internal/plan/route"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A printer is a shop whose function answers at once, with its URI or for /large with largeAnswer bytes.
@@ -270,5 +272,35 @@ func TestAtANodesOwnNameAPathNamesItsFunction(t *testing.T) {
 	hosts := Hosts{Functions: map[string]string{"*.example.com": "shop"}, Own: "edge1.example.com"}
 	if function, _, _ := hosts.locate("www.example.com", "/function/payments/"); function != "shop" {
 		t.Errorf("at another name the path went to %s", function)
+	}
+}
+
+// With one processor, what the bot is given is what the buyer has to wait for.
+func TestHealthChecksFromOneAddressLeaveABuyerItsShareOfTheProcessor(t *testing.T) {
+	bug := testenv.KnownBug(t, "J208")
+	const connections, unfair = 50, 10
+	p := newPrinter(t, Options{Memory: 64 << 20})
+	buyer := callFrom(t, p.Server, 1, getOf("/small"))
+	buyer.expect(t, "GET", 200, "/small")
+	defer goruntime.GOMAXPROCS(goruntime.GOMAXPROCS(1))
+	var checks atomic.Int64
+	var bot sync.WaitGroup
+	until := time.Now().Add(time.Second)
+	for range connections {
+		c := callFrom(t, p.Server, 0, getOf(livePath))
+		bot.Go(func() {
+			for answer := make([]byte, 1024); time.Now().Before(until); checks.Add(1) {
+				c.Read(answer)
+				io.WriteString(c, getOf(livePath))
+			}
+		})
+	}
+	var sales int64
+	for ; time.Now().Before(until); sales++ {
+		io.WriteString(buyer, getOf("/small"))
+		buyer.expect(t, "GET", 200, "/small")
+	}
+	if bot.Wait(); checks.Load() > unfair*sales {
+		bug.Errorf("%d health checks were answered, and %d of the buyer's requests", checks.Load(), sales)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A talker never stops sending.
@@ -61,4 +63,20 @@ func TestOnlyAGuestThatHasLeftMayStayAndSendOn(t *testing.T) {
 			t.Errorf("one that had left got %v, and was closed: %v", err, own.closed.Load())
 		}
 	})
+}
+
+func TestEveryNodeOfALargeFleetMayShakeHandsAtOnce(t *testing.T) {
+	bug := testenv.KnownBug(t, "J206")
+	const nodes, helloBytes = 1600, 256
+	l := New(time.Hour, 1<<20)
+	var guests []*Guest
+	for from := netip.MustParseAddr("10.0.0.1"); len(guests) < nodes; from = from.Next() {
+		g := l.Enter(&talker{from: from})
+		defer g.Leave()
+		g.Read(make([]byte, helloBytes))
+		guests = append(guests, g)
+	}
+	if stayed := l.guests.Len(); stayed < nodes {
+		bug.Errorf("%d of %d may finish their handshakes", stayed, nodes)
+	}
 }

@@ -161,3 +161,18 @@ func TestClosedConnOfAWrappedDriverHoldsNoSession(t *testing.T) {
 		bug.Errorf("another instance gets no session: %v", err)
 	}
 }
+
+// To close its pool ends a normal server's sessions, and so their locks.
+func TestLockThatAWarmUpReleasesByClosingItsPoolIsNotNamed(t *testing.T) {
+	n := newNode(t, 1)
+	bug := testenv.KnownBug(t, "J207")
+	l := n.start("r", true)
+	conn, err := l.Conn(t.Context())
+	must(t, err)
+	run(t, conn, "SELECT pg_advisory_lock(86)")
+	must(t, conn.Close())
+	must(t, l.DB.Close())
+	if got, _ := l.client.Load().Held(); got != "" {
+		bug.Errorf("the deploy would be refused for %s", got)
+	}
+}

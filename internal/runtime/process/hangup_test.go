@@ -13,6 +13,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // An impatient client asks a server that the test plays, and which can spare one lane.
@@ -119,4 +120,21 @@ func TestALaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) {
 	}
 	close(c.gone)
 	<-orphan
+}
+
+func TestAnOnlyLaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J205")
+	c, fn := newImpatient(t), manifest.New("shop")
+	fn.Concurrency, fn.Deadline = 1, 50*time.Millisecond
+	c.hangUps = newHangUps(fn, c.gone)
+	defer close(c.gone)
+	server, ended := c.abandon()
+	io.ReadAll(server)
+	server.Close()
+	select {
+	case <-ended:
+		bug.Errorf("the lane was freed long before the request's timeout")
+	case <-time.After(5 * time.Second):
+	}
 }

@@ -251,3 +251,30 @@ func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 	case <-time.After(10 * time.Second):
 	}
 }
+
+func TestCallOnAHeldConnectionThatTheCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J202")
+	var accepted atomic.Int32
+	port := echo(t, &accepted)
+	hosts := []string{fmt.Sprint("localhost:", port)}
+	fn, artifact := processtest.Unruly(t)
+	fn.AllowHosts, fn.BackgroundHosts, fn.CheckedConnections = hosts, hosts, hosts
+	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
+pooled, late = socket.create_connection(("localhost", %d)), []
+def call_late():
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    pooled.send(b"prices"); late.append(pooled)
+threading.Thread(target=call_late, daemon=True).start()`, port)
+	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
+	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
+	if err != nil {
+		t.Logf("the deploy was refused: %v", err) // which may also be for a call that came just after the checkpoint
+		return
+	}
+	defer closer.Close()
+	s.contents = contents
+	if ask(t, s.clone(s.whole()), python("answer = len(late)")) != "0" {
+		bug.Errorf("the snapshot has a call whose answer no clone will get")
+	}
+}

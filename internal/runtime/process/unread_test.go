@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The test is the server, and its handler fails in mid-answer. As Jetty does, it sends
@@ -67,5 +68,13 @@ func TestWhichBodiesMayHideARequest(t *testing.T) {
 		if mayHideRequest([]byte(body)) != want {
 			t.Errorf("%q: want %v", body, want)
 		}
+	}
+}
+
+// Python's http.server runs this body as a request, if it was left unread, when the connection ends.
+func TestBodyThatEndsInATargetWithNoSlashMayHideARequest(t *testing.T) {
+	bug := testenv.KnownBug(t, "J201")
+	if !mayHideRequest([]byte("GET refund?order=1")) {
+		bug.Errorf("its request would not say Connection: close")
 	}
 }

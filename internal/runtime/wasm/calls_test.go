@@ -115,7 +115,10 @@ func (r *callerRig) instance(t *testing.T) runtime.Instance {
 
 // salesOfALife sends a shop 15 buyers, and ends it.
 func (r *callerRig) salesOfALife(t *testing.T, path string) (sales, cutOff string) {
-	fn := r.function("SHOP", r.host.URL)
+	return r.salesOf(t, r.function("SHOP", r.host.URL), path)
+}
+
+func (r *callerRig) salesOf(t *testing.T, fn manifest.Function, path string) (sales, cutOff string) {
 	fn.Grace = manifest.MaxGrace
 	clone, err := r.deploy(t, fn)
 	if err != nil {
@@ -148,6 +151,14 @@ func TestReloadsStatementsDoNotHideThoseOfALoopThatBeganLater(t *testing.T) {
 func TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines(t *testing.T) {
 	bug := testenv.KnownBug(t, "J192")
 	if sales, cutOff := startCallerRig(t).salesOfALife(t, "/delegated"); sales != "15" && cutOff == "" {
+		bug.Errorf("%s of 15 sales were stored, and nothing was cut off", sales)
+	}
+}
+
+func TestSlowBatcherThatSharesAHelperWithAReloadIsEmptiedOrCounted(t *testing.T) {
+	r := startCallerRig(t)
+	bug := testenv.KnownBug(t, "J204")
+	if sales, cutOff := r.salesOf(t, r.function("BATCHES", "1"), "/queue"); sales != "15" && cutOff == "" {
 		bug.Errorf("%s of 15 sales were stored, and nothing was cut off", sales)
 	}
 }
