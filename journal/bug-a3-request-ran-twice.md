@@ -1,4 +1,4 @@
-# A request ran twice in code that is not idempotent
+# A3: a request ran twice in code that is not idempotent
 
 **How it showed.** Around a rollback or a deploy, or at a node that had lost etcd, an instance of a revision with `idempotent: false` died
 with a request in hand. The request ran again: two charges, and a 200.

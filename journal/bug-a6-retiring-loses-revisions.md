@@ -1,4 +1,4 @@
-# Retiring two servers destroyed stored revisions
+# A6: retiring two servers destroyed stored revisions
 
 **How it showed.** Both nodes that stored a revision were drained, stopped and removed. Every command succeeded, and no copy was left.
 

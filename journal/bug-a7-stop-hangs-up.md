@@ -1,4 +1,4 @@
-# A stopping node hung up on requests within their timeout
+# A7: a stopping node hung up on requests within their timeout
 
 **How it showed.** Requests of 45 s that a node had forwarded got a bare EOF, 33 s after SIGTERM.
 

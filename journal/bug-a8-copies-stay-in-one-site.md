@@ -1,4 +1,4 @@
-# Both stored copies stayed in one site
+# A8: both stored copies stayed in one site
 
 **How it showed.** A deploy while the other sites were out of reach stored both copies in one. They were still there a minute after the others had returned.
 

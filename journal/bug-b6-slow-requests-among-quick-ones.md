@@ -1,4 +1,4 @@
-# One address hid its slow requests among quick ones
+# B6: one address hid its slow requests among quick ones
 
 **How it showed.** 30 connections of 4 s requests cost no buyer. With 120 more of 1 ms from the same address, a third to two thirds were refused.
 

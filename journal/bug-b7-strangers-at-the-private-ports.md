@@ -1,4 +1,4 @@
-# Strangers at the control port could hold any amount of memory
+# B7: strangers at the control port could hold any amount of memory
 
 **How it showed.** 150 connections with no token, each with 1 MB of short header fields, grew a node by over 2 GB. A request whose body never came was held for ever.
 The metrics port was built alike. 3,500 silent connections to the peer port kept a restarted node out for 40 s.

@@ -1,4 +1,4 @@
-# Rot on the disk went unseen while the file was cached
+# C11: rot on the disk went unseen while the file was cached
 
 **How it showed.** Bytes of a copy were zeroed beneath the file system. The node verified the copy, and rebuilt nothing.
 

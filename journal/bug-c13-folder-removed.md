@@ -1,4 +1,4 @@
-# A node whose folder of snapshots was removed stored nothing
+# C13: a node whose folder of snapshots was removed stored nothing
 
 **How it showed.** With two nodes, one copy was left for good, and deploys failed.
 

@@ -1,4 +1,4 @@
-# A lost copy was rebuilt uncompressed
+# C5: a lost copy was rebuilt uncompressed
 
 **How it showed.** A copy of 58 MB could not be rebuilt on empty disks of 73 MB.
 

@@ -1,4 +1,4 @@
-# Nodes were ready before the new token opened their copies
+# C6: nodes were ready before the new token opened their copies
 
 **How it showed.** Nodes that were started with `--former-token-file` passed `/readyz`, and were stopped. The new token opened none of their copies, and nothing had warned.
 

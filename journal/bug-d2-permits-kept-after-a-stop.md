@@ -1,4 +1,4 @@
-# A clean stop kept the places under `connection_limits`
+# D2: a clean stop kept the places under `connection_limits`
 
 **How it showed.** After two nodes had stopped, no connection was open and none could be opened. A draining node refused connections with every place free.
 

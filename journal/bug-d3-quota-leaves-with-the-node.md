@@ -1,4 +1,4 @@
-# The quota of a deploy left with the node that finished it
+# D3: the quota of a deploy left with the node that finished it
 
 **How it showed.** SIGTERM came during a deploy. The deploy was confirmed, and the node exited with all the new function's rights.
 

@@ -1,4 +1,4 @@
-# An instance that stalled between two requests was lost for good
+# E1: an instance that stalled between two requests was lost for good
 
 **How it showed.** A request that lay in an instance's tray for its whole `timeout` got a closed connection. The instance stayed busy, kept its right and was counted by `status`.
 

@@ -1,4 +1,4 @@
-# A bot that hung up got past a server's concurrency
+# E10: a bot that hung up got past a server's concurrency
 
 **How it showed.** It asked a Node.js server for a 2 s query 100 times a second, and hung up after 20 ms. An instance with `concurrency: 4` had over 100 handlers at once, and two thirds of the buyers were lost.
 

@@ -1,4 +1,4 @@
-# One address kept nearly all new buyers from connecting
+# E2: one address kept nearly all new buyers from connecting
 
 **How it showed.** It held 7,200 connections, and on 2,200 asked `/healthz` every 150 ms, always leaving the next request's first byte. Of 4,000 buyers over 3,600 had no answer in 2 s.
 

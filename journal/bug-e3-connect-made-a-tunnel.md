@@ -1,4 +1,4 @@
-# CONNECT made HAProxy open a tunnel
+# E3: CONNECT made HAProxy open a tunnel
 
 **How it showed.** `CONNECT x://shop:80/healthz` got 200. HAProxy then passed the client's bytes on unread, so it could forge `X-Forwarded-For` and any header that the balancer vouches for.
 

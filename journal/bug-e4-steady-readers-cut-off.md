@@ -1,4 +1,4 @@
-# Steady readers had their answers cut after the function had run
+# E4: steady readers had their answers cut after the function had run
 
 **How it showed.** 300 buyers each read 900 KB at 2 Mbit/s. Over 180 got a 200 header and then a reset. Steady uploaders got 408.
 

@@ -1,4 +1,4 @@
-# A body reached a cloned server as a second request
+# E7: a body reached a cloned server as a second request
 
 **How it showed.** A GET's body held `POST /after-clone` with `Forktree-Seed`. Python's `http.server` left it unread, and then ran it.
 

@@ -1,4 +1,4 @@
-# A stopping node exited with requests that it had passed on
+# E8: a stopping node exited with requests that it had passed on
 
 **How it showed.** Requests from another site, which the node had handed to a neighbour, got 502 `node_lost` in mid-work.
 

@@ -1,4 +1,4 @@
-# One address's large answers closed a link to another function's buyers
+# E9: one address's large answers closed a link to another function's buyers
 
 **How it showed.** A bot asked for 1 MB 80 times a second, over a link of 200 Mbit/s, and hung up. A quarter of the small checkouts beside it were lost.
 

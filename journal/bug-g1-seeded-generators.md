@@ -1,4 +1,4 @@
-# G1: Buyers got the same ticket codes from a seeded generator
+# G1: buyers got the same ticket codes from a seeded generator
 
 **How it showed.** A package's `rand.New(rand.NewSource(time.Now().UnixNano()))` gave 2,000 tickets about 210 different codes, with no
 warning.

@@ -1,4 +1,4 @@
-# G10: A reload with jitter served the deploy's price
+# G10: a reload with jitter served the deploy's price
 
 **How it showed.** A 15 s ticker was followed by a random pause. Over 30 s after a change, half of the buyers got the old price.
 

@@ -1,4 +1,4 @@
-# G11: A cache that revalidates in the background served the deploy's data
+# G11: a cache that revalidates in the background served the deploy's data
 
 **How it showed.** `init` loaded prices, and a request that found them old started `go reload()` and answered. Long after a change,
 about one buyer in ten got the deploy's price.

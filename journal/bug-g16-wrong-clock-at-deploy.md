@@ -1,4 +1,4 @@
-# G16: One wrong clock at deploy froze time.Now on other nodes
+# G16: one wrong clock at deploy froze time.Now on other nodes
 
 **How it showed.** With a snapshot from a clock that was an hour ahead, a clone's time was an hour ahead and stood still.
 

@@ -1,4 +1,4 @@
-# G17: A countdown on a request's ticker was dropped
+# G17: a countdown on a request's ticker was dropped
 
 **How it showed.** A goroutine counted ten ticks and then captured the payment. Of 1,000 orders as few as 594 were captured. It was logged,
 and not counted.

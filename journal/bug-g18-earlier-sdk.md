@@ -1,4 +1,4 @@
-# G18: A project with 0.1's SDK deployed with 0.1's wrong answers
+# G18: a project with 0.1's SDK deployed with 0.1's wrong answers
 
 **How it showed.** A project carries its own copy of the SDK. With that of 0.1, a deadline guard charged 30 of 30 buyers too late.
 

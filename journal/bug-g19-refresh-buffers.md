@@ -1,4 +1,4 @@
-# G19: What a refresh buffered was sent by every life
+# G19: what a refresh buffered was sent by every life
 
 **How it showed.** An audit entry from `OnRefresh` was sent about once for each life.
 

@@ -1,4 +1,4 @@
-# G2: A worker with a ticker lost its queue at every rebirth
+# G2: a worker with a ticker lost its queue at every rebirth
 
 **How it showed.** A worker from `init` selected on its queue and a ticker, and waited for a rate limiter before each send. Of 800 confirmed
 orders as few as 234 got a receipt, and nothing was counted.

@@ -1,4 +1,4 @@
-# G20: In a ready-made module all clones had one host name
+# G20: in a ready-made module all clones had one host name
 
 **How it showed.** Four clones of a module from plain `go build` all called themselves `wasip1-3`, and so would share any lease.
 

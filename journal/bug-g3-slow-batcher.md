@@ -1,4 +1,4 @@
-# G3: A batcher with a ticker longer than the grace lost its batch
+# G3: a batcher with a ticker longer than the grace lost its batch
 
 **How it showed.** It sent at 500 entries or every 15 s. Of 1,000 confirmed orders under 300 arrived, silently.
 

@@ -1,4 +1,4 @@
-# G4: A clone ran out of memory before it was reborn
+# G4: a clone ran out of memory before it was reborn
 
 **How it showed.** With a 4 MB buffer for each request that was hardly written to, or with a low `memory_limit_mb`, instances crashed and
 took hundreds of receipts with them.

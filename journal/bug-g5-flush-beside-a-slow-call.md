@@ -1,4 +1,4 @@
-# G5: One slow call kept OnFlush from running
+# G5: one slow call kept OnFlush from running
 
 **How it showed.** With one analytics call stalled at a release, none of 100 buffered orders was flushed.
 

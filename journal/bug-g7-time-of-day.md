@@ -1,4 +1,4 @@
-# G7: Jobs for a time of day ran in every life
+# G7: jobs for a time of day ran in every life
 
 **How it showed.** Two daily jobs opened and closed the box office. From the second day each life ran both, and half of the answers were
 wrong. A daily call ran 28 times in a day.

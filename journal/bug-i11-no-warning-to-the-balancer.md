@@ -1,4 +1,4 @@
-# A cut-off node never warned its balancer
+# I11: a cut-off node never warned its balancer
 
 **How it showed.** After SIGTERM, `/readyz` said 200 until the port closed.
 

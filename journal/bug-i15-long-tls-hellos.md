@@ -1,4 +1,4 @@
-# Stalled TLS handshakes grew a node by 2.5 GB
+# I15: stalled TLS handshakes grew a node by 2.5 GB
 
 **How it showed.** 2,000 connections to the HTTPS port each sent a hello of 61 KB that offered 30,000 protocols, and then stalled.
 

@@ -1,4 +1,4 @@
-# The backup recipe left out kept revisions
+# I4: the backup recipe left out kept revisions
 
 **How it showed.** After a restore by the recipe, `status` was clean, and `rollback` went to a revision that no disk had. The function was then down.
 

@@ -1,4 +1,4 @@
-# A function with a limit of 2 connections opened 8
+# I6: a function with a limit of 2 connections opened 8
 
 **How it showed.** Another function limited the same host to 12.
 

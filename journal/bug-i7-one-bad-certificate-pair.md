@@ -1,4 +1,4 @@
-# One bad certificate pair stopped the renewal of all the others
+# I7: one bad certificate pair stopped the renewal of all the others
 
 **How it showed.** One of two pairs lost its key file. The other was renewed, and its old certificate was still served.
 

@@ -1,4 +1,4 @@
-# A wildcard host took a node's own name
+# I8: a wildcard host took a node's own name
 
 **How it showed.** Nodes were named like `edge1.example.com`, and a function had `hosts: ["*.example.com"]`. `forktree invoke payments` got a 200 from that function.
 

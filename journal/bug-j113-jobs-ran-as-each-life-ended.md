@@ -1,4 +1,4 @@
-# J113: A daily job ran as each life ended
+# J113: a daily job ran as each life ended
 
 **How it showed.** A loop that settled payments every 24 hours did so three times at the end of a life that was a second old. A ticker that
 was used once, to close the sale after two days, closed it. Before [G3](bug-g3-slow-batcher.md)'s fix neither ran before its time.

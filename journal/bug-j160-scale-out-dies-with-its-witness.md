@@ -1,4 +1,4 @@
-# J160 (open): an automatic scale-out has no result if its site and its witness both die
+# J160: an automatic scale-out has no result if its site and its witness both die (open)
 
 **How it shows.** With toy nodes, a site's only node and [its witness](bug-i13-scale-out-without-an-outcome.md) were killed while a scale-out was open. The third node reported nothing.
 

@@ -1,4 +1,4 @@
-# J161 (open): a fleet that cannot copy a release in time refuses buyers
+# J161: a fleet that cannot copy a release in time refuses buyers (open)
 
 **How it shows.** In the simulator, 12 nodes on 100 Mbit/s links get a new 600 MB image every 10 s. From 50 s on, 38% of the buyers are lost.
 

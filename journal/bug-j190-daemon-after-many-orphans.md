@@ -1,4 +1,4 @@
-# J190 (open): a daemon that starts after many orphans is missing in clones
+# J190: a daemon that starts after many orphans is missing in clones (open)
 
 **How it shows.** Each sample leaves an orphan, and the ninetieth starts a daemon. The deploy warns and passes, and a clone lacks the daemon, as before [F28](bug-f28-daemons-of-folders.md)'s fix.
 

@@ -1,4 +1,4 @@
-# J192 (open in part): a reload's statements hid those of other loops
+# J192: J192 (open in part): a reload's statements hid those of other loops
 
 **How it shows.** One loop reloaded from a database, and another, which a `sync.Once` had started, stored one sale on each tick. Of 15 sales 3 were stored, and nothing was counted.
 
@@ -11,3 +11,5 @@
 **What is left.** The goroutines that a loop starts are still all alike, since a pool connects in such ones. By reading, so are a hook's loops that share a helper; if one of them reloads, another whose rounds are over 30 minutes apart is now taken for a job, and gets no last round.
 
 **Second reading.** Ran the last case, an hourly batcher beside a reload: it lost none of 15 sales unseen before this fix, and now stores none, with nothing counted (known issue J204). With this fix and the one before it undone, both older cases of the changed shop still fail, so they are as strict.
+
+The fix stays although it caused J204: both lose data, but J204 needs rounds over 30 minutes apart and a shared helper, and this bug needed neither.

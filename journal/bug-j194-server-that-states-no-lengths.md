@@ -11,3 +11,5 @@
 **Limits.** Until then such a request still gets 502, as it may if `ready` is a static file.
 
 **Second reading.** Ran a stand-in that omits the length at one path, and at another only when it is told that the connection ends. After one answer from the first, half an answer from the second was passed on, which this fix made possible again (known issue J200).
+
+The fix stays: without it every such request to a server like PHP's fails after it has run, while J200 needs a server that mixes both habits and then dies in mid-answer.

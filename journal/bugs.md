@@ -1,0 +1,171 @@
+# Bugs
+
+A review of 1cf09d3 reproduced those from A to I. Each page says how the bug showed, its cause, its fix and test, what that cost, and what a second reader found.
+Those that are still open are the [known issues](../README.md#known-issues). [promise-checks](promise-checks.md) has the runs of an outside checker.
+
+## What is stored
+
+- [A6](bug-a6-retiring-loses-revisions.md): retiring two servers destroyed stored revisions
+- [A8](bug-a8-copies-stay-in-one-site.md): both stored copies stayed in one site
+- [C5](bug-c5-copy-rebuilt-uncompressed.md): a lost copy was rebuilt uncompressed
+- [C6](bug-c6-ready-before-rekeying.md): nodes were ready before the new token opened their copies
+- [C11](bug-c11-rot-beneath-the-cache.md): rot on the disk went unseen while the file was cached
+- [C12](bug-c12-another-catalog.md): nodes accepted an empty catalog, and deleted every snapshot
+- [C13](bug-c13-folder-removed.md): a node whose folder of snapshots was removed stored nothing
+- [D7](bug-d7-log-purged-early.md): large writes left every voter's disk damaged
+- [D9](bug-d9-full-database.md): once embedded etcd had been full, nothing worked again
+- [I4](bug-i4-backup-lacks-revisions.md): the backup recipe left out kept revisions
+- [I12](bug-i12-backup-copied-over.md): a backup that was copied into place was silently not restored
+
+## A clone's memory, and its wall
+
+- [C3](bug-c3-signal-during-restore.md): a signal during a restore made a lazy clone read zeros
+- [C8](bug-c8-heap-in-anothers-socket.md): one function's host received another function's heap
+- [C9](bug-c9-collapse-reads-missing-pages.md): `MADV_COLLAPSE` let a clone read pages that had not come
+- [C10](bug-c10-failed-call-changes-memory.md): a call that failed changed a clone's memory
+- [H1](bug-h1-filter-keeps-root.md): a server's seccomp filter left its clones root
+- [H2](bug-h2-root-follows-link.md): CRIU followed a server's link, and gave clones root's file
+- [H3](bug-h3-sparse-file.md): a sparse file made the deploying node run out of memory
+- [H4](bug-h4-deep-folders.md): a clone's empty files made its node run out of memory
+- [H5](bug-h5-blocking-userfaultfd.md): a clone stayed alive for ever, and kept its node from stopping
+- [H6](bug-h6-files-not-counted.md): clones' files were not counted against the node's memory
+- [H7](bug-h7-registry-over-http.md): a registry's login went in the clear
+- [H8](bug-h8-secret-bytes.md): `secret_env` changed a secret that is not UTF-8
+- [H9](bug-h9-escaped-secrets.md): a URL-encoded secret was logged
+- [H10](bug-h10-pipe-holds-deploy.md): one deploy hung for good, and blocked all later ones
+- [H11](bug-h11-symbols-share-a-name.md): a library of 2 MB made the deploying node run out of memory
+- [H13](bug-h13-checkpoint-without-limit.md): a checkpoint had no limit on memory
+- [H14](bug-h14-open-calls-take-gigabytes.md): one request's open calls took gigabytes of its node's memory
+
+## Commands, quota and planning
+
+- [A1](bug-a1-planner-without-etcd.md): one planner without etcd held healthy sites to the old release
+- [A2](bug-a2-republish-restores-old-quota.md): a secret's republish undid a confirmed quota
+- [A4](bug-a4-success-while-replaced-revision-sells.md): release commands reported success while a replaced revision still sold
+- [A5](bug-a5-isolated-lead-fences.md): an isolated node powered off its healthy neighbours
+- [A9](bug-a9-wrong-clock-ends-hold.md): one wrong clock ended a hold after a restart of all nodes
+- [B1](bug-b1-memory-for-one-image.md): a node with memory for one image served the old revision for good
+- [B3](bug-b3-deploy-among-old-nodes.md): half way through an upgrade, a deploy never reached old nodes, and an old node erased its settings
+- [B8](bug-b8-refreshes-outpace-a-copy.md): a node that missed a refresh kept its old prices for as long as refreshes went on
+- [C1](bug-c1-stored-release-loaded-once.md): a node that stored a snapshot could serve the replaced revision for good
+- [C2](bug-c2-canary-loaded-once.md): after a pause, a split's smaller side got no traffic on the nodes that store it
+- [D1](bug-d1-log-line-stops-planning.md): one function's log line stopped planning for all
+- [D2](bug-d2-permits-kept-after-a-stop.md): a clean stop kept the places under `connection_limits`
+- [D3](bug-d3-quota-leaves-with-the-node.md): the quota of a deploy left with the node that finished it
+- [D5](bug-d5-named-nodes-cancel-the-minimum.md): `scale --nodes` cancelled a function's `min`, or said ready with nothing on the named node
+- [D10](bug-d10-many-functions.md): a node with rights of over 510 functions could be neither removed nor fenced
+- [D11](bug-d11-far-from-etcd.md): rights never left a node that was far from etcd
+- [D12](bug-d12-hung-voter.md): nodes stopped following the catalog when their voter's disk hung
+- [D13](bug-d13-frozen-voter.md): `node stop` counted a frozen voter as sound
+- [I2](bug-i2-fenced-behind-balancer.md): a node that only its balancer reached was powered off while it sold
+- [I3](bug-i3-recovered-history.md): after `--recover-catalog`, nodes that had been away sold a lost release
+- [I5](bug-i5-wrong-clock-misses-window.md): one wrong clock missed a scheduled on-sale
+- [I6](bug-i6-higher-connection-limit-won.md): a function with a limit of 2 connections opened 8
+- [I9](bug-i9-extreme-values-overflow.md): three extreme values were accepted, and overflowed
+- [I10](bug-i10-deletion-at-a-compaction.md): a node that had been cut off kept a deleted secret
+- [I13](bug-i13-scale-out-without-an-outcome.md): an automatic scale-out got no outcome if a site's only node crashed
+
+## Requests
+
+- [A3](bug-a3-request-ran-twice.md): a request ran twice in code that is not idempotent
+- [A7](bug-a7-stop-hangs-up.md): a stopping node hung up on requests within their timeout
+- [B6](bug-b6-slow-requests-among-quick-ones.md): one address hid its slow requests among quick ones
+- [B7](bug-b7-strangers-at-the-private-ports.md): strangers at the control port could hold any amount of memory
+- [E1](bug-e1-instance-stalls-between-requests.md): an instance that stalled between two requests was lost for good
+- [E2](bug-e2-one-address-filled-the-gateway.md): one address kept nearly all new buyers from connecting
+- [E3](bug-e3-connect-made-a-tunnel.md): CONNECT made HAProxy open a tunnel
+- [E4](bug-e4-steady-readers-cut-off.md): steady readers had their answers cut after the function had run
+- [E7](bug-e7-body-taken-for-a-request.md): a body reached a cloned server as a second request
+- [E8](bug-e8-stop-drops-relayed-requests.md): a stopping node exited with requests that it had passed on
+- [E9](bug-e9-large-answers-closed-a-link.md): one address's large answers closed a link to another function's buyers
+- [E10](bug-e10-hang-ups-passed-concurrency.md): a bot that hung up got past a server's concurrency
+- [I7](bug-i7-one-bad-certificate-pair.md): one bad certificate pair stopped the renewal of all the others
+- [I8](bug-i8-wildcard-took-a-nodes-name.md): a wildcard host took a node's own name
+- [I11](bug-i11-no-warning-to-the-balancer.md): a cut-off node never warned its balancer
+- [I15](bug-i15-long-tls-hellos.md): stalled TLS handshakes grew a node by 2.5 GB
+
+## Go functions
+
+- [G1](bug-g1-seeded-generators.md): buyers got the same ticket codes from a seeded generator
+- [G2](bug-g2-worker-with-a-ticker.md): a worker with a ticker lost its queue at every rebirth
+- [G3](bug-g3-slow-batcher.md): a batcher with a ticker longer than the grace lost its batch
+- [G4](bug-g4-out-of-memory.md): a clone ran out of memory before it was reborn
+- [G5](bug-g5-flush-beside-a-slow-call.md): one slow call kept OnFlush from running
+- [G6](bug-g6-inherited-database-lock.md): a lock taken at start-up made every clone the leader
+- [G7](bug-g7-time-of-day.md): jobs for a time of day ran in every life
+- [G8](bug-g8-lock-timeout-in-reload.md): a reload that met a lock timeout brought back the deploy's price
+- [G9](bug-g9-failed-reload-forgiven.md): one show's failed reload was forgiven by another's success
+- [G10](bug-g10-reload-with-jitter.md): a reload with jitter served the deploy's price
+- [G11](bug-g11-revalidating-cache.md): a cache that revalidates in the background served the deploy's data
+- [G12](bug-g12-first-answer-lost.md): a new session's first statement committed, and its answer never came
+- [G13](bug-g13-stalled-host-stops-all-calls.md): a stalled host stopped every other call
+- [G14](bug-g14-wrapped-driver-keeps-sessions.md): under a wrapper of the SQL driver, idle connections kept the node's sessions
+- [G15](bug-g15-connection-lifetime.md): SetConnMaxLifetime made a function refuse most buyers
+- [G16](bug-g16-wrong-clock-at-deploy.md): one wrong clock at deploy froze time.Now on other nodes
+- [G17](bug-g17-countdown.md): a countdown on a request's ticker was dropped
+- [G18](bug-g18-earlier-sdk.md): a project with 0.1's SDK deployed with 0.1's wrong answers
+- [G19](bug-g19-refresh-buffers.md): what a refresh buffered was sent by every life
+- [G20](bug-g20-ready-made-module.md): in a ready-made module all clones had one host name
+- [G21](bug-g21-batch-deadlock.md): batches of certain sizes deadlocked
+
+## Cloned servers
+
+- [F1](bug-f1-trial-clones-were-killed.md): trial clones were killed with their jobs
+- [F2](bug-f2-owner-of-a-lock.md): clones shared the owner of a lock
+- [F3](bug-f3-age-taken-for-lag.md): an old snapshot's clones could not start
+- [F4](bug-f4-reload-that-hangs.md): a clone served while its reload hung
+- [F5](bug-f5-requests-from-loopback.md): pages for local callers were open to every buyer
+- [F6](bug-f6-job-of-the-parent.md): every clone did the job that the parent had taken
+- [F7](bug-f7-one-measure-of-memory.md): a growing clone was killed, and never replaced gracefully
+- [F8](bug-f8-children-counted-twice.md): starting a subprocess killed a server that used half its limit
+- [F9](bug-f9-permits-of-silent-hosts.md): after a failover, `connection_limits` kept the fleet out
+- [F10](bug-f10-abandoned-calls.md): 256 abandoned calls cut a clone off from a healthy host
+- [F11](bug-f11-clone-that-is-not-ready.md): clones served while `ready` said 503
+- [F12](bug-f12-calls-to-the-own-port.md): a call to a host on the server's own port reached the server
+- [F13](bug-f13-hooks-behind-a-proxy.md): behind nginx, a hook reached one worker of Node's cluster
+- [F14](bug-f14-sleep-ignores-age.md): `sleep` ignored the snapshot's age
+- [F15](bug-f15-seeds-from-start-up.md): generators that were seeded at start-up repeated in all clones
+- [F16](bug-f16-common-generators.md): seven common generators repeated ids
+- [F17](bug-f17-lock-under-tls.md): under TLS every clone thought that it held the advisory lock
+- [F18](bug-f18-reload-under-tls.md): under TLS a failed reload let clones serve the deploy's price
+- [F19](bug-f19-job-for-a-time-of-day.md): a daily job ran again in every later clone
+- [F20](bug-f20-cache-fed-by-messages.md): a cache that follows Redis messages kept the deploy's price
+- [F21](bug-f21-dead-pooled-connections.md): each pooled connection failed a buyer in every clone
+- [F22](bug-f22-counts-of-the-warm-up.md): every clone reported what the warm-up had counted
+- [F23](bug-f23-volumes.md): what a clone wrote in an image's Volume was lost
+- [F24](bug-f24-php-settings.md): PHP from a folder ran without its settings
+- [F25](bug-f25-retried-statement.md): a statement that was retried still failed a clone's start
+- [F26](bug-f26-threads-ran-out.md): threads ran out far below 1,024
+- [F27](bug-f27-hook-and-held-files.md): a hook switched off the check of held files
+- [F28](bug-f28-daemons-of-folders.md): clones of a folder lacked its daemons
+- [F29](bug-f29-dev-shm-and-watchfile.md): `/dev/shm/x` was `/tmp/x`, and `fs.watchFile` fired for nothing
+- [H12](bug-h12-locks-on-the-folder.md): clones shared locks on the function's files
+
+## Found while fixing those
+
+- [J1](bug-j1-second-yaml-document.md): a second YAML document in a manifest was ignored
+- [J2](bug-j2-standby-test-failed-by-chance.md): the test of a release that overwrites a standby image failed by chance
+- [J3](bug-j3-batch-loses-its-lock.md): a lock in a batch that was given to the pool reported success, and held nothing
+- [J4](bug-j4-example-script-deletes-folder.md): the box office's script deleted a folder that it had not made
+- [J5](bug-j5-soak-passed-without-recovering.md): a soak that hardly recovered exited with 0
+- [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
+- [J51](bug-j51-guard-brings-bytes-back.md): a guard region on shared memory brought old bytes back
+- [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
+- [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
+- [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
+- [J102](bug-j102-receipt-forgotten.md): a node that was away for long does not notice that etcd was restored (open)
+- [J112](bug-j112-computed-seeds.md): J112 (open in part): a generator with a computed constant for a seed differed in each life
+- [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
+- [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asks for no remainder ends early in a clone (open)
+- [J121](bug-j121-evicted-page-lost.md): an unmap that fails loses pages that the kernel has evicted (open)
+- [J122](bug-j122-port-of-an-abandoned-call.md): a call that got the port of an abandoned one never connected
+- [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
+- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if its site and its witness both die (open)
+- [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
+- [J170](bug-j170-half-an-answer-to-a-post.md): Half of Jetty's answer to a POST looked whole
+- [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
+- [J190](bug-j190-daemon-after-many-orphans.md): a daemon that starts after many orphans is missing in clones (open)
+- [J191](bug-j191-sleep-until-a-time-cut-short.md): J191 (open in part): a sleep until a sale's opening ends as a life begins
+- [J192](bug-j192-statements-of-later-loops.md): J192 (open in part): a reload's statements hid those of other loops
+- [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
+- [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
