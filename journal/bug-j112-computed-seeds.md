@@ -1,4 +1,4 @@
-# J112: J112 (open in part): a generator with a computed constant for a seed differed in each life
+# J112: a generator with a computed constant for a seed differed in each life (open in part)
 
 **How it showed.** A seat map's generator, seeded with a name's hash, gave other numbers in each life. Replicas of a server agree on them.
 

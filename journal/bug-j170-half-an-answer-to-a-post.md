@@ -1,4 +1,4 @@
-# J170: Half of Jetty's answer to a POST looked whole
+# J170: half of Jetty's answer to a POST looked whole
 
 **How it showed.** A handler on Jetty 9 flushed a part of its answer, and then threw. Without `Connection: close` the chunks break off, which a client sees. With it there are no chunks,
 and the part looks like a whole 200. That was run against Jetty alone; a node passed such an answer on from a stand-in that does the same.

@@ -1,4 +1,4 @@
-# J191: J191 (open in part): a sleep until a sale's opening ends as a life begins
+# J191: a sleep until a sale's opening ends as a life begins (open in part)
 
 **How it shows.** An hourly loop asks a host, and then sleeps until a time twenty minutes ahead. A new life opened the sale at once.
 

@@ -1,4 +1,4 @@
-# J192: J192 (open in part): a reload's statements hid those of other loops
+# J192: a reload's statements hid those of other loops (open in part)
 
 **How it shows.** One loop reloaded from a database, and another, which a `sync.Once` had started, stored one sale on each tick. Of 15 sales 3 were stored, and nothing was counted.
 

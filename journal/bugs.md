@@ -154,7 +154,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
 - [J102](bug-j102-receipt-forgotten.md): a node that was away for long does not notice that etcd was restored (open)
-- [J112](bug-j112-computed-seeds.md): J112 (open in part): a generator with a computed constant for a seed differed in each life
+- [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
 - [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asks for no remainder ends early in a clone (open)
 - [J121](bug-j121-evicted-page-lost.md): an unmap that fails loses pages that the kernel has evicted (open)
@@ -162,10 +162,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
 - [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if its site and its witness both die (open)
 - [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
-- [J170](bug-j170-half-an-answer-to-a-post.md): Half of Jetty's answer to a POST looked whole
+- [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
 - [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
 - [J190](bug-j190-daemon-after-many-orphans.md): a daemon that starts after many orphans is missing in clones (open)
-- [J191](bug-j191-sleep-until-a-time-cut-short.md): J191 (open in part): a sleep until a sale's opening ends as a life begins
-- [J192](bug-j192-statements-of-later-loops.md): J192 (open in part): a reload's statements hid those of other loops
+- [J191](bug-j191-sleep-until-a-time-cut-short.md): a sleep until a sale's opening ends as a life begins (open in part)
+- [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops (open in part)
 - [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
 - [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
