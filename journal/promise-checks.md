@@ -4,7 +4,7 @@ The checker shares no code with the project or its tests. It starts production n
 It records what clients and commands send and get while nodes are killed, frozen, cut off and given bad disks, and judges that record against 70 promises, which were listed at 1cf09d3.
 It counts instances in `/proc` and stored copies on the disks. Each run also spoils pieces of its own record, which the judge must notice.
 
-Every run known when this was written is here, failed ones too. The machine had 32 cores and ran other tests throughout. Load is its one-minute average.
+Every run known when this was written is here, failed ones too. The machine had 32 cores and ran other tests during most of them. Load is its one-minute average.
 
 | Commit | Scenarios | Seed | Load | Verdict |
 |---|---|---|---|---|
@@ -17,6 +17,8 @@ Every run known when this was written is here, failed ones too. The machine had 
 | f69b9c6 | `faults`, `churn` | 270103, 270104 | 41 to 207 | held |
 | f69b9c6 | `orphans`, `servers` | 270103 | the same | held; with the row above, 158,373 requests, 127 faults and 2,890 counts against a quota |
 | 016443b | `faults`, `skew`, `servers`, `runtimes`, `commands` | 270105 | 29 to 73 | held: 116,152 requests, 95 faults |
+| 7f959a7 | all 36, three at a time | 270201 | 5 to 61, median 30 | held: 320,495 requests, 333 faults, 838 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
+| f2e8121 | `runtimes`, `faults` | 270202 | 3 to 7 | held: 61,159 requests, 32 faults |
 
 ## The quota
 
@@ -24,9 +26,11 @@ In both records each extra process appeared within 10 ms after a real instance o
 That fits a warden's child before it has become CRIU: [J130](bug-j130-criu-counted-as-an-instance.md). 1cf09d3 had that child too, though the checker never caught it there;
 on a crowded machine it presumably waits longer for its exec. The whole run at 312b6d7 came before the fix, so P43 held there by luck. The runs from f69b9c6 on have the fix.
 
+[The promise](../docs/promises.md) now exempts a warm-up's process and its trial clones, which need no right. At 1cf09d3 it did not mention them.
+
 ## Orders and charges
 
-P70 is left to `forktree soak`, here with its defaults and seed 270102. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
+P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 in the last row. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
 
 | Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -34,9 +38,10 @@ P70 is left to `forktree soak`, here with its defaults and seed 270102. No run d
 | 1cf09d3, beside the next | 90 s | 84 to 232 | 82% | 41,170 | 13% | 0 of 6 | passed, as it [did not judge that](bug-j5-soak-passed-without-recovering.md) |
 | f69b9c6 | 90 s | 84 to 232 | 83% | 37,922 | 12% | 0 of 6 | **failed:** too few recovered |
 | f69b9c6 | 3 min | 26 to 97 | 53% | 372,807 | 67% | 8 of 12 | passed |
+| f2e8121 | 3 min | 2 to 63 | not noted | 455,913 | 81% | 10 of 12 | passed |
 
-The later three were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
-So the machine was starved. No soak was run on an idle machine.
+The second to fourth were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
+So the machine was starved. Only the last began on an idle machine; why two of its rounds did not recover was not looked into.
 
 ## What it does not check
 
