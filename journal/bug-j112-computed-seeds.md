@@ -14,3 +14,9 @@ generators whose digests both starts had are kept. The rehearsal ends at its fir
 **What is left.** A seed that is made after the first call or in the sample request is still renewed (`TestGeneratorWithASeedComputedAfterACallIsLeftAlone`, an expected failure). A whole
 second start would see it, but would repeat start-up's calls, and was not tried. So is every computed seed of a program that asked for its host's name or its process id: those are the
 same in all cold starts, and repeated codes are worse.
+
+**Second reading.** Run, with two clones each: seeds from Unix seconds, minutes, nanoseconds, the weekday, an elapsed time, a map's order and a random number were all renewed. A host
+saw start-up's call once. A program that panics at the later date still deploys; so does one that waits for ever at that date, but only after all of `warmup_timeout` (2 minutes).
+Found: as the fix was first written, a seed hashed from `sdk.Identity()` in start-up is kept with no warning, since the identity is empty in both starts. Both clones drew the same number, and
+before the fix they did not. In a copy, making an empty `Identity` count as asking for the host's name cured it. A bare `os.Getpid()` or `os.Getppid()` as the seed repeats too, as it did before
+the fix, because it is small. Only read: a seed with few possible values can agree in both starts by chance, and is then kept. `TestGeneratorWithAComputedSeedIsLeftAlone` is stricter than it was: two clones, and no expected failure.

@@ -13,3 +13,6 @@ off a time is, and the timer ends within a second of it. What `context` and `net
 
 **Cost, and what is left.** One comparison in each `Until` and `Sub`. A length that the program works out in another way, as from Unix times or with a margin, still looks like a pause
 and ends early (`TestSleepForTheSecondsUntilAMomentLasts`, an expected failure). A pause that is written as a sleep until a time is not cut short, so the life serves before what follows it.
+
+**Second reading.** The three tests above were run, and pass. The rest was only read, and no new case was tried: the edit of package `time` leaves results as they were, the watcher is set only
+during a catch-up, and its list is bounded. Nothing was found beyond what is listed as left. `TestSleepUntilAnyMomentThatAHostGaveLasts` has the same case and check as before, and now has to pass.
