@@ -20,3 +20,5 @@ saw start-up's call once. A program that panics at the later date still deploys;
 Found: as the fix was first written, a seed hashed from `sdk.Identity()` in start-up is kept with no warning, since the identity is empty in both starts. Both clones drew the same number, and
 before the fix they did not. In a copy, making an empty `Identity` count as asking for the host's name cured it. A bare `os.Getpid()` or `os.Getppid()` as the seed repeats too, as it did before
 the fix, because it is small. Only read: a seed with few possible values can agree in both starts by chance, and is then kept. `TestGeneratorWithAComputedSeedIsLeftAlone` is stricter than it was: two clones, and no expected failure.
+
+That cure is in: `sdk.Identity` in an `init` function counts as asking for the host's name, and is warned of likewise. Its case in `TestGeneratorSeededFromTheDayOrTheHostIsRenewed` failed before. The bare process id is known issue J8.

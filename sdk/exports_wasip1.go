@@ -103,7 +103,7 @@ func beforeSnapshot() {
 //go:wasmexport forktree_warn
 func warn() {
 	if goruntime.ProcessWasAskedFor() {
-		host.Respond([]byte("the program called os.Hostname or os.Getpid before the snapshot, and what it kept of them is the same in every clone; " +
+		host.Respond([]byte("the program called os.Hostname or os.Getpid before the snapshot, or sdk.Identity in an init function, and what it kept of them is the same in every clone; " +
 			"if that names the owner of a lease or a lock, ask again at each use or in sdk.AfterClone"))
 	}
 }

@@ -24,10 +24,12 @@ package sdk
 import (
 	"context"
 	"net/http"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
 var function struct {
@@ -65,7 +67,13 @@ func AfterClone(hook func()) { function.afterClone = append(function.afterClone,
 
 // Identity names this life of this clone, as "<instance>/<life>". No other has
 // the same. It is empty before the snapshot.
-func Identity() string { return function.identity }
+func Identity() string {
+	if host.Initialising() {
+		// What start-up makes of it is the same in all clones, as with the host's name.
+		_, _ = os.Hostname()
+	}
+	return function.identity
+}
 
 // IsSample reports whether forktree itself sent the request, to warm the
 // function or to try a new clone. Such a request should have no side effects.

@@ -19,7 +19,12 @@ var errBare = errors.New("the statement was not sent: its session would be clean
 	"run it, and what relies on it, in a transaction from BeginTx or on one Conn, or put a setting in the database's address")
 
 // identity is replaced by tests.
-var identity = sdk.Identity
+var identity = func() string {
+	if host.Initialising() { // asking then would be warned of
+		return ""
+	}
+	return sdk.Identity()
+}
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that
 // pgx has there.

@@ -377,10 +377,19 @@ func TestGeneratorWithAComputedSeedIsLeftAlone(t *testing.T) {
 }
 
 func TestGeneratorSeededFromTheDayOrTheHostIsRenewed(t *testing.T) {
-	for _, kind := range []string{"seed from the day", "seed from the host"} {
+	for _, kind := range []string{"seed from the day", "seed from the host", "seed from the identity"} {
 		if got := firstSeats(t, kind); len(got) != 2 || got[0] == got[1] {
 			t.Errorf("%s: clones drew %s", kind, got)
 		}
+	}
+}
+
+func TestGeneratorSeededFromTheProcessIDAloneIsRenewed(t *testing.T) {
+	bug := testenv.KnownBug(t, "J8")
+	if got := firstSeats(t, "seed from the process id"); len(got) != 2 {
+		t.Fatalf("clones drew %s", got)
+	} else if got[0] == got[1] {
+		bug.Errorf("clones drew %s", got)
 	}
 }
 

@@ -10,3 +10,6 @@ import (
 func call(context.Context, Service, string, []byte) ([]byte, error) {
 	return nil, errors.New("this works only inside forktree")
 }
+
+// Initialising is never true outside forktree.
+func Initialising() bool { return false }

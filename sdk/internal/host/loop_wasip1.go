@@ -150,3 +150,6 @@ func awaitEvent(deadline int64) (inTime bool) {
 	}
 	return true
 }
+
+// Initialising reports whether the init functions are still running.
+func Initialising() bool { return !exported }

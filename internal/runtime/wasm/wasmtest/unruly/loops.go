@@ -150,10 +150,12 @@ var loops = map[string]func(url string){
 		name, _ := os.Hostname()
 		seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 1)
 	},
-	"sleep until a minute": func(url string) { openAt(url, 0) },
-	"sleep until a moment": func(url string) { openAt(url, 1500*time.Millisecond) },
-	"short jitter":         func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
-	"long jitter":          func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
+	"seed from the identity":   func(string) { seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("clone "+sdk.Identity()))), 1) },
+	"seed from the process id": func(string) { seatMap = rand.NewPCG(uint64(os.Getpid()), 1) },
+	"sleep until a minute":     func(url string) { openAt(url, 0) },
+	"sleep until a moment":     func(url string) { openAt(url, 1500*time.Millisecond) },
+	"short jitter":             func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
+	"long jitter":              func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
 	"two pauses": func(url string) {
 		go reloadAfter(url, func() { time.Sleep(period); time.Sleep(period) })
 	},
