@@ -11,3 +11,5 @@
 **Cost.** One more copy crosses between sites. While the others are away, each such revision costs a round of probes every 10 s.
 
 **Second reading.** Only read. One of the two holders moves the copy, so they cannot undo each other, and a site whose nodes all drain is no target. Nothing was found.
+
+**A test that it upset.** `TestCrashAtEveryStepOfPublishing` failed once: a node that was set to crash at its next store exited before it was ready. By its log and the code, the last round's copy was being moved to it. Each round now also waits for that move, so that only a deploy sets the crash off.

@@ -109,6 +109,14 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 				t.Fatalf("the published snapshot was whole only on %v", onDisk[now.Snapshot])
 			}
 			mustServe(t, witness, now.Snapshot, oldVersion)
+
+			// A copy that was still to be moved would set off the next round's crash before its deploy did.
+			clustertest.Eventually(t, func() error {
+				if stored := current(t, witness).StoredOn; !slices.Contains(stored, second.Name) {
+					return fmt.Errorf("the copies are still on %v", stored)
+				}
+				return nil
+			})
 		}
 	}
 }
