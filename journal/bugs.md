@@ -148,6 +148,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J3](bug-j3-batch-loses-its-lock.md): a lock in a batch that was given to the pool reported success, and held nothing
 - [J4](bug-j4-example-script-deletes-folder.md): the box office's script deleted a folder that it had not made
 - [J5](bug-j5-soak-passed-without-recovering.md): a soak that hardly recovered exited with 0
+- [J9](bug-j9-warning-changed-by-chance.md): the warning of ids made of the time changed by chance
 - [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
 - [J51](bug-j51-guard-brings-bytes-back.md): a guard region on shared memory brought old bytes back
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection

@@ -34,6 +34,10 @@ func judgeIDs(fn manifest.Function, first, second []exchange, now time.Time) (v 
 			doubts[f], named = why, append(named, f)
 		}
 	}
+	// These come first, since ids of the time can also agree in two clones by chance, as a counter's do.
+	for _, f := range sharedMachines(a, b) {
+		doubt(f, "is made of the time and a machine's number, which all clones share, so two that make one at the same moment can make the same")
+	}
 	for _, s := range findSeries(a, b) {
 		long, id := len(s.repeats) >= enough, s.looksLikeID(now)
 		switch {
@@ -47,9 +51,6 @@ func judgeIDs(fn manifest.Function, first, second []exchange, now time.Time) (v 
 		case long && s.kind != sentBytes && s.mostlyShared():
 			doubt(s.field, "takes the same values in every clone, as a counter does; if it is an id, it is not unique")
 		}
-	}
-	for _, f := range sharedMachines(a, b) {
-		doubt(f, "is made of the time and a machine's number, which all clones share, so two that make one at the same moment can make the same")
 	}
 	named = slices.DeleteFunc(named, func(f field) bool { return slices.Contains(refused, f) })
 	for _, f := range named[:min(len(named), mostNamed)] {
@@ -121,6 +122,9 @@ func sharedMachines(a, b history) (fields []field) {
 	}
 	seen, requests := map[word]bool{}, map[source]int{}
 	for request, words := range slices.Concat(a, b) {
+		if request == len(a) {
+			clear(seen) // two clones may well have made the same
+		}
 		for _, w := range words {
 			machine, ok := machineOf(w.text)
 			if from := (source{w.field, machine}); ok && !seen[w] && requests[from] == request {
