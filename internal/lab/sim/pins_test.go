@@ -60,7 +60,7 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 	}
 	pins := request.hold(w.now).Pinned(func(string) bool { return true })
 	request.done = func(_ int, failure string) {
-		if failure != "" && most >= least+asked { // otherwise demand may be using the rights
+		if failure != "" {
 			describe("the request failed: %s", failure)
 		}
 		for _, m := range named {

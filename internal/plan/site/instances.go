@@ -86,9 +86,7 @@ func (s *survey) assignInstances() {
 func (s *survey) assignKeeps() {
 	advised := s.plan.Keep != nil && s.plan.Outlook.HoldOrder >= s.hold.Order
 	if s.pins != nil && (advised || s.fn.Min == 0) {
-		for _, n := range s.members {
-			n.keep = new(max(s.pins[n.Name], n.target*btoi(!s.onlyPinned())))
-		}
+		s.keepPins()
 		return
 	}
 	if !advised {

@@ -3,6 +3,7 @@ package site
 import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/share"
 )
 
 // onlyPinned says that the site's whole floor is on nodes that a hold names.
@@ -35,9 +36,31 @@ func (s *survey) startable(n *surveyed) int {
 	return min(s.pins[n.Name], n.room) * btoi(n.Serving && n.Refusal == "")
 }
 
+// keepPins is assignKeeps for a hold that names nodes. Beside the named instances, the
+// site keeps its part of the minimum, in ready ones as far as it can. Those that only
+// demand calls for are not kept, or their rights could never go to a named node.
+func (s *survey) keepPins() {
+	claims := make([]share.Claim, len(s.members))
+	for _, tier := range []func(*surveyed) int{
+		func(n *surveyed) int { return min(n.target, n.lasting()) },
+		func(n *surveyed) int { return n.target },
+	} {
+		for i, n := range s.members {
+			claims[i].Cap = max(0, tier(n)-s.pins[n.Name])
+		}
+		for i, count := range share.Divide(s.plan.Unpinned, claims) {
+			claims[i].Floor = count
+		}
+	}
+	for i, n := range s.members {
+		n.keep = new(s.pins[n.Name] + claims[i].Floor)
+	}
+}
+
 // favourPins puts the named instances before demand, in accounts that are in the
 // order of the members. The lead brings the site no more rights than its floor. Once
-// those are here, what a named node still lacks is taken from running instances.
+// those are here, what a named node still lacks, here or in another site, is taken
+// from running instances that are not to be kept.
 func (s *survey) favourPins(accounts []quota.Account) {
 	held, claimed, unnamed := 0, 0, 0
 	for i, n := range s.members {
@@ -58,7 +81,11 @@ func (s *survey) favourPins(accounts []quota.Account) {
 	for i, n := range s.members {
 		a := &accounts[i]
 		used := min(a.Used, a.Held)
-		if taken := min(lacking, used-a.First); taken > 0 {
+		kept := a.First
+		if n.keep != nil {
+			kept = max(kept, *n.keep)
+		}
+		if taken := min(lacking, used-kept); taken > 0 {
 			a.Used, lacking = used-taken, lacking-taken
 			n.recall, n.retain = true, a.Used
 		}

@@ -49,7 +49,7 @@ func (s *survey) moveRights() {
 			a.Useful = s.useful(n)
 			a.Needed = min(n.room, max(n.target, evenShare, s.want*btoi(n.fast())/max(1, fast)))
 		}
-		n.recall = s.recalled && (mayRecall || s.pins != nil && len(s.pins) == 0) // or the hold names only other sites' nodes
+		n.recall = s.recalled && mayRecall
 		switch {
 		case short && s.brisk(n):
 			a.First = max(a.Needed, a.Useful)
@@ -62,7 +62,7 @@ func (s *survey) moveRights() {
 		}
 		accounts[i], byName[n.Name] = a, n
 	}
-	if len(s.pins) > 0 && !destroying {
+	if s.pins != nil && !destroying {
 		s.favourPins(accounts)
 	}
 	moves := quota.Rebalance(accounts, quota.Retaining(s.leaving, s.total(usable), s.retained))
