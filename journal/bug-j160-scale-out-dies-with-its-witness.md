@@ -1,9 +1,14 @@
-# J160: an automatic scale-out has no result if its site and its witness both die (open)
+# J160: an automatic scale-out has no result if all who knew of it die (open)
 
-**How it shows.** With toy nodes, a site's only node and [its witness](bug-i13-scale-out-without-an-outcome.md) were killed while a scale-out was open. The third node reported nothing.
+**How it showed.** With toy nodes, a site's only node and [its witness](bug-i13-scale-out-without-an-outcome.md) were killed while a scale-out was open. The third node reported nothing.
 
-**Cause.** Open scale-outs and events are kept in memory, in one site and on one other node.
+**Cause.** Open scale-outs and events are kept in memory, and were known to one site and one other node.
 
-**Why it is open.** No fix was tried. It would take a write to disk or to etcd at the start of every spike, and no buyer's answer depends on the report.
+**What was done.** The planner now tells one node in each of three other sites. They report in turn, 1.5 s apart, and one that has reported, or has heard the end from a later planner, tells the
+others (`plan/agent/witness.go`). `TestAutomaticScaleOutHasAResultThoughItsWitnessDiesToo` failed before, and now also kills two witnesses.
 
-**Test.** `TestAutomaticScaleOutHasAResultThoughItsWitnessDiesToo`, an expected failure.
+**Cost.** Three messages where there was one, and two new fields that older nodes ignore.
+
+**What is left, and why.** A report needs a living node that knew of the scale-out, so every design has some set of deaths that loses it. Here that is a whole site and three more nodes within 29 s, or a
+cluster's only site. A write to etcd at the start of every spike would only change the set to a site and two voters. No buyer's answer depends on the report.
+`TestAutomaticScaleOutHasAResultThoughAllWhoKnewOfItDie` is the expected failure.

@@ -7,4 +7,8 @@ The simulator copies whole images. A real refresh sends a patch, so there only a
 
 **What failed.** Letting every node copy at full speed from the start, or after 10 s, lost about as many: the links are the limit.
 
+**Why it stays.** A node that has neither a current image nor one that was withdrawn under 40 s ago has nothing that it may sell. When the links cannot bring one in that time, refusing buyers and
+selling withdrawn prices without end are the only choices. Finishing the copy in hand would help where only the gap between releases is short. It was not built, since a node would then start a
+revision after a `rollback` had withdrawn it, which is a wrong answer in place of a refusal.
+
 **Test.** `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, an expected failure.

@@ -13,7 +13,7 @@ And no right was recalled for named nodes that were slower than the fleet's mean
 neither the hold nor the minimum counts on (`plan/site/pins.go`). The lead recalls whatever exceeds a site's floor, and for slow named nodes too (`plan/fleet/rights.go`).
 
 **Cost.** An instance that serves demand may be retired for a named one, and its node then forwards. No format has changed.
-While part of a `min` runs on unnamed nodes, those still keep up to the floor, so at a full quota such a request can still fail under load (known issue J209). Real nodes show that; toy nodes ignore what they are to keep.
+While part of a `min` runs on unnamed nodes, those still kept up to the floor, until [J209](bug-j209-a-minimum-kept-demands-instances.md). Only real nodes showed that; toy nodes ignore what they are to keep.
 
 **Test.** `TestNamedNodesGetRightsThatDemandUses` runs 90 cases on toy nodes, of which 26 fail without the fix. Some fail without either of the lead's two changes.
 A scratch copy of the cluster test, with requests of 50 ms for 20, failed with the same message in its one run before the fix, and passed three of three after it.

@@ -195,7 +195,7 @@ func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
 		seen := observe()
 		a.draining = seen.Draining
 		a.member.report(now, seen)
-		a.log(a.witness.overdue(now))
+		a.failOverdue(now)
 	}
 	if a.planner != nil && a.Planner() != a.self {
 		a.planner.stepDown(now)
@@ -244,7 +244,7 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 		a.learn(now, m.Plan.Holds)
 		a.planner.hearPlan(now, from, m.Plan)
 	case m.Openings != nil:
-		a.witness.hear(now, from.node, m.Openings)
+		a.hearOpenings(now, from.node, m.Openings)
 	case m.Probe != nil:
 		a.hearProbe(now, from, site, *m.Probe)
 	}

@@ -11,23 +11,25 @@ import (
 )
 
 // A site's members carry an open scale-out over to its next planner. That fails if the
-// site has one node, or dies whole. So a node of another site hears of each one too.
+// site has one node, or dies whole. So a few nodes of other sites hear of each one too.
 
 // A testimony is a planner's side of that.
 type testimony struct {
 	witnesses map[string]time.Duration // until when each is told
+	chosen    []string                 // the latest, in the order in which they would report
 	tellAt    time.Duration
 }
 
-// testify tells a witness as soon as a scale-out has begun or ended. It then repeats
-// itself for as long as the witness could be waiting.
+// testify tells the witnesses as soon as a scale-out has begun or ended. It then repeats
+// itself for as long as they could be waiting.
 func (p *planner) testify(now time.Duration, events []event.Event) {
 	t := &p.testimony
 	for _, e := range events {
 		if e.ScaleOut == "" {
 			continue
 		}
-		if node := p.chooseWitness(); node != "" {
+		t.chosen = p.chooseWitnesses()
+		for _, node := range t.chosen {
 			t.witnesses[node] = now + tuning.WitnessWaits
 		}
 		t.tellAt = now
@@ -38,7 +40,7 @@ func (p *planner) testify(now time.Duration, events []event.Event) {
 	}
 	t.tellAt = now + tuning.WitnessEvery
 	openings := p.decisions.Openings()
-	openings.Planner = p.born
+	openings.Planner, openings.Witnesses = p.born, t.chosen
 	for _, node := range slices.Sorted(maps.Keys(t.witnesses)) {
 		var via []string
 		if node == p.uplink.Leader() {
@@ -48,17 +50,18 @@ func (p *planner) testify(now time.Duration, events []event.Event) {
 	}
 }
 
-// chooseWitness takes the lead, or for the lead's own site the first other that answers.
-func (p *planner) chooseWitness() string {
-	if lead := p.uplink.Leader(); p.fleet.SiteOf(lead) != p.site {
-		return lead
+// chooseWitnesses takes the lead first, and then one node of each next site that answers.
+func (p *planner) chooseWitnesses() (nodes []string) {
+	lead := p.uplink.Leader()
+	if p.fleet.SiteOf(lead) != p.site {
+		nodes = append(nodes, lead)
 	}
 	for _, site := range p.fleet.Sites() {
-		if site != p.site && !slices.Contains(p.distances.unreachable, site) {
-			return p.distances.contact(site)
+		if len(nodes) < tuning.Witnesses && site != p.site && site != p.fleet.SiteOf(lead) && !slices.Contains(p.distances.unreachable, site) {
+			nodes = append(nodes, p.distances.contact(site))
 		}
 	}
-	return ""
+	return nodes
 }
 
 // A witness holds the scale-outs whose end it has not heard of, by ID.
@@ -68,34 +71,49 @@ type witnessed struct {
 	node, function string
 	planner        time.Duration
 	wanted         int
-	began          time.Duration
+	began, due     time.Duration
+	witnesses      []string
 }
 
-func (w witness) hear(now time.Duration, node string, told *plan.Openings) {
-	maps.DeleteFunc(w, func(id string, s witnessed) bool {
-		return s.node == node && s.planner == told.Planner && told.Open[s.function].ID != id || slices.Contains(told.Ended, id)
+// hearOpenings takes a planner's word, or another witness's that something has ended.
+func (a *Agent) hearOpenings(now time.Duration, node string, told *plan.Openings) {
+	for _, id := range told.Ended {
+		if s, known := a.witness[id]; known && s.node != node && !told.Hearsay {
+			a.settle(now, id) // a later planner may have chosen other witnesses
+		}
+		delete(a.witness, id)
+	}
+	if told.Hearsay {
+		return
+	}
+	maps.DeleteFunc(a.witness, func(id string, s witnessed) bool {
+		return s.node == node && s.planner == told.Planner && told.Open[s.function].ID != id
 	})
+	turn := time.Duration(min(max(0, slices.Index(told.Witnesses, a.self)), tuning.Witnesses-1))
 	for function, open := range told.Open {
-		w[open.ID] = witnessed{node, function, told.Planner, open.Wanted, now - max(0, open.Age)}
+		began := now - max(0, open.Age)
+		a.witness[open.ID] = witnessed{node, function, told.Planner, open.Wanted, began, began + tuning.WitnessWaits + turn*tuning.WitnessTurn, told.Witnesses}
 	}
 }
 
-// overdue fails the scale-outs that their own sites should have ended by now.
-func (w witness) overdue(now time.Duration) (events []event.Event) {
-	var ids []string
-	for id, s := range w {
-		if now > s.began+tuning.WitnessWaits {
-			ids = append(ids, id)
+// settle tells the other witnesses that a scale-out has its result.
+func (a *Agent) settle(now time.Duration, id string) {
+	others := plan.Distinct(a.witness[id].witnesses, a.self)
+	delete(a.witness, id)
+	for _, node := range others {
+		a.send(now, node, &plan.Message{Openings: &plan.Openings{Ended: []string{id}, Hearsay: true}})
+	}
+}
+
+// failOverdue fails the scale-outs that their own sites, or an earlier witness, should have ended by now.
+func (a *Agent) failOverdue(now time.Duration) {
+	for _, id := range slices.Sorted(maps.Keys(a.witness)) {
+		if s := a.witness[id]; now > s.due {
+			a.log([]event.Event{{
+				Kind: event.ScaleOutFailed, Function: s.function, ScaleOut: id, Wanted: s.wanted, Took: now - s.began,
+				Reason: "its planner, " + s.node + ", stopped or was cut off before it told of a result",
+			}})
+			a.settle(now, id)
 		}
 	}
-	slices.Sort(ids)
-	for _, id := range ids {
-		s := w[id]
-		events = append(events, event.Event{
-			Kind: event.ScaleOutFailed, Function: s.function, ScaleOut: id, Wanted: s.wanted, Took: now - s.began,
-			Reason: "its planner, " + s.node + ", stopped or was cut off before it told of a result",
-		})
-		delete(w, id)
-	}
-	return events
 }

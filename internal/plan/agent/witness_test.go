@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/tuning"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -69,7 +70,7 @@ func (w *toyFleet) results(id string) (reasons []string) {
 }
 
 func TestAutomaticScaleOutHasOneResultThoughItsPlannerDies(t *testing.T) {
-	for _, sites := range [][]string{{"3", "3"}, {"2", "1"}, {"2", "2", "2"}} {
+	for _, sites := range [][]string{{"3", "3"}, {"2", "1"}, {"2", "2", "2"}, {"2", "2", "2", "2", "2"}} {
 		for _, planner := range []string{"a0", "b0"} {
 			for _, after := range []time.Duration{0, 5 * time.Millisecond, 100 * time.Millisecond, 600 * time.Millisecond, 2 * time.Second, 19 * time.Second} {
 				w, id := openScaleOut(t, planner, sites...)
@@ -85,11 +86,29 @@ func TestAutomaticScaleOutHasOneResultThoughItsPlannerDies(t *testing.T) {
 }
 
 func TestAutomaticScaleOutHasAResultThoughItsWitnessDiesToo(t *testing.T) {
+	for _, planner := range []string{"a0", "b0"} {
+		for _, sites := range [][]string{{"1", "1", "1"}, {"1", "1", "1", "1", "1"}} {
+			for dead := range min(tuning.Witnesses, len(sites)-1) {
+				w, id := openScaleOut(t, planner, sites...)
+				w.run(time.Millisecond)
+				for _, node := range append(w.node(planner).planner.chooseWitnesses()[:dead], planner) {
+					w.node(node).dead = true
+				}
+				if w.run(30 * time.Second); len(w.results(id)) != 1 {
+					t.Errorf("sites %v, %s and %d witnesses dead: %q", sites, planner, dead, w.results(id))
+				}
+			}
+		}
+	}
+}
+
+func TestAutomaticScaleOutHasAResultThoughAllWhoKnewOfItDie(t *testing.T) {
 	bug := testenv.KnownBug(t, "J160")
-	w, id := openScaleOut(t, "b0", "1", "1", "1")
+	w, id := openScaleOut(t, "b0", "1", "1", "1", "1", "1")
 	w.run(time.Millisecond)
-	planner := w.node("b0")
-	planner.dead, w.node(planner.planner.chooseWitness()).dead = true, true
+	for _, node := range append(w.node("b0").planner.chooseWitnesses(), "b0") {
+		w.node(node).dead = true
+	}
 	if w.run(30 * time.Second); len(w.results(id)) == 0 {
 		bug.Errorf("the node that is left reports nothing")
 	}

@@ -126,6 +126,9 @@ const (
 	// WitnessWaits is how long another site waits to hear how an automatic one ended,
 	// and WitnessEvery how often it is told.
 	WitnessWaits, WitnessEvery = ScaleOutLimit + 5*time.Second, time.Second
+	// Witnesses is how many sites are told. Each waits WitnessTurn longer than the one
+	// before, which leaves the last within 30 s.
+	Witnesses, WitnessTurn = 3, 3 * IdlePeriod
 	// ImagePatience is how long a floor waits for another site's images, before the
 	// nodes that can fork now are asked to make it up.
 	ImagePatience = 10 * time.Second

@@ -1,0 +1,11 @@
+# J209: under load, a minimum kept the rights that a named node needed
+
+**How it showed.** With `min` and quota both 8 and more load than they could serve, a request for 5 instances on one node timed out with 0 or 1.
+
+**Cause.** A recall never takes an instance that its node is to keep. While part of a `min` ran on unnamed nodes, each was told to keep its whole target, and demand had raised that to all its rights. The same recall was ordered, and ignored, twice a second.
+
+**Fix.** Beside the named instances a site keeps only its part of the minimum, and recalls only from above each node's keep (`plan/site/pins.go`). Sites with no named node now take the same path, and their special case is gone.
+
+**Cost.** As [without load](bug-d5-named-nodes-cancel-the-minimum.md), the minimum dips while a right moves, if the quota has none to spare.
+
+**Tests.** `TestNamedNodeGetsRightsThatAMinimumUsesElsewhere` failed in both runs before the fix. `TestMinimumHoldsWhateverNodesARequestNames` no longer excuses a failed request at a tight quota; 300 seeds of it passed.
