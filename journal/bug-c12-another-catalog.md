@@ -25,4 +25,4 @@ A folder with no note accepts any catalog of its token that has a function.
 
 **Second reading.** Run: four-node clusters of the previous commit were upgraded in place (one by one, all at once, with a lone voter, with an external etcd; two also went back and forth), and each was then killed at random in eight rounds, during commands and starts; no node refused to start or lost the snapshot.
 A node that had been started once without its flags could not join its real cluster afterwards, so a catalog that has had no command and no function is no longer noted (`TestNodeWhoseCatalogWasNeverUsedJoinsAnother`).
-The first two limits above are now the open bugs [J101](bug-j101-lone-voter-wholly-old.md) and [J102](bug-j102-receipt-forgotten.md).
+The first two limits above became [J101](bug-j101-lone-voter-wholly-old.md) and [J102](bug-j102-receipt-forgotten.md).

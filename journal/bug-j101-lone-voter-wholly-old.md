@@ -1,11 +1,22 @@
 # J101: a lone voter whose whole disk is old serves a withdrawn release (open)
 
-**How it shows.** The only voter comes back on an old copy of its whole data folder, while no other node runs. It starts, and serves the release that was current then.
-Nodes with newer folders refuse it and delete nothing ([C12](bug-c12-another-catalog.md)).
+**How it showed.** The only voter came back on an old copy of its whole data folder, while no other node ran. It started, and served the release that was current then.
+Nodes with newer folders refused it and deleted nothing ([C12](bug-c12-another-catalog.md)).
 
-**Cause.** The node's note of the catalog is as old as the catalog.
+**Cause.** The node's note of the catalog is as old as the catalog, and nothing on that machine tells this from a restart.
 
-**Why it is open.** Nothing on that machine tells this from a restart, or from a backup that was restored on purpose. The voter would have to wait for every other member at each start, so one dead node would keep the fleet down.
-Three voters check their disks against each other.
+**Fix, in part** (`catalog/vouch.go`). After each start of a lone voter, no node uses the catalog until half of the other members have checked it against their notes, and have written that they have no objection.
+So the bug is gone for any command that more than half of them heard, and a release names the nodes that did not. `--recover-catalog` and `--accept-catalog-loss` end the wait. So does the voter's own node, if only its etcd has restarted.
 
-**Test.** `TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease`, an expected failure.
+**What is left.** Half of the members that the old folder lists have missed every command since, or have lost their folders too. They vouch for it, and a node that knows better is refused when it comes.
+
+**Why that cannot be closed.** Say the old folder lists the voter and A. A stops, B joins, a release is stored on the voter and B, and both stop. The voter comes back on the old folder, and A starts.
+The two now have the very same disks as if the power had failed before B came. Then they must start, with every member present, and they cannot know of B. Waiting for all members and not half would leave that
+case as it is, and would let any one dead node keep etcd down. Three voters check their disks against each other.
+
+**Tests.** `TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease` fails without the fix. `TestOperatorsWordLetsALoneVoterGoOn` and `TestLoneVoterWaitsForOnlyHalfOfTheMembers` show the ways on.
+`TestLoneVoterWhoseOnlyWitnessMissedAReleaseShowsNoWithdrawnOne` is the case above, an expected failure.
+
+**Cost.** A lone voter that restarts while most other nodes are down stays down until they return, or an operator says so. In a cluster of two, it needs the other. Each node makes one more read for each session,
+and one write for each start of the voter. The keys `vouches/` and `vouched` are new; older versions ignore them, and are not waited for.
+Four tests had a voter serve from its disk with no member there to check it. Each now has such a member, and asserts what it did before.

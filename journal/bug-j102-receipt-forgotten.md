@@ -1,10 +1,14 @@
-# J102: a node that was away for long does not notice that etcd was restored (open)
+# J102: a node that was away for long did not notice that etcd was restored
 
-**How it shows.** etcd is put back to an older state, with no `--accept-catalog-loss`, while a node is away. Some 1,400 commands or more follow. The node then joins without a word, and by reading
-deletes its copies of the releases that were lost.
+**How it showed.** etcd was put back to an older state, with no `--accept-catalog-loss`, while a node was away. Some 1,400 commands or more followed. The node then joined without a word, and by reading
+deleted its copies of the releases that were lost.
 
-**Cause.** Only 4,096 keys of commands are kept. Once the place of the node's last receipt has been forgotten, only the epoch and the revision are compared ([C12](bug-c12-another-catalog.md)).
+**Cause.** Only 4,096 keys of commands are kept. Once the place of the node's last receipt had been forgotten, only the epoch and the revision were compared ([C12](bug-c12-another-catalog.md)).
 
-**Why it is open.** Refusing whenever a receipt is too old would keep out every node that had merely been off for a while. A fix needs a record of the history that is bounded and yet never forgets a fork; none was tried.
+**Fix** (`catalog/history.go`). A node now always needs to find its last command. The transaction that forgets receipts writes a page with an 8-byte digest of each one's id and revision,
+and a session's first request reads the one page that could hold the node's. 1,024 pages are kept. A node whose command is in none is refused, so running out of pages costs an operator's flag, never data.
 
-**Test.** `TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands`, an expected failure.
+**Tests.** `TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands` was the expected failure. `TestNodesReturnToACatalogThatHasSinceForgottenTheirCommands` shows that nodes which were merely away still join.
+Dropping the oldest pages was only read.
+
+**Cost.** Keys under `history/`, about 6 MB after half a million commands. A node that was away for more than that needs `--accept-catalog-loss`, as does one whose receipt an older version dropped during an upgrade.

@@ -45,6 +45,7 @@ unix sockets, which are tunnelled through the peer port.
   `TestConfirmedWriteSurvivesOneBadDisk` builds that case.
 - A lone voter has nothing to compare with but its clients. It listens to them for 0.6 s before it serves, and stops if
   one has seen more than its disk holds. A node that objects later stops itself. If none was running, a node that had seen more [refuses to start](bug-c12-another-catalog.md).
+  No node uses it until [half of the others have checked it](bug-j101-lone-voter-wholly-old.md).
 
 ## When a voter is gone for good
 

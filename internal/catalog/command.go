@@ -105,23 +105,30 @@ func (c *Catalog) apply(ctx context.Context, cmd Command, ch change) error {
 	})
 }
 
-// forgetOldCommands deletes all but the newest keys that commands have left. It
-// first moves forgottenKey past them, which refuses any command that they would have.
+// forgetOldCommands deletes all but the newest keys that commands have left, once they
+// are enough for a page of the history. It first writes that page, and moves forgottenKey
+// past them, which refuses any command that they would have.
 func (c *Catalog) forgetOldCommands(keep int) error {
 	ctx, cancel := context.WithTimeout(c.life, time.Minute)
 	defer cancel()
-	old, err := c.allButNewest(ctx, commandsRoot, keep)
-	if err != nil || len(old) == 0 {
+	all, err := c.allButNewest(ctx, commandsRoot, 0)
+	if err != nil || len(all) <= keep+keep/8 {
 		return err
 	}
+	last := all[max(keep, len(all)-commandKeysKept)].ModRevision
+	old := slices.DeleteFunc(all, func(record *mvccpb.KeyValue) bool { return record.ModRevision > last })
 	_, err = c.update(ctx, []string{forgottenKey}, func(r *reading) ([]clientv3.Op, error) {
-		if r.number(forgottenKey) >= old[0].ModRevision {
+		if r.number(forgottenKey) >= last {
 			return nil, nil
 		}
-		return []clientv3.Op{put(forgottenKey, old[0].ModRevision)}, nil
+		return []clientv3.Op{put(forgottenKey, last), put(pageKey(last), pageOf(old, r.number(forgottenKey)))}, nil
 	})
 	if err != nil {
 		return err
 	}
-	return c.deleteUnchanged(ctx, old)
+	pages, err := c.allButNewest(ctx, historyPrefix, pagesKept)
+	if err != nil {
+		return err
+	}
+	return c.deleteUnchanged(ctx, append(old, pages...))
 }

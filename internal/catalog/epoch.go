@@ -12,9 +12,9 @@ import (
 // cluster ID, and a restored one gives out the same revisions again.
 //
 // So a catalog has an epoch, a random name that it gets when it is founded. Within an
-// epoch, the receipt of the last command that a node saw shows that the history up to
-// that command is the same. An operator who accepts a loss begins a new epoch, and the
-// catalog lists the old one, which lets every node that knew that one follow.
+// epoch, the receipt of the last command that a node saw, or later its digest, shows that
+// the history up to that command is the same. An operator who accepts a loss begins a new
+// epoch, and the catalog lists the old one, which lets every node that knew that one follow.
 
 // unnamed is the epoch of a catalog or a data folder from before there were epochs.
 const unnamed = "unnamed"
@@ -72,7 +72,7 @@ type past struct {
 type finding struct {
 	revision  int64
 	epochs    lineage
-	receipts  map[string]int64 // the revisions of the past's commands, by ID
+	receipts  map[string]int64 // the revisions of the past's commands, by ID, also those that only a page has
 	forgotten int64
 	// blank says that the catalog has never heard of this node, nor of any function.
 	blank bool
@@ -81,9 +81,7 @@ type finding struct {
 // objection says why the node must not go on with the catalog that it found.
 func (p past) objection(f finding) error {
 	replaced := f.epochs.replaces(p.Epochs)
-	lacks := f.revision < p.Revision || slices.ContainsFunc(p.Commands, func(m mark) bool {
-		return f.receipts[m.ID] != m.Revision && (f.forgotten < m.Revision || replaced)
-	})
+	lacks := f.revision < p.Revision || slices.ContainsFunc(p.Commands, func(m mark) bool { return f.receipts[m.ID] != m.Revision })
 	var problem string
 	switch {
 	case replaced && p.running && lacks:
@@ -92,6 +90,8 @@ func (p past) objection(f finding) error {
 		return nil
 	case !f.epochs.continues(p.Epochs), len(p.Epochs) == 0 && f.blank && (p.hasData || p.Revision > 0):
 		problem = "it is empty, or is not the one that this node's data belongs to"
+	case lacks && len(p.Commands) > 0 && f.forgotten >= p.Commands[0].Revision:
+		problem = "it is older than the one that this node knew, or has had half a million commands since"
 	case lacks:
 		problem = "it is older than the one that this node knew"
 	default:
@@ -117,11 +117,11 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 	for {
 		known := c.past()
 		keys := []string{epochsKey, forgottenKey, holderKey(c.self.Name)}
+		ops := []clientv3.Op{clientv3.OpGet(functionsPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())}
 		for _, m := range known.Commands {
-			keys = append(keys, commandKey(m.ID))
+			keys, ops = append(keys, commandKey(m.ID)), append(ops, getPage(m))
 		}
-		count := clientv3.OpGet(functionsPrefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
-		response, err := s.measure(append([]clientv3.Op{count}, gets(keys...)...))
+		response, err := s.measure(append(ops, gets(keys...)...))
 		if err != nil {
 			return nil, err
 		}
@@ -129,8 +129,13 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 		found := finding{revision: r.revision, forgotten: r.number(forgottenKey), receipts: map[string]int64{}}
 		found.epochs, _ = decodeJSON[lineage](r.get(epochsKey)) // none if the key is absent
 		found.blank = r.get(holderKey(c.self.Name)) == nil && response.Responses[0].GetResponseRange().GetCount() == 0
-		for _, m := range known.Commands {
+		for i, m := range known.Commands {
 			found.receipts[m.ID] = r.get(commandKey(m.ID)).GetModRevision()
+			for _, record := range response.Responses[1+i].GetResponseRange().GetKvs() {
+				if p, _ := decodeJSON[page](record); p.has(m) { // an unreadable page has nothing
+					found.receipts[m.ID] = m.Revision
+				}
+			}
 		}
 
 		var next lineage
@@ -145,7 +150,7 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 		case len(found.epochs) == 0:
 			next = lineage{c.newEpoch}
 		default:
-			return response, nil
+			return response, c.checkVouchers(s, !known.running && slices.Contains(found.epochs, c.newEpoch))
 		}
 		if err := c.beginEpoch(s, r, next); err != nil {
 			return nil, err

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 func TestObjectionsToACatalog(t *testing.T) {
@@ -22,20 +20,21 @@ func TestObjectionsToACatalog(t *testing.T) {
 		found finding
 		want  string // in the objection
 	}{
-		"the same":                      {known, finding{revision: 10, epochs: lineage{"a"}, receipts: kept}, ""},
-		"empty":                         {known, finding{revision: 1, blank: true}, "is empty"},
-		"another":                       {known, finding{revision: 99, epochs: lineage{"b"}, forgotten: 50}, "not the one"},
-		"older":                         {known, finding{revision: 9, epochs: lineage{"a"}, receipts: kept}, "older"},
-		"older, and written to since":   {known, finding{revision: 99, epochs: lineage{"a"}}, "older"},
-		"the receipt has been dropped":  {known, finding{revision: 99, epochs: lineage{"a"}, forgotten: 8}, ""},
-		"replaced":                      {known, finding{revision: 5, epochs: lineage{"a", "b"}}, ""},
-		"replaced under a running node": {running, finding{revision: 99, epochs: lineage{"a", "b"}, forgotten: 8}, "restart"},
-		"replaced with nothing lost":    {running, finding{revision: 11, epochs: lineage{"a", "b"}, receipts: kept}, ""},
-		"the one that was replaced":     {past{Revision: 5, Epochs: lineage{"a", "b"}}, finding{revision: 99, epochs: lineage{"a"}}, "loss=b"},
-		"a new node":                    {past{}, finding{revision: 1, blank: true}, ""},
-		"an upgrade":                    {past{Revision: 10, hasData: true}, finding{revision: 10}, ""},
-		"an upgrade to an older one":    {past{Revision: 10}, finding{revision: 9}, "loss=unnamed"},
-		"snapshots of no known catalog": {past{hasData: true}, finding{revision: 99, epochs: lineage{"b"}, blank: true}, "is empty"},
+		"the same":                        {known, finding{revision: 10, epochs: lineage{"a"}, receipts: kept}, ""},
+		"empty":                           {known, finding{revision: 1, blank: true}, "is empty"},
+		"another":                         {known, finding{revision: 99, epochs: lineage{"b"}, forgotten: 50}, "not the one"},
+		"older":                           {known, finding{revision: 9, epochs: lineage{"a"}, receipts: kept}, "older"},
+		"older, and written to since":     {known, finding{revision: 99, epochs: lineage{"a"}}, "older"},
+		"no trace of the command is left": {known, finding{revision: 99, epochs: lineage{"a"}, forgotten: 8}, "half a million"},
+		"only a page has the command":     {known, finding{revision: 99, epochs: lineage{"a"}, forgotten: 8, receipts: kept}, ""},
+		"replaced":                        {known, finding{revision: 5, epochs: lineage{"a", "b"}}, ""},
+		"replaced under a running node":   {running, finding{revision: 99, epochs: lineage{"a", "b"}, forgotten: 8}, "restart"},
+		"replaced with nothing lost":      {running, finding{revision: 11, epochs: lineage{"a", "b"}, receipts: kept}, ""},
+		"the one that was replaced":       {past{Revision: 5, Epochs: lineage{"a", "b"}}, finding{revision: 99, epochs: lineage{"a"}}, "loss=b"},
+		"a new node":                      {past{}, finding{revision: 1, blank: true}, ""},
+		"an upgrade":                      {past{Revision: 10, hasData: true}, finding{revision: 10}, ""},
+		"an upgrade to an older one":      {past{Revision: 10}, finding{revision: 9}, "loss=unnamed"},
+		"snapshots of no known catalog":   {past{hasData: true}, finding{revision: 99, epochs: lineage{"b"}, blank: true}, "is empty"},
 	} {
 		if err := test.past.objection(test.found); (err == nil) != (test.want == "") || !strings.Contains(fmt.Sprint(err), test.want) {
 			t.Errorf("%s: got %v, want %q", name, err, test.want)
@@ -84,7 +83,8 @@ func (r *resident) mustStart() client {
 func (c *cluster) restartOn(files disk) {
 	c.voters[0].kill()
 	c.voters[0].restoreDisk(files)
-	c.start()
+	c.voters[0].start()
+	c.voters[0].await("starting etcd")
 }
 
 // The catalog's revision has passed the node's by the time that the node starts.
@@ -95,6 +95,7 @@ func TestStartingNodeRefusesACatalogThatLacksWhatItKnew(t *testing.T) {
 			c := newCluster(t, 1, 0, "a").start()
 			a := c.resident("a")
 			node := a.mustStart()
+			c.join("other").stop() // it notes nothing, so it will vouch for any disk
 			bad := map[string]disk{"old": c.voters[0].saveDisk()}[name]
 			want := node.publish(t, 1).Snapshot.ID()
 			node.stop()
@@ -218,32 +219,12 @@ func TestVoterRefusesABackupThatWasCopiedOverItsFolder(t *testing.T) {
 	}
 }
 
-// Nothing on the voter's machine tells this from a backup that was restored on purpose.
-func TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J101")
-	c := newCluster(t, 1, 0, "a")
-	lone := c.voters[0]
-	lone.config.PeersFile = filepath.Join(lone.config.Dir, "peers.json")
-	node := c.start().resident("a").mustStart()
-	withdrawn := node.publish(t, 1).Snapshot.ID()
-	lone.kill()
-	old := lone.saveDisk()
-	c.start()
-	node.publish(t, 1)
-	node.stop()
-	c.restartOn(old)
-	if c.join("new").View().Functions["f"].Snapshot.ID() == withdrawn {
-		bug.Errorf("the withdrawn release is the current one again")
-	}
-}
-
 func TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J102")
 	c := newCluster(t, 1, 0, "a").start()
 	a := c.resident("a")
 	node := a.mustStart()
+	c.join("other").stop() // it notes nothing, so it will vouch for any disk
 	old := c.voters[0].saveDisk()
 	node.publish(t, 1)
 	node.stop()
@@ -253,8 +234,30 @@ func TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands(t *testing.T)
 		other.publish(t, 1)
 	}
 	must(t, other.forgetOldCommands(2))
-	if _, err := a.start(); !errors.Is(err, ErrRolledBack) {
-		bug.Errorf("the node joined a catalog that lacks its last release: %v", err)
+	_, err := a.start()
+	wantError(t, err, ErrRolledBack)
+}
+
+// The nodes left after different commands, so theirs lie at the start, the middle and the end of pages.
+func TestNodesReturnToACatalogThatHasSinceForgottenTheirCommands(t *testing.T) {
+	t.Parallel()
+	names := []string{"a", "b", "c", "d", "e", "f"}
+	c := newCluster(t, 1, 0, names...).start()
+	other := c.join("other")
+	var away []*resident
+	for i, name := range names {
+		other.publish(t, 1)
+		away = append(away, c.resident(name))
+		away[i].mustStart().stop()
+		if i%3 == 2 {
+			other.publish(t, 1)
+			must(t, other.forgetOldCommands(1+i%2))
+		}
+	}
+	other.publish(t, 1)
+	must(t, other.forgetOldCommands(2))
+	for _, node := range away {
+		node.mustStart()
 	}
 }
 

@@ -22,6 +22,9 @@ import (
 //	commands/ids/<id>              marks a Command that has taken effect
 //	commands/subjects/...          the ID of the last Command that changed something
 //	forgotten                      the revision up to which commands/ may lack keys
+//	history/<revision>             a page, for the receipts that are gone
+//	vouches/<node>                 the last term of a lone voter that the node has checked
+//	vouched                        the last one that enough nodes have
 //	rights/<node>/<function>/<id>  the parcel's count
 //	rights/<node>/holder           the one process that may write as <node>
 //	receipts/<node>/<id>           marks a write that must happen only once
@@ -45,6 +48,9 @@ const (
 	commandsRoot    = root + "commands/"
 	subjectsRoot    = commandsRoot + "subjects/"
 	forgottenKey    = root + "forgotten"
+	historyPrefix   = root + "history/"
+	vouchesPrefix   = root + "vouches/"
+	vouchedKey      = root + "vouched"
 )
 
 func memberKey(node string) string      { return membersPrefix + node }
@@ -54,6 +60,7 @@ func rightsPrefix(node string) string   { return ledgerPrefix + node + "/" }
 func holderKey(node string) string      { return rightsPrefix(node) + "holder" }
 func receiptsPrefix(node string) string { return receiptsRoot + node + "/" }
 func fenceKey(node string) string       { return root + "fences/" + node }
+func vouchKey(node string) string       { return vouchesPrefix + node }
 func holdKey(function string) string    { return fleetPrefix + "holds/" + function }
 func commandKey(id string) string       { return commandsRoot + "ids/" + id }
 

@@ -91,7 +91,7 @@ func (c *Catalog) RemoveNode(ctx context.Context, cmd Command, node string) erro
 		if r.get(memberKey(node)) == nil {
 			return nil, fmt.Errorf("node %s: %w", node, ErrNotFound)
 		}
-		return append(c.takeRights(r, node), clientv3.OpDelete(memberKey(node))), nil
+		return append(c.takeRights(r, node), clientv3.OpDelete(memberKey(node)), clientv3.OpDelete(vouchKey(node))), nil
 	}))
 }
 

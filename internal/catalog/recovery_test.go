@@ -176,7 +176,9 @@ func TestLoneVoterCannotGoBackUnnoticed(t *testing.T) {
 				t.Fatalf("the view went back to generation %d", got)
 			}
 			lone.kill()
-			lone.restoreDisk(good)
+			node.stop()
+			c.restartOn(good)
+			c.join("node") // the voter waits for it
 			if got := c.start().join("reader").generation(t); got != want {
 				t.Fatalf("generation %d from the restored disk, want %d", got, want)
 			}
@@ -189,12 +191,12 @@ func TestNodeCutOffDuringARollbackStops(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0, "node").start()
 	lone, node := c.voters[0], c.join("node")
+	c.join("other").stop() // it notes nothing, so it will vouch for any disk
 	old := lone.saveDisk()
 	node.publish(t, 1)
 	heal := c.cut("node", false)
-	lone.kill()
-	lone.restoreDisk(old)
-	other := c.start().join("other")
+	c.restartOn(old)
+	other := c.join("other")
 	for range 5 {
 		other.publish(t, 1)
 	}
