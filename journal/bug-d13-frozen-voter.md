@@ -8,6 +8,6 @@
 
 **Test.** `TestEtcdCannotSpareAVoterWhileAnothersIsFrozen` fails without it.
 
-**Cost.** The answer takes two more round trips, so `node drain` waits two seconds for it and not one. `status` still does not name such a voter.
+**Cost.** The answer takes two more round trips, so `node drain` waits two seconds for it and not one. `status` names such a voter since [J270](bug-j270-status-succeeds-beside-laggards.md).
 
 **Second reading.** Read, and its test run several times; nothing found. Rolling restarts across an upgrade were run with signals, not with `node stop`.

@@ -81,6 +81,13 @@ func (s *Server) Explain(ctx context.Context, request *apiv1.ExplainRequest) (*a
 
 // Status implements FleetService.
 func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
+	status := s.takeCensus(ctx)
+	status.VoterFaults = s.voterFaults(ctx, status)
+	return status, nil
+}
+
+// takeCensus names what does not answer, and never fails.
+func (s *Server) takeCensus(ctx context.Context) *apiv1.StatusResponse {
 	catalogError := s.catchUp(ctx)
 	view := s.config.Catalog.View()
 	status := &apiv1.StatusResponse{Members: describeMembers(view), Functions: describeFunctions(view), CatalogError: catalogError}
@@ -104,7 +111,7 @@ func (s *Server) Status(ctx context.Context, _ *apiv1.StatusRequest) (*apiv1.Sta
 	fleet := census{view, status, now}
 	status.Shortfalls, status.Readiness = fleet.shortfalls(), fleet.readiness()
 	status.Laggards = fleet.laggards()
-	return status, nil
+	return status
 }
 
 func stranded(ledger []catalog.Parcel, unreachable []*apiv1.Unreachable) (list []*apiv1.StrandedRights) {

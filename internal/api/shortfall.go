@@ -18,8 +18,7 @@ func (s *Server) shortfallsOf(ctx context.Context, function string) (warnings []
 	if fn := s.config.Catalog.View().Functions[function]; fn.Spec.Min == 0 && len(fn.Windows) == 0 {
 		return nil
 	}
-	status, _ := s.Status(ctx, &apiv1.StatusRequest{}) // it names what does not answer, and never fails
-	for _, shortfall := range status.Shortfalls {
+	for _, shortfall := range s.takeCensus(ctx).Shortfalls {
 		if shortfall.Function == function {
 			warnings = append(warnings, shortfall.Text)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -60,6 +61,17 @@ func (c *Catalog) proveVoter(ctx context.Context) error {
 	defer conn.Close()
 	_, err = etcdserverpb.NewKVClient(conn).DeleteRange(ctx, &etcdserverpb.DeleteRangeRequest{Key: []byte(root)})
 	return err
+}
+
+// Voters names the nodes that embed etcd, and none if that is external.
+func (c *Catalog) Voters() []string { return slices.Sorted(maps.Keys(c.voters)) }
+
+// CheckVoter says why a voter is of no use to etcd now. One that is about to stop still is.
+func (c *Catalog) CheckVoter(ctx context.Context, name string) error {
+	if s, err := c.askStanding(ctx, name); !s.HasLeader {
+		return err
+	}
+	return nil
 }
 
 // CanSpare says why etcd would have no quorum without a node. It is nil for one

@@ -1,15 +1,18 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/api/client"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 func statusCommand() *cobra.Command {
@@ -17,15 +20,16 @@ func statusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "List the nodes and functions, and what is wrong with them",
 		Long: `List the nodes and functions, and estimate how many instances each function would have, and
-how soon, if it needed its whole quota now. The command fails if a node or etcd does not
-answer, or if a function cannot start, or cannot have its min or its open windows.`,
+how soon, if it needed its whole quota now. The command fails if a node, etcd or one of
+its voters does not answer, if a node is behind or still serves a replaced revision, or if a
+function cannot start, or cannot have its min or its open windows.`,
 		Example: `  forktree status
   forktree status --json | jq -r '.unreachable[].node'`,
 		Args: cobra.NoArgs,
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = withCluster(func(cmd *cobra.Command, cluster *client.Client, _ []string) error {
-		status, err := cluster.Status(cmd.Context())
+		status, err := settledStatus(cmd.Context(), cluster)
 		if err != nil {
 			return err
 		}
@@ -39,12 +43,29 @@ answer, or if a function cannot start, or cannot have its min or its open window
 			printSplits(cmd.OutOrStdout(), status)
 		}
 		short := slices.ContainsFunc(status.Shortfalls, func(s *apiv1.Shortfall) bool { return !s.Future })
-		if short || len(status.Unreachable) > 0 || status.CatalogError != "" {
+		if short || lags(status) || len(status.Unreachable) > 0 || status.CatalogError != "" {
 			return Exit(exitFailed)
 		}
 		return err
 	})
 	return cmd
+}
+
+// settleWait is how long nodes get to follow a change that was made just now, and voters to end an election.
+const settleWait = 3 * time.Second
+
+func settledStatus(ctx context.Context, cluster *client.Client) (*apiv1.StatusResponse, error) {
+	for began := time.Now(); ; {
+		status, err := cluster.Status(ctx)
+		if err != nil || !lags(status) || time.Since(began) > settleWait || !poll.Sleep(ctx, settleWait/10) {
+			return status, err
+		}
+	}
+}
+
+// lags reports whether a node that answers is behind, or its voter is.
+func lags(status *apiv1.StatusResponse) bool {
+	return len(status.Laggards) > 0 || slices.ContainsFunc(status.VoterFaults, func(v *apiv1.VoterFault) bool { return !v.Removed })
 }
 
 func printNodes(w io.Writer, status *apiv1.StatusResponse) {
@@ -124,7 +145,7 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	if status.CatalogError != "" {
 		fmt.Fprintf(w, "\netcd does not answer: %s\nFunctions keep serving, but nothing can be deployed and no quota can move.\n", status.CatalogError)
 	}
-	if len(status.Unreachable)+len(status.Shortfalls)+len(status.Laggards) > 0 {
+	if len(status.Unreachable)+len(status.Shortfalls)+len(status.Laggards)+len(status.VoterFaults) > 0 {
 		fmt.Fprintln(w)
 	}
 	for _, shortfall := range status.Shortfalls {
@@ -135,6 +156,9 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	}
 	for _, laggard := range status.Laggards {
 		fmt.Fprintf(w, "%s.\n", laggard.Text)
+	}
+	for _, voter := range status.VoterFaults {
+		fmt.Fprintf(w, "%s.\n", voter.Text)
 	}
 	for _, node := range status.Nodes {
 		if node.Unconfirmed {

@@ -1518,7 +1518,9 @@ type StatusResponse struct {
 	// One for each function.
 	Readiness []*Readiness `protobuf:"bytes,8,rep,name=readiness,proto3" json:"readiness,omitempty"`
 	// Among the nodes that answered.
-	Laggards      []*Laggard `protobuf:"bytes,30,rep,name=laggards,proto3" json:"laggards,omitempty"`
+	Laggards []*Laggard `protobuf:"bytes,30,rep,name=laggards,proto3" json:"laggards,omitempty"`
+	// Empty while catalog_error is set.
+	VoterFaults   []*VoterFault `protobuf:"bytes,31,rep,name=voter_faults,json=voterFaults,proto3" json:"voter_faults,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1618,76 @@ func (x *StatusResponse) GetLaggards() []*Laggard {
 	return nil
 }
 
+func (x *StatusResponse) GetVoterFaults() []*VoterFault {
+	if x != nil {
+		return x.VoterFaults
+	}
+	return nil
+}
+
+// A VoterFault is an embedded voter that etcd cannot count on, other than an unreachable member.
+type VoterFault struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// For people to read.
+	Text string `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// Its node is no member.
+	Removed       bool `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoterFault) Reset() {
+	*x = VoterFault{}
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterFault) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterFault) ProtoMessage() {}
+
+func (x *VoterFault) ProtoReflect() protoreflect.Message {
+	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterFault.ProtoReflect.Descriptor instead.
+func (*VoterFault) Descriptor() ([]byte, []int) {
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *VoterFault) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *VoterFault) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *VoterFault) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 // A Laggard is a node that is not known to serve a function as the catalog says.
 type Laggard struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1633,7 +1705,7 @@ type Laggard struct {
 
 func (x *Laggard) Reset() {
 	*x = Laggard{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1717,7 @@ func (x *Laggard) String() string {
 func (*Laggard) ProtoMessage() {}
 
 func (x *Laggard) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[25]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1730,7 @@ func (x *Laggard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Laggard.ProtoReflect.Descriptor instead.
 func (*Laggard) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{25}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Laggard) GetNode() string {
@@ -1721,7 +1793,7 @@ type Readiness struct {
 
 func (x *Readiness) Reset() {
 	*x = Readiness{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1805,7 @@ func (x *Readiness) String() string {
 func (*Readiness) ProtoMessage() {}
 
 func (x *Readiness) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[26]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1818,7 @@ func (x *Readiness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
 func (*Readiness) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{26}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Readiness) GetFunction() string {
@@ -1840,7 +1912,7 @@ type Shortfall struct {
 
 func (x *Shortfall) Reset() {
 	*x = Shortfall{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1924,7 @@ func (x *Shortfall) String() string {
 func (*Shortfall) ProtoMessage() {}
 
 func (x *Shortfall) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[27]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1937,7 @@ func (x *Shortfall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
 func (*Shortfall) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{27}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Shortfall) GetFunction() string {
@@ -1900,7 +1972,7 @@ type StrandedRights struct {
 
 func (x *StrandedRights) Reset() {
 	*x = StrandedRights{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1912,7 +1984,7 @@ func (x *StrandedRights) String() string {
 func (*StrandedRights) ProtoMessage() {}
 
 func (x *StrandedRights) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[28]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1925,7 +1997,7 @@ func (x *StrandedRights) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StrandedRights.ProtoReflect.Descriptor instead.
 func (*StrandedRights) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{28}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StrandedRights) GetNode() string {
@@ -1961,7 +2033,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2045,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[29]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2058,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{29}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveNodeRequest) GetName() string {
@@ -2018,7 +2090,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2102,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[30]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2115,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{30}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
 }
 
 type DashboardRequest struct {
@@ -2054,7 +2126,7 @@ type DashboardRequest struct {
 
 func (x *DashboardRequest) Reset() {
 	*x = DashboardRequest{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2138,7 @@ func (x *DashboardRequest) String() string {
 func (*DashboardRequest) ProtoMessage() {}
 
 func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[31]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2151,7 @@ func (x *DashboardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardRequest.ProtoReflect.Descriptor instead.
 func (*DashboardRequest) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{31}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{32}
 }
 
 type DashboardResponse struct {
@@ -2091,7 +2163,7 @@ type DashboardResponse struct {
 
 func (x *DashboardResponse) Reset() {
 	*x = DashboardResponse{}
-	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2175,7 @@ func (x *DashboardResponse) String() string {
 func (*DashboardResponse) ProtoMessage() {}
 
 func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forktree_v1_fleet_proto_msgTypes[32]
+	mi := &file_forktree_v1_fleet_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2188,7 @@ func (x *DashboardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DashboardResponse.ProtoReflect.Descriptor instead.
 func (*DashboardResponse) Descriptor() ([]byte, []int) {
-	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{32}
+	return file_forktree_v1_fleet_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DashboardResponse) GetPath() string {
@@ -2236,7 +2308,7 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
 	"answeredBy\"\x0f\n" +
-	"\rStatusRequest\"\xe5\x03\n" +
+	"\rStatusRequest\"\xa1\x04\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1f.forktree.v1.NodeStatusResponseR\x05nodes\x12:\n" +
@@ -2248,7 +2320,13 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"shortfalls\x18\a \x03(\v2\x16.forktree.v1.ShortfallR\n" +
 	"shortfalls\x124\n" +
 	"\treadiness\x18\b \x03(\v2\x16.forktree.v1.ReadinessR\treadiness\x120\n" +
-	"\blaggards\x18\x1e \x03(\v2\x14.forktree.v1.LaggardR\blaggards\"\x82\x01\n" +
+	"\blaggards\x18\x1e \x03(\v2\x14.forktree.v1.LaggardR\blaggards\x12:\n" +
+	"\fvoter_faults\x18\x1f \x03(\v2\x17.forktree.v1.VoterFaultR\vvoterFaults\"N\n" +
+	"\n" +
+	"VoterFault\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x18\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\x82\x01\n" +
 	"\aLaggard\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -2312,7 +2390,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2339,76 +2417,78 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*MembersResponse)(nil),       // 22: forktree.v1.MembersResponse
 	(*StatusRequest)(nil),         // 23: forktree.v1.StatusRequest
 	(*StatusResponse)(nil),        // 24: forktree.v1.StatusResponse
-	(*Laggard)(nil),               // 25: forktree.v1.Laggard
-	(*Readiness)(nil),             // 26: forktree.v1.Readiness
-	(*Shortfall)(nil),             // 27: forktree.v1.Shortfall
-	(*StrandedRights)(nil),        // 28: forktree.v1.StrandedRights
-	(*RemoveNodeRequest)(nil),     // 29: forktree.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),    // 30: forktree.v1.RemoveNodeResponse
-	(*DashboardRequest)(nil),      // 31: forktree.v1.DashboardRequest
-	(*DashboardResponse)(nil),     // 32: forktree.v1.DashboardResponse
-	(*durationpb.Duration)(nil),   // 33: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 34: google.protobuf.Timestamp
-	(*Instance)(nil),              // 35: forktree.v1.Instance
-	(*Image)(nil),                 // 36: forktree.v1.Image
-	(*Event)(nil),                 // 37: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 38: forktree.v1.NodeStatusResponse
+	(*VoterFault)(nil),            // 25: forktree.v1.VoterFault
+	(*Laggard)(nil),               // 26: forktree.v1.Laggard
+	(*Readiness)(nil),             // 27: forktree.v1.Readiness
+	(*Shortfall)(nil),             // 28: forktree.v1.Shortfall
+	(*StrandedRights)(nil),        // 29: forktree.v1.StrandedRights
+	(*RemoveNodeRequest)(nil),     // 30: forktree.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),    // 31: forktree.v1.RemoveNodeResponse
+	(*DashboardRequest)(nil),      // 32: forktree.v1.DashboardRequest
+	(*DashboardResponse)(nil),     // 33: forktree.v1.DashboardResponse
+	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
+	(*Instance)(nil),              // 36: forktree.v1.Instance
+	(*Image)(nil),                 // 37: forktree.v1.Image
+	(*Event)(nil),                 // 38: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 39: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	33, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	33, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	34, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	34, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	33, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	34, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	34, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	35, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	35, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	36, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	36, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	37, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	37, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	35, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	38, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	36, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
 	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	38, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	39, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
 	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	28, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	27, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
-	26, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
-	25, // 23: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
-	0,  // 24: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 25: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 26: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 27: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 28: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 29: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 30: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 31: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 32: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 33: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 34: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	31, // 35: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	29, // 36: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 37: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 38: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 39: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 40: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 41: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 42: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 43: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 44: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 45: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 46: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	32, // 47: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	30, // 48: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	37, // [37:49] is the sub-list for method output_type
-	25, // [25:37] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	29, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	28, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	27, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
+	26, // 23: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
+	25, // 24: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
+	0,  // 25: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 26: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 27: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 28: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 29: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 30: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 31: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 32: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 33: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 34: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 35: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	32, // 36: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	30, // 37: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 38: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 39: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 40: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 41: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 42: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 43: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 44: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 45: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 46: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 47: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	33, // 48: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	31, // 49: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	38, // [38:50] is the sub-list for method output_type
+	26, // [26:38] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2424,7 +2504,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
