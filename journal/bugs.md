@@ -154,7 +154,9 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
-- [J102](bug-j102-receipt-forgotten.md): a node that was away for long does not notice that etcd was restored (open)
+- [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
+- [J270](bug-j270-status-succeeds-beside-laggards.md): `status` succeeded beside a lagging node or a frozen voter
+- [J271](bug-j271-move-sets-off-a-crash.md): a move of copies could set off a test's crash
 - [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
 - [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asks for no remainder ends early in a clone (open)

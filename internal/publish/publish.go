@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -51,6 +52,9 @@ const (
 	StepReplicated = "publish-replicated" // the second node has answered
 	StepCommitted  = "publish-committed"  // before the client hears of it
 )
+
+// StepMoving comes before StepAsked if the snapshot is published already, as in a repair or a drain.
+const StepMoving = "replica-moving"
 
 // Steps lists the labels in the order in which a deploy passes them.
 var Steps = []string{StepWarmed, StepSaved, StepAsked, StepStored, StepReplicated, StepCommitted}
@@ -121,6 +125,9 @@ func (p *Publisher) Run(ctx context.Context) {
 // Store returns once this node has a verified copy synced to disk, fetched
 // from sources if need be. The copy is safe from collection for a good while.
 func (p *Publisher) Store(ctx context.Context, m snapshot.Manifest, sources []string) error {
+	if referred(maps.Values(p.config.Catalog.View().Functions))[m.ID()] {
+		p.config.Step(StepMoving)
+	}
 	p.config.Step(StepAsked)
 	_ = p.shelf.verify(m.ID()) // a copy that was not listed has not been read for any length of time
 	if _, err := p.shelf.ensure(ctx, m, sources); err != nil {

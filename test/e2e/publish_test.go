@@ -79,7 +79,8 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 	for _, victim := range []*local.Node{first, second} {
 		for _, step := range steps[victim] {
 			t.Logf("%s crashes after %s", victim.Name, step)
-			victim.Env = []string{"FORKTREE_LAB_CRASH_AT=" + step}
+			// A published copy may be moved at any time, and only the deploy is to set the crash off.
+			victim.Env = []string{"FORKTREE_LAB_CRASH_AT=" + step, "FORKTREE_LAB_STALL_AT=" + publish.StepMoving}
 			clustertest.Restart(t, victim)
 			version++
 			fn, module = checkoutVersion(t, version)
@@ -110,7 +111,7 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 			}
 			mustServe(t, witness, now.Snapshot, oldVersion)
 
-			// A copy that was still to be moved would set off the next round's crash before its deploy did.
+			// A copy that had to stay in the first site moves once the other is back.
 			clustertest.Eventually(t, func() error {
 				if stored := current(t, witness).StoredOn; !slices.Contains(stored, second.Name) {
 					return fmt.Errorf("the copies are still on %v", stored)

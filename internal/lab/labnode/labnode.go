@@ -24,6 +24,9 @@ const FlagName = "lab"
 // reaching the step of publishing that it holds the label of.
 const CrashAtVariable = "FORKTREE_LAB_CRASH_AT"
 
+// StallAtVariable names another, which counts only beside that one. Whatever reaches its step goes no further.
+const StallAtVariable = "FORKTREE_LAB_STALL_AT"
+
 // Settings are all that the lab tells a node. The zero value changes nothing.
 type Settings struct {
 	Policy    string                   `json:"policy,omitempty"`
@@ -60,6 +63,8 @@ func (s *Settings) Apply(config *node.Config) (err error) {
 		config.Hooks.PublishStep = func(step string) {
 			if step == label {
 				syscall.Kill(os.Getpid(), syscall.SIGKILL)
+			}
+			if step == label || step == os.Getenv(StallAtVariable) {
 				select {}
 			}
 		}
