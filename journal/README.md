@@ -27,6 +27,7 @@ Read these first, in this order.
 - [etcd-recovery](etcd-recovery.md): a voter never trusts its own disk
 - [fencing](fencing.md): taking a dead node's rights with no clock, and a model of the ledger
 - [restarts](restarts.md): catching up from other nodes while etcd is down
+- [small-findings](small-findings.md): what became of a review's small findings, and limits that no fix can lift
 - [holds](holds.md): keeping a held total through changes of planner
 - [splits](splits.md): one lead whichever nodes die, and whichever links are cut
 - [client-memory](client-memory.md): one budget for what clients hold, and how a hang-up is seen

@@ -26,7 +26,7 @@ In both records each extra process appeared within 10 ms after a real instance o
 That fits a warden's child before it has become CRIU: [J130](bug-j130-criu-counted-as-an-instance.md). 1cf09d3 had that child too, though the checker never caught it there;
 on a crowded machine it presumably waits longer for its exec. The whole run at 312b6d7 came before the fix, so P43 held there by luck. The runs from f69b9c6 on have the fix.
 
-[The promise](../docs/promises.md) now exempts a warm-up's process and its trial clones, which need no right. At 1cf09d3 it did not mention them.
+[The promise](../docs/promises.md) now exempts a warm-up's process and its trial clones, which need no right. At 1cf09d3 it did not mention them. [Why that is no weaker](small-findings.md#do-a-deploys-processes-count-against-the-quota).
 
 ## Orders and charges
 

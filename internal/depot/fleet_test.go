@@ -54,11 +54,12 @@ func TestMain(m *testing.M) {
 }
 
 type part struct {
-	Do          string // "serve", "clone", "crash" or "fill-disk"
+	Do          string // "serve", "clone", "crash", "rekey", "salvage" or "fill-disk"
 	Layout      layout
 	Name        string
 	Dir         string
 	CrashAt     string
+	Manifest    []byte
 	MemoryBytes int64
 }
 
@@ -68,6 +69,11 @@ func (p part) play() error {
 		return playPryingClone(p.MemoryBytes)
 	case "crash":
 		return saveAndCrash(p.Dir, p.CrashAt)
+	case "rekey":
+		_, err := Open(Config{Dir: p.Dir, Keys: []snapshot.Key{newKey, formerKey}, Hooks: crashAt(p.CrashAt)})
+		return err
+	case "salvage":
+		return salvageAndCrash(p)
 	case "fill-disk":
 		return saveOnSmallDisk(p.Dir)
 	}

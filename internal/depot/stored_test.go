@@ -125,13 +125,17 @@ func TestCrashAtEachStepOfStoring(t *testing.T) {
 	}
 }
 
-func saveAndCrash(dir, step string) error {
-	d, err := Open(Config{Dir: dir, Hooks: Hooks{AtStep: func(label string) {
+func crashAt(step string) Hooks {
+	return Hooks{AtStep: func(label string) {
 		if label == step {
 			syscall.Kill(os.Getpid(), syscall.SIGKILL)
 			select {}
 		}
-	}}})
+	}}
+}
+
+func saveAndCrash(dir, step string) error {
+	d, err := Open(Config{Dir: dir, Hooks: crashAt(step)})
 	if err != nil {
 		return err
 	}

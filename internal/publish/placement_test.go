@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -142,4 +143,32 @@ func TestCopiesThatAreDamagedAlikeAreRebuiltFromAThirdHolder(t *testing.T) {
 		f[name].run(t)
 	}
 	f.awaitHolders(t, m, "a1", "b1")
+}
+
+// The draining node dies while its successor is at a step, and its disk goes with it.
+func TestDrainingNodeThatDiesAtAnyStepLeavesTwoCopiesInTheEnd(t *testing.T) {
+	for _, step := range []string{StepMoving, StepAsked, StepStored} {
+		t.Run(step, func(t *testing.T) {
+			f := newFleet(t, "a1", "a2", "b1")
+			f["a1"].timing.probe, f["a1"].timing.unreachable = defaultTiming.probe, defaultTiming.unreachable
+			m := f["a1"].deploy(t).Snapshot
+			f.setDraining(t, "a1")
+			life, die := context.WithCancel(t.Context())
+			defer die()
+			f["a2"].onStep = func(label string) {
+				if label == step {
+					die()
+				}
+			}
+			if f["a1"].HandOver(life) == nil {
+				t.Fatal("the hand-over outlived its node")
+			}
+			f["a1"].frozen.Store(true)
+			must(t, os.Remove(f["a1"].config.Depot.Path(m.ID())))
+			f["a2"].run(t)
+			f["b1"].run(t)
+			f["b1"].awaitListed(t, "a2", "b1")
+			f.awaitHolders(t, m, "a2", "b1")
+		})
+	}
 }
