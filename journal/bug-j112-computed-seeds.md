@@ -1,17 +1,17 @@
-# J112: a generator with a computed constant for a seed differed in each life (open in part)
+# J112: a generator with a computed constant for a seed differed in each life
 
 **How it showed.** A seat map's generator, seeded with a name's hash, gave other numbers in each life. Replicas of a server agree on them.
 
 **Cause.** The fix for [G1](bug-g1-seeded-generators.md) renews every generator whose seed is not written in the program. One start cannot tell a computed constant from a random seed.
 
-**Fix.** A generator keeps a digest of such a seed. If a cold start has any, the deploy rehearses a second one, with its clock some 400 days ahead, and
+**First fix.** A generator keeps a digest of such a seed. If a cold start has any, the deploy rehearses a second one, with its clock some 400 days ahead, and
 generators whose digests both starts had are kept. The rehearsal ends at its first call, or when it has as many seeds as the first start, so nothing outside sees it.
 
 **Tests.** `TestGeneratorWithAComputedSeedIsLeftAlone`, which was an expected failure, and `TestGeneratorSeededFromTheDayOrTheHostIsRenewed`.
 
 **Cost.** Part of a second start, whose output is logged again, for a program with any such seed. A new import, `go_common`, and the state's new field `Seeds`. An older node cannot run such a module.
 
-**What is left.** A seed that is made after the first call or in the sample request is still renewed (`TestGeneratorWithASeedComputedAfterACallIsLeftAlone`, an expected failure). A whole
+**What that left.** A seed that is made after the first call or in the sample request is still renewed (`TestGeneratorWithASeedComputedAfterACallIsLeftAlone`, an expected failure). A whole
 second start would see it, but would repeat start-up's calls, and was not tried. So is every computed seed of a program that asked for its host's name or its process id: those are the
 same in all cold starts, and repeated codes are worse.
 
@@ -21,4 +21,16 @@ Found: as the fix was first written, a seed hashed from `sdk.Identity()` in star
 before the fix they did not. In a copy, making an empty `Identity` count as asking for the host's name cured it. A bare `os.Getpid()` or `os.Getppid()` as the seed repeats too, as it did before
 the fix, because it is small. Only read: a seed with few possible values can agree in both starts by chance, and is then kept. `TestGeneratorWithAComputedSeedIsLeftAlone` is stricter than it was: two clones, and no expected failure.
 
-That cure is in: `sdk.Identity` in an `init` function counts as asking for the host's name, and is warned of likewise. Its case in `TestGeneratorSeededFromTheDayOrTheHostIsRenewed` failed before. The bare process id is known issue J8.
+That cure is in: `sdk.Identity` in an `init` function counts as asking for the host's name, and is warned of likewise. Its case in `TestGeneratorSeededFromTheDayOrTheHostIsRenewed` failed before. The bare process id was [J8](bug-j8-seed-from-the-process-id.md).
+
+**Reading of that cure.** It held only while `init` ran. A seed made of the identity later was renewed just because the rehearsal never got so far, and a program that merely logged its identity lost all its computed seeds.
+
+**Second fix.** One rule in place of the search of the module, the small numbers and the warning: a seed is kept if no other start that got so far lacks it. Each start draws its own host name and process id.
+The rehearsal has an identity too, is given the first start's answers from a record, and goes on through the sample. A record cannot tell a host's constant from a sequence's next number, so a seed that
+follows a call, or that the rehearsal did not reach, must also come up in a real second start. A refresh is treated alike. `seeds_test.go` has fifteen programs.
+
+**Its cost.** Every program that seeds a generator is rehearsed up to its last seed. One with a constant seed after a call runs its start-up, or its refresh hook, twice, calls included.
+The node keeps up to 64 MB of a start's answers. Two more imports, `go_seed` and `go_rehearsal`.
+
+**Its limits.** A seed with few values, such as the process id modulo 4, agrees by chance as often as in two replicas. Past 4,096 seeds only small ones are kept. If the rehearsal fails early, a seed from the date
+is kept, as by replicas that start on one day. If the real second start fails, the deploy warns, and the seeds that it missed are renewed.

@@ -111,6 +111,7 @@ func warn() {
 //go:wasmexport forktree_refresh
 func refresh(size uint32) {
 	goruntime.Reseed(false)
+	goruntime.NameProcess("", 0) // each start draws its own
 	input := host.Take(nil, size)
 	goruntime.Pin()
 	followClock()

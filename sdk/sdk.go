@@ -14,8 +14,8 @@
 // docs/differences.md lists all that differs from a normal server.
 //
 // Each life gets new values from crypto/rand, math/rand and math/rand/v2, also from
-// generators of its own that were not seeded with a constant, and starts with every
-// sync.Pool empty. Other generators and ids that the function made itself are
+// generators of its own whose seeds would differ between replicas, and starts with
+// every sync.Pool empty. Other generators and ids that the function made itself are
 // copied with the rest of memory, so renew them in AfterClone.
 //
 // The package compiles for any platform, so handlers can be tested as usual.
@@ -71,6 +71,9 @@ func Identity() string {
 	if host.Initialising() {
 		// What start-up makes of it is the same in all clones, as with the host's name.
 		_, _ = os.Hostname()
+	}
+	if function.identity == "" && host.Rehearsing() {
+		return host.RehearsalIdentity // so that a seed which is made of it is renewed
 	}
 	return function.identity
 }

@@ -23,7 +23,10 @@ var identity = func() string {
 	if host.Initialising() { // asking then would be warned of
 		return ""
 	}
-	return sdk.Identity()
+	if life := sdk.Identity(); life != host.RehearsalIdentity {
+		return life
+	}
+	return ""
 }
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that

@@ -5,6 +5,7 @@
 set -e
 
 # On WebAssembly, package syscall gives constants for the host name and the process id.
+# A start draws its own, so that the next one shows which seeds come from them.
 edit_syscall() {
 	sed -e 's/return "wasip1", nil$/return askProcess().host, nil/' \
 		-e '/^func Getpid/,/^}/s/return 3$/return askProcess().id/' "$1"
@@ -12,14 +13,19 @@ edit_syscall() {
 		type process struct { host string; id int; asked bool }
 		var thisProcess process
 		func askProcess() process {
-			if thisProcess.asked = true; thisProcess.id == 0 { return process{host: "snapshot", id: 3} }
+			if thisProcess.asked = true; thisProcess.id == 0 {
+				var b [4]byte
+				RandomGet(b[:])
+				thisProcess.host, thisProcess.id = "snapshot-", 2+(int(b[0])<<16|int(b[1])<<8|int(b[2]))%(1<<22-2)
+				for rest := thisProcess.id<<8 | int(b[3]); rest > 0; rest /= 10 { thisProcess.host += string(rune('0' + rest%10)) }
+			}
 			return thisProcess
 		}
 	END
 }
 
-# A generator that is seeded before a snapshot, and not with a constant, notes the generation
-# that will have to renew it, and above that its seed's digest. That is 0 in one that nobody renews.
+# A generator that is seeded before a snapshot notes the generation that will have to renew it,
+# and above that its seed's digest. That is 0 in one that nobody renews.
 lineage() {
 	cat <<-'END'
 		var thisLineage struct { generation uint32; isClone bool }
@@ -28,17 +34,18 @@ lineage() {
 		func isConstant(seed unsafe.Pointer, size uint32) bool
 		//go:wasmimport forktree go_common
 		func isCommon(digest uint32) bool
+		//go:wasmimport forktree go_seed
+		func noteSeed(digest uint32) bool
 		func heirOf[Seed any](seeds ...Seed) uint64 {
+			if thisLineage.isClone { return 0 }
+			size, digest := unsafe.Sizeof(seeds[0]), uint64(0xcbf29ce484222325) // FNV-1a
+			for _, b := range unsafe.Slice((*byte)(unsafe.Pointer(&seeds[0])), int(size)*len(seeds)) {
+				digest = (digest ^ uint64(b)) * 0x100000001b3
+			}
+			short := uint32(digest>>32^digest) | 1
+			noted := noteSeed(short)
 			for i := range seeds {
-				if size := unsafe.Sizeof(seeds[i]); !thisLineage.isClone && !isConstant(unsafe.Pointer(&seeds[i]), uint32(size)) {
-					digest := uint64(0xcbf29ce484222325) // FNV-1a
-					for _, b := range unsafe.Slice((*byte)(unsafe.Pointer(&seeds[0])), int(size)*len(seeds)) {
-						digest = (digest ^ uint64(b)) * 0x100000001b3
-					}
-					short := uint32(digest>>32^digest) | 1
-					isCommon(short)
-					return uint64(short)<<32 | uint64(thisLineage.generation+1)
-				}
+				if noted || !isConstant(unsafe.Pointer(&seeds[i]), uint32(size)) { return uint64(short)<<32 | uint64(thisLineage.generation+1) }
 			}
 			return 0
 		}

@@ -42,6 +42,8 @@ type instance struct {
 	trial    *preflight.Trial // nil unless a deploy watches its calls
 	state    wire.State       // of its snapshot; set before its first order
 
+	transcript *transcript // nil unless this is a start that leads to a capture
+
 	life       atomic.Pointer[life]
 	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life
 	retiring   chan struct{}
@@ -239,6 +241,7 @@ func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.S
 		MaxMessageBytes:  in.fn.MaxMessageBytes(),
 		Grace:            in.fn.Grace,
 		RestLimit:        in.fn.WarmupTimeout / 4,
+		Rehearsal:        in.transcript.isRehearsal(),
 		State:            state,
 	})
 	if err == nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	oldrand "math/rand"
 	"math/rand/v2"
 	"net/http"
@@ -353,50 +352,6 @@ func TestOwnGeneratorsDifferInEachLifeUnlessTheirSeedIsConstant(t *testing.T) {
 			t.Errorf("the constant seeds gave %s, and here %s", got, constant)
 		}
 		wearOut(t, clone)
-	}
-}
-
-// firstSeats returns what two clones draw first from the seat map's generator.
-func firstSeats(t *testing.T, background string) []string {
-	u := newUpstream(t)
-	s := u.subject(t, background)
-	for range 2 {
-		get(t, s.clone(t), "/seat?url="+u.URL)
-	}
-	return u.takeBuyers()
-}
-
-func seatOf(show string) string {
-	return fmt.Sprint(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(show))), 1).Uint64())
-}
-
-func TestGeneratorWithAComputedSeedIsLeftAlone(t *testing.T) {
-	if got, want := firstSeats(t, ""), seatOf("the show"); !slices.Equal(got, []string{want, want}) {
-		t.Errorf("clones drew %s, and a server draws %s", got, want)
-	}
-}
-
-func TestGeneratorSeededFromTheDayOrTheHostIsRenewed(t *testing.T) {
-	for _, kind := range []string{"seed from the day", "seed from the host", "seed from the identity"} {
-		if got := firstSeats(t, kind); len(got) != 2 || got[0] == got[1] {
-			t.Errorf("%s: clones drew %s", kind, got)
-		}
-	}
-}
-
-func TestGeneratorSeededFromTheProcessIDAloneIsRenewed(t *testing.T) {
-	bug := testenv.KnownBug(t, "J8")
-	if got := firstSeats(t, "seed from the process id"); len(got) != 2 {
-		t.Fatalf("clones drew %s", got)
-	} else if got[0] == got[1] {
-		bug.Errorf("clones drew %s", got)
-	}
-}
-
-func TestGeneratorWithASeedComputedAfterACallIsLeftAlone(t *testing.T) {
-	bug := testenv.KnownBug(t, "J112")
-	if got, want := firstSeats(t, "seed after a call"), seatOf("the encore"); !slices.Equal(got, []string{want, want}) {
-		bug.Errorf("clones drew %s, and a server draws %s", got, want)
 	}
 }
 

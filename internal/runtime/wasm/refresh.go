@@ -19,7 +19,7 @@ import (
 
 // Refresh implements runtime.Refresher.
 func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (_ snapshot.Contents, _ io.Closer, err error) {
-	w := &warmup{runtime: r, ctx: ctx, fn: fn}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, transcript: &transcript{}}
 	defer func() {
 		if err != nil {
 			w.Close()
@@ -33,6 +33,12 @@ func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *im
 	if err := w.inNewProcess(func(in *instance) error { return w.refresh(in, input) }); err != nil {
 		return snapshot.Contents{}, nil, fmt.Errorf("the refresh hook: %w", err)
 	}
+	w.keepCommonSeeds(func(other *warmup, in *instance) error {
+		if err := other.copyImage(img); err != nil {
+			return err
+		}
+		return other.refresh(in, input)
+	}, runtime.Warner(progress))
 	contents, err := w.examine(progress)
 	return contents, w, err
 }
@@ -43,11 +49,13 @@ func (w *warmup) copyImage(img *image.Image) (err error) {
 	if m.Runtime != manifest.RuntimeWasm || json.Unmarshal(m.State, &w.state) != nil || w.state.MemoryBytes != m.MemoryBytes {
 		return errors.New("only a WebAssembly function can be refreshed; deploy this one again")
 	}
-	if w.code, err = copyToMemory("forktree-code", img.CodeFile(), m.CodeBytes); err != nil {
-		return err
-	}
-	if err := memfile.Seal(w.code); err != nil {
-		return err
+	if w.code == nil { // a repeated refresh shares it
+		if w.code, err = copyToMemory("forktree-code", img.CodeFile(), m.CodeBytes); err != nil {
+			return err
+		}
+		if err := memfile.Seal(w.code); err != nil {
+			return err
+		}
 	}
 	if w.memory, err = copyToMemory("forktree-warmup", img.MemoryFile(), m.MemoryBytes); err != nil {
 		return err
@@ -68,6 +76,7 @@ func copyToMemory(name string, from *os.File, size int64) (*os.File, error) {
 
 func (w *warmup) refresh(in *instance, input []byte) error {
 	deadline := time.Now().Add(w.fn.WarmupTimeout)
+	in.transcript = w.transcript
 	in.turn.Lock()
 	err := in.load(deadline, w.code, w.memory, w.state)
 	in.turn.Unlock()

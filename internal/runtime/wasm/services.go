@@ -68,6 +68,20 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	if kind == wire.Secret {
 		return l.in.lookUpSecret(string(payload))
 	}
+	switch t := l.in.transcript; {
+	case kind == wire.Seed:
+		if t.noteSeed(payload) {
+			l.in.kill(errRehearsed)
+		}
+		return nil, nil
+	case t.isRehearsal():
+		call, found := t.first.replay(kind, payload)
+		if !found {
+			l.in.kill(errRehearsed)
+			return nil, errRehearsed
+		}
+		return call.answer, call.err
+	}
 	if trial := l.in.trial; trial != nil {
 		call := describe(kind, payload)
 		call.Later = l.in.laterTicks.Load()
@@ -88,6 +102,7 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 		answer, err = l.database.Do(ctx, payload)
 	}
 	l.noteOutcome(kind, payload, answer, err)
+	l.in.transcript.record(kind, payload, answer, err)
 	return answer, err
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,7 @@ type warmup struct {
 	trials       atomic.Int32          // clones started so far
 	reads        preflight.Reads       // of the cold start
 	sightings    [][]hostcall.Sighting // of the first trial clone, by round
+	transcript   *transcript           // of the start, until its seeds are judged
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
@@ -49,7 +49,7 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 	if err := checkGoProgram(fn, module); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}, transcript: &transcript{}}
 	steps := []struct {
 		name string
 		run  func(*instance) error
@@ -64,7 +64,7 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", strings.Split(step.name, ",")[0], err)
 		}
 	}
-	w.state.Seeds = w.commonSeeds()
+	w.keepCommonSeeds((*warmup).coldStart, runtime.Warner(progress))
 	contents, err := w.examine(progress)
 	if err != nil {
 		w.Close()
@@ -113,7 +113,7 @@ func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload
 // first, so that whatever it sets up on first use is in the snapshot too.
 func (w *warmup) coldStart(in *instance) error {
 	deadline := time.Now().Add(w.fn.WarmupTimeout)
-	in.trial = &preflight.Trial{Observe: w.reads.Add}
+	in.trial, in.transcript = &preflight.Trial{Observe: w.reads.Add}, w.transcript
 	err := w.boot(in, deadline)
 	if err == nil {
 		err = w.sample(in, deadline)
@@ -138,39 +138,6 @@ func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
 		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Boot, w.module)
 	}
 	return err
-}
-
-// commonSeeds returns those of the cold start's seeds that a second start has too, so that
-// replicas would agree on them. In any doubt a seed is left out, and its generator is renewed.
-func (w *warmup) commonSeeds() (common []uint32) {
-	// A warning means that a seed may come from the host's name or the process id, which
-	// are the same in all cold starts.
-	if len(w.state.Seeds) == 0 || w.warning != "" {
-		return nil
-	}
-	err := w.inNewProcess(func(in *instance) error {
-		memory, err := memfile.New("forktree-warmup", w.fn.MemoryLimitBytes)
-		if err != nil {
-			return err
-		}
-		defer memory.Close()
-		deadline := time.Now().Add(w.fn.WarmupTimeout)
-		in.turn.Lock()
-		err = in.load(deadline, w.code, memory, wire.State{Release: w.state.Release, Seeds: w.state.Seeds})
-		in.turn.Unlock()
-		if err != nil {
-			return err
-		}
-		seeds, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Rehearse, w.module)
-		if err != nil {
-			return err
-		}
-		return json.Unmarshal(seeds, &common)
-	})
-	if err != nil {
-		return nil
-	}
-	return slices.DeleteFunc(common, func(seed uint32) bool { return !slices.Contains(w.state.Seeds, seed) })
 }
 
 func (w *warmup) capture(in *instance, deadline time.Time) error {

@@ -18,6 +18,9 @@ const (
 	Database = hostcall.ServiceDatabase
 )
 
+// RehearsalIdentity is what a rehearsal has for the identity that other starts lack.
+const RehearsalIdentity = "rehearsal/0"
+
 // Call sends the node a payload and waits for its answer. It sends nothing if ctx
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once. Calls that may all stall together have the same to.

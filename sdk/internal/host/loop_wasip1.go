@@ -153,3 +153,9 @@ func awaitEvent(deadline int64) (inTime bool) {
 
 // Initialising reports whether the init functions are still running.
 func Initialising() bool { return !exported }
+
+//go:wasmimport forktree go_rehearsal
+func isRehearsal() bool
+
+// Rehearsing reports whether this start is thrown away, and only shows the deploy its seeds.
+func Rehearsing() bool { return isRehearsal() }

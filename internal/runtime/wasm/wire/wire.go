@@ -38,7 +38,6 @@ const (
 	Compile   Kind = iota + 1 // a module; Done holds its machine code
 	Load                      // Setup, with the code and memory files
 	Boot                      // the module, for its data; runs the cold start
-	Rehearse                  // as Boot, but it makes no call, and answers with its State.Seeds in JSON
 	Capture                   // Done holds the State
 	Restore                   // Life; starts an instance from the snapshot, in place of any before it
 	Invoke                    // a request; Done holds the response and a Ticket
@@ -65,7 +64,11 @@ const (
 	Database                     // a message for package pgpool
 	BlockingSQL                  // the same in the format of the import "sql"
 	Secret                       // a secret's name
+	Seed                         // the uint32 digest of a generator's seed, before a snapshot
 )
+
+// MostSeeds bounds the calls of that kind in one start.
+const MostSeeds = 4096
 
 // Notices, from the worker.
 const (
@@ -102,6 +105,7 @@ type Setup struct {
 	MaxMessageBytes  int
 	Grace            time.Duration
 	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
+	Rehearsal        bool          // the start only shows its seeds, with its clocks far ahead
 	State            State         // zero before a cold start
 }
 
@@ -116,8 +120,7 @@ type State struct {
 	Schedules bool `json:",omitempty"`
 	// Loops is what the deploy's trial found out about the guest's loops. Each life is told.
 	Loops []byte `json:",omitempty"`
-	// Seeds holds the digests of the seeds that Go's generators keep, since a second start had
-	// them too. In the answer to Capture, and for Rehearse, it holds all of the first start's.
+	// Seeds holds the digests of the seeds that Go's generators keep, since other starts had them too.
 	Seeds []uint32 `json:",omitempty"`
 	// Release names the deploy that the snapshot comes from; a refresh keeps it.
 	// Only the node uses it.

@@ -34,9 +34,6 @@ func (w *worker) startCall(args []uint64) (int32, error) {
 }
 
 func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeoutMillis uint64) error {
-	if w.rehearses {
-		return errRehearsed
-	}
 	if size > uint64(w.setup.MaxMessageBytes) {
 		w.replies = append(w.replies, reply{id, []byte("the request is too long; raise max_body_kb in the manifest"), true})
 		return nil
@@ -45,7 +42,11 @@ func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeout
 	if err != nil {
 		return err
 	}
-	message := littleEndian.AppendUint64(make([]byte, 0, wire.CallIDBytes+wire.TimeoutBytes+size), uint64(id))
+	return w.sendPayload(kind, id, payload, timeoutMillis)
+}
+
+func (w *worker) sendPayload(kind wire.Kind, id wire.CallID, payload []byte, timeoutMillis uint64) error {
+	message := littleEndian.AppendUint64(make([]byte, 0, wire.CallIDBytes+wire.TimeoutBytes+len(payload)), uint64(id))
 	return w.calls.Send(kind, append(littleEndian.AppendUint32(message, uint32(timeoutMillis)), payload...))
 }
 
@@ -62,19 +63,28 @@ func (w *worker) blockingCall(kind wire.Kind) hostFunc {
 			timeoutMillis = args[2]
 		}
 		w.usedBlockingSQL = w.usedBlockingSQL || kind == wire.BlockingSQL
-		err := w.sendCall(kind, wire.Blocking, args[0], args[1], timeoutMillis)
-		for ; err == nil; err = w.readMessage() {
-			at := slices.IndexFunc(w.replies, func(r reply) bool { return r.call == wire.Blocking })
-			if at < 0 {
-				continue
-			}
-			r := w.replies[at]
-			if w.input, w.replies = r.bytes, slices.Delete(w.replies, at, at+1); r.failed {
-				return -int32(len(r.bytes)), nil
-			}
-			return int32(len(r.bytes)), nil
+		if err := w.sendCall(kind, wire.Blocking, args[0], args[1], timeoutMillis); err != nil {
+			return 0, err
 		}
-		return 0, err
+		r, err := w.awaitBlocking()
+		if w.input = r.bytes; r.failed {
+			return -int32(len(r.bytes)), err
+		}
+		return int32(len(r.bytes)), err
+	}
+}
+
+// awaitBlocking returns the reply to the call for which the whole guest waits.
+func (w *worker) awaitBlocking() (reply, error) {
+	for {
+		if at := slices.IndexFunc(w.replies, func(r reply) bool { return r.call == wire.Blocking }); at >= 0 {
+			r := w.replies[at]
+			w.replies = slices.Delete(w.replies, at, at+1)
+			return r, nil
+		}
+		if err := w.readMessage(); err != nil {
+			return reply{}, err
+		}
 	}
 }
 

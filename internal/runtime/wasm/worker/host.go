@@ -62,6 +62,8 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "cancel", "i", w.cancelCall),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
 		w.define(hostModule, "go_constant", "ii:i", w.isConstant),
+		w.define(hostModule, "go_seed", "i:i", w.noteSeed),
+		w.define(hostModule, "go_rehearsal", ":i", w.isRehearsal),
 		w.define(hostModule, "go_common", "i:i", w.isCommon),
 		w.define(hostModule, "fetch", "iii:i", w.blockingCall(wire.HTTP)),
 		w.define(hostModule, "sql", "iii:i", w.blockingCall(wire.BlockingSQL)),

@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -29,7 +28,6 @@ func (w *worker) boot(module []byte) (err error) {
 		return err
 	}
 	g := w.guest
-	w.source = bytes.Clone(module) // the next order takes its buffer
 	if err := w.shareMemory(); err != nil {
 		return err
 	}
@@ -100,7 +98,6 @@ func (w *worker) capture() ([]byte, error) {
 		Wall:        w.clock.wall(),
 		Schedules:   g.serve != nil,
 		Warning:     string(warning),
-		Seeds:       w.seeds,
 	})
 }
 

@@ -66,13 +66,10 @@ type worker struct {
 	memory *os.File
 	clock  *clock
 
-	source    []byte   // the module, after a cold start
-	searches  int      // of source, for seeds
-	seeds     []uint32 // the digests of a cold start's other seeds
-	rehearses bool     // the cold start is only to show those
-	guest     *guest
-	input     []byte // what the guest's next call of "take" gets
-	response  []byte
+	seeds    int // that the guest has told of
+	guest    *guest
+	input    []byte // what the guest's next call of "take" gets
+	response []byte
 
 	// For a guest with a scheduler.
 	serving     bool   // it runs serveExport between orders
@@ -138,8 +135,6 @@ func (w *worker) obeyNext() error {
 		err = w.load(payload)
 	case wire.Boot:
 		err = w.boot(payload)
-	case wire.Rehearse:
-		result, err = w.rehearse(payload)
 	case wire.Refresh:
 		err = w.refresh(payload)
 	case wire.Capture:
@@ -175,7 +170,9 @@ func (w *worker) load(setup []byte) error {
 	if err := w.refuseOtherWASI(); err != nil {
 		return err
 	}
-	w.clock = resumeClock(w.setup.State)
+	if w.clock = resumeClock(w.setup.State); w.setup.Rehearsal {
+		w.clock.skipped = rehearsalSkip
+	}
 	return sandbox.Seal()
 }
 

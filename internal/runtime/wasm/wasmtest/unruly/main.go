@@ -88,6 +88,9 @@ func init() {
 		misdeed()
 	}
 	startBackground(os.Getenv("BACKGROUND"), os.Getenv("URL"))
+	if start := seedings[os.Getenv("BACKGROUND")]; start != nil {
+		start(os.Getenv("URL"))
+	}
 	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot
 	sdk.BeforeSnapshot(func() { snapshotAt, requests = time.Now(), 0 })
 	sdk.AfterClone(func() {
@@ -103,6 +106,8 @@ func main() {}
 
 func serve(w http.ResponseWriter, r *http.Request) {
 	requests++
+	inSample()
+	inSample = func() {}
 	number := func(name string) int {
 		n, _ := strconv.Atoi(r.FormValue(name))
 		return n
