@@ -26,4 +26,6 @@ failed, caches that are filled on first use, and requests that have already made
 deploy's data, and confirmed. Statements are now checked in the goroutine that makes them (`TestCallsToHostsAndDatabases`). By reading,
 calls from a goroutine that the handler starts are still unchecked, which belongs to J61.
 
+[J61](bug-j61-caches-that-answer-while-they-reload.md) has since widened the check.
+
 **Third reading.** Only read what a refused statement leaves in its socket, and ran the test; nothing was found.

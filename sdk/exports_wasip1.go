@@ -172,10 +172,8 @@ type server struct {
 	beganAlone bool               // there was no other work when the open request began
 	abandoned  bool               // the host no longer waits for its answer
 
-	goroutine uint64 // the handler's
-	request   []byte // the open one
-	checked   bool   // the open request has been through checkData
-	stale     error  // what that found
+	goroutine uint64     // the handler's
+	data      *freshness // of the open request; nil if it needs no checks
 }
 
 var requests = server{next: make(chan []byte, 1)}
@@ -183,22 +181,8 @@ var requests = server{next: make(chan []byte, 1)}
 func (s *server) Begin(request []byte) {
 	s.beganAlone = atRest() && goruntime.NextTimer() == goruntime.Never && len(function.flush) == 0
 	s.ctx, s.cancel = context.WithCancel(baseContext)
-	s.request, s.checked, s.stale = request, false, nil
+	s.data = watchData(s.ctx, request)
 	s.next <- request
-}
-
-// checkData comes before each call, and before the answer. A request is checked only before the
-// first of them, so that it is never failed halfway through.
-func (s *server) checkData() error {
-	if goruntime.GoroutineID() != s.goroutine || s.cancel == nil {
-		return nil
-	}
-	if !s.checked {
-		if s.checked, s.stale = true, startUp.check(s.ctx); s.stale != nil && isSample(s.request) {
-			s.stale = nil // no client sees its answer
-		}
-	}
-	return s.stale
 }
 
 func (s *server) HangUp() {
@@ -215,7 +199,7 @@ func (s *server) serve() {
 	s.goroutine = goruntime.GoroutineID()
 	for request := range s.next {
 		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
-		if err := s.checkData(); err != nil {
+		if err := s.checkData(false); err != nil {
 			log.Print("forktree: ", err)
 			s.buffer = s.buffer[:0]
 		}
@@ -230,7 +214,7 @@ func isSample(encoded []byte) bool {
 
 func (s *server) respond(response []byte) {
 	cancel := s.cancel
-	s.cancel = nil
+	s.cancel, s.data = nil, nil
 	cancel()
 	if !s.abandoned {
 		host.Respond(response)

@@ -1,12 +1,12 @@
 package sdk
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"hash/maphash"
-	"net/http"
+	"runtime/debug"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
@@ -15,73 +15,168 @@ import (
 // moment old. In a new life it is the deploy's, and no timer gives the catch-up a reason to
 // reload. So a request that overtakes such a reload waits for it, and fails if the data has changed.
 
-// startUpReads is what the init functions fetched, for as long as this life has not fetched it again.
+// startUpReads is what was read before the snapshot, for as long as this life has not read it again.
 type startUpReads struct {
-	bodies map[uint64]uint64 // a hash of each, by a hash of its URL
-	sealed bool              // the init functions are over
+	results map[uint64]map[uint64]uint64 // a hash of each, by hashes of its subject and its arguments
+	count   int
+	sealed  bool // the init functions are over
 
-	open    int           // reloads that goroutines other than the handler's have begun
-	ended   chan struct{} // one of them has
-	changed string        // the host of one that failed or brought news
+	open   int           // calls that are, or may be, for reloads in goroutines other than the handler's
+	ended  chan struct{} // closed and replaced when one of them ends
+	news   int           // how many reloads failed or brought other data
+	from   string        // where the last of those went
+	failed bool          // one has, so the life is ending
 }
 
-var startUp = startUpReads{bodies: map[uint64]uint64{}, ended: make(chan struct{}, 1)}
+var startUp = startUpReads{results: map[uint64]map[uint64]uint64{}, ended: make(chan struct{})}
 
-// watch comes before a call. Its result gets the response, which is empty if there is none.
-func (s *startUpReads) watch(method, url, to string) (done func(abi.Response)) {
+func init() { host.Watch, host.Expect = startUp.watch, startUp.expect }
+
+func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload bool) {
+	subject, isClone := maphash.String(callSeed, read.Subject), function.identity != ""
+	inHandler := goruntime.GoroutineID() == requests.goroutine
+	// What the sample waits for may fill a cache. What it leaves to a goroutine is more likely a report.
+	isNew := !isClone && (!s.sealed || inHandler)
+	goruntime.Pin()
+	known := s.results[subject] != nil
+	goruntime.Unpin()
+	if !known && !isNew {
+		return nil, false
+	}
+	arguments := maphash.Bytes(callSeed, read.Arguments())
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	before, known := s.results[subject][arguments]
+	switch {
+	case !known && !isNew:
+		return nil, false
+	case !isClone:
+		return func(r host.Result) { s.remember(subject, arguments, r) }, false
+	}
+	isReload = !inHandler && !isRoutine(origin())
+	return func(r host.Result) {
+		goruntime.Pin()
+		defer goruntime.Unpin()
+		if r.Outcome != host.Failed {
+			if delete(s.results[subject], arguments); len(s.results[subject]) == 0 {
+				delete(s.results, subject)
+			}
+		}
+		if !isReload {
+			return
+		}
+		if r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before) {
+			s.news, s.from = s.news+1, read.From
+		}
+		if r.Outcome == host.Failed { // the cache may not try again for long, and the next life will
+			s.failed = true
+			host.Retire()
+		}
+	}, isReload
+}
+
+func (s *startUpReads) remember(subject, arguments uint64, r host.Result) {
 	const mostKept = 4096
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	key := maphash.String(callSeed, url)
-	before, known := s.bodies[key]
-	if method != http.MethodGet || !known && (s.sealed || len(s.bodies) == mostKept) {
-		return func(abi.Response) {}
+	if _, known := s.results[subject][arguments]; r.Outcome != host.Data || !known && s.count == mostKept {
+		return
+	} else if !known {
+		s.count++
 	}
-	isClone := function.identity != ""
-	beside := isClone && goruntime.GoroutineID() != requests.goroutine && !isRoutine(origin())
-	if beside {
-		s.open++
+	if s.results[subject] == nil {
+		s.results[subject] = map[uint64]uint64{}
 	}
-	return func(response abi.Response) {
+	s.results[subject][arguments] = r.Digest
+}
+
+func (s *startUpReads) expect() (answered func()) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	s.open++
+	return s.end
+}
+
+func (s *startUpReads) end() {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	s.open--
+	close(s.ended)
+	s.ended = make(chan struct{})
+}
+
+func (s *startUpReads) remain() bool { return len(s.results) > 0 && function.identity != "" }
+
+// await returns when no reload is open, nor about to be.
+func (s *startUpReads) await(ctx context.Context) {
+	for ctx.Err() == nil {
 		goruntime.Pin()
-		defer goruntime.Unpin()
-		body := maphash.Bytes(callSeed, response.Body)
-		hasData := response.Status == http.StatusOK && len(response.Body) > 0
-		switch {
-		case !isClone && hasData:
-			s.bodies[key] = body
-		case isClone && (hasData || response.Status == http.StatusNotModified):
-			delete(s.bodies, key)
-		}
-		if !beside {
+		open, ended := s.open, s.ended
+		goruntime.Unpin()
+		if open == 0 {
 			return
 		}
-		if s.open--; body != before && response.Status != http.StatusNotModified {
-			s.changed = to
-		}
 		select {
-		case s.ended <- struct{}{}:
-		default:
+		case <-ended:
+			host.Yield() // a reload may have several calls
+		case <-ctx.Done():
 		}
 	}
 }
 
-// check is for the handler's goroutine, before the first thing that its request sends.
-func (s *startUpReads) check(ctx context.Context) error {
-	if len(s.bodies) == 0 || function.identity == "" {
+func (s *startUpReads) staleError() error {
+	return fmt.Errorf("the request was failed, since it may have used data from the time of the deploy: a goroutine had not yet reloaded that from %s; "+
+		"reload it in sdk.AfterClone too, or with a ticker", s.from)
+}
+
+// A freshness is what is known of the data that one request has used.
+type freshness struct {
+	ctx      context.Context
+	earlier  uint64 // no goroutine up to this one is the request's
+	isSample func() bool
+	wrote    bool
+	stale    error
+}
+
+// watchData needs a caller that is pinned. It returns nil if the life has none of the snapshot's reads left.
+func watchData(ctx context.Context, request []byte) *freshness {
+	if !startUp.remain() {
 		return nil
 	}
-	s.changed = ""
+	f := &freshness{ctx: ctx, isSample: func() bool { return isSample(request) }}
+	if startUp.failed && !f.isSample() {
+		f.stale = startUp.staleError()
+	}
+	go func() { f.earlier = goruntime.GoroutineID() }() // ids count up
+	return f
+}
+
+// checkData comes before each call, and before the answer. A request is checked until it has
+// written something, so that it is never failed halfway through. The reads of its
+// goroutines pass, since they may well run beside one that the request will wait for.
+func (s *server) checkData(writes bool) error {
+	f, inHandler := s.data, goruntime.GoroutineID() == s.goroutine
+	if f == nil || f.wrote || !inHandler && !writes {
+		return nil
+	}
+	if inHandler && f.stale != nil {
+		return f.stale
+	}
+	news := startUp.news
 	host.Yield() // a goroutine that the handler has started gets as far as its call
-	for s.open > 0 && ctx.Err() == nil {
-		select {
-		case <-s.ended:
-		case <-ctx.Done():
-		}
+	if !inHandler && (s.data != f || goruntime.GoroutineID() <= f.earlier || creator() != s.goroutine) {
+		return nil // it does another's work
 	}
-	if s.changed == "" {
-		return nil
+	if startUp.await(f.ctx); startUp.news != news && s.data == f && !f.isSample() { // no client sees a sample's answer
+		f.stale = startUp.staleError()
 	}
-	return fmt.Errorf("the request was failed, since it may have used data from the time of the deploy: a goroutine was still reloading that from %s; "+
-		"reload it in sdk.AfterClone too, or with a ticker", s.changed)
+	f.wrote = f.wrote || writes && f.stale == nil
+	return f.stale
+}
+
+// creator returns the goroutine that started the caller's, or 0.
+func creator() (goroutine uint64) {
+	_, rest, _ := bytes.Cut(debug.Stack(), []byte(" in goroutine "))
+	_, _ = fmt.Sscan(string(rest), &goroutine)
+	return goroutine
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"hash/maphash"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -70,12 +71,20 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var response abi.Response
 	url := r.URL.String()
-	done := startUp.watch(method, url, r.URL.Host)
-	defer func() { done(response) }()
+	done, isReload := host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Arguments: func() []byte { return body }})
+	if isReload {
+		defer host.Expect()()
+	}
+	if done != nil {
+		defer func() { done(resultOf(response)) }()
+	}
+	// A call that start-up made too is taken to read, whatever its method.
+	writes := method != http.MethodGet && method != http.MethodHead && done == nil
 	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)
-	if err := host.Announce(host.HTTP, payload); err != nil {
+	if err := host.Allow(writes); err != nil {
 		return nil, callError(err.Error())
 	}
+	host.Announce(host.HTTP, payload)
 	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, payload)
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
@@ -107,6 +116,19 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		Uncompressed:  uncompressed,
 		Request:       r,
 	}, nil
+}
+
+// resultOf takes an empty response for none.
+func resultOf(response abi.Response) host.Result {
+	switch {
+	case response.Status == 0 || abi.IsFailure(response.Status):
+		return host.Result{Outcome: host.Failed}
+	case response.Status == http.StatusNotModified:
+		return host.Result{Outcome: host.Unchanged}
+	case response.Status != http.StatusOK || len(response.Body) == 0:
+		return host.Result{Outcome: host.NoData}
+	}
+	return host.Result{Outcome: host.Data, Digest: maphash.Bytes(callSeed, response.Body)}
 }
 
 // contentLength is what the host announced, or -1. After HEAD it is not the body's.

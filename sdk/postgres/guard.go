@@ -37,6 +37,7 @@ func (guard) TraceQueryStart(ctx context.Context, conn *pgx.Conn, query pgx.Trac
 	if sqltext.LeavesState(query.SQL) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
+	socketOf(conn).beginQuery(query)
 	return admit(ctx, conn)
 }
 
@@ -79,7 +80,8 @@ func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.Trace
 // was rolled back, and a server that is full, busy or stopping.
 var retriedClasses = []string{"08", "40", "53", "55", "57"}
 
-func (guard) TraceQueryEnd(_ context.Context, _ *pgx.Conn, query pgx.TraceQueryEndData) {
+func (guard) TraceQueryEnd(_ context.Context, conn *pgx.Conn, query pgx.TraceQueryEndData) {
+	socketOf(conn).endQuery(query.Err)
 	if e, ok := errors.AsType[*Error](query.Err); ok && len(e.Code) > 2 && slices.Contains(retriedClasses, e.Code[:2]) {
 		host.NoteFailure()
 	}

@@ -50,6 +50,8 @@ type socket struct {
 	read      abi.Stream
 	err       error // Read reports it once nothing is unread
 	singleUse bool
+	harmless  bool // the running statement writes nothing
+	watched   *watchedRead
 	deadline  time.Time
 	timer     *time.Timer // for the deadline
 }
@@ -125,6 +127,9 @@ func (s *socket) Read(into []byte) (int, error) {
 	}
 	n := copy(into, s.unread)
 	s.read.Scan(into[:n], func(_, _ byte) {})
+	if s.watched != nil {
+		s.watched.follow(into[:n])
+	}
 	s.unread = s.unread[n:]
 	return n, nil
 }
@@ -142,17 +147,25 @@ func (s *socket) interrupted() error {
 // start needs the lock.
 func (s *socket) start(steps abi.Step, data []byte) {
 	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
-	if err := host.Announce(host.Database, payload); err != nil {
-		s.err = cmp.Or(s.err, err)
-		return
+	if steps&abi.Send != 0 {
+		if err := host.Allow(!s.harmless); err != nil {
+			s.err = cmp.Or(s.err, err)
+			return
+		}
 	}
+	host.Announce(host.Database, payload)
 	s.open |= steps
 	// Calls that wait for a session must not hold up those that have one.
 	to := "sessions of " + s.database
 	if steps&(abi.Greet|abi.Borrow) != 0 {
 		to = "the queue for " + s.database
 	}
+	answered := func() {}
+	if steps == abi.Greet || s.watched != nil && s.watched.isReload {
+		answered = host.Expect()
+	}
 	go func() {
+		defer answered()
 		answer, err := callNode(s.ctx, host.Database, to, payload)
 		s.mu.Lock()
 		defer s.mu.Unlock()

@@ -41,3 +41,35 @@ func mentions(text string, words ...string) bool {
 	}
 	return false
 }
+
+// Reads reports whether text is a query that names no way of writing.
+func Reads(text string) bool {
+	switch word := firstWord(text); {
+	case strings.EqualFold(word, "with"):
+		return !mentions(strings.ToLower(text), "insert ", "update ", "delete ", "merge ")
+	default:
+		return strings.EqualFold(word, "select")
+	}
+}
+
+// Begins reports whether text does nothing but begin a transaction.
+func Begins(text string) bool {
+	return strings.EqualFold(firstWord(text), "begin") && !strings.Contains(text, ";")
+}
+
+// firstWord passes over comments, such as those that name a generated query.
+func firstWord(text string) string {
+	for {
+		switch text = strings.TrimLeft(text, " \t\r\n("); {
+		case strings.HasPrefix(text, "--"):
+			_, text, _ = strings.Cut(text, "\n")
+		case strings.HasPrefix(text, "/*"):
+			_, text, _ = strings.Cut(text, "*/")
+		default:
+			if end := strings.IndexAny(text, " \t\r\n(*;"); end >= 0 {
+				return text[:end]
+			}
+			return text
+		}
+	}
+}

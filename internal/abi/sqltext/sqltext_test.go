@@ -28,3 +28,14 @@ func TestLeavesState(t *testing.T) {
 		}
 	}
 }
+
+func TestReads(t *testing.T) {
+	for text, want := range map[string]bool{
+		"SELECT 1": true, "-- name: Prices :many\n\tselect * from prices": true, "/* app */ (SELECT 1)": true, "WITH a AS (SELECT updated FROM b) SELECT * FROM a": true,
+		"WITH a AS (DELETE FROM b RETURNING *) SELECT * FROM a": false, "INSERT INTO a SELECT 1": false, "-- select": false, "": false,
+	} {
+		if Reads(text) != want {
+			t.Errorf("%q reads: %v", text, !want)
+		}
+	}
+}

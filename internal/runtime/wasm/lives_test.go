@@ -2,15 +2,11 @@ package wasm_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	oldrand "math/rand"
 	"math/rand/v2"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -265,44 +261,6 @@ func TestSleepForTheSecondsUntilAMomentLasts(t *testing.T) {
 func TestReloadOnOnlySomeRoundsIsRefused(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "tenth reload")
 	wantWarmError(t, t.Context(), fn, module, "reloads what start-up read")
-}
-
-// cachedPrice returns a function that has loaded the price, and says when a payment has been made.
-func cachedPrice(t *testing.T) (s subject, price *atomic.Int32, paid *atomic.Bool) {
-	price, paid = new(atomic.Int32), new(atomic.Bool)
-	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		paid.CompareAndSwap(false, r.URL.Path == "/pay")
-		fmt.Fprint(w, price.Load())
-	}))}
-	t.Cleanup(u.Close)
-	price.Store(100)
-	return u.subject(t, "cache"), price, paid
-}
-
-func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
-	s, price, paid := cachedPrice(t)
-	if got := get(t, s.clone(t), "/quote?reload=1"); got != "100" {
-		t.Errorf("before the change the price was %q", got)
-	}
-	price.Store(200)
-	for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1"} {
-		clone := s.clone(t)
-		if response, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrBadResponse) || paid.Load() {
-			t.Errorf("%s: got %q and %v; paid: %v", uri, response.Body, err, paid.Load())
-		}
-		if got := get(t, clone, "/quote?reload=1"); got != "200" {
-			t.Errorf("%s: the next request got %q", uri, got)
-		}
-	}
-}
-
-func TestRequestThatCallsBeforeItReadsACacheGetsNoOldData(t *testing.T) {
-	bug := testenv.KnownBug(t, "J61")
-	s, price, _ := cachedPrice(t)
-	price.Store(200)
-	if response, _ := wasmtest.Get(s.clone(t), "/quote?reserve=1&reload=1"); string(response.Body) == "100" {
-		bug.Errorf("a new life quoted the deploy's price")
-	}
 }
 
 func TestSnapshotFromAClockThatWasAheadIsTakenToBeOld(t *testing.T) {

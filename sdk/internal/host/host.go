@@ -33,19 +33,11 @@ func Call(ctx context.Context, service Service, to string, payload []byte) ([]by
 }
 
 // Announce comes before a call that the program asks for, in the goroutine that asks.
-// After an error the call must not be made.
-func Announce(service Service, payload []byte) error {
-	if err := Allow(); err != nil {
-		return err
-	}
+func Announce(service Service, payload []byte) {
 	if observe := Observe; observe != nil {
 		observe(service, payload)
 	}
-	return nil
 }
-
-// Allow may hold a call back or refuse it, in its caller's goroutine.
-var Allow = func() error { return nil }
 
 // Observe, if set, hears of each call in its caller's goroutine.
 var Observe func(service Service, payload []byte)

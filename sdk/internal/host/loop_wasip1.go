@@ -23,6 +23,12 @@ func wait(until int64, event unsafe.Pointer)
 //go:wasmimport forktree go_preempt
 func preempt(running unsafe.Pointer)
 
+//go:wasmimport forktree retire
+func retire()
+
+// Retire has the life end in good order, as if it were worn, once no request is open.
+func Retire() { retire() }
+
 // Take reads what the host has announced, into buffer if it fits.
 func Take(buffer []byte, size uint32) []byte {
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
@@ -92,13 +98,19 @@ func loopDuringInit() {
 
 var (
 	turnsLeft int // 0 unless a goroutine is in Yield
-	resume    = make(chan struct{}, 1)
+	resume    chan struct{}
 )
 
-// Yield returns once no other goroutine can run, or each has had a few turns. It has one caller at most.
+// Yield returns once no other goroutine can run, or each has had a few turns.
 func Yield() {
+	goruntime.Pin()
+	if turnsLeft == 0 {
+		resume = make(chan struct{})
+	}
+	resumed := resume
 	turnsLeft = 3
-	<-resume
+	goruntime.Unpin()
+	<-resumed
 }
 
 func endTurn() {
@@ -107,7 +119,7 @@ func endTurn() {
 	}
 	if turnsLeft--; turnsLeft == 0 || !goruntime.OthersRunnable() {
 		turnsLeft = 0
-		resume <- struct{}{}
+		close(resume)
 	}
 }
 

@@ -60,6 +60,7 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "wait", "Ii", w.wait),
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
+		w.define(hostModule, "retire", "", w.retire),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
 		w.define(hostModule, "go_constant", "ii:i", w.isConstant),
 		w.define(hostModule, "go_seed", "i:i", w.noteSeed),

@@ -210,6 +210,12 @@ func (w *worker) isWorn() bool {
 	return w.meter.overBudget() || g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
 }
 
+// retire is an import, with which a clone counts as worn from now on.
+func (w *worker) retire([]uint64) (int32, error) {
+	w.guest.wornSize = min(w.guest.wornSize, 1)
+	return 0, nil
+}
+
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,
 // where otherwise it would wait out that work's turn. Its share of the processor
 // stays the same. Kernels before 6.12 ignore it.

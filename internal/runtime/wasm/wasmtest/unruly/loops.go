@@ -5,9 +5,7 @@ import (
 	cryptorand "crypto/rand"
 	"database/sql"
 	"database/sql/driver"
-	"fmt"
 	"hash/crc32"
-	"io"
 	oldrand "math/rand"
 	"math/rand/v2"
 	"net/http"
@@ -180,7 +178,6 @@ var loops = map[string]func(url string){
 			call(url + "?closed")
 		}()
 	},
-	"cache": func(url string) { price = read(url) },
 	"new day": func(url string) {
 		go func() {
 			day := time.Now().Format(time.DateOnly)
@@ -200,33 +197,6 @@ var loops = map[string]func(url string){
 			}
 		}()
 	},
-}
-
-// price is a cache that answers while it reloads.
-var price string
-
-func read(url string) string {
-	response, err := http.Get(url)
-	if err != nil {
-		return err.Error()
-	}
-	body, _ := io.ReadAll(response.Body)
-	return string(body)
-}
-
-// quote answers with the price. It takes the steps ?reserve=1, ?reload=1 and ?pay=1.
-func quote(w http.ResponseWriter, r *http.Request) {
-	if r.FormValue("reserve") != "" {
-		call(os.Getenv("URL") + "/reserve")
-	}
-	quoted := price
-	if r.FormValue("reload") != "" {
-		go func() { price = read(os.Getenv("URL")) }()
-	}
-	if r.FormValue("pay") != "" {
-		call(os.Getenv("URL") + "/pay?price=" + quoted)
-	}
-	fmt.Fprint(w, quoted)
 }
 
 func sendPaced(url string, idle func() <-chan time.Time) {

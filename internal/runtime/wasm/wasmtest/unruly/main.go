@@ -91,6 +91,7 @@ func init() {
 	if start := seedings[os.Getenv("BACKGROUND")]; start != nil {
 		start(os.Getenv("URL"))
 	}
+	fillCache(os.Getenv("BACKGROUND"))
 	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot
 	sdk.BeforeSnapshot(func() { snapshotAt, requests = time.Now(), 0 })
 	sdk.AfterClone(func() {

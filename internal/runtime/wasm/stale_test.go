@@ -1,0 +1,130 @@
+package wasm_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// cachedPrice returns a function that has loaded the price, and says when a payment has been made.
+// While the price is 0, its host fails.
+func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, paid *atomic.Bool) {
+	price, paid = new(atomic.Int32), new(atomic.Bool)
+	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		paid.CompareAndSwap(false, r.URL.Path == "/pay")
+		if price.Load() == 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, price.Load())
+	}))}
+	t.Cleanup(u.Close)
+	price.Store(100)
+	return u.subject(t, kind), price, paid
+}
+
+func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
+	for _, kind := range []string{"cache", "cache by POST", "cache on first use"} {
+		t.Run(kind, func(t *testing.T) {
+			s, price, paid := cachedPrice(t, kind)
+			if got := get(t, s.clone(t), "/quote?reload=1"); got != "100" {
+				t.Errorf("before the change the price was %q", got)
+			}
+			price.Store(200)
+			for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1", "/quote?reload=1&pay=aside"} {
+				clone := s.clone(t)
+				if response, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrBadResponse) || paid.Load() {
+					t.Errorf("%s: got %q and %v; paid: %v", uri, response.Body, err, paid.Load())
+				}
+				if got := get(t, clone, "/quote?reload=1"); got != "200" {
+					t.Errorf("%s: the next request got %q", uri, got)
+				}
+			}
+		})
+	}
+}
+
+func TestRequestThatCallsBeforeItReadsACacheGetsNoOldData(t *testing.T) {
+	s, price, _ := cachedPrice(t, "cache")
+	price.Store(200)
+	if response, _ := wasmtest.Get(s.clone(t), "/quote?reserve=1&reload=1"); string(response.Body) == "100" {
+		t.Errorf("a new life quoted the deploy's price")
+	}
+}
+
+func TestRequestThatWaitsForWhatStartUpReadTooIsAnswered(t *testing.T) {
+	for _, kind := range []string{"cache", "cache by POST"} {
+		s, price, paid := cachedPrice(t, kind)
+		price.Store(200)
+		for _, uri := range []string{"/quote?live=1", "/quote?reserve=1&live=1"} {
+			if got := get(t, s.clone(t), uri); got != "200" {
+				t.Errorf("%s, %s: got %q", kind, uri, got)
+			}
+		}
+		if get(t, s.clone(t), "/quote?pay=aside"); !paid.Load() {
+			t.Errorf("%s: a request that reloads nothing did not pay", kind)
+		}
+	}
+}
+
+func TestLifeWhoseFirstReloadFailsEnds(t *testing.T) {
+	s, price, _ := cachedPrice(t, "cache")
+	clone := s.clone(t)
+	price.Store(0)
+	if response, err := wasmtest.Get(clone, "/quote?reload=1"); !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("got %q and %v", response.Body, err)
+	}
+	if clone.(runtime.Rester).Resting() == nil {
+		t.Error("the life goes on, with a cache that believes that it has just tried")
+	}
+}
+
+func TestCacheFromADatabaseGivesNoOldData(t *testing.T) {
+	r := startCallerRig(t)
+	for _, through := range []string{"sql", "pool"} {
+		t.Run(through, func(t *testing.T) {
+			clone, err := r.deploy(t, r.function("CACHE", through))
+			must := func(_ any, err error) {
+				if t.Helper(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			must(nil, err)
+			life := func() runtime.Instance {
+				instance, err := clone()
+				must(nil, err)
+				return instance
+			}
+			if got := get(t, life(), "/?reload=1&buyer=ann"); got != "0" {
+				t.Errorf("before the change it said %q", got)
+			}
+			for _, uri := range []string{"/?reload=1", "/?reload=1&buyer=bob", "/?first=1&reload=1&buyer=bob"} {
+				instance := life()
+				if response, err := wasmtest.Get(instance, uri); !errors.Is(err, runtime.ErrBadResponse) {
+					t.Errorf("%s: got %q and %v", uri, response.Body, err)
+				}
+				if got := get(t, instance, "/"); got != "1" {
+					t.Errorf("%s: the next request got %q", uri, got)
+				}
+			}
+			must(r.server.Exec(t.Context(), "DELETE FROM sales"))
+		})
+	}
+}
+
+func TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData(t *testing.T) {
+	bug := testenv.KnownBug(t, "J61")
+	s, price, _ := cachedPrice(t, "cache")
+	price.Store(200)
+	for _, uri := range []string{"/quote?reload=later", "/quote?reserve=write&reload=1"} {
+		if response, _ := wasmtest.Get(s.clone(t), uri); string(response.Body) == "100" {
+			bug.Errorf("%s: a new life quoted the deploy's price", uri)
+		}
+	}
+}

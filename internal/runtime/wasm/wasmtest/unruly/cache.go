@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// price is a cache that answers while it reloads.
+var price string
+
+var loadPrice = func() string { return read(os.Getenv("URL")) }
+
+func fillCache(kind string) {
+	switch kind {
+	case "cache by POST":
+		loadPrice = func() string {
+			return textOf(http.Post(os.Getenv("URL"), "text/plain", strings.NewReader("query { price }")))
+		}
+		fallthrough
+	case "cache":
+		price = loadPrice()
+	case "cache on first use":
+		inSample = func() { price = loadPrice() }
+	}
+}
+
+func read(url string) string { return textOf(http.Get(url)) }
+
+// textOf is empty after a failure.
+func textOf(response *http.Response, err error) string {
+	if err != nil || response.StatusCode != http.StatusOK {
+		return ""
+	}
+	body, _ := io.ReadAll(response.Body)
+	return string(body)
+}
+
+// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1 or aside.
+// With ?live=1 it fetches the price beside another call, and waits for both.
+func quote(w http.ResponseWriter, r *http.Request) {
+	url := os.Getenv("URL")
+	var steps sync.WaitGroup
+	switch r.FormValue("reserve") {
+	case "1":
+		call(url + "/reserve")
+	case "write":
+		post(url + "/reserve")
+	}
+	quoted := price
+	if r.FormValue("live") != "" {
+		steps.Go(func() { quoted = loadPrice() })
+		steps.Go(func() { call(url + "/seats") })
+	}
+	if when := r.FormValue("reload"); when != "" {
+		go func() {
+			if when == "later" {
+				time.Sleep(time.Second)
+			}
+			if loaded := loadPrice(); loaded != "" {
+				price = loaded
+			}
+		}()
+	}
+	switch r.FormValue("pay") {
+	case "1":
+		call(url + "/pay?price=" + quoted)
+	case "aside":
+		steps.Go(func() { post(url + "/pay?price=" + quoted) })
+	}
+	steps.Wait()
+	fmt.Fprint(w, quoted)
+}
