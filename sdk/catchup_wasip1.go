@@ -22,7 +22,7 @@ func readClockOffset() int64 { return time.Now().UnixNano() - goruntime.Now() }
 // keeps its time of day. The caller is pinned.
 func followClock() {
 	slip := readClockOffset() - clockOffset
-	if time.Duration(slip).Abs() < time.Second {
+	if time.Duration(slip).Abs() < time.Second || survey != nil { // a trial may move only its timers
 		return
 	}
 	clockOffset += slip

@@ -81,6 +81,7 @@ func (r *callerRig) function(key, value string) manifest.Function {
 	fn.Env, fn.Timeout, fn.MaxBodyBytes = map[string]string{key: value}, patience, 16<<20
 	fn.Databases, fn.AllowHosts = []string{"orders"}, []string{r.host.Listener.Addr().String()}
 	fn.BackgroundHosts = append([]string{"orders"}, fn.AllowHosts...)
+	fn.RepeatingJobs = fn.BackgroundHosts
 	return fn
 }
 

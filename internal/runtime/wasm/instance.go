@@ -42,7 +42,8 @@ type instance struct {
 	trial    *preflight.Trial // nil unless a deploy watches its calls
 	state    wire.State       // of its snapshot; set before its first order
 
-	transcript *transcript // nil unless this is a start that leads to a capture
+	transcript *transcript   // nil unless this is a start that leads to a capture
+	stillStep  time.Duration // if not 0, a trial clone's date stands, and its timers first move by this
 
 	life       atomic.Pointer[life]
 	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life

@@ -281,18 +281,6 @@ func TestJobForATimeOfDayMustBeListed(t *testing.T) {
 	u.subject(t, "jittered sleep")
 }
 
-func TestDailyJobOnATickerIsRefused(t *testing.T) {
-	bug := testenv.KnownBug(t, "J62")
-	fn, module := newUpstream(t).function(t, "new day")
-	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
-	if err == nil {
-		warm.Close()
-		bug.Errorf("a job that every life would run from tomorrow on was deployed")
-	} else if !strings.Contains(err.Error(), "repeating_jobs") {
-		t.Fatal(err)
-	}
-}
-
 func TestOwnGeneratorsDifferInEachLifeUnlessTheirSeedIsConstant(t *testing.T) {
 	constant := fmt.Sprint(oldrand.New(oldrand.NewSource(20270105)).Uint64(), rand.NewPCG(1, 0xdecafbadc0ffee).Uint64(),
 		rand.NewChaCha8([32]byte([]byte("the same seat map on each server"))).Uint64())

@@ -3,6 +3,7 @@ package wasm
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -34,6 +35,9 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	err := preflight.CheckBackground(w.ctx, w.fn, w.startTrial, warn)
 	if err == nil {
 		err = preflight.CheckSchedules(w.fn, w.sightings)
+	}
+	if err == nil {
+		err = w.checkDailyJobs()
 	}
 	if err == nil {
 		err = preflight.CheckSamples(w.ctx, w.fn, w.startTrial, warn)
@@ -71,7 +75,9 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 	observe := trial.Observe
 	trial.Observe = func(call preflight.Call) {
 		call.Reloads = w.reads.Has(call)
-		observe(call)
+		if observe(call); trial.TimersDue {
+			w.days.Moving.Add(call)
+		}
 	}
 	in.serves, in.trial = true, &trial
 	// One whose calls are held back may fail for just that reason.
@@ -105,6 +111,48 @@ func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
 			return rounds
 		}
 	}
+}
+
+// checkDailyJobs has a trial clone go round as often as the first, twice over, while its date stands.
+func (w *warmup) checkDailyJobs() error {
+	unexcused := w.fn
+	unexcused.RepeatingJobs = nil
+	switch {
+	case w.module == nil: // a refresh has no start-up to compare with, and the jobs of its deploy
+		return nil
+	case len(w.days.Jobs(w.fn)) == 0 || !w.state.Schedules:
+		return nil
+	case preflight.CheckSchedules(unexcused, w.sightings) != nil: // the calls may be those of a schedule that is excused
+		return nil
+	}
+	rounds, done := max(len(w.sightings), 2*preflight.LeastSightings), 0
+	step := (preflight.HalfADay - time.Minute) / time.Duration(rounds)
+	// The clone may well die of a call that was held back.
+	_ = w.inNewProcess(func(in *instance) error {
+		in.serves, in.stillStep = true, step
+		in.trial = &preflight.Trial{TimersDue: true, Observe: func(call preflight.Call) {
+			if call.Later {
+				w.days.Later.Add(call)
+			} else {
+				w.days.Hours.Add(call)
+			}
+		}}
+		err := in.restore(w.code, w.memory, w.state)
+		for err == nil {
+			if done++; done == 2*rounds {
+				break
+			} else if done == rounds {
+				step = trialSkip
+				in.laterTicks.Store(true)
+			}
+			_, err = in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.SkipAgain, binary.LittleEndian.AppendUint64(nil, uint64(step)))
+		}
+		return err
+	})
+	if done < rounds+len(w.sightings) { // it has seen less than the first
+		return context.Cause(w.ctx)
+	}
+	return w.days.Check(w.fn)
 }
 
 func (in *instance) holdsCalls() bool { return in.trial != nil && in.trial.TimersDue }

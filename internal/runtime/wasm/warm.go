@@ -36,7 +36,8 @@ type warmup struct {
 	trials       atomic.Int32          // clones started so far
 	reads        preflight.Reads       // of the cold start
 	sightings    [][]hostcall.Sighting // of the first trial clone, by round
-	transcript   *transcript           // of the start, until its seeds are judged
+	days         preflight.Days
+	transcript   *transcript // of the start, until its seeds are judged
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
@@ -113,7 +114,7 @@ func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload
 // first, so that whatever it sets up on first use is in the snapshot too.
 func (w *warmup) coldStart(in *instance) error {
 	deadline := time.Now().Add(w.fn.WarmupTimeout)
-	in.trial, in.transcript = &preflight.Trial{Observe: w.reads.Add}, w.transcript
+	in.trial, in.transcript = &preflight.Trial{Observe: func(call preflight.Call) { w.reads.Add(call); w.days.StartUp.Add(call) }}, w.transcript
 	err := w.boot(in, deadline)
 	if err == nil {
 		err = w.sample(in, deadline)

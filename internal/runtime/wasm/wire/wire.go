@@ -43,7 +43,7 @@ const (
 	Invoke                    // a request; Done holds the response and a Ticket
 	Refresh                   // the hook's input; in place of Boot, for a memory file that holds a snapshot
 	Finish                    // ends the life's work. It may also come during an Invoke that has run too long
-	SkipAgain                 // moves the clocks ahead by the Life's Skip and an odd part of a day, and has the guest catch up
+	SkipAgain                 // moves the clocks ahead by the Life's Skip and an odd part of a day, or by a uint64 that it holds, and has the guest catch up
 	Survey                    // Done holds what a trial clone has seen of its loops since the last Survey
 )
 
@@ -136,4 +136,6 @@ type Life struct {
 	Guard    image.Guard   // what to map the memory file with
 	Trace    bool          // map page by page, so that the page table shows what was touched
 	Skip     time.Duration // moves the guest's clocks ahead, for a trial
+
+	DateStands bool // only the monotonic clock is moved
 }

@@ -12,6 +12,8 @@ type clock struct {
 	started time.Time
 	atStart time.Duration // the monotonic reading at started
 	skipped time.Duration // both clocks are this far ahead
+
+	dateStands bool // or else only the monotonic one
 }
 
 func resumeClock(snapshot wire.State) *clock {
@@ -25,4 +27,10 @@ func resumeClock(snapshot wire.State) *clock {
 
 func (c *clock) monotonic() time.Duration { return c.atStart + time.Since(c.started) + c.skipped }
 
-func (c *clock) wall() time.Duration { return time.Duration(time.Now().UnixNano()) + c.skipped }
+func (c *clock) wall() time.Duration {
+	now := time.Duration(time.Now().UnixNano())
+	if c.dateStands {
+		return now
+	}
+	return now + c.skipped
+}

@@ -133,6 +133,7 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 	}
 	old := w.guest
 	w.guest, w.skip, w.clock.skipped = g, life.Skip, life.Skip
+	w.clock.dateStands = life.DateStands
 	w.preempter.disallow()
 	w.serving, w.unannounced, w.saidWorn = false, false, false
 	before := w.meter.beforeBirth()
@@ -164,8 +165,12 @@ func (w *worker) tellOfLoops() (err error) {
 
 // skipAgain is for a trial clone, whose calls are held back. The odd part shows which
 // timers follow the time of day.
-func (w *worker) skipAgain() error {
-	w.clock.skipped += w.skip + rand.N(24*time.Hour)
+func (w *worker) skipAgain(step []byte) error {
+	if len(step) == 8 {
+		w.clock.skipped += time.Duration(littleEndian.Uint64(step))
+	} else {
+		w.clock.skipped += w.skip + rand.N(24*time.Hour)
+	}
 	w.serving, w.input = false, nil
 	_, err := w.callHook(cloneExport, int32(0))
 	return err

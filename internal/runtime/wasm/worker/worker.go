@@ -126,7 +126,7 @@ func (w *worker) obeyNext() error {
 		report = wire.Finished
 		result, err = w.finish()
 	case wire.SkipAgain:
-		err = w.skipAgain()
+		err = w.skipAgain(payload)
 	case wire.Survey:
 		result, err = w.callHook(surveyExport)
 	case wire.Compile:

@@ -88,8 +88,10 @@ func init() {
 		misdeed()
 	}
 	startBackground(os.Getenv("BACKGROUND"), os.Getenv("URL"))
-	if start := seedings[os.Getenv("BACKGROUND")]; start != nil {
-		start(os.Getenv("URL"))
+	for _, kinds := range []map[string]func(url string){seedings, dailies} {
+		if start := kinds[os.Getenv("BACKGROUND")]; start != nil {
+			start(os.Getenv("URL"))
+		}
 	}
 	fillCache(os.Getenv("BACKGROUND"))
 	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot

@@ -1,0 +1,45 @@
+package wasm_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+func TestDailyJobOnATickerIsRefused(t *testing.T) {
+	for _, kind := range []string{"new day", "new day beside a reload", "daily post", "daily sleep", "daily from a hook"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.RepeatingJobs = nil
+			wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("repeating_jobs: [%q]", fn.AllowHosts[0]))
+		})
+	}
+}
+
+func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
+	for _, kind := range []string{"daily", "reload on a new day", "reload of the day's shows", "daily token", "hourly post", "hourly sleep", "report when old",
+		"tenth", "heartbeat", "long jitter", "detached jitter", "function"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.RepeatingJobs, fn.Grace = nil, 4*time.Second // the deploy waits for no longer ticker
+			newSubject(t, fn, module)
+		})
+	}
+}
+
+func TestDailyJobThatReadsFirstIsRefused(t *testing.T) {
+	bug := testenv.KnownBug(t, "J62")
+	fn, module := newUpstream(t).function(t, "daily read and post")
+	fn.RepeatingJobs = nil
+	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
+	if err == nil {
+		warm.Close()
+		bug.Errorf("a job that every life would run from tomorrow on was deployed")
+	} else if !strings.Contains(err.Error(), "repeating_jobs") {
+		t.Fatal(err)
+	}
+}
