@@ -13,4 +13,4 @@
 **Second reading.** Read the code and ran its test. `database/sql`, otelsql and a pgxpool with idle connections and a reload at start-up
 were all deployed, as they should be.
 
-**Third reading.** Functions that migrate at start-up with goose's session lock or with tern were deployed, and golang-migrate, run on the driver alone, left nothing held. A start-up that releases its lock only by closing its whole pool is now refused, though it is harmless (known issue J207).
+**Third reading.** Functions that migrate at start-up with goose's session lock or with tern were deployed, and golang-migrate, run on the driver alone, left nothing held. A start-up that releases its lock only by closing its whole pool was refused, though it is harmless ([J207](bug-j207-lock-released-by-closing-the-pool.md)).

@@ -15,7 +15,9 @@ const (
 	Send
 	// Receive waits for bytes from the session. They are the call's answer.
 	Receive
-	// GiveBack stands alone. Whatever the session is doing is cancelled or rolled back.
+	// GiveBack stands alone. Whatever the session is doing is cancelled or rolled back. Before a snapshot
+	// it has an answer if a lock was left, which fails the deploy unless the loan is given back a second
+	// time, as when the guest closes the connection that would have kept it.
 	GiveBack
 )
 

@@ -28,8 +28,8 @@ type Client struct {
 
 	mu    sync.Mutex
 	loans map[uint32]*loan
-	// leftLock is a database in which a warm-up gave back a session that had an advisory lock.
-	leftLock string
+	// leftLocks holds the database of each loan that a warm-up gave back with an advisory lock.
+	leftLocks map[uint32]string
 
 	legacyMu sync.Mutex
 	legacy   map[string]*legacyLoan // by database
@@ -41,7 +41,7 @@ func (p *Pools) Client(fn *manifest.Function, release string, warmup bool) *Clie
 	c := &Client{pools: p, fn: fn, tenant: tenantOf(fn, release), loans: map[uint32]*loan{}, legacy: map[string]*legacyLoan{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if warmup {
-		c.tenant.warmup = c
+		c.tenant.warmup, c.leftLocks = c, map[uint32]string{}
 	}
 	return c
 }
@@ -75,9 +75,8 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	case call.Steps == abi.Greet:
 		return c.greet(ctx, call.Database)
 	case call.Steps == abi.GiveBack:
-		c.noteLeftLock(call.Loan)
-		c.end(call.Loan)
-		return nil, nil
+		defer c.end(call.Loan)
+		return c.noteLeftLock(call.Loan), nil
 	case call.Steps&abi.Borrow != 0:
 		if err := c.open(ctx, call); err != nil {
 			return nil, err
@@ -153,10 +152,10 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 // another word to the database. It is empty if there is none. The guest must be stopped.
 func (c *Client) Held() (what, database string) {
 	c.mu.Lock()
-	numbers, leftLock := slices.Sorted(maps.Keys(c.loans)), c.leftLock
+	numbers, locked := slices.Sorted(maps.Keys(c.loans)), slices.Sorted(maps.Values(c.leftLocks))
 	c.mu.Unlock()
-	if leftLock != "" {
-		return advisoryLock + " that it never released", leftLock
+	if len(locked) > 0 {
+		return advisoryLock + " that it never released", locked[0]
 	}
 	for _, number := range numbers {
 		if l := c.enter(number); l != nil {
@@ -170,21 +169,24 @@ func (c *Client) Held() (what, database string) {
 }
 
 // noteLeftLock looks at a warm-up's session before it is cleaned. A normal server's
-// pool would keep the session, and with it a lock that the program may rely on.
-func (c *Client) noteLeftLock(number uint32) {
+// pool would keep the session, and with it a lock that the program may rely on, until it closes
+// that connection. So the answer asks the guest to give the loan back again when it does.
+func (c *Client) noteLeftLock(number uint32) (answer []byte) {
 	if c.tenant.warmup == nil {
-		return
+		return nil
 	}
-	l := c.enter(number)
-	if l == nil {
-		return
+	l, left := c.enter(number), false
+	if l != nil {
+		defer l.calls.Done()
+		left = l.mayLock.Load() && l.held() == advisoryLock
 	}
-	defer l.calls.Done()
-	if l.mayLock.Load() && l.held() == advisoryLock {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.leftLock = l.pool.database
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if delete(c.leftLocks, number); !left {
+		return nil
 	}
+	c.leftLocks[number] = l.pool.database
+	return []byte{1}
 }
 
 // enter counts a call among the loan's. It returns nil if there is no such loan.

@@ -165,7 +165,6 @@ func TestClosedConnOfAWrappedDriverHoldsNoSession(t *testing.T) {
 // To close its pool ends a normal server's sessions, and so their locks.
 func TestLockThatAWarmUpReleasesByClosingItsPoolIsNotNamed(t *testing.T) {
 	n := newNode(t, 1)
-	bug := testenv.KnownBug(t, "J207")
 	l := n.start("r", true)
 	conn, err := l.Conn(t.Context())
 	must(t, err)
@@ -173,6 +172,29 @@ func TestLockThatAWarmUpReleasesByClosingItsPoolIsNotNamed(t *testing.T) {
 	must(t, conn.Close())
 	must(t, l.DB.Close())
 	if got, _ := l.client.Load().Held(); got != "" {
-		bug.Errorf("the deploy would be refused for %s", got)
+		t.Errorf("the deploy would be refused for %s", got)
+	}
+}
+
+func TestClosingOnePoolReleasesOnlyItsOwnLocks(t *testing.T) {
+	l := newNode(t, 1).start("r", true)
+	pool, err := OpenPool(l.name)
+	must(t, err)
+	pooled, err := pool.Acquire(t.Context())
+	must(t, err)
+	_, err = pooled.Exec(t.Context(), "SELECT pg_advisory_lock(87)")
+	must(t, err)
+	pooled.Release()
+	conn, err := l.Conn(t.Context())
+	must(t, err)
+	run(t, conn, "SELECT pg_advisory_lock(88)")
+	must(t, conn.Close())
+	pool.Close()
+	if got, _ := l.client.Load().Held(); got == "" {
+		t.Error("the lock in the pool that is still open was forgotten")
+	}
+	must(t, l.DB.Close())
+	if got, _ := l.client.Load().Held(); got != "" {
+		t.Errorf("the deploy would be refused for %s", got)
 	}
 }

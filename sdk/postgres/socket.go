@@ -50,7 +50,8 @@ type socket struct {
 	read      abi.Stream
 	err       error // Read reports it once nothing is unread
 	singleUse bool
-	harmless  bool // the running statement writes nothing
+	locking   []uint32 // ended loans in which start-up left a lock
+	harmless  bool     // the running statement writes nothing
 	watched   *watchedRead
 	deadline  time.Time
 	timer     *time.Timer // for the deadline
@@ -216,11 +217,16 @@ func (s *socket) giveBack() bool {
 
 // endLoan needs the lock.
 func (s *socket) endLoan() {
-	if s.loan != 0 {
-		// If this fails, the node takes the session back when this life ends.
-		_, _ = callNode(context.Background(), host.Database, "the node", abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: s.loan, Database: s.database}))
-		s.loan = 0
+	if s.loan != 0 && s.callGiveBack(s.loan) {
+		s.locking = append(s.locking, s.loan)
 	}
+	s.loan = 0
+}
+
+// callGiveBack may fail, and then the node takes the session back when this life ends.
+func (s *socket) callGiveBack(loan uint32) (leftALock bool) {
+	answer, _ := callNode(context.Background(), host.Database, "the node", abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: loan, Database: s.database}))
+	return len(answer) > 0
 }
 
 // Close has the node cancel a running statement, and roll back a transaction.
@@ -232,7 +238,12 @@ func (s *socket) Close() error {
 	for s.open != 0 { // or the end of the loan could overtake its beginning
 		s.changed.Wait()
 	}
-	s.endLoan()
+	if s.endLoan(); !s.singleUse { // or else a normal pool would have kept it
+		for _, loan := range s.locking {
+			s.callGiveBack(loan)
+		}
+		s.locking = nil
+	}
 	return nil
 }
 
