@@ -6,4 +6,6 @@
 
 **Fix.** The warning of a machine's number comes first, and an id need only be new within its clone. Refusals are as before.
 
-**Test.** That test, unchanged. The chance was not brought about again, so no test fails reliably without the fix.
+**Tests.** That test, unchanged, and `TestIDsOfTheTimeGetOneWarningThoughClonesAgreeByChance`, which gives two clones such ids and fails without either half of the fix.
+
+**Second reading.** Only warnings depend on the order, and a constant id is still no machine's, since it repeats within a clone. Nothing was found. The chance itself was not brought about in a real deploy.

@@ -297,3 +297,22 @@ func TestRecordsPickedAtRandomAreNotRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestIDsOfTheTimeGetOneWarningThoughClonesAgreeByChance(t *testing.T) {
+	for name, later := range map[string]func(request int) int{
+		"in one request":   func(request int) int { return 1000 * min(request, 1) },
+		"in every request": func(int) int { return 0 },
+	} {
+		var clones [2][]exchange
+		for request := range mostSamples {
+			for i := range clones {
+				millis := now.UnixMilli() + int64(3*request+i*later(request))
+				clones[i] = append(clones[i], inJSON(clone{now: time.UnixMilli(millis)}.uuid1()))
+			}
+		}
+		v := judgeIDs(manifest.New("shop"), clones[0], clones[1], now)
+		if v.outcome() != "warned" || len(v.warnings) != 1 || !strings.Contains(v.warnings[0], "a machine's number") {
+			t.Errorf("%s: %v %v", name, v.refusal, v.warnings)
+		}
+	}
+}
