@@ -8,6 +8,6 @@
 
 **Test.** `TestIdleConnectionOfAWrappedDriverHoldsNoSession`.
 
-**Cost and limits.** One walk of the stack for each statement under such a wrapper, and for a connection's first otherwise. A driver is not told when a `sql.Conn` is closed, so under such a wrapper that session goes back only at the connection's next use or the life's end (known issue J6).
+**Cost and limits.** One walk of the stack for each statement under such a wrapper, and for a connection's first otherwise. A driver is not told when a `sql.Conn` is closed, so under such a wrapper that session was kept until [J6](bug-j6-closed-conn-of-a-wrapped-driver.md) was fixed.
 
 **Second reading.** Ran otelsql with inserts, reloads and queues, on one instance each; every row arrived. The rest was only read.

@@ -52,7 +52,7 @@ type conn struct {
 	// validated means that IsValid reaches it. Many wrappers of drivers leave that
 	// out, so until then it gives its session back by itself, as each use ends.
 	validated bool
-	reserved  bool // by a sql.Conn, whose end it cannot see
+	reserved  bool // by a sql.Conn, until a ping says that it has been closed
 	inTx      bool
 }
 
@@ -95,8 +95,14 @@ func (c *conn) endUse() {
 }
 
 // Ping says why it failed. pgx's own leaves that to the next Connect, which here
-// would not reach the database.
+// would not reach the database. forktree's build of database/sql also calls it, in place
+// of an IsValid that is hidden, when a sql.Conn is closed.
 func (c *conn) Ping(ctx context.Context) error {
+	if !c.validated && nearestCaller("sql.(*Conn).close") != "" {
+		c.reserved = false
+		c.endUse()
+		return nil
+	}
 	if c.beginUse(); c.Conn().IsClosed() {
 		return driver.ErrBadConn
 	}

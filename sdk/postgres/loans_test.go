@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A tracedConn passes on what wrappers commonly do, which leaves out driver.Validator.
@@ -144,21 +142,6 @@ func TestLockThatAWarmUpLeavesInAClosedConnIsNamed(t *testing.T) {
 			t.Errorf("after %s the warm-up holds %q", text, got)
 		}
 		l.end()
-	}
-}
-
-func TestClosedConnOfAWrappedDriverHoldsNoSession(t *testing.T) {
-	n := newNode(t, 1)
-	bug := testenv.KnownBug(t, "J6")
-	other, db := n.start("r", false), sql.OpenDB(tracingConnector{connector(n.start("r", false).name)})
-	conn, err := db.Conn(t.Context())
-	must(t, err)
-	must(t, conn.PingContext(t.Context()))
-	must(t, conn.Close())
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-	defer cancel()
-	if err := other.PingContext(ctx); err != nil {
-		bug.Errorf("another instance gets no session: %v", err)
 	}
 }
 

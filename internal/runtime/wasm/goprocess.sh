@@ -109,12 +109,25 @@ edit_time() {
 	echo 'var watchSpan func(end Time, span Duration)'
 }
 
-case $TOOLEXEC_IMPORTPATH in syscall | sync | time | math/rand | math/rand/v2)
+# A driver under a wrapper that hides IsValid is not told that a Conn has been closed. A ping tells it.
+edit_sql() {
+	sed -e 's/^.c.dc.releaseConn(err)$/c.dc.pingIfUntold(); &/' "$1"
+	cat <<-'END'
+		func (dc *driverConn) pingIfUntold() {
+			dc.Lock()
+			defer dc.Unlock()
+			_, told := dc.ci.(driver.Validator)
+			if pinger, ok := dc.ci.(driver.Pinger); ok && !told { pinger.Ping(context.Background()) }
+		}
+	END
+}
+
+case $TOOLEXEC_IMPORTPATH in database/sql | syscall | sync | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
 		case $TOOLEXEC_IMPORTPATH/$file in
-		syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+		database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/$file:1"

@@ -3,7 +3,7 @@
 // START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
 // steps with "|" between them: URLs to get, each perhaps with a header's name and
 // value after spaces, or else statements. SHOP is the URL of a price, and makes it the shop in shop.go.
-// BATCHES makes it the one in batches.go, and CACHE the one in cache.go.
+// BATCHES makes it the one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn.
 package main
 
 import (
@@ -74,6 +74,8 @@ func init() {
 	})
 	if url := os.Getenv("SHOP"); url != "" {
 		sdk.Handle(newShop(url))
+	} else if os.Getenv("WRAPPED") != "" {
+		sdk.Handle(http.HandlerFunc(useWrappedConn))
 	} else if os.Getenv("CACHE") != "" {
 		sdk.Handle(newCache(os.Getenv("CACHE")))
 	} else if os.Getenv("BATCHES") != "" {
