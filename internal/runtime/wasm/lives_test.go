@@ -275,6 +275,7 @@ func TestSnapshotFromAClockThatWasAheadIsTakenToBeOld(t *testing.T) {
 func TestJobForATimeOfDayMustBeListed(t *testing.T) {
 	u := newUpstream(t)
 	fn, module := u.function(t, "midnight")
+	fn.RepeatingJobs = nil
 	wantWarmError(t, t.Context(), fn, module, "repeating_jobs: [main.atMidnight]")
 	fn.RepeatingJobs = []string{"main.atMidnight"}
 	newSubject(t, fn, module)
