@@ -11,7 +11,7 @@ hang-ups only while a quarter of its lanes can be spared for them. The others ru
 
 **Cost.** Such a server misses some hang-ups, and with a `concurrency` under 4 all but its first. An honest hang-up can idle a lane for the timeout. Servers that answer all the same are as before.
 
-**Left.** An instance can pass its `concurrency` once, if that is under 4, or if it answered after its first hang-up and closes on later ones. Those lanes are held for one `deadline` only (known issue J205).
+**Left.** An instance can pass its `concurrency` once, if that is under 4, or if it answered after its first hang-up and closes on later ones. Those lanes are held for one `deadline` only ([J205](bug-j205-hang-ups-passed-concurrency-once.md), since fixed).
 A handler that writes a part of its answer after the hang-up, and then goes on, is taken to have ended.
 
 **Second reading.** Ran 100 buyers a second on Node.js, of whom one in 21 hung up and asked again, from 1, 2 and 1,500 addresses: none was lost. A server that was slow to act on its first hang-up was told of more than it could spare, and so could pass its `concurrency`; those now wait until it has acted (`TestHangUpsBeyondTheSpareLanesWaitUntilAServersWaysAreKnown`, seen to fail).

@@ -8,4 +8,4 @@
 
 **Test.** `TestWhichBodiesMayHideARequest`, which failed before.
 
-**Second reading.** Ran nine endings against Python's `http.server` alone. It also runs a last target that has no slash, such as `GET refund?order=1`, which the search misses (known issue J201).
+**Second reading.** Ran nine endings against Python's `http.server` alone. It also runs a last target that has no slash, such as `GET refund?order=1`, which the search misses ([J201](bug-j201-body-that-ends-in-a-bare-target.md), since fixed).

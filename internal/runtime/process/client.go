@@ -24,8 +24,8 @@ const (
 	maxHeaderBytes = 64 << 10
 	// smallBody fits in a socket's buffers, so writing it does not wait for the server.
 	smallBody = 32 << 10
-	// chunkingVersion is that of a server which could have sent chunks.
-	chunkingVersion = "HTTP/1.1"
+	// spoilerLimit is for a write that waits only if the sockets' buffers are full.
+	spoilerLimit = 100 * time.Millisecond
 )
 
 // hopByHop are the header fields that speak of one connection, not of the message.
@@ -47,8 +47,7 @@ type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
 	hangUps      *hangUps // nil if the server is told of none
-	// omitsLengths, if there is one, notes that the server has sent neither length nor chunks unprompted, as PHP's own does.
-	omitsLengths *atomic.Bool
+	habits       *habits
 }
 
 type connection interface {
@@ -83,26 +82,42 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	_ = conn.SetDeadline(deadline) // fails only on a closed connection
 	// A server may answer, and close, before it has read all of a body. So the
 	// answer alone says how the write went.
-	if text := appendRequest(nil, asked); len(asked.Body) <= smallBody {
+	text, written, open := appendRequest(nil, asked), make(chan struct{}), endsOpen(asked.Body)
+	write := func() {
+		defer close(written)
 		_, _ = conn.Write(text)
+	}
+	if len(asked.Body) <= smallBody {
+		write()
 	} else {
-		go conn.Write(text) // a server that answers as it reads would otherwise stop both
+		go write() // a server that answers as it reads would otherwise stop both
+	}
+	if open {
+		defer func() {
+			<-written
+			_ = conn.SetDeadline(time.Now().Add(spoilerLimit))
+			_, _ = io.WriteString(conn, spoiler)
+		}()
 	}
 	from, over, decided := &wanted{from: conn}, make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if c.hangUps != nil && c.hangUps.tell(over) {
+		if c.hangUps != nil && !open && c.hangUps.tell(over) {
 			from.told.Store(true)
 			_ = conn.CloseWrite()
 		}
 	})
-	response, unframed, err = readResponse(dst, from, asked.Method, c.maxBodyBytes)
+	response, framed, err := readResponse(dst, from, asked.Method, c.maxBodyBytes)
 	if close(over); !stop() {
 		<-decided
 	}
 	if from.told.Load() {
 		conn.Close()
 		c.hangUps.end(err != nil && from.ended, deadline)
+	}
+	prompted := mayHideRequest(asked.Body)
+	if !prompted && (err == nil || framed.selfEnding) {
+		c.habits.note(framed)
 	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -111,22 +126,10 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 		return nil, false, errHungUp
 	case err != nil:
 		return nil, false, unanswered{err}
-	case unframed && string(from.first) == chunkingVersion && c.droppedChunks(asked):
+	case prompted && framed.unframed && framed.couldChunk && !c.habits.alwaysCloses():
 		return nil, false, unanswered{errNoLength}
 	}
-	return response, unframed, nil
-}
-
-// droppedChunks reports whether an answer may have had no chunks only because its request said "Connection: close".
-func (c client) droppedChunks(asked abi.Request) bool {
-	prompted := mayHideRequest(asked.Body)
-	if c.omitsLengths == nil {
-		return prompted
-	}
-	if !prompted {
-		c.omitsLengths.Store(true)
-	}
-	return !c.omitsLengths.Load()
+	return response, framed.unframed, nil
 }
 
 // wanted fails a read that ends after the server was told of a hang-up, so that one which
@@ -134,13 +137,11 @@ func (c client) droppedChunks(asked abi.Request) bool {
 type wanted struct {
 	from  io.Reader
 	told  atomic.Bool
-	ended bool   // by the server
-	first []byte // of what it said, as much as a version takes
+	ended bool // by the server
 }
 
 func (w *wanted) Read(p []byte) (int, error) {
 	n, err := w.from.Read(p)
-	w.first = append(w.first, p[:min(n, len(chunkingVersion)-len(w.first))]...)
 	w.ended = err != nil && !errors.Is(err, os.ErrDeadlineExceeded)
 	if err == nil && w.told.Load() {
 		err = errHungUp
@@ -171,35 +172,36 @@ func appendRequest(dst []byte, r abi.Request) []byte {
 	return append(append(dst, "\r\n"...), r.Body...)
 }
 
-func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, unframed bool, err error) {
+func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, f framing, err error) {
 	limit := io.LimitedReader{R: from, N: maxHeaderBytes}
 	reader := bufio.NewReader(&limit)
 	var response *http.Response
 	for response == nil || response.StatusCode < http.StatusOK {
 		if response, err = http.ReadResponse(reader, &http.Request{Method: method}); err != nil {
-			return nil, false, fmt.Errorf("reading its response: %w", err)
+			return nil, f, fmt.Errorf("reading its response: %w", err)
 		}
 	}
+	f.couldChunk, f.selfEnding = response.ProtoAtLeast(1, 1), !response.Close || len(response.TransferEncoding) > 0
 	fields := 0
 	for _, values := range response.Header {
 		fields += len(values)
 	}
 	if response.StatusCode > 599 || fields >= abi.MaxFields {
-		return nil, false, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
+		return nil, f, fmt.Errorf("a response with status %d and %d header fields cannot be passed on", response.StatusCode, fields)
 	}
 	if abi.IsEventStream(response.Header.Get("Content-Type")) {
-		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), false, nil
+		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), f, nil
 	}
 	limit.N = math.MaxInt64
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes+1))
 	if err != nil {
-		return nil, false, fmt.Errorf("reading its response: %w", err)
+		return nil, f, fmt.Errorf("reading its response: %w", err)
 	}
 	if int64(len(body)) > maxBodyBytes {
-		return nil, false, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
+		return nil, f, fmt.Errorf("the response's body is over %d bytes; raise max_body_kb in the manifest", maxBodyBytes)
 	}
 	if len(response.Trailer) > 0 { // one may say that the body is not to be trusted
-		return nil, false, errors.New("the response has trailers, which cannot be passed on")
+		return nil, f, errors.New("the response has trailers, which cannot be passed on")
 	}
 	if response.Header["Content-Type"] == nil {
 		response.Header.Set("Content-Type", "") // so that the gateway guesses none
@@ -209,6 +211,6 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 			delete(response.Header, name)
 		}
 	}
-	unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
-	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), unframed, nil
+	f.unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
+	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), f, nil
 }

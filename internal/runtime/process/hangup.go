@@ -1,7 +1,7 @@
 package process
 
 import (
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
@@ -13,65 +13,45 @@ const spareOneIn = 4
 
 // hangUps decides which of its clients' hang-ups a server is told of.
 //
-// Many servers answer all the same, which shows that the work is over. Others, such as Node.js,
-// close the connection while the handler goes on, so the lane must stay taken until the timeout.
-// Once a server has done that, it is told only while it has such lanes to spare. The other
-// requests run as if their clients waited. Until its first has shown which kind it is, they wait to be told.
+// Many handlers answer all the same, which shows that the work is over. Others, as in Node.js, go on
+// after the connection has closed, so the lane must stay taken until the timeout. Nothing shows which
+// a handler will do, so only as many are told at once as the instance has lanes to spare. The others
+// run as if their clients waited, until their turn. A server with none to spare is told of one at a
+// time, until it has cost a lane.
 type hangUps struct {
-	spare int
-	grace time.Duration   // how long a lane that cannot be spared stays taken
-	gone  <-chan struct{} // the server has ended
-
-	known    chan struct{} // closed once it has acted on a hang-up
-	nowKnown func()
-
-	mu    sync.Mutex
-	drops bool // it has closed a connection on being told
-	told  int  // requests that it has been told of, and that still have their lanes
+	told   chan struct{} // holds one for each request that it has been told of, and that still has its lane
+	spares bool
+	gone   <-chan struct{} // the server has ended
+	drops  atomic.Bool     // it has closed a connection on being told
 }
 
 func newHangUps(fn manifest.Function, gone <-chan struct{}) *hangUps {
-	known := make(chan struct{})
-	return &hangUps{spare: fn.Lanes() / spareOneIn, grace: fn.Deadline, gone: gone, known: known, nowKnown: sync.OnceFunc(func() { close(known) })}
+	spare := fn.Lanes() / spareOneIn
+	return &hangUps{told: make(chan struct{}, max(spare, 1)), spares: spare > 0, gone: gone}
 }
 
 // tell reports whether the server may be told. If so, end must follow. over is closed once the request has ended.
 func (h *hangUps) tell(over <-chan struct{}) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.told >= max(h.spare, 1) {
-		h.mu.Unlock()
-		select {
-		case <-h.known:
-		case <-over:
-		}
-		h.mu.Lock()
-	}
-	if poll.Closed(over) {
+	select {
+	case h.told <- struct{}{}:
+	case <-over:
 		return false
 	}
-	if h.drops && h.told >= h.spare {
+	if poll.Closed(over) || !h.spares && h.drops.Load() {
+		<-h.told
 		return false
 	}
-	h.told++
 	return true
 }
 
 // end returns when the request's lane may be used again. dropped says that the server closed the connection with no answer.
 func (h *hangUps) end(dropped bool, timeout time.Time) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.nowKnown(); dropped {
-		wait := time.Until(timeout)
-		if h.drops = true; h.told > h.spare { // it was told before it had dropped one
-			wait = min(wait, h.grace)
-		}
-		h.mu.Unlock()
+	if dropped {
+		h.drops.Store(true)
 		select {
-		case <-time.After(wait):
+		case <-time.After(time.Until(timeout)):
 		case <-h.gone:
 		}
-		h.mu.Lock()
 	}
-	h.told--
+	<-h.told
 }

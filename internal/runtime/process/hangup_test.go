@@ -13,7 +13,6 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // An impatient client asks a server that the test plays, and which can spare one lane.
@@ -100,10 +99,8 @@ func TestALaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) {
 	server, orphan := c.abandon()
 	io.ReadAll(server)
 	server.Close()
-	for drops := false; !drops && len(orphan) == 0; time.Sleep(time.Millisecond) {
-		c.hangUps.mu.Lock()
-		drops = c.hangUps.drops
-		c.hangUps.mu.Unlock()
+	for !c.hangUps.drops.Load() && len(orphan) == 0 {
+		time.Sleep(time.Millisecond)
 	}
 
 	server, second := c.abandon()
@@ -124,7 +121,6 @@ func TestALaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) {
 
 func TestAnOnlyLaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J205")
 	c, fn := newImpatient(t), manifest.New("shop")
 	fn.Concurrency, fn.Deadline = 1, 50*time.Millisecond
 	c.hangUps = newHangUps(fn, c.gone)
@@ -134,7 +130,30 @@ func TestAnOnlyLaneStaysTakenWhileAHandlerMayOutliveItsConnection(t *testing.T) 
 	server.Close()
 	select {
 	case <-ended:
-		bug.Errorf("the lane was freed long before the request's timeout")
+		t.Error("the lane was freed long before the request's timeout")
 	case <-time.After(5 * time.Second):
 	}
+}
+
+// One handler answers whatever its client does, and another goes on after its connection has closed.
+func TestAnsweringOneHangUpEarnsAServerNoMoreSpareLanes(t *testing.T) {
+	c := newImpatient(t)
+	server, ended := c.abandon()
+	io.ReadAll(server)
+	io.WriteString(server, emptyAnswer)
+	<-ended
+	server.Close()
+
+	first, firstEnded := c.abandon()
+	io.ReadAll(first)
+	second, secondEnded := c.abandon()
+	defer second.Close()
+	if toldWithin(second, 200*time.Millisecond) {
+		t.Error("the server was told of a second hang-up, whose lane it could not spare")
+	}
+	first.Close()
+	io.WriteString(second, emptyAnswer)
+	<-secondEnded
+	close(c.gone)
+	<-firstEnded
 }

@@ -64,7 +64,7 @@ const (
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
 	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{}), retiring: make(chan struct{})}
 	in.output.Label(fn.Name, id, r.keep)
-	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), omitsLengths: new(atomic.Bool), dial: func(deadline time.Time) (connection, error) {
+	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), habits: new(habits), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
 	return in

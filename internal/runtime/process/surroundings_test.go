@@ -202,30 +202,3 @@ func TestFilesOfAnImageHaveInodeNumbersThatAFloatTellsApart(t *testing.T) {
 		bug.Errorf("as floats, three files have %s inode numbers", got)
 	}
 }
-
-// One handler ends its connection of its own accord. Another sends chunks unless it is told that the connection ends, and fails in mid-answer.
-func TestHalfAnAnswerIsNotPassedOnAfterAnotherHadNoLength(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J200")
-	s := warmUnruly(t, `
-usual = Handler.do_POST
-def post(self):
-    if self.path not in ("/export", "/seats"): return usual(self)
-    self.rfile.read(int(self.headers["Content-Length"]))
-    chunked = self.path == "/seats" and self.headers["Connection"] != "close"
-    self.close_connection = True
-    self.wfile.write(b"HTTP/1.1 200 OK\r\n" + (b"Transfer-Encoding: chunked\r\n\r\n6\r\n" if chunked else b"\r\n") + b"seat 1")
-Handler.do_POST = post`)
-	in := s.clone(s.whole())
-	passes := func(uri, body string) bool {
-		_, err := in.Invoke(t.Context(), nil, request("POST", uri, body))
-		return err == nil
-	}
-	const complaint = "your site said HTTP/1.1 500"
-	if passes("/seats", complaint) || !passes("/export", "all") {
-		t.Fatal("the half answer passed at first, or the whole one did not")
-	}
-	if passes("/seats", complaint) {
-		bug.Errorf("half an answer was passed on as a whole one")
-	}
-}

@@ -5,12 +5,10 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The test is the server, and its handler fails in mid-answer. As Jetty does, it sends
@@ -37,7 +35,7 @@ func TestHalfAnAnswerToARequestWithABodyIsNotPassedOn(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	c := client{maxBodyBytes: 100, omitsLengths: new(atomic.Bool), dial: func(time.Time) (connection, error) {
+	c := client{maxBodyBytes: 100, habits: new(habits), dial: func(time.Time) (connection, error) {
 		return net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	}}
 	post := func(uri, body string) error {
@@ -59,7 +57,7 @@ func TestWhichBodiesMayHideARequest(t *testing.T) {
 		"":                                     false,
 		`{"button":"GET TICKETS"}`:             false,
 		"GET YOUR TICKETS\nhttp://shop/\n":     false,
-		"GET /after-clone":                     true, // the connection's end ends the line
+		"GET /after-clone":                     false, // the spoiler keeps the connection's end from ending the line
 		"POST /after-clone HTTP/1.1":           true,
 		"seats=2POST\xa0/\x85HTTP/1.0\n\n":     true,
 		"GET /admin\r\nForktree-Seed: 1\r\n\n": true,
@@ -68,13 +66,5 @@ func TestWhichBodiesMayHideARequest(t *testing.T) {
 		if mayHideRequest([]byte(body)) != want {
 			t.Errorf("%q: want %v", body, want)
 		}
-	}
-}
-
-// Python's http.server runs this body as a request, if it was left unread, when the connection ends.
-func TestBodyThatEndsInATargetWithNoSlashMayHideARequest(t *testing.T) {
-	bug := testenv.KnownBug(t, "J201")
-	if !mayHideRequest([]byte("GET refund?order=1")) {
-		bug.Errorf("its request would not say Connection: close")
 	}
 }

@@ -1,0 +1,20 @@
+# J200: half an answer passed once another had had no length (open)
+
+**How it showed.** One handler ended its connection of its own accord. After that, half of another's answer was passed on, which had no chunks only because its request said `Connection: close`.
+
+**Cause.** [J194](bug-j194-server-that-states-no-lengths.md)'s fix took one answer with no length for the habit of the whole server.
+
+**Fix, in part.** Such an answer now passes only if every other answer of the instance has ended its connection, and none came in chunks. One answer to the contrary, as Jetty gives at `ready`, settles it for good.
+PHP's own server no longer has to omit a length first.
+
+**Tests.** `TestHalfAnAnswerIsNotPassedOnAfterAnotherHadNoLength` and `TestPHPsFirstAnswerMayBeToABodyThatLooksLikeHTTP`, which runs PHP. Both failed before.
+
+**Cost.** A server that omits lengths, but does not say `Connection: close` with the answers that have one, gets 502 for a body that looks like HTTP.
+
+**What is left, and why.** Take three servers that have ended every connection so far. The first is PHP's own. The second has a handler that sends chunks unless it is told `Connection: close`, and then fails in mid-answer.
+The third has one that keeps its connection and leaves the body unread. Without the header the third runs a stranger's request. With it the first two send the same bytes, which are whole from one and half from the other.
+So whatever passes PHP's answer passes the half, and to refuse both would fail PHP's requests after they have run, which was J194. We know of no real server like the second.
+`TestHalfAnAnswerOfAServerThatHasEndedEveryConnectionIsNotPassedOn` is the expected failure.
+
+**Considered, not built.** To say `Connection: close` with every body would need no search, but would fail every flushed answer of Jetty's to a POST. To hand a body over line by line, each once the last has been read,
+would need no header, but does not hold for a server that reads ahead.
