@@ -16,4 +16,4 @@ The first case was run again: the node grew by 45 MB.
 
 **Left.** Whoever has thousands of addresses, and opens some 1,500 connections within a round trip, can still push a handshake out.
 
-**Second reading.** Ran handshakes at the peer port that each paused for 1.5 s: 800 at once all succeeded, but of 1,600 or 2,400 only 1,344, where 1cf09d3 took all (known issue J206). It was only read that a token frees a connection of the lobby's bounds before an upload or a log's tail begins.
+**Second reading.** Ran handshakes at the peer port that each paused for 1.5 s: 800 at once all succeeded, but of 1,600 or 2,400 only 1,344, where 1cf09d3 took all ([J206](bug-j206-handshakes-of-a-large-fleet.md), since fixed). It was only read that a token frees a connection of the lobby's bounds before an upload or a log's tail begins.

@@ -16,4 +16,4 @@ A trusted proxy's connection counts for the client whose request it carries.
 
 **Second reading.** Its attack was run six times on a crowded machine, and cost no buyer. By reading, a sale from one address is never a hog, and one from two unnamed balancers is refused sooner only once half of the budget is held.
 
-**On a starved machine.** In a full run of the tests, at a load average of 130 on 32 cores, its test lost 1,590 of 3,000 buyers. The attacked node could not even keep its connection to its own etcd member, so we infer that the bot's 11,000 health checks a second took all the processor time that it got. Those are not shared fairly, and that is not fixed (known issue J208). The test is unchanged, but `make test-long` now runs its package after the other clusters have ended.
+**On a starved machine.** In a full run of the tests, at a load average of 130 on 32 cores, its test lost 1,590 of 3,000 buyers. The attacked node could not even keep its connection to its own etcd member, so we infer that the bot's 11,000 health checks a second took all the processor time that it got. Those were not shared fairly ([J208](bug-j208-health-checks-took-the-processor.md), since fixed). The test is unchanged, but `make test-long` now runs its package after the other clusters have ended.

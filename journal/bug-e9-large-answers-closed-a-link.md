@@ -11,6 +11,6 @@ Beyond 64 MiB it drops such a client's answers, of requests that were already qu
 
 **Cost.** One more outcome between gateways, which an older node reports as `node_lost`.
 
-**Left.** Others' large answers wait behind the bot's 32 MiB. A crowd of addresses can still fill a link, and all calls are then refused.
+**Left.** Others' large answers waited behind the bot's 32 MiB ([J230](bug-j230-large-answers-behind-a-bots.md), since fixed). A crowd of addresses can still fill a link, and all calls are then refused.
 
 **Second reading.** Its attack was run six times on a crowded machine, and cost no buyer. The code was read, and nothing found.

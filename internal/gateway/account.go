@@ -29,16 +29,19 @@ type account struct {
 	fixed  int64                  // bytes, for the connection itself
 	ready  func(event int16) bool // whether the socket can be read or written now
 
+	hadOwnAnswer bool // only the connection's goroutine uses it
+
 	mu       sync.Mutex
 	held     int64
 	owner    *share        // nil if it counts for no client
 	credit   time.Duration // 0 unless a large body or answer is on its way
 	blocked  int16         // POLLIN or POLLOUT during a read or a write, else 0
 	deadline time.Time
-	uses     int       // how often it has been used, while it is idle; otherwise 0
-	since    time.Time // when the client last made progress, or with credit when it will have fallen behind
-	moved    int       // bytes since then
-	shed     bool      // the budget counts neither its bytes nor its descriptor
+	paused   *time.Timer // nil unless the client is being held back
+	uses     int         // how often it has been used, while it is idle; otherwise 0
+	since    time.Time   // when the client last made progress, or with credit when it will have fallen behind
+	moved    int         // bytes since then
+	shed     bool        // the budget counts neither its bytes nor its descriptor
 }
 
 // readiness returns an account's ready for a real socket.
@@ -125,10 +128,24 @@ func (a *account) await(patience time.Duration, uses int) {
 	a.SetDeadline(a.deadline)
 }
 
+// pause holds the client back. Meanwhile it counts as stalled, and to shed it ends the pause.
+func (a *account) pause(wait time.Duration) {
+	timer := time.NewTimer(wait)
+	a.mu.Lock()
+	if a.paused, a.since = timer, time.Now(); a.shed {
+		timer.Reset(0)
+	}
+	a.mu.Unlock()
+	<-timer.C
+	a.mu.Lock()
+	a.paused = nil
+	a.mu.Unlock()
+}
+
 // waste is the bytes that a stalled client holds, times the seconds for which it has stalled. mu is held.
 func (a *account) waste(now time.Time) float64 {
 	waited := now.Sub(a.since)
-	if a.shed || a.blocked == 0 || waited < stallTime {
+	if a.shed || a.blocked == 0 && a.paused == nil || waited < stallTime {
 		return 0
 	}
 	return float64(a.held) * waited.Seconds()
@@ -138,8 +155,10 @@ func (a *account) waste(now time.Time) float64 {
 func (a *account) shedIfStalled(now time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.waste(now) > 0 && !a.ready(a.blocked) {
-		a.setShed(true)
+	if a.waste(now) > 0 && (a.paused != nil || !a.ready(a.blocked)) {
+		if a.setShed(true); a.paused != nil {
+			a.paused.Reset(0)
+		}
 		a.blocked = 0
 		a.SetDeadline(now)
 	}

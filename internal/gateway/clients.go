@@ -18,6 +18,10 @@ const (
 	// A client that is refused for its own excess hears so once in refusalInterval, and
 	// within longestPause. A bot that asks again at once thus costs little CPU.
 	refusalInterval, longestPause = 10 * time.Millisecond, time.Second
+	// What a gateway answers by itself, such as a health check, passes no admission. A client gets one such
+	// answer in ownInterval, beyond ownBurst's worth. None waits longer than ownPause, since a balancer's
+	// checks may share their address with a flood.
+	ownInterval, ownBurst, ownPause = 2 * time.Millisecond, 100 * time.Millisecond, 500 * time.Millisecond
 )
 
 // clientSeed keeps clients from choosing their places in package fair's tables.
@@ -38,6 +42,35 @@ func clientBy(key []byte, ip netip.Addr) fair.Client {
 		return fair.Client(maphash.Bytes(clientSeed, key))
 	}
 	return fair.Client(maphash.Comparable(clientSeed, lobby.Subscriber(ip).As16()))
+}
+
+// identify tells who sent a request, and makes its connection count for that client.
+func (g *Gateway) identify(x *Exchange, host string) (sender, fair.Client) {
+	from := g.options.Proxies.senderOf(x, host)
+	if name := g.options.ClientHeader; name != "" {
+		from.key = x.request.Header.Peek(name)
+	}
+	client := clientBy(from.key, from.ip)
+	if x.account.assign(x.account.budget.shareOf(client)); from.proxied && g.options.Proxies.include(from.ip) && len(from.key) == 0 {
+		x.account.assign(nil) // the proxy has named no client
+	}
+	return from, client
+}
+
+// paceOwnAnswer keeps a client with many connections from taking the processor with requests that reach no function.
+// A connection's first is free, as that is all that most balancers' checks have.
+func (g *Gateway) paceOwnAnswer(x *Exchange, host string) {
+	if !x.account.hadOwnAnswer {
+		x.account.hadOwnAnswer = true
+		return
+	}
+	_, client := g.identify(x, host)
+	g.pacing.Lock()
+	ahead, _ := g.ownAnswers.Reserve(g.now(), client, ownInterval, ownBurst+ownPause)
+	g.pacing.Unlock()
+	if ahead > ownBurst {
+		x.account.pause(ahead - ownBurst)
+	}
 }
 
 // withinRateLimit counts a request against its client's limit, of so many in a

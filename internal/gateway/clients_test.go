@@ -28,9 +28,10 @@ type perfectFleet struct {
 
 const hopTime, perfectDeadline = 10 * time.Millisecond, 250 * time.Millisecond
 
-func (perfectFleet) Usable(string) bool { return true }
-func (perfectFleet) Connect(string)     {}
-func (perfectFleet) Backlog(string) int { return 0 }
+func (perfectFleet) Usable(string) bool       { return true }
+func (perfectFleet) Connect(string)           {}
+func (perfectFleet) Backlog(string) int       { return 0 }
+func (perfectFleet) Owes(string, uint64) bool { return false }
 
 func (p perfectFleet) Call(ctx context.Context, node string, _ time.Duration, parts ...[]byte) ([]byte, error) {
 	time.Sleep(hopTime / 2)

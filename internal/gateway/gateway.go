@@ -24,6 +24,7 @@ type Peers interface {
 	Usable(node string) bool
 	Connect(node string)
 	Backlog(node string) (bytes int)
+	Owes(node string, client uint64) bool
 	Call(ctx context.Context, node string, timeout time.Duration, parts ...[]byte) ([]byte, error)
 }
 
@@ -55,7 +56,10 @@ type Gateway struct {
 	budget    *Budget
 	directory atomic.Pointer[directory]
 
-	largeCallers, largePaths marks // those that have lately had large answers
+	largePaths marks // those that have lately had large answers
+
+	pacing     sync.Mutex // guards ownAnswers
+	ownAnswers fair.Limiter
 }
 
 // New returns a gateway with no functions. wake is called, and must not block,
@@ -81,7 +85,7 @@ type Function struct {
 	spec    atomic.Pointer[manifest.Function]
 	lastAt  atomic.Int64 // of a request
 
-	noSnapshot atomic.Bool
+	noSnapshot, cutOff atomic.Bool
 
 	entered, fromOtherSites   atomic.Uint64
 	answered, refused, failed atomic.Uint64

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -27,6 +28,26 @@ func (g *Gateway) GiveUp() { g.givenUp.Store(true) }
 // SetCutOff fails the readiness check of a node that could answer no request.
 func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
 
+// SetCutOff fails the readiness checks that name the function.
+func (f *Function) SetCutOff(cutOff bool) { f.cutOff.Store(cutOff) }
+
+// unreadyFor answers a readiness check, which is about the functions that its query names, or else about any.
+func (g *Gateway) unreadyFor(uri string) *problem {
+	_, rawQuery, _ := strings.Cut(uri, "?")
+	query, _ := url.ParseQuery(rawQuery) // what can be read of it
+	for _, name := range query["function"] {
+		if f := g.directory.Load().functions[name]; f == nil {
+			return unknownFunction
+		} else if f.cutOff.Load() {
+			return cutOff
+		}
+	}
+	if g.cutOff.Load() {
+		return cutOff
+	}
+	return nil
+}
+
 // Balanced reports whether anything has checked readiness lately.
 func (g *Gateway) Balanced() bool {
 	at := time.Duration(g.checkedAt.Load())
@@ -46,8 +67,8 @@ func (g *Gateway) answerHealthCheck(x *Exchange, uri string, id abi.Field) {
 			draining.write(x, id)
 			return
 		}
-		if g.cutOff.Load() {
-			cutOff.write(x, id)
+		if trouble := g.unreadyFor(uri); trouble != nil {
+			trouble.write(x, id)
 			return
 		}
 	}

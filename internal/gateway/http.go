@@ -37,6 +37,10 @@ func (g *Gateway) Handle(x *Exchange) {
 	name, rest, ok := directory.hosts.locate(host, uri)
 	f := directory.functions[name]
 	x.last = x.last || g.draining.Load()
+	if x.unreadable == nil && (isHealthCheck(uri) || !ok || f == nil || x.asksForStream()) {
+		defer x.account.assign(x.owner)
+		g.paceOwnAnswer(x, host)
+	}
 	switch {
 	case x.unreadable != nil:
 		x.unreadable.write(x, id)
@@ -113,16 +117,8 @@ func splitURI(uri string) (name, rest string, ok bool) {
 // body, and nothing scarce is held before then.
 func (f *Function) admit(x *Exchange, uri, host string, id abi.Field) (dispatch.Answer, *problem) {
 	g, spec := f.gateway, f.spec.Load()
-	from := g.options.Proxies.senderOf(x, host)
-	if name := g.options.ClientHeader; name != "" {
-		from.key = x.request.Header.Peek(name)
-	}
-	client := clientBy(from.key, from.ip)
-	share := x.account.budget.shareOf(client)
-	x.account.budget.noteCaller(share)
-	if x.account.assign(share); from.proxied && g.options.Proxies.include(from.ip) && len(from.key) == 0 {
-		x.account.assign(nil) // the proxy has named no client
-	}
+	from, client := g.identify(x, host)
+	x.account.budget.noteCaller(x.account.budget.shareOf(client))
 	trouble := x.encode(uri, host, from, id, int(spec.MaxBodyBytes))
 	if trouble == nil && !f.withinRateLimit(x.encoded, spec.RateLimit) {
 		f.pause(x.hangUp.ctx, client)

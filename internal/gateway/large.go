@@ -11,7 +11,7 @@ import (
 
 // An answer of over smallRequest bytes is large. It stays in memory for as long as its
 // reader or a link takes, and nothing in a request says that it will have one. So a gateway
-// remembers which paths have had them lately, and for links which clients. When too many wait, it refuses
+// remembers which paths have had them lately, and a link knows whose it has. When too many wait, it refuses
 // those before they run. An answer that still finds no room gives way to an error.
 
 // The sixteenths of the budget that large answers may hold before more are refused,
@@ -114,7 +114,13 @@ func callerOf(call handOver) uint64 {
 	return uint64(clientOf(call.request)) ^ maphash.String(clientSeed, call.function)
 }
 
-// fillsLink reports whether a caller has had large answers, and more than that many bytes wait to go to the peer.
+// CallerOf tells whose a request is that another node has handed over, so that a link can give its clients turns.
+func CallerOf(payload []byte) uint64 {
+	call, _ := parseHandOver(payload)
+	return callerOf(call)
+}
+
+// fillsLink reports whether more than that many bytes wait to go to the peer, and a large answer of the caller's is among them.
 func (g *Gateway) fillsLink(caller uint64, peer string, bytes int) bool {
-	return g.largeCallers.has(g.now(), caller) && g.peers.Backlog(peer) > bytes
+	return g.peers.Backlog(peer) > bytes && g.peers.Owes(peer, caller)
 }

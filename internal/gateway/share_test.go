@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -21,7 +22,6 @@ import (
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/mesh"
 	"github.com/forktree/forktree/internal/plan/route"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A printer is a shop whose function answers at once, with its URI or for /large with largeAnswer bytes.
@@ -214,15 +214,19 @@ func TestBuyersBehindATrustedProxyAreNotOneHog(t *testing.T) {
 type backedUp struct {
 	Peers
 	bytes int
+	owed  map[uint64]bool
 }
+
+func (b *backedUp) Owes(_ string, client uint64) bool { return b.owed[client] }
 
 func (b *backedUp) Backlog(string) int { return b.bytes }
 
 func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
-	spec, invoked, link := manifest.New("f"), make(chan invocation), &backedUp{Peers: mesh.New(mesh.Config{})}
+	spec, invoked, link := manifest.New("f"), make(chan invocation), &backedUp{Peers: mesh.New(mesh.Config{}), owed: map[uint64]bool{}}
 	g := New("peer", link, func() {}, Options{})
 	g.Add(spec, puppetPool(t, spec, smallImage(t), 1, invoked), 0)
 	defer close(invoked)
+	const bot, buyer = "10.0.0.1:1", "10.0.0.2:1"
 	meanwhile := func() {}
 	go func() {
 		for i := range invoked {
@@ -233,10 +237,11 @@ func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
 	ask := func(from string, size int) *problem {
 		request := abi.AppendRequest(nil, "GET", "/"+strings.Repeat("x", size), "shop", http.Header{abi.ClientAddrHeader: {from}}, nil)
 		call := handOver{origin: route.SameSite, budget: time.Minute, function: spec.Name}
-		reply, _ := parseHandBack(g.ServePeer(context.Background(), "entry", append(call.appendHeader(nil), request...)))
+		payload := append(call.appendHeader(nil), request...)
+		reply, _ := parseHandBack(g.ServePeer(context.Background(), "entry", payload))
+		link.owed[CallerOf(payload)] = from == bot // a buyer's answer has its turn at once
 		return reply.problem
 	}
-	const bot, buyer = "10.0.0.1:1", "10.0.0.2:1"
 	for _, step := range []struct {
 		before, after int // what waits
 		from          string
@@ -248,6 +253,7 @@ func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
 		{40 << 20, 40 << 20, buyer, 10, nil},
 		{0, 70 << 20, bot, largeAnswer, answerDropped},
 		{70 << 20, 70 << 20, buyer, largeAnswer, nil},
+		{40 << 20, 40 << 20, buyer, largeAnswer, nil},
 	} {
 		link.bytes, meanwhile = step.before, func() { link.bytes = step.after }
 		if got := ask(step.from, step.size); got != step.want {
@@ -277,8 +283,8 @@ func TestAtANodesOwnNameAPathNamesItsFunction(t *testing.T) {
 
 // With one processor, what the bot is given is what the buyer has to wait for.
 func TestHealthChecksFromOneAddressLeaveABuyerItsShareOfTheProcessor(t *testing.T) {
-	bug := testenv.KnownBug(t, "J208")
 	const connections, unfair = 50, 10
+	const check = "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n"
 	p := newPrinter(t, Options{Memory: 64 << 20})
 	buyer := callFrom(t, p.Server, 1, getOf("/small"))
 	buyer.expect(t, "GET", 200, "/small")
@@ -287,11 +293,11 @@ func TestHealthChecksFromOneAddressLeaveABuyerItsShareOfTheProcessor(t *testing.
 	var bot sync.WaitGroup
 	until := time.Now().Add(time.Second)
 	for range connections {
-		c := callFrom(t, p.Server, 0, getOf(livePath))
+		c := callFrom(t, p.Server, 0, check)
 		bot.Go(func() {
 			for answer := make([]byte, 1024); time.Now().Before(until); checks.Add(1) {
 				c.Read(answer)
-				io.WriteString(c, getOf(livePath))
+				io.WriteString(c, check)
 			}
 		})
 	}
@@ -301,6 +307,24 @@ func TestHealthChecksFromOneAddressLeaveABuyerItsShareOfTheProcessor(t *testing.
 		buyer.expect(t, "GET", 200, "/small")
 	}
 	if bot.Wait(); checks.Load() > unfair*sales {
-		bug.Errorf("%d health checks were answered, and %d of the buyer's requests", checks.Load(), sales)
+		t.Errorf("%d health checks were answered, and %d of the buyer's requests", checks.Load(), sales)
 	}
 }
+
+func TestToShedAClientThatIsHeldBackEndsItsPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		a, began := newBudget(1<<20).open(piped{near}, nil, connectionBytes), time.Now()
+		time.AfterFunc(2*stallTime, func() { a.shedIfStalled(time.Now()) })
+		if a.pause(ownPause); !a.wasShed() || time.Since(began) >= ownPause {
+			t.Errorf("after %v it was shed: %v", time.Since(began), a.wasShed())
+		}
+	})
+}
+
+// A piped stream is only ever given deadlines.
+type piped struct{ net.Conn }
+
+func (piped) Await() error      { return nil }
+func (piped) CloseWrite() error { return nil }

@@ -20,7 +20,9 @@ const (
 // ForHTTP gives a listener a lobby. Its connections stay there until Admit, so one that
 // never shows a token lasts for ten seconds. Serve it, or TLS over it, with a Server.
 func ForHTTP(inner net.Listener) net.Listener {
-	return listener{inner, New(headerTimeout, httpAllowance)}
+	l := New(headerTimeout, httpAllowance)
+	l.fleet = 0
+	return listener{inner, l}
 }
 
 type listener struct {

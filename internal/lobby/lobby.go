@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// Capacity is the memory that one lobby's guests may hold, in bytes.
+	// Capacity is the memory that one lobby's guests may hold, in bytes, beyond the room that they bring.
 	Capacity = 48 << 20
+	// In a fleet's lobby each address, of up to maxFleet, brings room for one ordinary handshake.
+	nodeBytes, maxFleet = 64 << 10, 4096
 	// guestBytes is for a goroutine, a socket and their buffers.
 	guestBytes = 32 << 10
 	// Inflation is how many bytes a parser may keep for each that it has read, of a
@@ -32,11 +34,14 @@ var ErrTooMuch = errors.New("the other end sent too much before it showed who it
 type Lobby struct {
 	patience  time.Duration
 	allowance int
+	fleet     int // how many addresses bring room of their own
 
 	mu     sync.Mutex // guards the rest, and the guests' cost and place
 	guests list.List  // of *Guest, the oldest first
 	held   int
-	hosts  map[netip.Addr]*host
+	// ownRoom is how much of held is in the room that addresses have brought.
+	ownRoom int
+	hosts   map[netip.Addr]*host
 }
 
 // A host is an address that has guests here.
@@ -46,8 +51,9 @@ type host struct {
 }
 
 // New returns a lobby whose guests may each stay that long, and send that many bytes.
+// It is for a port at which all of a fleet may arrive at once.
 func New(patience time.Duration, allowance int) *Lobby {
-	return &Lobby{patience: patience, allowance: allowance, hosts: map[netip.Addr]*host{}}
+	return &Lobby{patience: patience, allowance: allowance, fleet: maxFleet, hosts: map[netip.Addr]*host{}}
 }
 
 // A Guest is a connection's stay in a lobby.
@@ -121,10 +127,15 @@ func (g *Guest) Leave() {
 // The rest run with mu held.
 
 func (l *Lobby) charge(g *Guest, bytes int) {
-	g.cost, g.host.held, l.held = g.cost+bytes, g.host.held+bytes, l.held+bytes
-	for l.held > Capacity {
+	l.add(g, bytes)
+	for l.held > Capacity+min(l.ownRoom, l.fleet*nodeBytes) {
 		l.evict(l.worst())
 	}
+}
+
+func (l *Lobby) add(g *Guest, bytes int) {
+	l.ownRoom += min(g.host.held+bytes, nodeBytes) - min(g.host.held, nodeBytes)
+	g.cost, g.host.held, l.held = g.cost+bytes, g.host.held+bytes, l.held+bytes
 }
 
 // worst ranks by what a guest's address holds, times the length of its own stay.
@@ -152,7 +163,8 @@ func (l *Lobby) remove(g *Guest) {
 	}
 	g.timer.Stop()
 	l.guests.Remove(g.place)
-	if g.place, g.host.held, l.held = nil, g.host.held-g.cost, l.held-g.cost; g.host.held == 0 {
+	l.add(g, -g.cost)
+	if g.place = nil; g.host.held == 0 {
 		delete(l.hosts, g.host.address)
 	}
 }

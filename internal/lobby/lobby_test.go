@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A talker never stops sending.
@@ -38,7 +36,7 @@ func TestAFloodFromOneSubscriberCostsOnlyItself(t *testing.T) {
 			l.Enter(flood[len(flood)-1]).Read(make([]byte, 1000))
 		}
 		synctest.Wait()
-		if slow.closed.Load() || !flood[0].closed.Load() || flood[len(flood)-1].closed.Load() || l.held > Capacity {
+		if slow.closed.Load() || !flood[0].closed.Load() || flood[len(flood)-1].closed.Load() || l.held > Capacity+2*nodeBytes {
 			t.Errorf("the other address's guest was closed: %v, and the lobby holds %d bytes", slow.closed.Load(), l.held)
 		}
 		time.Sleep(2 * time.Hour)
@@ -66,7 +64,6 @@ func TestOnlyAGuestThatHasLeftMayStayAndSendOn(t *testing.T) {
 }
 
 func TestEveryNodeOfALargeFleetMayShakeHandsAtOnce(t *testing.T) {
-	bug := testenv.KnownBug(t, "J206")
 	const nodes, helloBytes = 1600, 256
 	l := New(time.Hour, 1<<20)
 	var guests []*Guest
@@ -77,6 +74,19 @@ func TestEveryNodeOfALargeFleetMayShakeHandsAtOnce(t *testing.T) {
 		guests = append(guests, g)
 	}
 	if stayed := l.guests.Len(); stayed < nodes {
-		bug.Errorf("%d of %d may finish their handshakes", stayed, nodes)
+		t.Errorf("%d of %d may finish their handshakes", stayed, nodes)
+	}
+}
+
+func TestAnyNumberOfAddressesHoldsABoundedAmount(t *testing.T) {
+	for l, most := range map[*Lobby]int{New(time.Hour, 1<<20): Capacity + maxFleet*nodeBytes, ForHTTP(nil).(listener).lobby: Capacity} {
+		for from, n := netip.MustParseAddr("10.0.0.1"), 0; n < maxFleet*3/2; from, n = from.Next(), n+1 {
+			g := l.Enter(&talker{from: from})
+			defer g.Leave()
+			g.Read(make([]byte, 2000))
+		}
+		if l.held > most {
+			t.Errorf("the lobby holds %d bytes, and may hold %d", l.held, most)
+		}
 	}
 }

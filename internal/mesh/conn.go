@@ -169,6 +169,9 @@ func (c *conn) serve(ctx context.Context, call frame) {
 	k, payload := kindFailed, []byte(nil)
 	c.contain(func() { k, payload = kindReply, c.mesh.config.Serve(ctx, c.node, call.payload) })
 	reply := newMessage(k, call.id, payload)
+	if len(payload) > turnBytes && c.mesh.config.ClientOf != nil {
+		c.contain(func() { reply.client = c.mesh.config.ClientOf(call.payload) })
+	}
 	c.mu.Lock()
 	delete(c.serving, call.id)
 	_, flush := c.queue(reply)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,8 @@ type Config struct {
 	// Serve answers a call, on a goroutine of its own. The mesh keeps the reply.
 	// ctx ends if the caller's does, or if the caller gives up or is lost.
 	Serve func(ctx context.Context, from string, payload []byte) []byte
+	// ClientOf tells whose a call is, so that large replies can take turns by client. It may be nil.
+	ClientOf func(payload []byte) uint64
 	// Log hears of a panic in Serve or Note. It may be nil.
 	Log *slog.Logger
 }
@@ -135,6 +138,15 @@ func (m *Mesh) Backlog(node string) (bytes int) {
 		}
 	}
 	return bytes
+}
+
+// Owes reports whether any of the Backlog is a reply for that client.
+func (m *Mesh) Owes(node string, client uint64) bool {
+	return slices.ContainsFunc(m.allConns(nil), func(c *conn) bool {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		return c.node == node && c.outbox.long.has(client)
+	})
 }
 
 // Accept serves a connection that the named node has dialled, until it ends.

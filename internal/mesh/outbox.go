@@ -20,6 +20,10 @@ type message struct {
 
 	size, taken int // of the payload, in bytes
 	next        *message
+
+	// The long lane is shared among clients by self-clocked fair queueing.
+	client uint64
+	finish int // its place in the order, in bytes
 }
 
 // newMessage makes one allocation, not two.
@@ -49,6 +53,36 @@ func (l *lane) push(m *message) {
 	}
 	l.last = m
 	l.bytes += headerSize + m.size
+}
+
+// insert puts a message where its client's turn comes. However much other clients have waiting,
+// it waits only for the first message, and for as many bytes of each as its own client has here.
+func (l *lane) insert(m *message) {
+	if l.first == nil {
+		l.push(m)
+		return
+	}
+	for at := l.first; at != nil; at = at.next {
+		if at == l.first || at.client == m.client {
+			m.finish = at.finish + m.size
+		}
+	}
+	before := l.first
+	for before.next != nil && before.next.finish <= m.finish {
+		before = before.next
+	}
+	if m.next, before.next = before.next, m; m.next == nil {
+		l.last = m
+	}
+	l.bytes += headerSize + m.size
+}
+
+func (l *lane) has(client uint64) bool {
+	at := l.first
+	for at != nil && at.client != client {
+		at = at.next
+	}
+	return at != nil
 }
 
 func (l *lane) pop() {
@@ -127,7 +161,11 @@ func (o *outbox) add(m *message) bool {
 			return false
 		}
 	}
-	l.push(m)
+	if l == &o.long {
+		l.insert(m)
+	} else {
+		l.push(m)
+	}
 	return true
 }
 

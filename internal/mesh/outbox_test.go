@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"testing"
 )
 
@@ -68,5 +69,30 @@ func TestNotesAndPingsPassAFullOutbox(t *testing.T) {
 	o.add(newMessage(kindNote, 0, nil))
 	if got := drain(t, &o); got[0].kind != kindPing || got[1].kind != kindNote {
 		t.Errorf("frames of kinds %d and %d went first", got[0].kind, got[1].kind)
+	}
+}
+
+func TestOneClientsLargeRepliesHoldUpNoOthers(t *testing.T) {
+	const bot, buyer = 1, 2
+	var o outbox
+	add := func(client, id uint64) {
+		m := newMessage(kindReply, id, make([]byte, 2*turnBytes))
+		m.client = client
+		o.add(m)
+	}
+	for id := range uint64(5) {
+		add(bot, id)
+	}
+	add(buyer, 10)
+	add(buyer, 11)
+	if !o.long.has(buyer) || o.long.has(buyer+1) {
+		t.Error("the lane is wrong about whose replies it has")
+	}
+	var order []uint64
+	for _, f := range drain(t, &o) {
+		order = append(order, f.id)
+	}
+	if want := []uint64{0, 1, 10, 2, 11, 3, 4}; !slices.Equal(order, want) {
+		t.Errorf("the replies went in the order %v, want %v", order, want)
 	}
 }

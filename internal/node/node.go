@@ -124,7 +124,7 @@ func Run(ctx context.Context, config Config) error {
 		n.runtime = n.Hooks.WrapRuntime(n.runtime)
 	}
 	n.mesh = mesh.New(mesh.Config{
-		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver, Log: n.Log,
+		Dial: n.dialer(mesh.Protocol), Note: n.loop.deliver, ClientOf: gateway.CallerOf, Log: n.Log,
 		Serve: func(ctx context.Context, from string, payload []byte) []byte {
 			return n.gateway.ServePeer(ctx, from, payload)
 		},

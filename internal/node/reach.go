@@ -11,7 +11,7 @@ import (
 const reachPatience = time.Second
 
 // syncReach shows operators and load balancers what the node cannot reach. It
-// stays ready while it can serve any function, since a balancer has one check for all.
+// stays ready while it can serve any function, unless a check names the one that it is about.
 func (l *loop) syncReach() {
 	nodes, sites := l.agent.Unreachable()
 	if old := l.cuts.Load(); !slices.Equal(nodes, old.nodes) || !slices.Equal(sites, old.sites) {
@@ -23,7 +23,9 @@ func (l *loop) syncReach() {
 		if l.reachesInstances(f) {
 			f.reachedAt = l.now()
 		}
-		if status := f.pool.Status(); status.Live > 0 || status.Serving && status.Limit > 0 || !f.outlook.Unservable && l.now() < f.reachedAt+reachPatience {
+		status := f.pool.Status()
+		serves := status.Live > 0 || status.Serving && status.Limit > 0 || !f.outlook.Unservable && l.now() < f.reachedAt+reachPatience
+		if f.front.SetCutOff(!serves); serves {
 			servable++
 		}
 	}

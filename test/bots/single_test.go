@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,6 +29,11 @@ const buyersPatience = 5 * time.Second
 // sellThrough has buyers come at a steady rate from an attack's first moment, each from an address of its own.
 // It reports how many were lost at the onset, which lasts until known. Of the next count, under 1% may be.
 func sellThrough(t *testing.T, doors []string, gap time.Duration, count int, known func() bool) {
+	serveThrough(t, gap, count, known, func(number int) error { return buy(doors[number%len(doors)], buyerAt(number%60_000), number, "") })
+}
+
+// serveThrough is sellThrough, for buyers who do something else.
+func serveThrough(t *testing.T, gap time.Duration, count int, known func() bool, visit func(number int) error) {
 	var buyers sync.WaitGroup
 	var lost [2]atomic.Int64 // at the onset, and after it
 	var offered [2]int
@@ -43,7 +49,7 @@ func sellThrough(t *testing.T, doors []string, gap time.Duration, count int, kno
 		part := part
 		buyers.Go(func() {
 			sent := time.Now()
-			if err := buy(doors[number%len(doors)], buyerAt(number%60_000), number, ""); err != nil || time.Since(sent) > buyersPatience {
+			if err := visit(number); err != nil || time.Since(sent) > buyersPatience {
 				if lost[part].Add(1) == 1 {
 					t.Logf("buyer %d got %v after %v", number, err, time.Since(sent))
 				}
@@ -119,15 +125,15 @@ func TestOneAddressCannotFillAGatewayWithBusyConnections(t *testing.T) {
 	sellThrough(t, doors, 3*time.Millisecond, 3000, after(3*time.Second))
 }
 
-// Buyers enter in a site that has no room. The bot asks another function for three times what the link carries.
-func TestOneAddressCannotCloseALinkWithLargeAnswers(t *testing.T) {
-	links := &linkmodel.Spec{SiteMbit: 200, SiteRTT: func(_, _ string) time.Duration { return 20 * time.Millisecond }}
+// openFarSale returns a node in a site that has no room. The shop and its tickets are beyond a link of that speed.
+func openFarSale(t *testing.T, mbit float64) (entry *local.Node) {
+	links := &linkmodel.Spec{SiteMbit: mbit, SiteRTT: func(_, _ string) time.Duration { return 20 * time.Millisecond }}
 	cluster := clustertest.Start(t, local.Config{Sites: []int{1, 1}, Links: links, Args: []string{"--reserve-mb=0"}, Customize: func(n *local.NodeSpec) {
 		if n.Site == "s0" {
 			n.Args = append(n.Args, "--room=0")
 		}
 	}})
-	entry := cluster.Node("s0-n0")
+	entry = cluster.Node("s0-n0")
 	for _, name := range []string{function, "tickets"} {
 		fn, module := wasmtest.Unruly(t)
 		fn.Name, fn.Quota, fn.Deadline = name, 4, 2*time.Second
@@ -137,8 +143,38 @@ func TestOneAddressCannotCloseALinkWithLargeAnswers(t *testing.T) {
 		}
 		clustertest.Get(t, entry.GatewayURL()+"/function/"+name+"/")
 	}
+	return entry
+}
+
+// The bot asks another function for three times what the link carries.
+func TestOneAddressCannotCloseALinkWithLargeAnswers(t *testing.T) {
+	entry := openFarSale(t, 200)
 	every(t, time.Second/80, 10_000, askAndHangUp(entry.GatewayAddr, "/function/tickets/bytes?n=1000000", 50*time.Millisecond))
 	sellThrough(t, []string{entry.GatewayAddr}, 20*time.Millisecond, 300, after(3*time.Second))
+}
+
+// What the bot keeps waiting takes the link over six seconds, and a buyer's ticket 20 ms.
+func TestOneAddressCannotSlowOthersLargeAnswersOnALink(t *testing.T) {
+	const ticketBytes = 100_000
+	entry := openFarSale(t, 40)
+	every(t, time.Second/20, 10_000, askAndHangUp(entry.GatewayAddr, "/function/tickets/bytes?n=1000000", 50*time.Millisecond))
+	serveThrough(t, 100*time.Millisecond, 100, after(3*time.Second), func(number int) error {
+		c, err := connect(entry.GatewayAddr, buyerAt(number%30)) // each comes back for more
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(time.Minute))
+		fmt.Fprintf(c, "GET /function/%s/bytes?n=%d HTTP/1.1\r\nHost: shop\r\n\r\n", function, ticketBytes)
+		response, err := http.ReadResponse(c.in, nil)
+		if err != nil {
+			return err
+		}
+		if n, err := io.Copy(io.Discard, response.Body); response.StatusCode != http.StatusOK || n != ticketBytes {
+			return fmt.Errorf("%s, with %d bytes (%v)", response.Status, n, err)
+		}
+		return nil
+	})
 }
 
 // pooledShop has four database connections, and says so if it ever has more handlers than that.

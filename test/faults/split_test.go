@@ -50,9 +50,14 @@ func awaitSplit(t *testing.T, tr *trial.Trial, want bool) {
 
 func awaitReadiness(t *testing.T, tr *trial.Trial, want int, nodes ...string) {
 	t.Helper()
+	awaitCheck(t, tr, "/readyz", want, nodes...)
+}
+
+func awaitCheck(t *testing.T, tr *trial.Trial, uri string, want int, nodes ...string) {
+	t.Helper()
 	clustertest.Eventually(t, func() error {
 		for _, node := range nodes {
-			if response, body := clustertest.Get(t, tr.Node(node).GatewayURL()+"/readyz"); response.StatusCode != want {
+			if response, body := clustertest.Get(t, tr.Node(node).GatewayURL()+uri); response.StatusCode != want {
 				return fmt.Errorf("%s answers %s: %s", node, response.Status, body)
 			}
 		}
@@ -145,4 +150,22 @@ func TestOnlyANodeThatCanServeNobodyIsUnready(t *testing.T) {
 	heal()
 	healOther()
 	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+}
+
+func TestCheckThatNamesAFunctionFailsWhereOnlyOthersCanBeServed(t *testing.T) {
+	const other, lone = "other", "s0-n2"
+	tr := start(t, fleet(3), trial.Function{Name: checkout, Quota: 1}, trial.Function{Name: other, Quota: 1})
+	tr.Deploy(checkout, "s0-n0")
+	tr.Deploy(other, "s0-n0")
+	tr.Scale(trial.Hold(checkout, 1, "s0-n0"))
+	tr.Scale(trial.Hold(other, 1, lone))
+
+	heal := tr.Partition(false, lone)
+	awaitCheck(t, tr, "/readyz?function="+checkout, http.StatusServiceUnavailable, lone)
+	awaitCheck(t, tr, "/readyz?function="+checkout, http.StatusOK, "s0-n0", "s0-n1")
+	awaitCheck(t, tr, "/readyz?function="+other, http.StatusOK, lone)
+	awaitCheck(t, tr, "/readyz?function=unheard-of", http.StatusNotFound, lone)
+	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+	heal()
+	awaitCheck(t, tr, "/readyz?function="+checkout+"&function="+other, http.StatusOK, tr.Names()...)
 }

@@ -1,0 +1,13 @@
+# J230: one client slowed everybody's large answers on a link
+
+**How it showed.** A bot asked for 1 MB twenty times a second over a link of 40 Mbit/s. All of 100 buyers who fetched 100 KB from another function waited over 5 s, or were refused.
+
+**Cause.** Large replies left in the order of their arrival, behind the 32 MiB that [E9](bug-e9-large-answers-closed-a-link.md)'s fix leaves a bot. And whoever had lately had one was refused with the bot.
+
+**Fix.** The link's lane for large messages is a fair queue, by client and function. Only a client that has a reply waiting there is refused while it is full, so the table of those who have had one is gone.
+
+**Tests.** `TestOneAddressCannotSlowOthersLargeAnswersOnALink`, on real nodes, which failed before, and `TestOneClientsLargeRepliesHoldUpNoOthers`.
+
+**Cost.** Each large reply walks the lane, which holds about a thousand at most.
+
+**Limits.** A reply still waits for the one that is being sent. Large requests that a node hands over count as one client's.
