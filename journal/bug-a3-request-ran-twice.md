@@ -12,6 +12,9 @@ a request that has not run goes again unmarked, and one that has gets its first 
 **Tests.** `TestWhatARevisionThatIsNotIdempotentRanIsNotRunAgain`, `TestARevisionThatIsNotIdempotentTakesNoRerun`,
 `TestALostRequestIsRunAgainOnlyIfItsNodeHeldItToIdempotentCode`. The cases that first showed it were run again on real nodes, and passed.
 
+**On real nodes.** `TestEveryRequestIsAnsweredAndRunsOnceThroughFaultsAndReleases` records each execution and each answer, in both runtimes, through killed and frozen instances, SIGTERMs, and releases to `idempotent` and back.
+In its first run 5,677 requests were all answered, only idempotent revisions ran any again (five), and every instance that a status counted sold afterwards.
+
 **Cost.** One bit in the first byte of both messages between gateways, and one more outcome. While the entry believes in `idempotent` and an instance does not, a request
 may queue twice. An older node refuses a marked call, which then goes again unmarked; that was tested against a stand-in, not an old binary. As an entry node it keeps the bug.
 

@@ -168,6 +168,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		w.Write(make([]byte, number("n")))
 	case "fetch":
 		fetch(w, r.FormValue("url"), time.Duration(number("ms"))*time.Millisecond)
+	case "charge":
+		fetch(w, os.Getenv("TILL")+r.FormValue("id"), 0)
 	case "head":
 		response, err := http.Head(r.FormValue("url"))
 		if fmt.Fprintln(w, errors.Is(err, syscall.ECONNREFUSED), err); err == nil {
