@@ -6,7 +6,7 @@ can. Figures are from one 32-core VM, shared with other work.
 | Promise | Evidence | Excused |
 |---|---|---|
 | `published_twice` | the files in the data folders, when a snapshot's id first shows anywhere and at the end; deploys and reads through porcupine | a disk that a fault damaged, until the end; one site, if no other was healthy |
-| `one_snapshot` | each answer's data versions, headers, order id and the oracle's word; each instance's memory map, which names its code's snapshot and shows whether another snapshot's instance shares its memory | nothing |
+| `one_snapshot` | each answer's data versions, headers, order id and the oracle's word; each instance's memory map, which names its code's snapshot and shows whether another snapshot's instance shares its memory; a sample of that memory's bytes, against the stored copies | nothing |
 | `one_response` | each response, or the lack of one; executions against requests that may have run | an entry node killed or paused while the request was open |
 | `scale_out_ends` | the client's clock, the nodes' events, and processes seen for each "ready" | an automatic one whose node was killed or frozen |
 | `quota` | the process list, every 15 ms | nothing |

@@ -210,7 +210,7 @@ func (c *Checker) SoFar() History {
 	c.disks.mu.Lock()
 	for _, f := range c.disks.all {
 		if !f.Until.IsZero() {
-			f.verify()
+			c.disks.verify(f)
 			h.Copies = append(h.Copies, f.Copy)
 		}
 	}
@@ -233,6 +233,7 @@ func (c *Checker) Finish() History {
 	h.Ended, h.Faults = time.Now(), slices.Clone(h.Faults) // one may still be ended
 	c.processes.finish(&h)
 	c.disks.finish(&h)
+	judgeSightings(c.processes.sightings, c.disks.samples, &h.Found)
 	c.traffic.finish(&h)
 	return h
 }

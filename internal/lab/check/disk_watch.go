@@ -26,6 +26,7 @@ type diskWatch struct {
 	mu       sync.Mutex // guards the fields below
 	all      []*storedFile
 	present  map[string]*storedFile // by path
+	samples  map[string]sample      // of the verified copies, by snapshot
 	lastScan moment                 // when it began
 	err      error
 }
@@ -38,7 +39,7 @@ type storedFile struct {
 }
 
 func newDiskWatch(nodes []Node) *diskWatch {
-	return &diskWatch{nodes: nodes, present: map[string]*storedFile{}}
+	return &diskWatch{nodes: nodes, present: map[string]*storedFile{}, samples: map[string]sample{}}
 }
 
 func (w *diskWatch) scan() {
@@ -70,7 +71,7 @@ func (w *diskWatch) scan() {
 	for _, f := range w.all {
 		if f.file != nil && !f.Until.IsZero() {
 			if held += f.info.Size(); held > maxHeldBytes {
-				f.verify()
+				w.verify(f)
 			}
 		}
 	}
@@ -105,8 +106,8 @@ func unchanged(a, b fs.FileInfo) bool {
 	return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
 }
 
-// verify sets Defect and lets go of the file.
-func (f *storedFile) verify() {
+// verify sets Defect, samples the memory and lets go of the file. The lock is held.
+func (w *diskWatch) verify(f *storedFile) {
 	if f.file == nil {
 		return
 	}
@@ -119,6 +120,10 @@ func (f *storedFile) verify() {
 		f.Defect = strings.ReplaceAll(err.Error(), path, "file")
 	case manifest.ID().String() != f.Snapshot:
 		f.Defect = "it holds snapshot " + short(manifest.ID().String())
+	case w.samples[f.Snapshot] == nil:
+		if s, err := sampleStored(path, f.key); err == nil { // else it has just been damaged
+			w.samples[f.Snapshot] = s
+		}
 	}
 	f.file.Close()
 	f.file = nil
@@ -131,7 +136,7 @@ func (w *diskWatch) intactNow(snapshot string) (n int) {
 		if f.Snapshot != snapshot {
 			continue
 		}
-		if f.verify(); f.Defect == "" {
+		if w.verify(f); f.Defect == "" {
 			n++
 		}
 	}
@@ -142,7 +147,7 @@ func (w *diskWatch) finish(h *History) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, f := range w.all {
-		f.verify()
+		w.verify(f)
 		h.Copies = append(h.Copies, f.Copy)
 	}
 	if w.err != nil {

@@ -27,6 +27,8 @@ type processWatch struct {
 	newcomers newcomers
 	lastScan  time.Time // when it began
 	ended     []Process
+	sampled   map[string]string // by inode: the snapshot that a memory file was last sampled for
+	sightings []sighting
 	found     Findings
 	err       error // the first that left the watch blind to something
 }
@@ -40,7 +42,7 @@ type member struct {
 }
 
 func newProcessWatch(nodes []Node) *processWatch {
-	return &processWatch{nodes: nodes, leaders: map[string]int{}, groups: map[int]string{}, members: map[int]*member{}, lastScan: time.Now()}
+	return &processWatch{nodes: nodes, leaders: map[string]int{}, groups: map[int]string{}, members: map[int]*member{}, sampled: map[string]string{}, lastScan: time.Now()}
 }
 
 // scan is not atomic, so it notes times on the safe side of each look.
@@ -123,6 +125,7 @@ func (w *processWatch) classify(m *member, began time.Time) {
 	}
 	if m.memory = memoryIn(memoryMap); m.memory != "" {
 		w.compareMemory(m)
+		w.sampleMemory(m)
 	}
 }
 
