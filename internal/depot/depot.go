@@ -97,6 +97,7 @@ type Depot struct {
 	images   map[snapshot.ID]*entry
 	copies   map[snapshot.ID]*storedCopy
 	damaged  map[snapshot.ID]snapshot.Bitmap // the intact chunks of bad copies that wait for the rest
+	stranded map[snapshot.ID]bool            // the last fetch found no holder
 	writing  map[snapshot.ID]chan struct{}   // see lockCopy
 	reserved int64
 	overrun  int64
@@ -125,7 +126,7 @@ func Open(config Config) (*Depot, error) {
 	d := &Depot{
 		config: config, slots: link.NewSlots(config.Slots, config.Hooks.SlotsTaken),
 		images: map[snapshot.ID]*entry{}, copies: map[snapshot.ID]*storedCopy{}, writing: map[snapshot.ID]chan struct{}{},
-		damaged: map[snapshot.ID]snapshot.Bitmap{},
+		damaged: map[snapshot.ID]snapshot.Bitmap{}, stranded: map[snapshot.ID]bool{},
 	}
 	d.client = &link.Client{
 		Self: config.Node, Slots: d.slots, Holders: config.Holders, Dial: d.dial,

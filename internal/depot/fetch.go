@@ -30,16 +30,31 @@ const diskLoaders = 8
 // The image takes the blank, or else overwrites the least wanted suitable image
 // that is not in use, and only otherwise gets fresh memory.
 func (d *Depot) Fetch(m snapshot.Manifest, feed source.Feed) error {
-	unsupported := image.LazySupported()
+	refusal := d.refuseLazy(m.ID())
 	askedLazy := len(feed.Lazy) > 0
-	if unsupported != nil {
+	if refusal != nil {
 		feed.Lazy = nil
 	}
 	changed, err := d.fetch(order{manifest: m, feed: feed})
-	if changed && askedLazy && unsupported != nil {
-		d.config.Event(event.Event{Kind: event.Refused, Snapshot: m.ID().String(), Mode: event.ModeLazy, Reason: unsupported.Error()})
+	if changed && askedLazy && refusal != nil {
+		d.config.Event(event.Event{Kind: event.Refused, Snapshot: m.ID().String(), Mode: event.ModeLazy, Reason: refusal.Error()})
 	}
 	return err
+}
+
+var errStranded = errors.New("the node's last copy of this image found no holder, so clones wait until it is whole")
+
+// refuseLazy says why clones may not start before an image is whole, or returns nil.
+// Orphans can pass a part of an image round for good. Clones of it would become ready
+// again and again only to be killed, and hide from buyers that no copy can be reached.
+func (d *Depot) refuseLazy(id snapshot.ID) error {
+	d.mu.Lock()
+	stranded := d.stranded[id] && d.copies[id] == nil
+	d.mu.Unlock()
+	if stranded {
+		return errStranded
+	}
+	return image.LazySupported()
 }
 
 // An order asks for an image.
@@ -213,6 +228,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 	if e.ahead = e.standby; !e.slowed {
 		e.took = done.Took
 	}
+	delete(d.stranded, img.ID())
 	e.filling, e.fetch, e.status.LazyPending = false, nil, false
 	d.orphans.Rescued += min(e.orphans, 1) // made whole by its other parents
 	d.touchLocked(e)
@@ -315,6 +331,9 @@ func (d *Depot) lose(e *entry, reason error, unwanted bool) {
 	id := e.image.ID()
 	d.mu.Lock()
 	d.retireLocked(e, reason)
+	if errors.Is(reason, link.ErrNoHolder) {
+		d.stranded[id] = true
+	}
 	if !unwanted && (e.orphans > 0 || errors.Is(reason, link.ErrNoHolder)) {
 		if e.orphans == 0 { // its parent lived, but had nothing more
 			d.orphans.Seen++

@@ -100,6 +100,7 @@ func (d *Depot) Peek(id snapshot.ID) *image.Image {
 // blank, if one is wanted. The stored copy stays.
 func (d *Depot) Drop(id snapshot.ID) {
 	d.mu.Lock()
+	delete(d.stranded, id)
 	if e := d.images[id]; e != nil {
 		e.dropped = true
 	}

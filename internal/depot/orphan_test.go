@@ -3,6 +3,7 @@ package depot
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -152,4 +153,42 @@ func TestPartialHoldersCompleteEachOther(t *testing.T) {
 	}
 	f.awaitRight(halves[0])
 	f.awaitRight(halves[1])
+}
+
+// The only other node has the code and little more, as an orphan would.
+func TestNoCloneStartsOnAPartOfAnImageThatWasLostBefore(t *testing.T) {
+	t.Parallel()
+	needLazy(t)
+	f := newFleet(t, "a1", "a2", "a3")
+	whole := f.publisher("a1").fetch(from())
+	f.awaitWhole(whole)
+	partial, orphan := f.start("a2", patient), f.start("a3")
+	_, err := f.model.Partition([]string{"a1"}, false)
+	check(t, err)
+	var part *image.Image
+	add := func(chunks int) {
+		if part == nil || part.Err() != nil {
+			part = partial.fetch(from())
+		}
+		for i := range chunks {
+			check(t, whole.WithChunk(i, func(seal, payload []byte) error { return part.Put(slices.Concat(seal, payload)) }))
+		}
+	}
+	some, feed := f.manifest.CodeChunks()+8, lazily(from("a2"), "a2")
+	add(some)
+	first := orphan.fetch(feed)
+	eventually(t, "a lazy start", func() bool { return orphan.status().Startable })
+	eventually(t, "the loss", func() bool { return errors.Is(first.Err(), link.ErrNoHolder) && len(partial.Images()) == 0 })
+
+	add(some)
+	second := orphan.fetch(feed)
+	eventually(t, "the same part", func() bool { return second.Count() == some && !orphan.status().LazyPending })
+	if orphan.status().Startable {
+		t.Error("clones may start again on a part that cannot be finished")
+	}
+	add(f.manifest.Chunks())
+	f.awaitRight(second)
+
+	// Once it has been whole, the next copy may be lazy again.
+	eventually(t, "the loss to be forgotten", func() bool { return orphan.refuseLazy(f.manifest.ID()) == nil })
 }
