@@ -50,9 +50,7 @@ The bugs that etcd's own fault tests found are in [etcd-recovery.md](etcd-recove
 - `TestImageEntersASiteOnce` allows 1.25 images, and a first stall of over 200 ms cannot be told from a freeze in time. On
   starved cores it gave up to 2.9 at first, and up to 1.02 in its last 27 runs on two ([stalls.md](stalls.md)). Excusing a
   stripe for each move made the test pass at 2.9, and so was taken back.
-  At a load average of 90 to 220 it still fails, with 1.3 to 1.6 images and mostly no rescue. In each failure that was traced, buyers had one node
-  placed 60 to 200 ms before the scale request placed the other three, which then also took chunks from outside. That was 10 of 14 runs, and 2 of 9
-  before the catalog had epochs and the other fixes of that time; the difference is not explained.
+  Later it failed again on crowded cores, for [other causes](bug-j280-image-enters-a-starved-site-twice.md).
 - With `scale --mode lazy` forced and holders slowed to 70 Mbit/s, ready clones hold requests for 8-10 s, and some end in
   504. Commit 4b6e92e kept requests from such clones, but the tests of the 208 orphans then passed only with a longer
   deadline. The tests were put back, and the change taken out. Without `--mode`, no clone starts on so slow a link.

@@ -8,7 +8,10 @@ import (
 	"github.com/forktree/forktree/internal/image"
 )
 
-const maxQueuedRequests = 256
+const (
+	maxQueuedRequests = 256
+	timingChunks      = 16
+)
 
 // runLazy turns the image's faults into requests, and takes in the answers.
 func (s *stream) runLazy() {
@@ -17,9 +20,12 @@ func (s *stream) runLazy() {
 
 	// No clone can start without the code. The bulk streams bring it from the
 	// front, so the link takes it from the back until they meet, which also times the link.
-	// One chunk at a time is enough: every peer does the same, each for itself.
-	code := f.manifest.CodeChunks()
+	// Every peer does the same, each for itself, so with peers it takes only enough for the timing.
+	code, taken := f.manifest.CodeChunks(), 0
 	wantCode := func() {
+		if taken++; taken > timingChunks && f.peers.Load() > 0 && !f.client.Patient {
+			return
+		}
 		for code--; code >= 0 && img.Want(code); code-- {
 		}
 	}

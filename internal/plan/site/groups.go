@@ -27,7 +27,13 @@ type peer struct {
 	slow    bool
 	feed    source.Feed // the latest that it has been given
 	changed bool        // since its first
+	// silentSince is 0 while it reports. A silent node's stripes go to the others, but it
+	// stays their peer for silentPeerLasts. It may be fetching still, and if they did not
+	// hear its claims the site would take those chunks in twice.
+	silentSince time.Duration
 }
+
+const silentPeerLasts = 2 * time.Second
 
 func newGroup(snapshot string, now time.Duration, joiners []joiner) *group {
 	g := &group{snapshot: snapshot, began: now}
@@ -41,20 +47,26 @@ func (g *group) add(joiners []joiner) {
 	}
 }
 
-// relays leaves out the slow nodes, which should only take, unless there are no others.
+// relays leaves out the slow nodes, which should only take, and the silent ones, unless there are no others.
 func (g *group) relays() []string {
-	var quick, slow []string
+	var quick, slow, silent []string
 	for _, p := range g.members {
-		if p.slow {
+		switch {
+		case p.silentSince != 0:
+			silent = append(silent, p.name)
+		case p.slow:
 			slow = append(slow, p.name)
-		} else {
+		default:
 			quick = append(quick, p.name)
 		}
 	}
-	if len(quick) == 0 {
+	switch {
+	case len(quick) > 0:
+		return quick
+	case len(slow) > 0:
 		return slow
 	}
-	return quick
+	return silent
 }
 
 func (g *group) exporter(stripe int) string {
@@ -121,22 +133,36 @@ func (g *group) feeds(siteOf func(string) string) map[string]source.Feed {
 	return feeds
 }
 
-// pruneGroups drops the nodes that have given up or fallen silent, and the groups that are done.
+// pruneGroups drops the nodes that have given up or long been silent, and the groups that are done.
 func (s *survey) pruneGroups() {
 	s.groups = slices.DeleteFunc(s.groups, func(g *group) bool {
+		for i := range g.members {
+			if p := &g.members[i]; s.member(p.name) != nil {
+				p.silentSince = 0
+			} else if p.silentSince == 0 {
+				p.silentSince = s.Now
+			}
+		}
 		g.members = slices.DeleteFunc(g.members, func(p peer) bool {
-			n := s.member(p.name)
-			return n == nil || !n.receiving() && !n.complete()
+			if n := s.member(p.name); n != nil {
+				return !n.receiving() && !n.complete()
+			}
+			return s.Now > p.silentSince+silentPeerLasts
 		})
-		return g.snapshot != s.fn.Snapshot || !slices.ContainsFunc(g.members, func(p peer) bool { return !s.member(p.name).complete() })
+		return g.snapshot != s.fn.Snapshot || !slices.ContainsFunc(g.members, func(p peer) bool { return s.member(p.name) != nil && !s.hasImage(p) })
 	})
+}
+
+func (s *survey) hasImage(p peer) bool {
+	n := s.member(p.name)
+	return n != nil && n.complete()
 }
 
 // growGroups adds joiners to the groups that are still open, and returns those that are left.
 // One that imports stays open until a node is whole, as there is nobody else to take from.
 func (s *survey) growGroups(joiners []joiner, peers int) []joiner {
 	for _, g := range s.groups {
-		if s.Now < g.began+s.copyTime/4 || g.imports != nil && !slices.ContainsFunc(g.members, func(p peer) bool { return s.member(p.name).complete() }) {
+		if s.Now < g.began+s.copyTime/4 || g.imports != nil && !slices.ContainsFunc(g.members, s.hasImage) {
 			room := min(len(joiners), peers+1-len(g.members))
 			g.add(joiners[:room])
 			joiners = joiners[room:]
@@ -159,6 +185,9 @@ func (s *survey) updateFeeds() {
 		for i := range g.members {
 			p := &g.members[i]
 			n, feed := s.member(p.name), s.policy.Feed(feeds[p.name], s.fn.Publishers)
+			if n == nil {
+				continue
+			}
 			if p.feed.Stripes != nil && !feed.SameParents(p.feed) {
 				p.changed = true
 				if o := s.ordered[p.name]; o != nil {

@@ -37,6 +37,7 @@ type conn struct {
 	has, claimed     Set
 	offeredAt        []time.Duration // by run: when this source first had some of it; 0 until then
 	start            int             // the word at which picking from a peer begins
+	keptUp           time.Duration   // when a peer was last neither stalled nor lagging
 	stalled, lagging bool
 	overtaken        bool // a chunk that it was asked for ahead came sooner from elsewhere
 	proved           bool // it has delivered since it last stalled

@@ -3,11 +3,12 @@ package source
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 )
 
 const (
-	// stealAfter is how long a chunk must have been on offer, with no peer asking for
+	// stealAfter is the least that a chunk must have been on offer, with no peer asking for
 	// it, before the next stripe in line does. It allows for the peers' sources getting
 	// the chunk at different times, and for their claims to be heard.
 	stealAfter = 40 * time.Millisecond
@@ -45,7 +46,7 @@ type chunks struct {
 	claimed        Set     // by a peer, lately
 	claimLog       []claim // oldest first
 
-	// turnLasts is long enough for one thief's claim to reach the next, behind the chunks
+	// turnLasts is long enough for one node's claim to reach the next in line, behind the chunks
 	// that are queued between them.
 	turnLasts time.Duration
 	scratch   Set
@@ -175,14 +176,53 @@ func (m *Machine) recount() {
 			m.claimed[c.Index] |= c.Bits
 		}
 	}
+	m.excusePeers()
+}
+
+// excusePeers treats what a peer has or has asked for as claimed, for a while after it
+// has stalled or begun to lag. Most such peers were only kept from their cores, and the
+// sources have other chunks to send meanwhile. Urgent chunks do not wait.
+func (m *Machine) excusePeers() {
+	for _, c := range m.conns {
+		switch {
+		case !c.peer:
+		case !c.stalled && !c.lagging:
+			c.keptUp = m.awake
+		case m.awake-c.keptUp < claimLasts:
+			for i := range m.claimed {
+				m.claimed[i] |= (c.has[i] | c.claimed[i]) &^ m.byPriority[urgent][i]
+			}
+		}
+	}
+}
+
+// meetingPeers reports whether one of the first feed's peers has yet to say what it has.
+// It may have begun earlier, and a source would be asked for the same chunks again.
+func (m *Machine) meetingPeers() bool {
+	return m.awake < claimLasts && slices.ContainsFunc(m.conns, func(c *conn) bool { return c.peer && c.opened == 0 && c.firstAnswer == 0 })
+}
+
+// peersHeard returns the time up to which the peers' claims are known. Only until then
+// does the lack of a claim mean that none of them has asked.
+func (m *Machine) peersHeard() time.Duration {
+	heard := m.awake
+	for _, c := range m.conns {
+		if c.peer && !c.stalled && c.firstAnswer > 0 {
+			heard = min(heard, c.heard)
+		}
+	}
+	return heard
 }
 
 // refill asks a parent for as much as its window allows. It waits until a whole run
 // fits, since every ask costs a packet.
 func (m *Machine) refill(c *conn) {
+	if c.role == Bulk && !c.accepted && !c.stalled {
+		m.askAhead(c)
+	}
 	spare := c.spare()
 	worthAsking := func() bool { return spare >= m.leastAsk(c) }
-	if !c.serving() || !worthAsking() {
+	if !c.serving() || !worthAsking() || !c.peer && m.meetingPeers() {
 		return
 	}
 	open := m.scratch
@@ -225,7 +265,7 @@ func (m *Machine) askRun(c *conn, open Set, chunk, most int) (count int) {
 // is itself receiving passes each on as it comes, and no hop waits a round trip for its offer.
 func (m *Machine) askAhead(c *conn) {
 	spare := int(c.size) - len(c.asks)
-	if c.peer || !c.planned || c.overtaken || m.config.Patient || spare < m.leastAsk(c) {
+	if c.peer || !c.planned || c.overtaken || m.config.Patient || spare < m.leastAsk(c) || m.meetingPeers() {
 		return
 	}
 	open := m.scratch
@@ -277,7 +317,7 @@ func first(start int, s Set, mask func(word int) uint64) int {
 // look in different places, so each theft starts somewhere new.
 func (m *Machine) steal(c *conn, open, wanted Set) int {
 	n, best, bestTurn := m.stripeCount, -1, math.MaxInt
-	start := m.random.IntN(len(open))
+	start, heard := m.random.IntN(len(open)), m.peersHeard()
 	for step := 0; step < len(open) && bestTurn > 1; step++ {
 		i := (start + step) % len(open)
 		for chunk := range (Word{i, open[i] & wanted[i]}).Chunks() {
@@ -285,7 +325,7 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}
-			if turn < bestTurn && m.awake-c.offeredAt[run] >= stealAfter+time.Duration(turn-1)*m.turnLasts {
+			if turn < bestTurn && heard-c.offeredAt[run] >= time.Duration(turn)*m.turnLasts {
 				best, bestTurn = chunk, turn
 			}
 		}
@@ -305,6 +345,9 @@ func (m *Machine) hedge(c *conn, wanted Set, spare int) (left int) {
 				break
 			}
 			i := a.chunk
+			if a.ahead && !c.peer && m.awake-c.offeredAt[i/m.config.Run] < patience {
+				continue // until lately no source may have had it
+			}
 			if wanted.Has(i) && c.has.Has(i) && !m.have.Has(i) && (c.peer || !m.nearby.Has(i)) && !m.askedSince(i, m.awake-patience) && !c.holds(i) {
 				m.ask(c, i, 1)
 				spare--
