@@ -211,7 +211,7 @@ func TestLateCommandUndoesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := clustertest.Start(t, local.Config{Sites: []int{5}, Args: []string{"--reserve-mb=0"}})
+			cluster := clustertest.Start(t, local.Config{Sites: []int{5}})
 			direct, sleeper := operator{cluster.Client(), t, checkout}, cluster.Node("s0-n3")
 			doAll := func(commands string) {
 				for words := range strings.FieldsFuncSeq(commands, func(r rune) bool { return r == ',' }) {
@@ -254,7 +254,7 @@ func TestLateCommandUndoesNothing(t *testing.T) {
 // The node may have been started again, and have instances on the rights that a removal would take.
 func TestLateRemovalSparesANodeThatHasComeBack(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, local.Config{Sites: []int{5}, Args: []string{"--reserve-mb=0"}})
+	cluster := clustertest.Start(t, local.Config{Sites: []int{5}})
 	ctx, node, via := t.Context(), cluster.Node(spare), cluster.Nodes[0].Client()
 	must(t, node.Kill())
 	begun, err := via.Begin(ctx, &apiv1.BeginRequest{})
@@ -303,7 +303,6 @@ func TestOneWrongClockErasesNoWindow(t *testing.T) {
 func startWithClocks(t *testing.T, config local.Config) (cluster *local.Cluster, clocks string) {
 	clocks = giveClocks(t, &config)
 	t.Parallel()
-	config.Args = append(config.Args, "--reserve-mb=0")
 	return clustertest.Start(t, config), clocks
 }
 

@@ -28,7 +28,7 @@ func fleet(sites ...int) local.Config {
 func start(t *testing.T, cluster local.Config, functions ...trial.Function) *trial.Trial {
 	t.Helper()
 	t.Parallel()
-	return trial.Start(t, trial.Config{Config: cluster, Functions: functions})
+	return trial.Start(t, trial.Config{Config: cluster, Standby: true, Functions: functions})
 }
 
 // saturated returns a cluster with a full quota and twice the load that this

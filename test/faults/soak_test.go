@@ -17,6 +17,9 @@ func TestShortSoak(t *testing.T) { soak(t, "--standby=evicted", "--fencing=false
 
 func TestShortSoakWithFencing(t *testing.T) { soak(t, "--standby=evicted", "--fencing") }
 
+// The defaults are fencing and standby together.
+func TestShortSoakWithItsDefaults(t *testing.T) { soak(t) }
+
 func TestShortSoakWithStandby(t *testing.T) {
 	events, err := os.ReadFile(filepath.Join(soak(t, "--standby=on", "--fencing=false"), "events.jsonl"))
 	if n := bytes.Count(events, []byte("overwritten by snapshot")); n == 0 {

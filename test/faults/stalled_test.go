@@ -135,7 +135,7 @@ func TestStalledClientsCostANodeLittleMemoryAndNoBuyer(t *testing.T) {
 
 	unruly, module := wasmtest.Unruly(t)
 	// It runs alone, as it takes most of the process's descriptors.
-	tr := trial.Start(t, trial.Config{Config: local.Config{Sites: []int{2}}, Functions: []trial.Function{
+	tr := trial.Start(t, trial.Config{Config: local.Config{Sites: []int{2}}, Standby: true, Functions: []trial.Function{
 		{Name: checkout, Quota: 6, Service: 3 * time.Millisecond, Unrecorded: true},
 		{Name: "unruly", Quota: 2, Module: module, Unrecorded: true, Adjust: func(fn *manifest.Function) { fn.Sample = unruly.Sample }},
 	}})

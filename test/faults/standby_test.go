@@ -31,7 +31,7 @@ type cache struct {
 }
 
 func startCache(t *testing.T, cluster local.Config, names ...string) *cache {
-	cluster.Args = []string{"--reserve-mb=-1", "--standby-mb=200"}
+	cluster.Args = []string{"--standby-mb=200"}
 	var functions []trial.Function
 	for _, name := range names {
 		functions = append(functions, trial.Function{Name: name, Quota: 12, HeapMB: 96, Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second }})

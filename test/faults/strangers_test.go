@@ -34,7 +34,7 @@ func TestStrangersAtThePrivatePortsCostANodeLittleMemoryAndNoOperator(t *testing
 	}
 	t.Cleanup(claim.Release)
 	metrics := fmt.Sprint("127.0.0.1:", ports[0])
-	node := clustertest.Start(t, local.Config{Sites: []int{1}, Args: []string{"--reserve-mb=0", "--metrics-listen=" + metrics}}).Nodes[0]
+	node := clustertest.Start(t, local.Config{Sites: []int{1}, Args: []string{"--metrics-listen=" + metrics}}).Nodes[0]
 
 	var hello firstFlight
 	tls.Client(&hello, &tls.Config{ServerName: "node", NextProtos: slices.Repeat([]string{"x"}, 30_000)}).Handshake()

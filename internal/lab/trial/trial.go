@@ -39,6 +39,8 @@ type Config struct {
 	WrongClocks bool
 	// Fencing gives every node a fencing command, which kills for good. See PoweredOff.
 	Fencing bool
+	// Standby lets idle nodes copy images ahead of demand, as they do unless told otherwise.
+	Standby bool
 }
 
 // A Function is a deployment of the checkout example.
@@ -87,7 +89,9 @@ func Start(t *testing.T, config Config) *Trial {
 	t.Helper()
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
-	config.Args = append([]string{"--reserve-mb=0"}, config.Args...)
+	if !config.Standby {
+		config.Args = append([]string{"--reserve-mb=0"}, config.Args...)
+	}
 	var powerSwitch *power.Switch
 	if config.Fencing {
 		var err error
