@@ -8,6 +8,9 @@ The review of 1cf09d3 also noted things that it had seen once, or only read, and
 |---|---|
 | The largest `order` of a scale request spoils all later ones. The longest `--hold` ends at once, and the longest `timeout` gives 502 | Fixed as [I9](bug-i9-extreme-values-overflow.md) |
 | A lone voter on an old disk loses a deploy once its peer has restarted too, though the peer's note knew better | Fixed as [C12](bug-c12-another-catalog.md). If the voter's own note is as old, it now waits for its peers: [J101](bug-j101-lone-voter-wholly-old.md) |
+| A `rollback` that had taken effect ended with only "no node of the cluster answers" | Fixed: the wait outlasts silent nodes, and its error says that the change is recorded (`TestWaitForAMoveOutlastsNodesThatDoNotAnswer`) |
+| Orphans passed a part of an image round, and buyers got 429 and 502 for 503 | Fixed as [J281](bug-j281-clones-of-a-part-of-an-image.md) |
+| The manifest refuses `priority` | No bug: it was planned and never built, and no document offers it |
 
 ## Limits that were written down
 
