@@ -23,16 +23,26 @@ import (
 // A heldConnection is one to an allowed host that the parent had at its checkpoint.
 type heldConnection struct {
 	jail.Descriptor
-	port  int // its own
-	route egress.Route
+	port   int // its own
+	route  egress.Route
+	socket string // its name
+	sent   uint64 // bytes
+}
+
+func bytesSent(fd int) uint64 {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return info.Bytes_sent
 }
 
 func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnection) {
-	cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
+	cell.EachFile(func(d jail.Descriptor, fd int, name string) {
 		own, _ := unix.Getsockname(fd) // nil if it is no socket
 		peer, _ := unix.Getpeername(fd)
 		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == jail.AddressOf(peer) }); i >= 0 {
-			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i]})
+			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd)})
 		}
 	})
 	return held
@@ -157,25 +167,31 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 	}
 }
 
-// calledTooLate reports whether a parent that has just been checkpointed has made a connection since it came to
-// rest. A pool may fill itself at that moment every time. So at the last try those with no call open pass.
+// calledTooLate reports whether a parent that has just been checkpointed has begun a call since it came to rest, and
+// has not had all of the answer. A new connection counts too, but not at the last try: a pool may fill itself at that moment every time.
 func (w *warmup) calledTooLate(parent *instance) bool {
 	if w.checkpoints++; !w.rested {
 		return false
 	}
-	late := slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(now heldConnection) bool {
-		return slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.port == now.port && c.route == now.route })
-	})
-	if len(late) == 0 || len(w.connections) == 0 || w.checkpoints < criu.Tries {
-		return len(late) > 0
+	atRest := map[string]uint64{}
+	for _, c := range w.connections {
+		atRest[c.socket] = c.sent
 	}
-	open := parent.calls.Busy()
-	parent.cell.EachFile(func(d jail.Descriptor, fd int, _ string) {
-		if slices.ContainsFunc(late, func(c heldConnection) bool { return c.Descriptor == d }) {
+	late := slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(c heldConnection) bool { _, held := atRest[c.socket]; return held })
+	if len(late) > 0 && (len(w.connections) == 0 || w.checkpoints < criu.Tries) {
+		return true
+	}
+	// An answer that comes after this is seen as unread.
+	busy, cut := parent.calls.Busy(), len(parent.calls.Unanswered(time.Now())) > 0
+	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
+		sent, held := atRest[name]
+		spoke := held && bytesSent(fd) != sent
+		if spoke || slices.ContainsFunc(late, func(c heldConnection) bool { return c.socket == name }) {
 			unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
-			open = open || unread > 0
+			peer, _ := unix.Getpeername(fd) // nil once a dead connection has been reset
+			cut = cut || busy || unread > 0 || peer == nil
 		}
 	})
 	w.connections = append(w.connections, late...) // trial clones must cope with these too
-	return open
+	return cut
 }

@@ -2,8 +2,11 @@ package process_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"net"
+	"os"
 	"os/exec"
 	"runtime"
 	"strings"
@@ -223,7 +226,6 @@ threading.Thread(target=call_late, daemon=True).start()`, port)
 	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
 }
 
-// The node cannot tell this from a failover, after which the permit must be free.
 func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 	runtime.LockOSThread() // the isolated process ends with this thread, and a jail ends those that it takes
 	defer runtime.UnlockOSThread()
@@ -232,49 +234,86 @@ func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 	if !testenv.Isolated(t) {
 		return
 	}
-	bug := testenv.KnownBug(t, "J150")
-	_, host, port := upstream(t) // which closes nothing
+	endings := []string{
+		`conns[0].close()`,
+		`conns[1].sendall(b"query"); conns[1].close()`,
+		`conns[2].setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, bytes([1, 0, 0, 0, 0, 0, 0, 0])); conns[2].close()`,
+		``, // with its instance
+	}
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
 	s := warmUnruly(t, "", host)
-	permit := make(onePermit, 1)
-	s.fn.ConnectionLimits, s.Runtime = map[string]int{host: 1}, process.New(process.Config{Permits: permit})
+	permits := make(onePermit, len(endings))
+	s.fn.ConnectionLimits, s.Runtime = map[string]int{host: len(endings)}, process.New(process.Config{Permits: permits})
 	defer s.Close()
 	in := s.clone(s.whole())
-	expect(t, in, fmt.Sprintf(`global conn; conn = socket.create_connection(("localhost", %d))`, port), "")
-	rules := fmt.Sprintf(`add table ip f; add chain ip f c { type filter hook input priority 0; }; add rule ip f c tcp dport %d drop`, port)
-	if out, err := exec.Command(nft, rules).CombinedOutput(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	expect(t, in, fmt.Sprintf(`global conns; conns = [socket.create_connection(("localhost", %d)) for _ in range(%d)]`, port, len(endings)), "")
+	var held []net.Conn
+	for range endings {
+		held = append(held, must(listener.Accept()))
 	}
-	expect(t, in, `conn.close()`, "")
+	filter := func(rules string) {
+		if out, err := exec.Command(nft, rules).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, out)
+		}
+	}
+	filter(fmt.Sprintf(`add table ip f; add chain ip f c { type filter hook input priority 0; }; add rule ip f c tcp dport %d drop`, port))
+	expect(t, in, strings.Join(endings, "\n"), "")
+	in.Kill()
 	select {
-	case permit <- struct{}{}:
-		bug.Errorf("another node could connect, though the host has not heard of the close")
-	case <-time.After(10 * time.Second):
+	case permits <- struct{}{}:
+		t.Fatal("another node could connect, though the host has not heard of the close")
+	case <-time.After(15 * time.Second):
+	}
+	filter(`delete table ip f`)
+	for range endings {
+		select {
+		case permits <- struct{}{}:
+		case <-time.After(time.Minute):
+			t.Fatal("the host is back, and a permit is not")
+		}
+	}
+	for i, conn := range held {
+		conn.SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("the host still has connection %d, whose permit is free", i)
+		}
 	}
 }
 
 func TestCallOnAHeldConnectionThatTheCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J202")
-	var accepted atomic.Int32
-	port := echo(t, &accepted)
-	hosts := []string{fmt.Sprint("localhost:", port)}
-	fn, artifact := processtest.Unruly(t)
-	fn.AllowHosts, fn.BackgroundHosts, fn.CheckedConnections = hosts, hosts, hosts
-	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
-pooled, late = socket.create_connection(("localhost", %d)), []
-def call_late():
-    while not os.path.exists("/run/dump"): time.sleep(0.003)
-    pooled.send(b"prices"); late.append(pooled)
-threading.Thread(target=call_late, daemon=True).start()`, port)
-	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
-	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
-	if err != nil {
-		t.Logf("the deploy was refused: %v", err) // which may also be for a call that came just after the checkpoint
-		return
+	const caller = `pooled, late = connect(), []
+def at_the_checkpoint(work):
+    def wait():
+        while not os.path.exists("/run/dump"): time.sleep(0.003)
+        work()
+    threading.Thread(target=wait, daemon=True).start()
+def call(): pooled.send(b"Q\0\0\0\x0dselect 7\0"); late.append(pooled)
+def reconnect():
+    global pooled
+    while True:
+        watch = select.poll(); watch.register(pooled, select.POLLRDHUP); watch.poll()
+        pooled = connect()
+import select
+`
+	const live = "threading.Thread(target=reconnect, daemon=True).start(); "
+	deploy := func(code string, mayBeRefused bool) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			s, _, err := deployShop(t, store, clients+caller+code, func(fn *manifest.Function) {
+				fn.CheckedConnections, fn.StaleHosts = fn.AllowHosts, fn.AllowHosts
+			})
+			if err == nil { // a checkpoint may come before its parent's call
+				expect(t, s.clone(s.whole()), "answer = len(late)", "0")
+			} else if !mayBeRefused || !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
+				t.Fatal(err)
+			}
+		}
 	}
-	defer closer.Close()
-	s.contents = contents
-	if ask(t, s.clone(s.whole()), python("answer = len(late)")) != "0" {
-		bug.Errorf("the snapshot has a call whose answer no clone will get")
-	}
+	inParallel(t, map[string]func(*testing.T){
+		"on a dead one":            deploy("at_the_checkpoint(call)", true),
+		"on a live one":            deploy(live+"at_the_checkpoint(call)", true),
+		"once the warm-up is over": deploy(`at_the_checkpoint(lambda: os.path.exists(os.environ["FORKTREE_WARMUP"]) or query(connect()))`, false),
+		"a frequent ping":          deploy(live+`time.sleep = threading.Event().wait; every(0.3, lambda: say(pooled, b"Q\0\0\0\x0dselect 1\0"))`, false),
+	})
 }

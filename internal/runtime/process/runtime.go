@@ -58,8 +58,8 @@ type processRuntime struct {
 func New(config Config) runtime.Runtime {
 	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, templates: map[*image.Image]func() (*template, error){}}
 	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
-	r.relay.Resolver, r.relay.Permits = config.Resolver, config.Permits
 	r.ctx, r.cancel = context.WithCancel(context.Background())
+	r.relay.Resolver, r.relay.Permits, r.relay.Closed = config.Resolver, config.Permits, r.ctx.Done()
 	return r
 }
 

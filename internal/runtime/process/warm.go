@@ -373,6 +373,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 			break
 		}
 	}
+	w.rested = w.rested && parent.awaitRest(ctx, parentRestLimit) // so any later call shows in what those have sent
 	if cause := parent.dismissal.Load(); cause != nil {
 		return *cause
 	}

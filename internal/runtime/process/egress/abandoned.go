@@ -13,8 +13,7 @@ import (
 const (
 	abandonedPeriod = 250 * time.Millisecond
 
-	// hostLinger is for the host to close its side. It is short of permitWait, so that
-	// a driver that connects again at once gets the permit.
+	// hostLinger is for the host to close its side.
 	hostLinger = time.Second
 	// stalledLinger takes its place if the relay still has bytes for the host, which are then lost.
 	stalledLinger = 30 * time.Second
@@ -28,7 +27,6 @@ const probePeriod, missedProbes = 2 * time.Second, 3
 func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 	inside, outside := c.inside.Load(), c.outside.Load()
 	server, route := inside.RemoteAddr().(*net.TCPAddr).AddrPort(), inside.LocalAddr().(*net.TCPAddr).AddrPort()
-	limited := LimitOf(s.config.Limits, c.target) > 0
 	var closed bool
 	var quiet time.Duration
 	var acknowledged uint64
@@ -46,7 +44,7 @@ func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 		}
 		host := infoOf(outside)
 		answers := host.State != unix.BPF_TCP_CLOSE && host.Unacked == 0 && host.Probes < missedProbes
-		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged || limited && answers {
+		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged || c.limited && answers {
 			quiet, acknowledged = 0, host.Bytes_acked
 		}
 		switch host.State {

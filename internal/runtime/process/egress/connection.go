@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -24,6 +25,9 @@ type connection struct {
 	accepted        chan *net.TCPConn
 	target          string
 	outcomes        *outcomes
+	limited         bool        // it needs a permit
+	severed         atomic.Bool // the node has closed it, and no server
+	unheard         bool        // once it has been carried: nothing shows that the host knows of its end
 
 	mu         sync.Mutex // guards the rest
 	dialogue   dialogue
@@ -69,6 +73,9 @@ func (c *connection) report(subject, failure string) {
 }
 
 func (c *connection) close() {
+	if outside := c.outside.Load(); c.limited && outside != nil && infoOf(outside).Retransmits > 0 {
+		control(outside, boundResending)
+	}
 	for _, conn := range []*net.TCPConn{c.inside.Load(), c.outside.Load()} {
 		if conn != nil {
 			conn.Close()
@@ -85,6 +92,7 @@ func reset(conn *net.TCPConn) {
 type end struct {
 	*net.TCPConn
 	shut atomic.Bool // the relay has no more to write to it
+	err  error       // of the read that failed, if any
 }
 
 // carry passes on bytes, clean ends and resets, each as what it is.
@@ -121,6 +129,7 @@ func (c *connection) carry(sent func([]byte)) {
 		reset(inside.TCPConn)
 		reset(outside.TCPConn)
 	}
+	c.unheard = outside.err != nil && outside.err != io.EOF && !errors.Is(outside.err, unix.ECONNRESET)
 }
 
 // pour copies one direction, and reports whether to took all of it. It calls ended
@@ -128,7 +137,7 @@ func (c *connection) carry(sent func([]byte)) {
 func pour(to, from *end, write func([]byte) error, ended func(clean bool)) bool {
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := from.Read(buffer)
-		switch {
+		switch from.err = err; {
 		case err == io.EOF && !from.wasReset():
 			ended(true)
 			to.shut.Store(true)

@@ -44,6 +44,8 @@ type Relay struct {
 	Resolver *net.Resolver
 	// Permits holds connections to their fleet-wide limits. If it is nil, there are none.
 	Permits Permits
+	// Closed ends the waits for hosts that are out of reach.
+	Closed <-chan struct{}
 
 	mu    sync.Mutex
 	paces map[string]*rate.Limiter // by host and port
@@ -163,6 +165,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		dials++
 		places <- struct{}{}
 		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), outcomes: &s.outcomes, since: time.Now()}
+		c.limited = s.relay.Permits != nil && LimitOf(s.config.Limits, c.target) > 0
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
 			s.serve(c, g, first, route.Target())
@@ -208,7 +211,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 			g.refuse(first)
 			return
 		}
-		defer func() { c.close(); release() }()
+		defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
 		outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
 		if err != nil {
 			s.outcomes.note(opening, "could not connect")
@@ -217,6 +220,9 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		}
 		s.outcomes.note(opening, "")
 		c.outside.Store(outside.(*net.TCPConn))
+		if c.limited {
+			control(c.outside.Load(), sharePort)
+		}
 	}
 	g.admit(first)
 	switch inside := c.awaitInside(); {
@@ -291,4 +297,6 @@ func (s *Session) Open() map[string]int {
 }
 
 // Sever ends every connection, as a host does that restarts.
-func (s *Session) Sever() { s.each((*connection).close) }
+func (s *Session) Sever() {
+	s.each(func(c *connection) { c.severed.Store(true); c.close() })
+}
