@@ -8,6 +8,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/outbound"
@@ -125,13 +126,51 @@ func SharingValues(calls, others []Call) []Call {
 	})
 }
 
+// Lookups are the reads of a clone that had no request, and the answers that its parent got to calls with effects.
+type Lookups struct{ Reads, Taken []Call }
+
+var (
+	timeOfDay    = regexp.MustCompile(`(?i)[\w-]*\d\d((:|%3A)\d\d){1,2}[\w.+-]*`)
+	answerHeader = regexp.MustCompile(`(?s)^HTTP/1\.\d .*?\r\n\r\n`)
+)
+
+// ofTaken returns the numbers and ids in the reads that stand in those answers too, as a job's does.
+// A reload's cursor comes from the clock or from a read, and a login's token may well be shared.
+func (l Lookups) ofTaken(now time.Time) map[place]string {
+	const mostCompared, unixDigits, eraDigits = 256, 10, 4 // the first digits of the time last for days
+	var answers []byte
+	for _, call := range l.Taken {
+		answers = append(append(answers, answerHeader.ReplaceAll(call.Bytes, nil)...), 0)
+	}
+	var times []string
+	for _, call := range l.Reads {
+		for _, text := range timeOfDay.FindAllString(string(call.Bytes), mostCompared) {
+			times = append(times, wordPattern.FindAllString(strings.ReplaceAll(strings.ToUpper(text), "%3A", ":"), -1)...)
+		}
+	}
+	places, compared := payload(l.Reads), 0
+	maps.DeleteFunc(places, func(p place, _ string) bool {
+		isTime := slices.Contains(times, p.text) ||
+			len(p.text) >= unixDigits && strings.Trim(p.text, "0123456789") == "" && strings.HasPrefix(p.text, fmt.Sprint(now.Unix())[:eraDigits])
+		if isTime || !strings.ContainsAny(p.text, "0123456789") || p.kind != sentBytes && credentialName.MatchString(p.name) {
+			return true
+		}
+		compared++
+		// In PostgreSQL's protocol a capital letter may follow, which begins the next message.
+		return compared > mostCompared || !regexp.MustCompile(`(^|[^0-9A-Za-z])`+regexp.QuoteMeta(p.text)+`[^0-9a-z]`).Match(answers)
+	})
+	return places
+}
+
 // CheckLeftovers refuses a snapshot whose clones would each finish a job that the parent had
 // taken, or report what it had counted. first are the calls with effects of a clone that had
 // no request. again gives those of a further one, and replica those of a clone of a second cold
 // start that had no warm-up. That runs between the two, so what follows the time cannot differ in it alone.
-func CheckLeftovers(fn manifest.Function, first []Call, replica func() ([]Call, error), again func() []Call) error {
-	first = slices.DeleteFunc(slices.Clone(first), func(c Call) bool { return outbound.Lists(fn.RepeatingJobs, c.To) })
-	if len(first) == 0 {
+func CheckLeftovers(fn manifest.Function, first []Call, lookups Lookups, replica func() ([]Call, error), again func() []Call) error {
+	suspects := payload(first)
+	maps.Copy(suspects, lookups.ofTaken(time.Now()))
+	maps.DeleteFunc(suspects, func(_ place, host string) bool { return outbound.Lists(fn.RepeatingJobs, host) })
+	if len(suspects) == 0 {
 		return nil
 	}
 	calls, err := replica()
@@ -143,7 +182,7 @@ func CheckLeftovers(fn manifest.Function, first []Call, replica func() ([]Call, 
 		theirs[p.word] = true
 	}
 	var second map[place]string
-	for p, host := range payload(first) {
+	for p, host := range suspects {
 		if theirs[p.word] {
 			continue
 		}

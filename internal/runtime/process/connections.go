@@ -107,14 +107,7 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 				"and close the others in the before_checkpoint hook.\n%s", host, excuse(host))
 		}
 	}
-	kept, replaced := map[string]bool{}, maps.Clone(clone.inherited)
-	clone.cell.EachFile(func(_ jail.Descriptor, _ int, name string) {
-		if host, inherited := clone.inherited[name]; inherited {
-			kept[host] = true
-			delete(replaced, name)
-		}
-	})
-	for _, host := range slices.Sorted(maps.Keys(kept)) {
+	for _, host := range slices.Compact(slices.Sorted(maps.Values(clone.inherited))) {
 		known, used := w.hosts[host]
 		timerRetries := func() bool {
 			return slices.ContainsFunc(due, func(c preflight.Call) bool { return c.To == host && c.Inherited }) && callsHost(dead(), host)
@@ -122,18 +115,61 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 		switch {
 		case outbound.Lists(w.fn.CheckedConnections, host):
 		case known.Protocol == egress.HTTP: // web servers close idle connections, so their clients expect that
-		case !clone.wasUnready && slices.Contains(slices.Collect(maps.Values(replaced)), host): // its pool checks them as it needs them
 		case used && w.checksConnections(host, known):
+		case w.replacesAll(clone, host):
 		case !used || callsHost(hook.calls, host) || timerRetries():
 			w.warn(fmt.Sprintf("the server holds connections to %s. They are dead in every clone, and a timer or request that uses one "+
 				"unchecked fails. Use a pool that checks them, or close them in the before_checkpoint hook", host))
 		default:
-			return fmt.Errorf("the server holds connections to %s, and a trial clone did not replace them. They are dead in every clone, and so are their locks, LISTENs and settings: "+
+			return fmt.Errorf("the server holds connections to %s, and a trial clone did not replace them all. They are dead in every clone, and so are their locks, LISTENs and settings: "+
 				"each would fail a buyer.\nUse a pool that checks its connections, and a sample that uses the pool. Or close them in the before_checkpoint hook, "+
 				"or open them anew in the after_clone hook.\n%s", host, excuse(host))
 		}
 	}
 	return nil
+}
+
+// replacesAll reports whether a trial clone gets rid of the parent's connections to a host, with no failure. A pool
+// replaces only those that it needs, so one that has begun gets samples on all lanes at once, for as long as it goes on.
+func (w *warmup) replacesAll(clone *instance, host string) bool {
+	const fruitlessRounds, samplesPerLane = 3, 4
+	kept, replaced := w.stillHeld(clone, host)
+	if len(kept) == 0 || len(replaced) == 0 || clone.wasUnready {
+		return len(kept) == 0
+	}
+	clone.slowCalls.Store(true)
+	defer clone.slowCalls.Store(false)
+	for fruitless := 0; len(kept) > 0 && fruitless < fruitlessRounds; fruitless++ {
+		before := len(kept)
+		if _, err := w.sendSamples(clone, w.fn.Lanes(), samplesPerLane*w.fn.Lanes(), weighingLimit); err != nil {
+			return false
+		}
+		if kept, replaced = w.stillHeld(clone, host); len(kept) < before {
+			fruitless = -1
+		}
+	}
+	// Which workers the samples reach is chance. One that has replaced nothing is judged by the others.
+	l := clone.listeners()
+	isWorker := func(pid int) bool { return l.onPort[pid] != nil || l.behind[pid] }
+	return !slices.ContainsFunc(kept, func(pid int) bool {
+		return !isWorker(pid) || slices.Contains(replaced, pid) || !slices.ContainsFunc(replaced, isWorker)
+	})
+}
+
+// stillHeld returns the process of each of the parent's connections to a host that a trial clone has, and has no more.
+func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) {
+	var found []jail.Descriptor
+	clone.cell.EachFile(func(d jail.Descriptor, _ int, name string) {
+		if clone.inherited[name] == host {
+			kept, found = append(kept, d.PID), append(found, d)
+		}
+	})
+	for _, c := range w.connections {
+		if c.route.Target() == host && !slices.Contains(found, c.Descriptor) {
+			replaced = append(replaced, c.PID)
+		}
+	}
+	return kept, replaced
 }
 
 // checksConnections reports whether the server has loaded a client for the host that always does.

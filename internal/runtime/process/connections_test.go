@@ -109,10 +109,43 @@ pause = 0; threading.Thread(target=follow, daemon=True).start()
 }
 
 func TestBareConnectionBesideACheckingPoolIsRefused(t *testing.T) {
+	// This pool hands out the connection that came back last, so that only requests which overlap reach the others.
+	const stack = `
+pool = [connect() for _ in range(4)]
+def borrow(_):
+    conn = pool.pop()
+    try: query(conn)
+    except OSError: conn = connect()
+    pool.append(conn)
+route("/", borrow)
+`
+	works := func(code, use string, change func(*manifest.Function)) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			s := mustDeployShop(t, store, clients+code, change)
+			expect(t, s.clone(s.whole()), use+"; answer = 7", "7")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"from start-up on": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "checked_connections: [", store, clients+checkingPool+`route("/", checked); bare = connect()`)
+		},
+		"opened in the hook":        works(checkingPool+`route("/", checked); route("/hook", lambda _: globals().update(bare=connect()))`, "query(bare)", withHook),
+		"a pool's idle connections": works(stack, "borrow(0)", func(fn *manifest.Function) { fn.Concurrency = 4 }),
+		"a pool that takes turns":   works(strings.Replace(stack, "pop()", "pop(0)", 1), "borrow(0)", func(*manifest.Function) {}),
+		"a worker that gets no sample": works(checkingPool+`route("/", checked)
+if os.fork() == 0:
+    pool[0].close(); own, port = connect(), socket.create_server(("127.0.0.1", 8081))
+    threading.Event().wait()`, "checked()", func(*manifest.Function) {}),
+	})
+}
+
+func TestBareConnectionBesideOneThatTheHookReplacesIsRefused(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J141")
 	store, clients := newStore(t)
-	s, _, err := deployShop(t, store, clients+checkingPool+`route("/", checked); bare = connect()`)
+	s, _, err := deployShop(t, store, clients+checkingPool+`route("/hook", checked); bare = connect()`, withHook)
 	if err == nil && ask(t, s.clone(s.whole()), python("query(bare); answer = 7")) != "7" {
 		bug.Errorf("the deploy passed, and a clone's first use of the bare connection fails")
 	}

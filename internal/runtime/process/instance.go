@@ -30,6 +30,7 @@ type instance struct {
 	pid     int
 
 	adoptsNoMore atomic.Bool // see stopAdopting
+	slowCalls    atomic.Bool // in a trial clone, so that its requests overlap; see replacesAll
 
 	client client
 	calls  *egress.Session

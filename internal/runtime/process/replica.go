@@ -1,16 +1,19 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
@@ -96,9 +99,10 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 	if !slices.ContainsFunc(due, func(c preflight.Call) bool { return c.Later && !c.Idle }) {
 		view.lateLimit = 0
 	}
-	// Only a job's first call is seen, since that fails. It may be a read of what the real ending then wrote to.
-	jobs := preflight.SharingValues(withEffect(due, egress.Read), withEffect(w.lastSent.all(), egress.Write))
-	err := preflight.CheckLeftovers(w.fn, slices.Concat(jobs, w.readsOfNewItems(due), withEffect(due, egress.Write)),
+	// Only a job's first call is seen, since that fails. It may be a read of what the real ending then wrote to, or of what the parent had taken.
+	reads := withEffect(due, egress.Read)
+	jobs := slices.Concat(preflight.SharingValues(reads, withEffect(w.lastSent.all(), egress.Write)), w.readsOfNewItems(due), withEffect(due, egress.Write))
+	err := preflight.CheckLeftovers(w.fn, jobs, preflight.Lookups{Reads: reads, Taken: w.taken.all()},
 		func() ([]preflight.Call, error) { return w.unusedReplicasCalls(ctx, view) },
 		func() []preflight.Call { return w.callsAhead(ctx, t, view) })
 	if err != nil {
@@ -113,7 +117,10 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 				"Begin such work in the after_clone hook, and send nothing if there is nothing to send.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
 		}
 	}
-	return w.judgeSchedules(ctx, t, due, view)
+	if err := w.judgeSchedules(ctx, t, due, view); err != nil {
+		return err
+	}
+	return w.judgeDistantJobs(ctx, t, due, view)
 }
 
 // itemPath matches a request for a path of which a part is a number or an id, and no version such as v2.
@@ -133,12 +140,14 @@ func (w *warmup) readsOfNewItems(due []preflight.Call) (reads []preflight.Call) 
 	return reads
 }
 
+// kindOf is the same for calls that may well come from one place in a program.
+func kindOf(c preflight.Call) string {
+	return fmt.Sprint(c.To, egress.Subject(c.Bytes), egress.EffectOf(c.Bytes))
+}
+
 // judgeSchedules refuses a job that only the wall clock made due. A replica that starts
 // after its time waits for the next, and each clone would run it.
 func (w *warmup) judgeSchedules(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
-	kindOf := func(c preflight.Call) string {
-		return fmt.Sprint(c.To, egress.Subject(c.Bytes), egress.EffectOf(c.Bytes))
-	}
 	kinds := map[string]bool{}
 	for _, call := range w.sent.all() {
 		if egress.Subject(call.Bytes) != "" { // the parent has made it as it started, or for a request
@@ -164,6 +173,42 @@ func (w *warmup) judgeSchedules(ctx context.Context, t *template, due []prefligh
 		}
 	}
 	return nil
+}
+
+// judgeDistantJobs refuses a write that is hours away, as after a sleep until midnight. A replica
+// would make it about once a day, and each clone that is made after its time makes it at once.
+func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
+	soon := sync.OnceValue(func() []preflight.Call {
+		view.ahead, view.wallClock = soonAhead, true
+		return w.callsAhead(ctx, t, view)
+	})
+	for _, call := range withEffect(due, egress.Write) {
+		alike := func(c preflight.Call) bool { return !c.Idle && kindOf(c) == kindOf(call) }
+		// Every start of a replica makes such a call too.
+		atStartUp := slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool {
+			return alike(c) && (egress.Subject(c.Bytes) != "" || bytes.Contains(call.Bytes, c.Bytes))
+		})
+		if call.Idle || atStartUp || w.hosts[call.To].Unread || outbound.Lists(w.fn.RepeatingJobs, call.To) || slices.ContainsFunc(soon(), alike) {
+			continue
+		}
+		return fmt.Errorf("a timer that is over an hour away had a trial clone write to %s, as a daily job does. The call was held back.\n"+
+			"Every clone that is made after the job's time would run it again. Schedule it in the after_clone hook, or in a program of its own.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
+	}
+	return nil
+}
+
+// moveGosDate does for a stopped trial clone's Go programs what the preloaded library does for others.
+func moveGosDate(cell *jail.Cell, ahead time.Duration) {
+	if ahead == 0 {
+		return
+	}
+	for _, pid := range cell.PIDs() {
+		if reseed.IsGo(cell.Path(fmt.Sprint("/proc/", pid, "/exe"))) {
+			if err := criu.MoveDate(cell, pid, ahead); err != nil {
+				cell.Kill(fmt.Errorf("moving the date of process %d: %w", pid, err))
+			}
+		}
+	}
 }
 
 // An outlook says how a trial clone whose timers are due differs from a real one.

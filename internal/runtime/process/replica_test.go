@@ -1,9 +1,15 @@
 package process_test
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
@@ -164,11 +170,110 @@ route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`)
 }
 
 func TestJobThatBeginsWithAQueryIsRefused(t *testing.T) {
+	const refund = oneJob + `later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`
+	inParallel(t, map[string]func(*testing.T){
+		"from start-up on": func(t *testing.T) {
+			queue, _ := newQueue(t)
+			if expectRefusal(t, "left over from the parent", queue, refund); len(queue.heard("/refund/")) > 0 {
+				t.Errorf("trial clones refunded %v", queue.heard("/refund/"))
+			}
+		},
+		"in SQL": func(t *testing.T) {
+			listener, host, port := upstream(t)
+			listener.SetDeadline(time.Time{})
+			go func() {
+				for job := 1; ; job++ {
+					conn, err := listener.Accept()
+					if err != nil {
+						return
+					}
+					defer conn.Close()
+					conn.Read(make([]byte, 999))
+					fmt.Fprintf(conn, "D\x00\x00\x00\x0d\x00\x01\x00\x00\x00\x03%03dC\x00\x00\x00\x04", job)
+				}
+			}()
+			expectRefusal(t, "left over from the parent", &provider{host: host}, fmt.Sprintf(`
+def sql(text):
+    with socket.create_connection(("localhost", %d)) as conn:
+        conn.sendall(b"Q" + (len(text) + 5).to_bytes(4, "big") + text + b"\0")
+        return conn.recv(99)[11:14]
+job = sql(b"select id from jobs for update skip locked")
+every(600, lambda: sql(b"select total from orders where id = " + job))`, port))
+		},
+		"taken in the hook": func(t *testing.T) {
+			queue, taken := newQueue(t)
+			reads := strings.Replace(consumer, `fetch("/refund/"`, `fetch("/order?id=" + job); fetch("/refund/"`, 1)
+			s := mustDeployShop(t, queue, reads+`route("/hook", consume)`, withHook)
+			for range 2 {
+				stopAndWait(s.clone(s.whole()))
+			}
+			expectEachJobDoneOnce(t, queue, taken)
+		},
+		"a reload with a login's token, a cursor and the time": func(t *testing.T) {
+			var calls atomic.Int64
+			feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) {
+				fmt.Fprint(w, 1000+calls.Add(1), " ", time.Now().Unix(), " ", time.Now().UTC().Format(time.RFC3339))
+			})
+			mustDeployShop(t, feed, `token, unix, date = fetch("/login", "shop").split(); cursor = fetch("/shows").split()[0]
+every(3600, lambda: fetch(f"/changes?access_token={token}&after={cursor}&since={unix}&from={date}"))`)
+		},
+		"a reload of what every replica is given": func(t *testing.T) {
+			registry := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, 7) })
+			mustDeployShop(t, registry, `venue = fetch("/register", "shop"); every(3600, lambda: fetch("/shows?venue=" + venue))`)
+		},
+	})
+}
+
+func TestJobThatLooksLikeAReloadIsRefused(t *testing.T) {
+	deploy := func(start func(*httptest.Server), code string) func(*testing.T) {
+		return func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J140")
+			var taken atomic.Int64
+			queue := newProvider(t, start, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, taken.Add(1)) })
+			code += `later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`
+			if _, _, err := deployShop(t, queue, code, func(fn *manifest.Function) { fn.StaleHosts = fn.AllowHosts }); err == nil {
+				bug.Errorf("the deploy passed, and every clone that is ten minutes old sends the parent's refund")
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"under TLS":       deploy(underTLS, oneJob),
+		"taken by a read": deploy(inTheClear, strings.Replace(oneJob, `, "one"`, "", 1)),
+	})
+}
+
+// nightly sleeps until a time of day that is so many seconds away.
+const nightly = `def schedule(*_):
+    moment = time.time() + away
+    def loop():
+        while True: time.sleep((moment - time.time()) % 86400); fetch("/mail", "all")
+    threading.Thread(target=loop, daemon=True).start()
+`
+
+func TestSleepUntilMidnightIsRefused(t *testing.T) {
+	inParallel(t, map[string]func(*testing.T){
+		"from start-up on": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly+"away = 7200; schedule()")
+		},
+		"scheduled by the hook": func(t *testing.T) {
+			mailer := newProvider(t, inTheClear, nil)
+			s := mustDeployShop(t, mailer, nightly+`away = 7200; route("/hook", schedule)`, withHook)
+			if stopAndWait(s.clone(s.whole())); len(mailer.heard("/mail")) > 0 {
+				t.Error("a mail was sent")
+			}
+		},
+		"an hourly heartbeat, a daily login and a daily reload": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), `login = lambda: fetch("/token", "shop"); login(); every(86400, login)
+every(3600, lambda: fetch("/beat", "now")); every(86400, lambda: fetch("/rates"))`)
+		},
+	})
+}
+
+func TestSleepUntilAMidnightThatIsNearIsRefused(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J140")
-	queue, _ := newQueue(t)
-	if _, _, err := deployShop(t, queue, oneJob+`later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`); err == nil {
-		bug.Errorf("the deploy passed, and every clone that is ten minutes old sends the parent's refund")
+	bug := testenv.KnownBug(t, "J142")
+	if _, _, err := deployShop(t, newProvider(t, inTheClear, nil), nightly+"away = 1800; schedule()"); err == nil {
+		bug.Errorf("the deploy passed, and every clone that is half an hour old sends the mail")
 	}
 }
 
@@ -181,28 +286,55 @@ import (
 )
 
 func main() {
-	due := time.Now().Unix() + 86400
-	go func() {
+	schedule := func() {
+		due := time.Now().Unix() + 86400
 		for now := range time.Tick(time.Second) {
 			if now.Unix() >= due {
 				due = now.Unix() + 86400
 				http.Post(os.Getenv("PROVIDER")+"/mail", "", nil)
 			}
 		}
-	}()
-	http.ListenAndServe("127.0.0.1:8080", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	}
+	if os.Getenv("HOOKED") == "" {
+		go schedule()
+	}
+	http.HandleFunc("/hook", func(http.ResponseWriter, *http.Request) { go schedule() })
+	http.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte(time.Now().UTC().Format(time.RFC3339))) })
+	http.ListenAndServe("127.0.0.1:8080", nil)
 }`
 
 func TestGoServersOwnDailyLoopIsRefused(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J142")
-	mailer := newProvider(t, inTheClear, nil)
-	_, err := deploySource(t, "main.go", dailyGo, "CGO_ENABLED=0 go build -o server main.go", []string{"./server"}, func(fn *manifest.Function) {
-		fn.Env["PROVIDER"], fn.AllowHosts = mailer.url, []string{mailer.host}
-	})
-	if err == nil {
-		bug.Errorf("the deploy passed, and every clone that is a day old sends the mail")
-	} else if !strings.Contains(err.Error(), "The call") {
-		t.Fatal(err) // it was not refused for its call
+	testenv.Need(t, runtime.GOARCH == "amd64", "x86-64")
+	deploy := func(t *testing.T, build string, change func(*manifest.Function)) (*subject, error) {
+		mailer := newProvider(t, inTheClear, nil)
+		t.Cleanup(func() {
+			if len(mailer.heard("/mail")) > 0 {
+				t.Error("a mail was sent")
+			}
+		})
+		return deploySource(t, "main.go", dailyGo, build+" -o server main.go", []string{"./server"}, func(fn *manifest.Function) {
+			fn.Env["PROVIDER"], fn.AllowHosts = mailer.url, []string{mailer.host}
+			change(fn)
+		})
 	}
+	refused := func(want, build string, change func(*manifest.Function)) func(*testing.T) {
+		return func(t *testing.T) {
+			if _, err := deploy(t, build, change); !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, want the refusal %q", err, want)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"its host is not listed": refused("background_hosts: [", "CGO_ENABLED=0 go build", func(*manifest.Function) {}),
+		"it is":                  refused("a job for a time of day", "go build -ldflags=-s", func(fn *manifest.Function) { fn.BackgroundHosts = fn.AllowHosts }),
+		"scheduled by the hook": func(t *testing.T) {
+			s, err := deploy(t, "CGO_ENABLED=0 go build", func(fn *manifest.Function) { withHook(fn); fn.Env["HOOKED"] = "yes" })
+			if err != nil {
+				t.Fatal(err)
+			}
+			if now := must(time.Parse(time.RFC3339, ask(t, s.clone(s.whole()), request("GET", "/", "")))); time.Until(now).Abs() > time.Hour {
+				t.Errorf("a real clone has the date %v", now)
+			}
+		},
+	})
 }

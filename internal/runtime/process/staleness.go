@@ -153,7 +153,7 @@ func (w *warmup) judgeStaleness(due []preflight.Call, dead func() []preflight.Ca
 	}
 	return fmt.Errorf("clones would serve old data: %s.\nName a path under after_clone in the manifest. Have the server reload its data there, after any LISTEN, and answer with 5xx if it cannot. "+
 		"A plain timer, such as setInterval or one sleep for the whole period, needs no hook if its calls can be read.\n%s", strings.Join(slices.Compact(slices.Sorted(slices.Values(refusals))), "; and "),
-		preflight.Excuse("If the server keeps no data from there, or a new clone may serve the deploy's", "stale_hosts", w.fn.StaleHosts, slices.Compact(slices.Sorted(slices.Values(hosts)))...))
+		preflight.Excuse("If the server keeps no data from there, or a new clone may serve the deploy's, and no timer finishes a job there that the parent had taken", "stale_hosts", w.fn.StaleHosts, slices.Compact(slices.Sorted(slices.Values(hosts)))...))
 }
 
 // callsHost reports whether a timer's call is among those that were held back.

@@ -27,6 +27,8 @@ const (
 	// nearAhead fits in 31 bits of milliseconds. Beyond those libuv looks at its sockets
 	// before its timers, and so notices a dead connection sooner than a real clone does.
 	nearAhead = 20 * 24 * time.Hour
+	// soonAhead passes an hourly timer, and its jitter.
+	soonAhead = 70 * time.Minute
 	// A trial clone whose timers are due is watched for watchTime at least. Each of
 	// its calls fails after holdTime, so that it goes on to the next.
 	watchTime, holdTime = time.Second, 30 * time.Millisecond
@@ -205,6 +207,13 @@ func (w *warmup) isConstant(value string) bool {
 func (w *warmup) startTrial(ctx context.Context, t *template, b birth) (*instance, error) {
 	in := w.runtime.newInstance("warm-up", w.fn)
 	b.memory, b.files = w, jail.Files{Memory: w.memory}
+	if b.tap.Copy == nil {
+		b.tap.Copy = func(string, []byte) {
+			if in.slowCalls.Load() {
+				time.Sleep(holdTime)
+			}
+		}
+	}
 	b.whileStopped = func() {
 		in.inherited = socketsOf(in.cell, w.connections)
 		if err := checkHeldFiles(ctx, w.held, in.cell); err != nil {
@@ -252,7 +261,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 	in := w.runtime.newInstance("warm-up", w.fn)
 	err := in.restore(ctx, t, birth{
 		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: view.ahead, dateAhead: dateAhead,
-		whileStopped: func() { reconnect(in.cell, view.working) },
+		whileStopped: func() { reconnect(in.cell, view.working); moveGosDate(in.cell, dateAhead) },
 	})
 	if err != nil {
 		return nil, err

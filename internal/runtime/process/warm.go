@@ -80,6 +80,7 @@ type warmup struct {
 	seeds       []string         // see reseed.TakeSeeds
 	open        map[string]int   // connections that it had after its warm-up, by host
 	sent        *transcript      // by the parent
+	taken       *transcript      // the answers to those of its calls that had effects
 	lastSent    transcript       // by the clone that ended in its place
 	startUp     []preflight.Call // the part of that from before it was ready
 
@@ -306,8 +307,10 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	for _, value := range w.secrets {
 		parent.output.Hide(value)
 	}
-	w.sent = &transcript{}
-	if err := parent.open(j, jail.Files{}, egress.Config{Tap: w.sent.tap()}, func() {}); err != nil {
+	w.sent, w.taken = &transcript{}, &transcript{}
+	tap := w.sent.tap()
+	tap.Taken = w.taken.tap().Copy
+	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	pid, err = parent.cell.Run(ctx, order)

@@ -178,22 +178,17 @@ func (t *tracee) lock(locks []Lock) error {
 func (t *tracee) places() (instruction, scratch int64, err error) {
 	const argumentsStart = 45 // among the fields after the name
 	stat, statErr := os.ReadFile(fmt.Sprintf("/proc/%d/stat", t.pid))
-	maps, mapsErr := os.ReadFile(fmt.Sprintf("/proc/%d/maps", t.pid))
-	if err := errors.Join(statErr, mapsErr); err != nil {
+	start, end, vdsoErr := vdsoOf(t.pid)
+	if err := errors.Join(statErr, vdsoErr); err != nil {
 		return 0, 0, err
 	}
 	fmt.Sscan(strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))[argumentsStart], &scratch)
-	for line := range strings.Lines(string(maps)) {
-		var start, end int64
-		if fmt.Sscanf(line, "%x-%x", &start, &end); strings.HasSuffix(line, " [vdso]\n") && !strings.Contains(line, "/") {
-			code := make([]byte, end-start)
-			_, err = t.memory.ReadAt(code, start)
-			if at := bytes.Index(code, []byte(syscallInstruction)); at >= 0 {
-				return start + int64(at), scratch &^ int64(os.Getpagesize()-1), nil
-			}
-		}
+	code := make([]byte, end-start)
+	_, err = t.memory.ReadAt(code, start)
+	if at := bytes.Index(code, []byte(syscallInstruction)); at >= 0 {
+		return start + int64(at), scratch &^ int64(os.Getpagesize()-1), nil
 	}
-	return 0, 0, errors.Join(err, errors.New("it has no vDSO to make a system call from"))
+	return 0, 0, errors.Join(err, errors.New("its vDSO has no system call"))
 }
 
 func (t *tracee) call(instruction int64, number, a, b, c uint64) error {

@@ -96,7 +96,7 @@ type end struct {
 }
 
 // carry passes on bytes, clean ends and resets, each as what it is.
-func (c *connection) carry(sent func([]byte)) {
+func (c *connection) carry(sent, received func([]byte)) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
 	var refused atomic.Bool
@@ -104,6 +104,7 @@ func (c *connection) carry(sent func([]byte)) {
 		if !pour(inside, outside, func(data []byte) error {
 			c.follow(func(d *dialogue) { d.received(data, c.report); c.outcomes.answered(c.target, d) })
 			c.note(func() { c.asked, c.delivering = false, true })
+			received(data)
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
 			return err

@@ -21,10 +21,12 @@ var (
 	postgresMessage = regexp.MustCompile(`^[QPBCDEHSXp]\x00`)
 	postgresWrite   = regexp.MustCompile(`(?i)\b(insert\s+into|update\s+\S+\s+(\S+\s+){0,2}set|delete\s+from|merge\s+into|truncate|call\s+\S+\s*\(|notify|pg_notify|nextval)\b`)
 	// A statement that only calls a function with arguments may do anything.
-	postgresCall = regexp.MustCompile(`(?i)\bselect\s+[\w."]+\s*\([^)*][^)]*\)\s*;?\s*\x00`)
-	postgresRead = regexp.MustCompile(`(?is)\bselect\s+([^1\s]|1[^;\x00])|\b(table|copy)\s|^B`)
-	redisUpkeep  = regexp.MustCompile(`^(PING|AUTH|SELECT|CLIENT|QUIT|INFO|READONLY|HELLO|COMMAND|CLUSTER|MULTI|EXEC|[PS]?(UN)?SUBSCRIBE)$`)
-	redisRead    = regexp.MustCompile(`^([HM]?GET|HMGET|HGETALL|GETRANGE|EXISTS|HEXISTS|TYPE|P?TTL|H?KEYS|HVALS|[HSZ]?SCAN|[HLX]LEN|STRLEN|[SZ]CARD|[LXZ](REV)?RANGE\w*|LINDEX|S(M?IS)?MEMBERS?|Z(SCORE|COUNT|RANK)|XREAD|JSON\.M?GET|TIME)$`)
+	postgresCall  = regexp.MustCompile(`(?i)\bselect\s+[\w."]+\s*\([^)*][^)]*\)\s*;?\s*\x00`)
+	postgresRead  = regexp.MustCompile(`(?is)\bselect\s+([^1\s]|1[^;\x00])|\b(table|copy)\s|^B`)
+	postgresBind  = regexp.MustCompile(`^B\x00`)
+	postgresClaim = regexp.MustCompile(`(?i)\bfor\s+update\b`)
+	redisUpkeep   = regexp.MustCompile(`^(PING|AUTH|SELECT|CLIENT|QUIT|INFO|READONLY|HELLO|COMMAND|CLUSTER|MULTI|EXEC|[PS]?(UN)?SUBSCRIBE)$`)
+	redisRead     = regexp.MustCompile(`^([HM]?GET|HMGET|HGETALL|GETRANGE|EXISTS|HEXISTS|TYPE|P?TTL|H?KEYS|HVALS|[HSZ]?SCAN|[HLX]LEN|STRLEN|[SZ]CARD|[LXZ](REV)?RANGE\w*|LINDEX|S(M?IS)?MEMBERS?|Z(SCORE|COUNT|RANK)|XREAD|JSON\.M?GET|TIME)$`)
 )
 
 // EffectOf takes what was sent on a connection, from the start of a message on.

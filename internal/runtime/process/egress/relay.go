@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -72,9 +73,28 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 type Tap struct {
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
+	// Taken is shown the answers to calls with effects, which may hand over work.
+	Taken func(target string, answer []byte)
 	// StandIn is given each connection in place of its host, which is never dialled.
 	// It must return once the connection is closed.
 	StandIn func(target string, conn net.Conn)
+}
+
+// watch returns what is called with each piece of one connection, in either direction.
+func (t Tap) watch(target string) (sent, received func([]byte)) {
+	var takes atomic.Bool
+	return func(data []byte) {
+			if t.Copy != nil {
+				t.Copy(target, data)
+			}
+			if t.Taken != nil && !postgresBind.Match(data) { // which runs the statement before it
+				takes.Store(EffectOf(data) == Write || postgresClaim.Match(data))
+			}
+		}, func(data []byte) {
+			if takes.Load() {
+				t.Taken(target, data)
+			}
+		}
 }
 
 // A Config describes one instance's way out.
@@ -233,11 +253,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		carried := make(chan struct{})
 		defer close(carried)
 		go s.closeIfAbandoned(c, carried)
-		c.carry(func(sent []byte) {
-			if s.config.Tap.Copy != nil {
-				s.config.Tap.Copy(target, sent)
-			}
-		})
+		c.carry(s.config.Tap.watch(target))
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 	keepEnvironment = "start it without clearing LD_PRELOAD, from a dynamically linked program"
 	goAdvice        = "that is harmless if libraries only use them for pauses, but take ids and tokens from crypto/rand"
 	// These stand in the place of renewedWith where what is a name for shared_generators, or for repeating_jobs.
-	// A scheduler is no generator, but is found as one is: a deploy cannot move the date for a Go program.
+	// A scheduler is no generator, but is found as one is: a deploy can move the date for a Go program only on x86-64.
 	refused, scheduler = "refused", "scheduler"
 	useHook            = "seed it again in an after_clone hook"
 )

@@ -2,6 +2,7 @@ package reseed
 
 import (
 	"bytes"
+	"debug/elf"
 	"encoding/binary"
 	"iter"
 	"regexp"
@@ -114,4 +115,14 @@ func ReadProgram(path string) (functions, constants []byte) {
 	}
 	defer file.close()
 	return file.section(".gopclntab"), file.section(".rodata")
+}
+
+// IsGo reports whether Go has linked a program.
+func IsGo(path string) bool {
+	file := openProgram(path, new(int64(maxSection)))
+	if file == nil {
+		return false
+	}
+	defer file.close()
+	return slices.ContainsFunc(file.sections, func(s elf.Section64) bool { return strings.HasSuffix(nameAt(file.names, s.Name), ".gopclntab") })
 }

@@ -1,0 +1,18 @@
+# J140: every clone finished a job that began with a read (open)
+
+**Seen.** The parent took job 7. Its next call was `GET /order?id=7`, which passed for a reload, and the refund after it was never seen.
+
+**Cause.** A trial clone's first call fails, and an id in a query looks like a reload's cursor ([F6](bug-f6-job-of-the-parent.md)).
+
+**Fixed in part, by refusal.** The two differ in where the value came from. The node keeps the answers to the parent's calls with effects, such as a `POST`, an `LPOP` or a `SELECT ... FOR UPDATE`.
+A number or id in a read that stands in one of those is compared with a second start, as a write is. Times and tokens are left out.
+
+**Test.** `TestJobThatBeginsWithAQueryIsRefused`, over HTTP and SQL, after the advice, and for two harmless reloads.
+
+**Cost.** A second start for a server with such a read. One whose cursor comes from a `POST`, and differs between two starts, needs `repeating_jobs`.
+
+**What failed.** A further trial clone whose reads reached their hosts, and whose writes were held back, was written and run. It refused this job, whatever had taken it. It was taken out again on reading:
+with a queue that hands out jobs on `GET`, that clone would take a real job and never finish it, at every deploy. That is [F1](bug-f1-trial-clones-were-killed.md), and worse.
+
+**Still open** (`TestJobThatLooksLikeAReloadIsRefused`). A job that a `GET` took shows the node the same calls as a reload with a cursor, until its read is really answered. Under TLS a refund and a reload
+of one length show the same for ever, and one must be refused and the other not. The line that offers `stale_hosts` now says that no timer may finish a job there.

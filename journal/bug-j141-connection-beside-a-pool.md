@@ -1,0 +1,16 @@
+# J141: a bare connection beside a checking pool passed the deploy (open)
+
+**Seen.** A server kept one connection outside its pool. The deploy passed, and each clone's first use of it failed.
+
+**Cause.** One replaced connection was taken to vouch for all to that host, since the rest might be the pool's idle ones ([F21](bug-f21-dead-pooled-connections.md)).
+
+**Fixed in part, by refusal.** A trial clone must now be seen to replace every one. So that a pool reaches its idle ones, the clone gets samples on all its lanes while its calls are slowed, until three rounds have replaced none.
+Which workers get a sample is chance, so one that has replaced nothing is judged by the others.
+
+**Test.** `TestBareConnectionBesideACheckingPoolIsRefused`, after the advice too, and for three harmless pools.
+
+**Cost.** Up to four samples for each lane and round, only while some connections are replaced and some are not. A pool that keeps more connections than the server's `concurrency`,
+always hands out the latest and is not a known one needs `checked_connections`.
+
+**Still open** (`TestBareConnectionBesideOneThatTheHookReplacesIsRefused`). Where a hook or a timer reconnects, the deploy only warns, and where the pool is a known one it says nothing. The sample need not use those pools,
+and a server that has opened a new pool in its hook may keep the old one's sockets and never use them. From outside, such a socket and a bare one that only a buyer's request uses are the same. The failure is a failed call, as after a restart of the database.

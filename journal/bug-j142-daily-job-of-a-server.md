@@ -1,0 +1,15 @@
+# J142: a Go server's daily loop, or a sleep until midnight, ran again in every clone (open)
+
+**Seen.** A Go server that looked at the clock each second deployed, and every clone that was a day old sent the day's mail. So did any server that slept until midnight.
+
+**Cause.** The preloaded library moves a trial clone's date ([F19](bug-f19-job-for-a-time-of-day.md)), and Go does not ask it. A sleep needs no date, and looked like any timer.
+
+**Fixed in part, by refusal.** In such a trial clone the node points the vDSO's `clock_gettime` of each Go process at 19 bytes of its own, which add the month (`criu/date.go`). Real clones are not touched.
+And a write that the parent never made, and that a clone 70 minutes ahead does not make, needs `repeating_jobs`.
+
+**Test.** `TestGoServersOwnDailyLoopIsRefused` and `TestSleepUntilMidnightIsRefused`, each after the advice too. An hourly heartbeat, a daily login and a daily reload still deploy.
+
+**Cost.** One more trial clone for a server whose timers write. A clean-up every few hours needs the key, unless start-up runs it too. A call that a token's expiry causes is now seen in Go too. The date is moved on x86-64 only.
+
+**Still open** (`TestSleepUntilAMidnightThatIsNearIsRefused`). A job whose time is within the 70 minutes looks like an hourly heartbeat, and one that begins with a read like a reload.
+Two starts would show it, since their timers end at one moment. Finding that moment takes some twenty trial clones, and there was no time to try it.
