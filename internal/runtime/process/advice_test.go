@@ -40,7 +40,7 @@ reload(); every(3600, reload)`),
 					fmt.Fprint(w, taken.Add(1))
 				}
 			})
-			expectRefusal(t, "after_clone", queue, consumer+"consume()")
+			expectRefusal(t, "Start workers there", queue, consumer+"consume()")
 			s := mustDeployShop(t, queue, consumer+`route("/hook", consume)`, withHook)
 			stopAndWait(s.clone(s.whole()))
 			expectEachJobDoneOnce(t, queue, &taken)

@@ -140,7 +140,7 @@ func (w *warmup) judgeStaleness(due []preflight.Call, dead func() []preflight.Ca
 			found(reloads && !hook.asks(call.To), from, "an overdue timer calls %s on a connection from before the checkpoint. That is dead in a clone, and a trial clone did not make the call again "+
 				"on a new one. Retry the call when it fails, or give it a connection of its own", call.To)
 		}
-		if w.hosts[call.To].Unread && !outbound.Lists(w.fn.StaleHosts, call.To) && !(hook.asks(call.To) && hook.fails()) {
+		if w.mayFailUnseen(call) && !(hook.asks(call.To) && hook.fails()) {
 			found(true, from, "an overdue timer calls %s, which the parent used too, under TLS or in a protocol that a node cannot read. "+
 				"If that reload fails, a new clone would serve all the same", call.To)
 		}
@@ -152,8 +152,13 @@ func (w *warmup) judgeStaleness(due []preflight.Call, dead func() []preflight.Ca
 		return nil
 	}
 	return fmt.Errorf("clones would serve old data: %s.\nName a path under after_clone in the manifest. Have the server reload its data there, after any LISTEN, and answer with 5xx if it cannot. "+
-		"A plain timer, such as setInterval or one sleep for the whole period, needs no hook if its calls can be read.\n%s", strings.Join(slices.Compact(slices.Sorted(slices.Values(refusals))), "; and "),
+		"Start workers there too. A plain timer, such as setInterval or one sleep for the whole period, needs no hook if its calls can be read.\n%s", strings.Join(slices.Compact(slices.Sorted(slices.Values(refusals))), "; and "),
 		preflight.Excuse("If the server keeps no data from there, or a new clone may serve the deploy's, and no timer finishes a job there that the parent had taken", "stale_hosts", w.fn.StaleHosts, slices.Compact(slices.Sorted(slices.Values(hosts)))...))
+}
+
+// mayFailUnseen reports whether a timer's call may be a reload whose outcome cannot be read, and the manifest does not excuse it.
+func (w *warmup) mayFailUnseen(call preflight.Call) bool {
+	return w.hosts[call.To].Unread && !outbound.Lists(w.fn.StaleHosts, call.To)
 }
 
 // callsHost reports whether a timer's call is among those that were held back.

@@ -66,6 +66,11 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return err
 	}
 	dead := sync.OnceValue(func() []preflight.Call { return w.callsAhead(ctx, t, outlook{ahead: nearAhead, wallClock: true}) })
+	hook := hookTrial{fails: sync.OnceValue(func() bool { return w.hookFailsAlone(ctx, t) })}
+	// A call that cannot be read may be a job's. Where no hook can excuse it, no trial clone must make it.
+	if slices.ContainsFunc(due, w.mayFailUnseen) && (w.fn.AfterClone == "" || !hook.fails()) {
+		return w.judgeStaleness(due, dead, hook)
+	}
 
 	// Only from here on do trial clones' calls reach their hosts.
 	var sent []*transcript
@@ -81,7 +86,6 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	hook := hookTrial{fails: sync.OnceValue(func() bool { return w.hookFailsAlone(ctx, t) })}
 	if w.fn.AfterClone != "" {
 		hook.calls = atBirth
 	}
