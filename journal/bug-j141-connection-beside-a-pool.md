@@ -9,8 +9,10 @@ Which workers get a sample is chance, so one that has replaced nothing is judged
 
 **Test.** `TestBareConnectionBesideACheckingPoolIsRefused`, after the advice too, and for three harmless pools.
 
-**Cost.** Up to four samples for each lane and round, only while some connections are replaced and some are not. A pool that keeps more connections than the server's `concurrency`,
+**Cost.** Four samples for each lane in a round, and at least 16, only while some connections are replaced and some are not. A pool that keeps more connections than the server's `concurrency`,
 always hands out the latest and is not a known one needs `checked_connections`.
 
 **Still open** (`TestBareConnectionBesideOneThatTheHookReplacesIsRefused`). Where a hook or a timer reconnects, the deploy only warns, and where the pool is a known one it says nothing. The sample need not use those pools,
 and a server that has opened a new pool in its hook may keep the old one's sockets and never use them. From outside, such a socket and a bare one that only a buyer's request uses are the same. The failure is a failed call, as after a restart of the database.
+
+Also run, three times each: gunicorn with 2 to 5 workers and up to 8 threads against PostgreSQL, with a connection for each thread or worker, and with psycopg2's pool and a check. All deployed.

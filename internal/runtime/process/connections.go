@@ -132,7 +132,7 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 // replacesAll reports whether a trial clone gets rid of the parent's connections to a host, with no failure. A pool
 // replaces only those that it needs, so one that has begun gets samples on all lanes at once, for as long as it goes on.
 func (w *warmup) replacesAll(clone *instance, host string) bool {
-	const fruitlessRounds, samplesPerLane = 3, 4
+	const fruitlessRounds, samplesPerLane, leastSamples = 3, 4, 16
 	kept, replaced := w.stillHeld(clone, host)
 	if len(kept) == 0 || len(replaced) == 0 || clone.wasUnready {
 		return len(kept) == 0
@@ -141,7 +141,7 @@ func (w *warmup) replacesAll(clone *instance, host string) bool {
 	defer clone.slowCalls.Store(false)
 	for fruitless := 0; len(kept) > 0 && fruitless < fruitlessRounds; fruitless++ {
 		before := len(kept)
-		if _, err := w.sendSamples(clone, w.fn.Lanes(), samplesPerLane*w.fn.Lanes(), weighingLimit); err != nil {
+		if _, err := w.sendSamples(clone, w.fn.Lanes(), max(samplesPerLane*w.fn.Lanes(), leastSamples), weighingLimit); err != nil {
 			return false
 		}
 		if kept, replaced = w.stillHeld(clone, host); len(kept) < before {
