@@ -28,4 +28,8 @@ calls from a goroutine that the handler starts are still unchecked, which belong
 
 [J61](bug-j61-caches-that-answer-while-they-reload.md) has since widened the check.
 
+**Right for idempotent functions.** With `idempotent: true` the handler is now run again, on the new data, in place of the 502 (`TestIdempotentRequestThatOvertakesTheFirstReloadGetsTheNewData`; one more import).
+Any other function keeps the 502. The reload starts only inside a request, and a handler that read its cache before that cannot be told from one that reads it after. So the first run's answer is no good, and a second
+would repeat what the first had queued, against the promise that a request runs at most once.
+
 **Third reading.** Only read what a refused statement leaves in its socket, and ran the test; nothing was found.

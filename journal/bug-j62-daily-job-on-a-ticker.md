@@ -4,13 +4,13 @@
 
 **Cause.** [G7](bug-g7-time-of-day.md)'s check knows a schedule by its timer's delays. A ticker has none, and in a trial whose clocks jump by 400 days it calls in every round, as a reload does.
 
-**Fix.** By refusal, as for G7. A second trial clone goes round with its date standing, first within 12 hours and then far beyond. A call that only the first trial made depends on the date. A write that
-comes only after those hours is a daily job. Either needs its host under `repeating_jobs`, unless start-up makes the same call, since any restart would then make it too.
+**Fix.** By refusal, as for G7. A second trial clone goes round for 12 hours with its date standing. A call that only the first trial made is a daily job's, or depends on the date.
+It needs its host under `repeating_jobs`, unless start-up makes the same call: then it is a reload, or something that any restart does. A trial lets `BEGIN` through, to see what follows.
+A first version let daily reads pass, and so missed every job that first looks up what is due.
 
-**Tests.** `TestDailyJobOnATickerIsRefused`, which was an expected failure, and `TestLoopThatIsNoDailyJobNeedsNoExcuse`, with twelve harmless loops.
+**Tests.** `TestDailyJobOnATickerIsRefused`, which was an expected failure, and `TestLoopThatIsNoDailyJobNeedsNoExcuse`, with fourteen harmless loops. `TestDailyTransactionIsRefusedThoughStartUpHadOne` has SQL.
 
-**Cost.** One more trial clone, for a function whose loops make calls that start-up did not. A daily write that is safe to repeat must be listed too.
+**Cost.** One more trial clone, for a function whose loops make calls that start-up did not. A daily call that is safe to repeat, and that start-up does not make, must be listed too.
 
-**What is left** (`TestDailyJobThatReadsFirstIsRefused`). A trial's calls are held back, so only a job's first is seen. If that is a read on a daily ticker, the job looks like a daily reload.
-Letting reads through would show more, but they would carry dates that are years ahead, and a `GET` can have effects; that was not tried. A job is also missed if its first call is like one of
-start-up's or of a frequent loop, if it runs only within one minute of the day, or beside a schedule that `repeating_jobs` excuses.
+**What is left** (`TestDailyJobThatReloadsFirstIsRefused`). A trial's calls are held back, so only a job's first is seen. If start-up or a frequent loop makes that too, the job looks like a reload.
+Answering a trial from start-up's recorded answers would show more, and was not tried. A job is also missed if it runs only within one minute of the day, or beside a schedule that `repeating_jobs` excuses.

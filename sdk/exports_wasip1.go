@@ -3,7 +3,6 @@ package sdk
 import (
 	"cmp"
 	"context"
-	"log"
 	"math/rand/v2"
 	"strings"
 	"time"
@@ -198,11 +197,7 @@ func (s *server) serve() {
 	}()
 	s.goroutine = goruntime.GoroutineID()
 	for request := range s.next {
-		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
-		if err := s.checkData(false); err != nil {
-			log.Print("forktree: ", err)
-			s.buffer = s.buffer[:0]
-		}
+		s.handleFreshly(request)
 		s.respond(s.buffer)
 	}
 }

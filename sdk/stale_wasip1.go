@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"hash/maphash"
+	"log"
 	"runtime/debug"
 
 	"github.com/forktree/forktree/sdk/internal/goruntime"
@@ -13,7 +14,8 @@ import (
 
 // A cache may answer from what it has while a goroutine reloads it. On a server that is a
 // moment old. In a new life it is the deploy's, and no timer gives the catch-up a reason to
-// reload. So a request that overtakes such a reload waits for it, and fails if the data has changed.
+// reload. So a request that overtakes such a reload waits for it, and if the data has
+// changed it fails, or is run again if the manifest allows that.
 
 // startUpReads is what was read before the snapshot, for as long as this life has not read it again.
 type startUpReads struct {
@@ -126,7 +128,7 @@ func (s *startUpReads) await(ctx context.Context) {
 
 func (s *startUpReads) staleError() error {
 	return fmt.Errorf("the request was failed, since it may have used data from the time of the deploy: a goroutine had not yet reloaded that from %s; "+
-		"reload it in sdk.AfterClone too, or with a ticker", s.from)
+		"reload it in sdk.AfterClone too, or with a ticker, or say `idempotent: true` if requests may be run twice", s.from)
 }
 
 // A freshness is what is known of the data that one request has used.
@@ -149,6 +151,26 @@ func watchData(ctx context.Context, request []byte) *freshness {
 	}
 	go func() { f.earlier = goruntime.GoroutineID() }() // ids count up
 	return f
+}
+
+// handleFreshly leaves the answer in s.buffer, or nothing if it may have been made of the deploy's data.
+func (s *server) handleFreshly(request []byte) {
+	const mostRuns = 4 // each may find one more cache
+	for run := 1; ; run++ {
+		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
+		err := s.checkData(false)
+		if err == nil {
+			return
+		}
+		if run == mostRuns || startUp.failed || s.ctx.Err() != nil || !host.Idempotent() {
+			log.Print("forktree: ", err)
+			s.buffer = s.buffer[:0]
+			return
+		}
+		goruntime.Pin()
+		s.data = watchData(s.ctx, request)
+		goruntime.Unpin()
+	}
 }
 
 // checkData comes before each call, and before the answer. A request is checked until it has

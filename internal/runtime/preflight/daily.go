@@ -1,37 +1,40 @@
 package preflight
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"net/http"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
-// A ticker does not show what it is for. But two trial clones can be compared: one whose date
-// moves with its timers, and one whose date stands, and whose timers at first move by hours only.
+// A ticker does not show what it is for. But two trial clones can be compared: one whose clocks
+// move by years, and one whose date stands while its timers move by hours.
 
-// HalfADay is how far those timers move at first.
+// HalfADay is how far those timers move.
 const HalfADay = 12 * time.Hour
 
-// A CallSet holds one call of each kind. The zero value is empty.
+// A CallSet counts the calls of each kind. The zero value is empty.
 type CallSet struct {
-	mu    sync.Mutex
-	calls map[[sha256.Size]byte]errand
+	mu     sync.Mutex
+	kinds  map[[sha256.Size]byte]*callKind
+	routes map[route]bool
 }
 
-type errand struct {
-	Call   // only where it goes
-	writes bool
+type callKind struct {
+	route
+	count int
+}
+
+// A route is where a call goes, and its method or its statement's first word.
+type route struct {
+	destination
+	verb string
 }
 
 // numbered matches words that may be dates or ids.
@@ -42,46 +45,50 @@ func (s *CallSet) Add(call Call) {
 	if call.Idle || call.To == "" {
 		return
 	}
-	text, writes := call.Bytes, true
-	if request, err := abi.ParseRequest(call.HTTP); err == nil {
-		text, writes = []byte(call.Subject()), request.Method != http.MethodGet && request.Method != http.MethodHead
-	} else if sqltext.Reads(string(text)) {
-		writes = !isRead(call) && bytes.ContainsRune(text, '(') // it only calls a function
+	text := call.Bytes
+	if call.HTTP != nil {
+		text = []byte(call.Subject())
 	}
-	kind := sha256.Sum256(append([]byte(call.To+" "), numbered().ReplaceAll(text, nil)...))
+	text = numbered().ReplaceAll(text, nil)
+	verb, _, _ := strings.Cut(strings.TrimSpace(string(text[:min(len(text), 64)])), " ")
+	key, r := sha256.Sum256(append([]byte(call.To+" "), text...)), route{destinationOf(call), verb}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.calls == nil {
-		s.calls = map[[sha256.Size]byte]errand{}
+	if s.kinds == nil {
+		s.kinds, s.routes = map[[sha256.Size]byte]*callKind{}, map[route]bool{}
 	}
-	if len(s.calls) < 16*maxCalls {
-		s.calls[kind] = errand{Call{To: call.To, Database: call.Database}, writes}
+	if kind := s.kinds[key]; kind != nil {
+		kind.count++
+	} else if len(s.kinds) < 16*maxCalls {
+		s.kinds[key], s.routes[r] = &callKind{r, 1}, true
 	}
 }
 
-func (s *CallSet) has(kind [sha256.Size]byte) bool {
+// explains reports whether the set has a kind of call. For one that was made only
+// now and then its route will do, since a loop may pick what it asks for by chance.
+func (s *CallSet) explains(key [sha256.Size]byte, kind *callKind, rounds int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, found := s.calls[kind]
-	return found
+	return s.kinds[key] != nil || 2*kind.count < rounds && s.routes[kind.route]
 }
 
 // Days is what a function called at different times.
 type Days struct {
 	StartUp CallSet // what any restart calls too
-	Moving  CallSet // as the date moved
-	Hours   CallSet // as the date stood, within HalfADay
-	Later   CallSet // as it stood, and the timers moved on
+	Years   CallSet // as its clocks moved by years
+	Hours   CallSet // as its date stood, within HalfADay
+
+	Rounds int // of Years
 }
 
-// Jobs returns the hosts and databases, unless excused, that were called only because the date had
-// moved, or written to only after HalfADay. Before the date has stood, they are those that may be.
+// Jobs returns the hosts and databases, unless excused, that got a call only over the years.
+// A reload is none, since start-up has read the same.
 func (d *Days) Jobs(fn manifest.Function) (names []string) {
-	d.Moving.mu.Lock()
-	defer d.Moving.mu.Unlock()
-	for kind, e := range d.Moving.calls {
-		name := spelling(fn, e.Call)
-		if !d.StartUp.has(kind) && !d.Hours.has(kind) && (e.writes || !d.Later.has(kind)) && !slices.Contains(fn.RepeatingJobs, name) {
+	d.Years.mu.Lock()
+	defer d.Years.mu.Unlock()
+	for key, kind := range d.Years.kinds {
+		name := spelling(fn, Call{To: kind.to, Database: kind.database})
+		if !d.StartUp.explains(key, kind, d.Rounds) && !d.Hours.explains(key, kind, d.Rounds) && !slices.Contains(fn.RepeatingJobs, name) {
 			names = appendNew(names, name)
 		}
 	}
@@ -97,9 +104,9 @@ func (d *Days) Check(fn manifest.Function) error {
 	}
 	names = names[:min(len(names), mostNamed)]
 	return errors.New(strings.Join([]string{
-		fmt.Sprintf("a background job calls %s when the date or the time of day has changed, or writes there only after %.0f hours or more.", strings.Join(names, " and "), HalfADay.Hours()),
+		fmt.Sprintf("a background job calls %s when the date or the time of day has changed, or only after %.0f hours or more.", strings.Join(names, " and "), HalfADay.Hours()),
 		"A clone starts from the snapshot, and does so every few thousand requests. From the job's first time on, each such start would run it. " +
-			"Run a daily job in a program of its own. If it only reloads, call it in an init function too.",
+			"Run a daily job in a program of its own. If it only reloads, make the same call in an init function too.",
 		"If the job may run at any time and any number of times, put this line in " + manifest.FileName + ":",
 		manifestLine("repeating_jobs", fn.RepeatingJobs, names),
 	}, "\n"))

@@ -11,7 +11,7 @@ import (
 )
 
 func TestDailyJobOnATickerIsRefused(t *testing.T) {
-	for _, kind := range []string{"new day", "new day beside a reload", "daily post", "daily sleep", "daily from a hook"} {
+	for _, kind := range []string{"new day", "new day beside a reload", "daily", "daily post", "daily read and post", "daily sleep", "daily from a hook"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs = nil
@@ -21,8 +21,8 @@ func TestDailyJobOnATickerIsRefused(t *testing.T) {
 }
 
 func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
-	for _, kind := range []string{"daily", "reload on a new day", "reload of the day's shows", "daily token", "hourly post", "hourly sleep", "report when old",
-		"tenth", "heartbeat", "long jitter", "detached jitter", "function"} {
+	for _, kind := range []string{"daily reload", "reload on a new day", "reload of the day's shows", "daily token", "hourly post", "hourly sleep", "report when old",
+		"reload of any show", "heartbeat by name", "tenth", "heartbeat", "long jitter", "detached jitter", "function"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs, fn.Grace = nil, 4*time.Second // the deploy waits for no longer ticker
@@ -31,9 +31,22 @@ func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
 	}
 }
 
-func TestDailyJobThatReadsFirstIsRefused(t *testing.T) {
+func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
+	r := startCallerRig(t)
+	fn := r.function("DAILY", "INSERT INTO sales VALUES ('a refund')")
+	fn.RepeatingJobs = nil
+	if _, err := r.deploy(t, fn); err == nil || !strings.Contains(err.Error(), "repeating_jobs: [orders]") {
+		t.Errorf("the deploy gives %v", err)
+	}
+	fn.Env["DAILY"] = "SELECT * FROM sales"
+	if _, err := r.deploy(t, fn); err != nil {
+		t.Errorf("a daily reload is refused: %v", err)
+	}
+}
+
+func TestDailyJobThatReloadsFirstIsRefused(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
-	fn, module := newUpstream(t).function(t, "daily read and post")
+	fn, module := newUpstream(t).function(t, "daily reload and post")
 	fn.RepeatingJobs = nil
 	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
 	if err == nil {

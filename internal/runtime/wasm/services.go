@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -85,6 +86,9 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	if trial := l.in.trial; trial != nil {
 		call := describe(kind, payload)
 		call.Later = l.in.laterTicks.Load()
+		if trial.TimersDue && call.Database && sqltext.Begins(string(call.Bytes)) {
+			call.Idle = true // so that the trial sees what the transaction is for
+		}
 		if trial.Observe(call); trial.TimersDue && !call.Idle {
 			return nil, errHeldBack
 		}

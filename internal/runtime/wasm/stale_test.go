@@ -19,6 +19,9 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 	price, paid = new(atomic.Int32), new(atomic.Bool)
 	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		paid.CompareAndSwap(false, r.URL.Path == "/pay")
+		if quoted := r.FormValue("price"); quoted != "" && quoted != fmt.Sprint(price.Load()) {
+			t.Errorf("%s was paid", quoted)
+		}
 		if price.Load() == 0 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -50,6 +53,17 @@ func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
 	}
 }
 
+func TestIdempotentRequestThatOvertakesTheFirstReloadGetsTheNewData(t *testing.T) {
+	s, price, _ := cachedPrice(t, "cache")
+	s.fn.Idempotent = true
+	price.Store(200)
+	for _, uri := range []string{"/quote?reload=1", "/quote?reserve=1&reload=1&pay=1", "/quote?reload=1&pay=aside"} {
+		if got := get(t, s.clone(t), uri); got != "200" {
+			t.Errorf("%s: got %q", uri, got)
+		}
+	}
+}
+
 func TestRequestThatCallsBeforeItReadsACacheGetsNoOldData(t *testing.T) {
 	s, price, _ := cachedPrice(t, "cache")
 	price.Store(200)
@@ -67,6 +81,7 @@ func TestRequestThatWaitsForWhatStartUpReadTooIsAnswered(t *testing.T) {
 				t.Errorf("%s, %s: got %q", kind, uri, got)
 			}
 		}
+		price.Store(100)
 		if get(t, s.clone(t), "/quote?pay=aside"); !paid.Load() {
 			t.Errorf("%s: a request that reloads nothing did not pay", kind)
 		}

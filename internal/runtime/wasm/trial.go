@@ -63,11 +63,13 @@ func (w *warmup) secrets() *output.Redactor {
 	return &secrets
 }
 
+func (w *warmup) nextTrial() string { return fmt.Sprint("trial-", w.trials.Add(1)) }
+
 // startTrial is a preflight.Starter.
 func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
 	fn := w.fn
 	fn.DirtyBudgetBytes = max(fn.DirtyBudgetBytes, min(trialBudget, (fn.MemoryLimitBytes-w.state.MemoryBytes)/2))
-	in, err := w.runtime.newInstance(fmt.Sprint("trial-", w.trials.Add(1)), fn, nil)
+	in, err := w.runtime.newInstance(w.nextTrial(), fn, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +78,7 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 	trial.Observe = func(call preflight.Call) {
 		call.Reloads = w.reads.Has(call)
 		if observe(call); trial.TimersDue {
-			w.days.Moving.Add(call)
+			w.days.Years.Add(call)
 		}
 	}
 	in.serves, in.trial = true, &trial
@@ -113,10 +115,10 @@ func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
 	}
 }
 
-// checkDailyJobs has a trial clone go round as often as the first, twice over, while its date stands.
+// checkDailyJobs has a trial clone go round for half a day while its date stands.
 func (w *warmup) checkDailyJobs() error {
 	unexcused := w.fn
-	unexcused.RepeatingJobs = nil
+	unexcused.RepeatingJobs, w.days.Rounds = nil, len(w.sightings)
 	switch {
 	case w.module == nil: // a refresh has no start-up to compare with, and the jobs of its deploy
 		return nil
@@ -125,31 +127,23 @@ func (w *warmup) checkDailyJobs() error {
 	case preflight.CheckSchedules(unexcused, w.sightings) != nil: // the calls may be those of a schedule that is excused
 		return nil
 	}
-	rounds, done := max(len(w.sightings), 2*preflight.LeastSightings), 0
-	step := (preflight.HalfADay - time.Minute) / time.Duration(rounds)
-	// The clone may well die of a call that was held back.
-	_ = w.inNewProcess(func(in *instance) error {
-		in.serves, in.stillStep = true, step
-		in.trial = &preflight.Trial{TimersDue: true, Observe: func(call preflight.Call) {
-			if call.Later {
-				w.days.Later.Add(call)
-			} else {
-				w.days.Hours.Add(call)
-			}
-		}}
+	const step, patience = 10 * time.Minute, 5 * time.Second
+	err := w.inNewProcess(func(in *instance) error {
+		in.id, in.serves, in.stillStep = w.nextTrial(), true, step
+		in.trial = &preflight.Trial{TimersDue: true, Observe: w.days.Hours.Add}
 		err := in.restore(w.code, w.memory, w.state)
-		for err == nil {
-			if done++; done == 2*rounds {
-				break
-			} else if done == rounds {
-				step = trialSkip
-				in.laterTicks.Store(true)
+		began, left := time.Now(), preflight.HalfADay-2*step // a ticker of just that period stays out
+		for round := 1; err == nil && left > 0 && len(w.days.Jobs(w.fn)) > 0; round++ {
+			skip := step
+			if round >= len(w.sightings) && time.Since(began) > patience {
+				skip = left
 			}
-			_, err = in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.SkipAgain, binary.LittleEndian.AppendUint64(nil, uint64(step)))
+			left -= skip
+			_, err = in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.SkipAgain, binary.LittleEndian.AppendUint64(nil, uint64(skip)))
 		}
 		return err
 	})
-	if done < rounds+len(w.sightings) { // it has seen less than the first
+	if err != nil { // it may well have died of a call that was held back, and then shows nothing
 		return context.Cause(w.ctx)
 	}
 	return w.days.Check(w.fn)

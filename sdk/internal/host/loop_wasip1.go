@@ -29,6 +29,12 @@ func retire()
 // Retire has the life end in good order, as if it were worn, once no request is open.
 func Retire() { retire() }
 
+//go:wasmimport forktree idempotent
+func idempotent() bool
+
+// Idempotent reports whether the manifest lets a request be run again.
+func Idempotent() bool { return idempotent() }
+
 // Take reads what the host has announced, into buffer if it fits.
 func Take(buffer []byte, size uint32) []byte {
 	buffer = slices.Grow(buffer[:0], int(size))[:size]

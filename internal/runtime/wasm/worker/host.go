@@ -61,6 +61,7 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
 		w.define(hostModule, "retire", "", w.retire),
+		w.define(hostModule, "idempotent", ":i", func([]uint64) (int32, error) { return truth(w.setup.Idempotent), nil }),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
 		w.define(hostModule, "go_constant", "ii:i", w.isConstant),
 		w.define(hostModule, "go_seed", "i:i", w.noteSeed),

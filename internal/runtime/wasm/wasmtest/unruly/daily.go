@@ -1,8 +1,11 @@
 package main
 
 import (
+	"math/rand/v2"
 	"net/http"
 	"time"
+
+	"github.com/forktree/forktree/sdk"
 )
 
 // onANewDay looks at the clock each minute.
@@ -16,6 +19,12 @@ func onANewDay(work func(day string)) {
 	})
 }
 
+func postAfter(first, url string) {
+	if _, err := http.Get(first); err == nil {
+		post(url)
+	}
+}
+
 // dailies are further kinds of background work, with and without a daily job.
 var dailies = map[string]func(url string){
 	"new day beside a reload": func(url string) {
@@ -23,12 +32,10 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { call(url + "/prices") })
 		onANewDay(func(day string) { post(url + "/settle/" + day) })
 	},
-	"daily read and post": func(url string) {
-		every(24*time.Hour, func() {
-			if _, err := http.Get(url + "/due"); err == nil {
-				post(url + "/settle")
-			}
-		})
+	"daily read and post": func(url string) { every(24*time.Hour, func() { postAfter(url+"/due", url) }) },
+	"daily reload and post": func(url string) {
+		call(url + "/prices")
+		every(24*time.Hour, func() { postAfter(url+"/prices", url) })
 	},
 	"daily post": func(url string) { every(24*time.Hour, func() { post(url) }) },
 
@@ -40,8 +47,13 @@ var dailies = map[string]func(url string){
 	"reload of the day's shows": func(url string) {
 		every(time.Minute, func() { call(url + "/shows/" + time.Now().Format(time.DateOnly)) })
 	},
-	"daily token": func(url string) { post(url); every(24*time.Hour, func() { post(url) }) },
-	"hourly post": func(url string) { every(time.Hour, func() { post(url) }) },
+	"daily reload": func(url string) { call(url); every(24*time.Hour, func() { call(url) }) },
+	"reload of any show": func(url string) {
+		every(time.Minute, func() { call(url + "/shows/" + string(rune('a'+rand.N(26))) + string(rune('a'+rand.N(26)))) })
+	},
+	"heartbeat by name": func(url string) { every(time.Minute, func() { post(url + "/alive/" + sdk.Identity()) }) },
+	"daily token":       func(url string) { post(url); every(24*time.Hour, func() { post(url) }) },
+	"hourly post":       func(url string) { every(time.Hour, func() { post(url) }) },
 	"hourly sleep": func(url string) {
 		go func() {
 			for {
