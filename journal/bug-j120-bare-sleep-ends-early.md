@@ -1,9 +1,11 @@
-# J120: a sleep that asks for no remainder ends early in a clone (open)
+# J120: a sleep that asked for no remainder ended early in a clone
 
-**How it shows.** A thread that sleeps for an hour by a bare `nanosleep` system call, or by `clock_nanosleep`, and passes no remainder, wakes with `EINTR` as soon as its clone runs.
+**Showed.** A thread that slept for an hour by a bare `nanosleep` system call, or by `clock_nanosleep`, and passed no remainder, woke with `EINTR` as soon as its clone ran.
 
 **Cause.** The kernel keeps the deadline to itself, so the checkpoint does not have it. See [F14](bug-f14-sleep-ignores-age.md).
 
-**What was tried.** The preloaded library now has `usleep` and `nanosleep` ask. That reaches no static program and no bare call, and `clock_nanosleep` is what those two use. To sleep again for the whole length less the snapshot's age would end late, and leave old data in place meanwhile; that was not run.
+**Fix.** A sleep may end late, and never early. So such a sleep goes on for its whole length less the snapshot's age. The node lends the thread that length for one call, in a page that it then puts back.
 
-**Test.** `TestBareSleepThatAsksForNoRemainderLastsInAClone`, an expected failure.
+**Test.** `TestBareSleepThatAsksForNoRemainderLastsInAClone`.
+
+**Cost.** The sleep ends late by what had passed of it at the checkpoint, which is less than the parent's life.

@@ -183,7 +183,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	})
 	if err != nil {
 		in.end()
-		return fmt.Errorf("restoring: %w", err)
+		return fmt.Errorf("restoring: %w", t.image.explain(err))
 	}
 	// This wakes an event loop that has miscounted its sleep. libuv's does, after
 	// more milliseconds than 31 bits hold, and would serve before it ran its timers.

@@ -106,7 +106,10 @@ func (c *container) prepare(tree *rootfs.Tree, own warden.Account) error {
 	for _, folder := range warden.ImageMounts {
 		tree.MountPoint(folder)
 	}
-	if err := errors.Join(tree.MkdirAll(c.dir()), c.makeVolumes(tree)); err != nil {
+	if err := tree.MkdirAll(c.dir()); err != nil {
+		return err
+	}
+	if c.volumes, err = makeVolumes(tree, c.bundle.Config); err != nil {
 		return err
 	}
 	c.home, c.account = who.Home, warden.Account{UID: uint32(who.Uid), GID: uint32(who.Gid)}
@@ -167,7 +170,7 @@ func (c *container) mount(j *jail.Jail, order *warden.Order) error {
 		return err
 	}
 	c.parentRead.from = c.contents
-	return rootfs.Serve(c.index, &c.parentRead, j.MountImage)
+	return rootfs.Serve(c.index, rootfs.InodeShift, &c.parentRead, j.MountImage)
 }
 
 // addFiles copies a file or folder of the jail, if it exists.

@@ -1,7 +1,9 @@
 package process
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,7 +28,7 @@ const (
 	timedRequests, timingLimit = 16, time.Second
 	// fewTimedRequests take their place if samples have effects.
 	fewTimedRequests = 3
-	// zombiesEvery is how many samples a lane sends between looks for zombies.
+	// zombiesEvery is how many samples are sent between looks for zombies.
 	zombiesEvery = 8
 )
 
@@ -37,19 +39,24 @@ func (w *warmup) exercise(ctx context.Context, parent *instance) (err error) {
 	}
 	w.progress("warming up")
 	defer w.limit(ctx, parent, "lower warmup_requests")()
-	w.answered, w.effects = 0, false
+	w.answered, w.effects, w.concurrency = 0, false, 1
 	if w.fn.WarmupRequests > 0 {
 		_, err = w.sendSamples(parent, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
 	} else {
 		err = w.awaitCompiler(ctx, parent)
 	}
-	if err != nil {
+	if err == nil {
+		err = w.measureConcurrency(parent)
+	}
+	if errors.Is(err, errManyZombies) {
+		w.progress(fmt.Sprintf("warming up ends after %d requests, since %v; it could go on if the server waited for its children, or ran under an init such as `tini -s`", w.answered, err))
+	} else if err != nil {
 		return err
 	}
-	if err = w.measureConcurrency(parent); w.effects {
+	if w.effects {
 		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; warmup_requests sets that number", w.answered))
 	}
-	return err
+	return nil
 }
 
 // awaitCompiler sends samples until they lead to hardly any more compiled code, since every
@@ -92,7 +99,7 @@ func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
 // busy than with one. That is 1 if it computes on one thread, whatever its manifest says.
 func (w *warmup) measureConcurrency(parent *instance) error {
 	lanes := w.fn.Lanes()
-	if w.concurrency = 1; lanes == 1 {
+	if lanes == 1 {
 		return nil
 	}
 	each := timedRequests
@@ -115,8 +122,9 @@ func (w *warmup) measureConcurrency(parent *instance) error {
 // returns the median of their times.
 func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration) (time.Duration, error) {
 	samples, began := w.fn.WarmupSamples(), time.Now()
-	var mu sync.Mutex // guards sent and times
+	var mu sync.Mutex // guards these three
 	var sent int
+	var full error
 	var times []time.Duration
 	next := func(took time.Duration) (sample []byte) {
 		mu.Lock()
@@ -124,7 +132,10 @@ func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration
 		if took > 0 {
 			times = append(times, took)
 		}
-		if sent == count || sent > 0 && time.Since(began) > limit {
+		if full == nil && sent%zombiesEvery == 0 && sent >= len(samples) { // each is sent, whatever start-up has left
+			full = in.limitZombies()
+		}
+		if full != nil || sent == count || sent > 0 && time.Since(began) > limit {
 			return nil
 		}
 		sent++
@@ -133,10 +144,7 @@ func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration
 	var all errgroup.Group
 	for range lanes {
 		all.Go(func() error {
-			for sample, n := next(0), 0; sample != nil; n++ {
-				if n%zombiesEvery == 0 {
-					in.limitZombies()
-				}
+			for sample := next(0); sample != nil; {
 				asked := time.Now()
 				if err := in.sample(sample); err != nil {
 					return err
@@ -146,10 +154,11 @@ func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration
 			return nil
 		})
 	}
-	if err := all.Wait(); err != nil || sent == 0 {
+	err := all.Wait()
+	err = cmp.Or(err, full)
+	if w.answered += sent; err != nil || sent == 0 {
 		return 0, err
 	}
-	w.answered += sent
 	slices.Sort(times)
 	return times[len(times)/2], nil
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -34,12 +35,15 @@ const (
 type savedImage struct {
 	Start       int64 // of the contents in the snapshot's memory, on a chunk's boundary
 	BundleBytes int64 // the contents begin with the bundle that was deployed
+	InodeShift  uint  // see rootfs.Serve
 
 	// See warden.Order.
 	Inodes     map[uint64]string
 	Copies     [][]string
 	ReadOnly   []string
 	StopSignal unix.Signal
+
+	unchecked bool // its deploy did not look at what the server writes in ReadOnly
 }
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
@@ -53,7 +57,7 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
 	inodes, copies := planCopies(parent, held, warn)
-	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal()})
+	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), rootfs.InodeShift, inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal(), false})
 	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 
@@ -70,10 +74,16 @@ func (s *savedImage) mount(j *jail.Jail, memory io.ReaderAt) error {
 		return ignoreMissing(err)
 	}
 	index, err := j.Root.ReadFile(indexPath)
-	if err := errors.Join(err, json.Unmarshal(text, s), j.Root.Remove(indexPath)); err != nil {
+	var fields struct{ ReadOnly json.RawMessage } // which is null, and not missing, if there is no Volume
+	if err := errors.Join(err, json.Unmarshal(text, s), json.Unmarshal(text, &fields), j.Root.Remove(indexPath)); err != nil {
 		return err
 	}
-	return rootfs.Serve(index, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
+	if fields.ReadOnly == nil {
+		if err := s.findVolumes(index, memory); err != nil {
+			return fmt.Errorf("finding the Volumes of an older snapshot's image: %w", err)
+		}
+	}
+	return rootfs.Serve(index, s.InodeShift, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
 }
 
 // An imageReader reads an image's memory, and waits for chunks that have not come.

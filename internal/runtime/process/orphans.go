@@ -12,11 +12,15 @@ import (
 // A server's first process adopts orphans, so that a checkpoint has its daemons. But most servers
 // never reap them, and one that leaves an orphan for each request would soon have no tasks left.
 const (
-	// fewZombies are borne. With more, the server adopts no longer.
+	// fewZombies are borne. With more, a clone adopts no longer.
 	fewZombies = 32
+	// parentsZombies end a warm-up early, since a parent must go on adopting. Each clone has them too.
+	parentsZombies = 128
 	// maxZombies leaves a clone half of its processes and threads. So many are children of its own.
 	maxZombies = warden.MaxTasks / 2
 )
+
+var errManyZombies = fmt.Errorf("over %d of the server's processes have ended and not been reaped", parentsZombies)
 
 // stopAdopting acts once, and only that call waits for the server.
 func (in *instance) stopAdopting() {
@@ -28,11 +32,11 @@ func (in *instance) stopAdopting() {
 	}
 }
 
-// limitZombies is for a warm-up, which could outrun the warden's readings.
-func (in *instance) limitZombies() {
+// hasZombiesOver is for a deploy's samples, which could outrun the warden's readings.
+func (in *instance) hasZombiesOver(most int) bool {
 	pids, zombies := in.cell.PIDs(), 0
-	if len(pids) <= fewZombies {
-		return
+	if len(pids) <= most {
+		return false
 	}
 	for _, pid := range pids {
 		status, _ := os.ReadFile(in.cell.Path(fmt.Sprintf("/proc/%d/status", pid))) // it may just have gone
@@ -40,7 +44,15 @@ func (in *instance) limitZombies() {
 			zombies++
 		}
 	}
-	if zombies > fewZombies {
+	return zombies > most
+}
+
+// limitZombies returns errManyZombies for a parent that can take no further samples.
+func (in *instance) limitZombies() error {
+	if isParent := in.pages == nil; isParent && in.hasZombiesOver(parentsZombies) {
+		return errManyZombies
+	} else if !isParent && in.hasZombiesOver(fewZombies) {
 		in.stopAdopting()
 	}
+	return nil
 }

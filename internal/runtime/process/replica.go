@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
@@ -55,7 +56,7 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 	}
 	defer server.letFinish()
 	defer other.limit(ctx, server, "choose a quicker sample")()
-	if _, err := other.sendSamples(server, 1, replicaSamples*len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
+	if _, err := other.sendSamples(server, 1, replicaSamples*len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil && !errors.Is(err, errManyZombies) {
 		return r, server.postMortem("sending it the sample", err)
 	}
 	return replica{other.sent.all(), takeSeeds(server.cell)}, nil

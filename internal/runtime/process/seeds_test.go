@@ -197,11 +197,49 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 	})
 }
 
+const drawingPerl = `use strict; use IO::Socket::INET; use List::Util 'shuffle';
+$SIG{PIPE} = 'IGNORE'; $SIG{__WARN__} = sub { die @_ };
+%s; my $first = rand;
+my $server = IO::Socket::INET->new(LocalAddr => '127.0.0.1:8080', Listen => 16);
+while (1) {
+    my $client = $server->accept or next;
+    sysread $client, my $request, 65536;
+    my $text = ($request // '') =~ /draw/ ? "%s " . join(',', shuffle 1 .. 40) . "\n%[2]s " . rand(10) . "\n" : '';
+    print $client "HTTP/1.1 200 OK\r\nContent-Length: " . length($text) . "\r\n\r\n$text";
+}`
+
+func TestGeneratorsOfCAndPerlDifferInEachClone(t *testing.T) {
+	inC := func(seeding, draws string) func(*testing.T) {
+		return func(t *testing.T) {
+			expectDraws(t, mustDeployShop(t, nil, "now = time.time_ns() % (1 << 31)\n"+seeding), pythonsDraws(draws))
+		}
+	}
+	inPerl := func(seeding, name string) func(*testing.T) {
+		return func(t *testing.T) {
+			testenv.Tool(t, "perl")
+			expectDraws(t, must(deploySource(t, "server.pl", fmt.Sprintf(drawingPerl, seeding, name), "", []string{"perl", "-w", "server.pl"})), drawPath)
+		}
+	}
+	const lendsATable = `libc.initstate.restype = ctypes.c_void_p; table = ctypes.create_string_buffer(128)
+libc.setstate(ctypes.c_void_p(libc.initstate(%s, table, 128)))`
+	inParallel(t, map[string]func(*testing.T){
+		"C, from the time":            inC("libc.srand(now); libc.srand48(now); libc.rand()", "rand=(libc.rand(), libc.rand()), lrand48=(libc.lrand48(), libc.lrand48())"),
+		"C, from a constant":          inC("libc.srand(now); libc.srandom(0x5eed5eed); libc.srand48(7)", "fixed=libc.rand(), fixed48=libc.lrand48()"),
+		"C, seeded for each use":      inC("libc.srand(now)", "fixed=(libc.srand(0x5eed5eed), libc.rand())[1]"),
+		"C, seeded often":             inC("for n in range(100): libc.srandom(now + n)", "random=(libc.random(), libc.random())"),
+		"C, after a constant's table": inC("libc.srandom(now); "+fmt.Sprintf(lendsATable, "1"), "random=(libc.random(), libc.random())"),
+		"C, after the time's table":   inC("libc.srandom(7); "+fmt.Sprintf(lendsATable, "now"), "fixed=libc.random()"),
+		"Perl, unseeded":              inPerl("", "rand"),
+		"Perl, from the time":         inPerl("srand(time ^ $$)", "rand"),
+		"Perl, from a constant":       inPerl("srand 0x5eed5eed", "fixed"),
+	})
+}
+
 func TestGeneratorWithNoAgentDiffersInEachClone(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J71")
-	s, _, err := deployShop(t, nil, "libc.srand(time.time_ns() % (1 << 31))")
-	if draw := python("answer = libc.rand(), libc.rand()"); err == nil && ask(t, s.clone(s.whole()), draw) == ask(t, s.clone(s.whole()), draw) {
-		bug.Errorf("the deploy passed, and two clones draw the same from the C library's rand")
+	s, _, err := deployShop(t, nil, "state = ctypes.byref(ctypes.c_uint(time.time_ns() % (1 << 31)))")
+	if draw := python("answer = libc.rand_r(state), libc.rand_r(state)"); err == nil && ask(t, s.clone(s.whole()), draw) == ask(t, s.clone(s.whole()), draw) {
+		bug.Errorf("the deploy passed, and two clones draw the same from a generator whose state the program holds")
 	}
 }

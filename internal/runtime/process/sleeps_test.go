@@ -4,8 +4,6 @@ import (
 	goruntime "runtime"
 	"testing"
 	"time"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // Each of these waits for a length of time, and goes by what the kernel says is left of it.
@@ -74,8 +72,7 @@ func TestLibrarysSleepThatAsksForNoRemainderLastsInAClone(t *testing.T) {
 }
 
 func TestBareSleepThatAsksForNoRemainderLastsInAClone(t *testing.T) {
-	bug := testenv.KnownBug(t, "J120")
 	if ended := endedInClone(t, `{"system call": lambda: libc.syscall(35, HOUR, None), "clock_nanosleep": lambda: libc.clock_nanosleep(1, 0, HOUR, None)}`); ended != "[]" {
-		bug.Errorf("%s ended early", ended)
+		t.Errorf("%s ended early", ended)
 	}
 }

@@ -157,12 +157,11 @@ answer = os.system("for i in $(seq 1200); do (true &) || exit 1; done")`, "0")
 
 func TestDaemonThatStartsAfterManyOrphansIsCloned(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J190")
 	fn, artifact := processtest.Unruly(t)
 	fn.Env["BEFORE"], fn.WarmupRequests, fn.WarmupTimeout = "import itertools; samples = itertools.count()", 100, 5*time.Minute
 	fn.Sample.Body = `os.system("sleep 1000 &" if next(samples) == 90 else "true &")`
 	s := warm(t, fn, artifact)
 	if ask(t, s.clone(s.whole()), python(`answer = os.system("grep -qsx sleep /proc/*/comm")`)) != "0" {
-		bug.Errorf("the deploy passed, and a clone lacks the daemon")
+		t.Errorf("the deploy passed, and a clone lacks the daemon")
 	}
 }

@@ -3,11 +3,15 @@ package process
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"path"
 	"slices"
 	"strings"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
+	"github.com/forktree/forktree/internal/runtime/process/oci"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
@@ -24,10 +28,11 @@ func isWithin(name string, folders ...string) bool {
 	})
 }
 
-// makeVolumes makes those that the image has no folder for, as container runtimes do.
-func (c *container) makeVolumes(tree *rootfs.Tree) error {
-	c.volumes = map[string]string{}
-	for declared := range c.bundle.Config.Volumes {
+// makeVolumes makes those that the image has no folder for, as container runtimes do. It
+// returns the real paths of those that are not scratch, by the image's names.
+func makeVolumes(tree *rootfs.Tree, config v1.Config) (map[string]string, error) {
+	volumes := map[string]string{}
+	for declared := range config.Volumes {
 		name := path.Join("/", declared)
 		real, err := tree.RealPath(name)
 		if err != nil {
@@ -36,13 +41,34 @@ func (c *container) makeVolumes(tree *rootfs.Tree) error {
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("making the Volume %s: %w", name, err)
+			return nil, fmt.Errorf("making the Volume %s: %w", name, err)
 		}
 		if !isWithin(name, alwaysScratch...) && !isWithin(real, warden.ImageMounts...) {
-			c.volumes[name] = real
+			volumes[name] = real
 		}
 	}
-	return nil
+	return volumes, nil
+}
+
+// findVolumes is for a snapshot from before they were listed. It still has the image's configuration.
+func (s *savedImage) findVolumes(index rootfs.Index, memory io.ReaderAt) error {
+	bundle := io.NewSectionReader(memory, s.Start, s.BundleBytes)
+	config, _, err := oci.ReadConfig(bundle)
+	if err != nil || len(config.Volumes) == 0 {
+		return err
+	}
+	volumes, err := makeVolumes(index.Tree(bundle, nil), config)
+	s.ReadOnly, s.unchecked = slices.Sorted(maps.Values(volumes)), len(volumes) > 0
+	return err
+}
+
+// explain adds to the error of a restore. One fails if the parent had a file in a Volume open for writing.
+func (s *savedImage) explain(err error) error {
+	if !s.unchecked {
+		return err
+	}
+	return fmt.Errorf("%w. The snapshot is from an earlier release, which let the server write in its image's Volumes (%s); "+
+		"if it has a file open there, deploy it again", err, strings.Join(s.ReadOnly, ", "))
 }
 
 // checkVolumesStayed keeps a warden from following a link that the server has put in a Volume's place.

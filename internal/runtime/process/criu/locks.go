@@ -2,6 +2,7 @@ package criu
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -153,25 +154,33 @@ func (t *tracee) await() (unix.Signal, error) {
 }
 
 func (t *tracee) lock(locks []Lock) error {
+	for _, l := range locks {
+		err := t.lend(unsafe.Slice((*byte)(unsafe.Pointer(&l.Range)), unsafe.Sizeof(l.Range)), func(instruction, address int64) error {
+			return t.call(instruction, unix.SYS_FCNTL, uint64(l.FD), unix.F_SETLK, uint64(address))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lend puts an argument in the thread's memory for the time of a call.
+func (t *tracee) lend(argument []byte, call func(instruction, address int64) error) error {
 	instruction, scratch, err := t.places()
 	if err != nil {
 		return err
 	}
-	kept := make([]byte, unsafe.Sizeof(unix.Flock_t{}))
+	kept := make([]byte, len(argument))
 	if _, err := t.memory.ReadAt(kept, scratch); err != nil {
 		return err
 	}
-	for _, l := range locks {
-		argument := unsafe.Slice((*byte)(unsafe.Pointer(&l.Range)), len(kept))
-		if _, err := t.memory.WriteAt(argument, scratch); err != nil {
-			return err
-		}
-		if err := t.call(instruction, unix.SYS_FCNTL, uint64(l.FD), unix.F_SETLK, uint64(scratch)); err != nil {
-			return err
-		}
+	if _, err := t.memory.WriteAt(argument, scratch); err != nil {
+		return err
 	}
+	result := call(instruction, scratch)
 	_, err = t.memory.WriteAt(kept, scratch)
-	return err
+	return cmp.Or(err, result)
 }
 
 // places returns the addresses of an instruction that makes a system call, and of a page that is never lazy.

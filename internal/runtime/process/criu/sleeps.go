@@ -105,9 +105,7 @@ func sleepOf(thread *core.CoreEntry) (_ Sleep, asked uint64) {
 // ageSleeps is for a clone that has not run yet, and whose memory is guarded.
 func ageSleeps(cell *jail.Cell, sleeps []Sleep, age time.Duration) error {
 	for _, s := range sleeps {
-		if s.Left = max(s.Left-age, 0); s.Remainder == 0 && s.Left > 0 {
-			continue // nothing says when it is due, so it ends early rather than late
-		}
+		s.Left = max(s.Left-age, 0)
 		thread, err := cell.OuterThread(s.Process, s.Thread)
 		if err == nil && s.Remainder != 0 {
 			err = s.tell(thread)
@@ -122,10 +120,14 @@ func ageSleeps(cell *jail.Cell, sleeps []Sleep, age time.Duration) error {
 	return nil
 }
 
+func (s Sleep) encodeLeft() []byte {
+	raw := binary.NativeEndian.AppendUint64(nil, uint64(s.Left/time.Second))
+	return binary.NativeEndian.AppendUint64(raw, uint64(s.Left%time.Second/s.unit()))
+}
+
 // tell writes the remainder. Unlike /proc/PID/mem, this way waits for a page that has yet to come.
 func (s Sleep) tell(thread int) error {
-	raw := binary.NativeEndian.AppendUint64(nil, uint64(s.Left/time.Second))
-	raw = binary.NativeEndian.AppendUint64(raw, uint64(s.Left%time.Second/s.unit()))
+	raw := s.encodeLeft()
 	_, err := unix.ProcessVMWritev(thread, []unix.Iovec{{Base: &raw[0], Len: uint64(len(raw))}}, []unix.RemoteIovec{{Base: uintptr(s.Remainder), Len: len(raw)}}, 0)
 	if err == unix.EFAULT {
 		return nil // the kernel could not tell the caller either

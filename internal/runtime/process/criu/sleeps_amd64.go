@@ -13,10 +13,16 @@ func (t *tracee) sleep(s Sleep) error {
 	}
 	instruction := own.Rip - uint64(len(syscallInstruction))
 	var err error
-	if t.interrupts = true; s.Left > 0 && s.Call == sysNanosleep {
-		err = t.call(int64(instruction), s.Call, s.Remainder, s.Remainder, 0)
+	begin := func(length uint64) error {
+		if t.interrupts = true; s.Call == sysNanosleep {
+			return t.call(int64(instruction), s.Call, length, s.Remainder, 0)
+		}
+		return t.call(int64(instruction), s.Call, own.Rdi, own.Rsi, length)
+	}
+	if s.Left > 0 && s.Remainder != 0 {
+		err = begin(s.Remainder)
 	} else if s.Left > 0 {
-		err = t.call(int64(instruction), s.Call, own.Rdi, own.Rsi, s.Remainder)
+		err = t.lend(s.encodeLeft(), func(_, length int64) error { return begin(uint64(length)) })
 	}
 	switch err {
 	case nil:

@@ -2,6 +2,7 @@ package oci
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -44,16 +45,26 @@ func writeBundle(w io.Writer, tree *rootfs.Tree, config v1.Config) error {
 
 // Open reads a bundle that Fetch has made. Nothing from a client may be passed to it.
 func Open(bundle []byte) (b Bundle, err error) {
-	var t trailer
-	if !bytes.HasSuffix(bundle, bundleMagic[:]) {
-		return b, errors.New("the function's image has not been fetched")
-	}
-	end := int64(len(bundle) - binary.Size(t))
-	if _, err := binary.Decode(bundle[end:], binary.LittleEndian, &t); err != nil {
+	config, index, err := ReadConfig(io.NewSectionReader(bytes.NewReader(bundle), 0, int64(len(bundle))))
+	if err != nil {
 		return b, err
 	}
-	b.Index = bundle[end-t.ConfigBytes-t.IndexBytes:][:t.IndexBytes]
-	return b, json.Unmarshal(bundle[end-t.ConfigBytes:end], &b.Config)
+	_, start, size := index.Outer()
+	return Bundle{config, bundle[start:][:size]}, nil
+}
+
+// ReadConfig is Open for a bundle that is not in memory. It reads only the end.
+func ReadConfig(bundle *io.SectionReader) (config v1.Config, index *io.SectionReader, err error) {
+	var t trailer
+	end := bundle.Size() - int64(binary.Size(t))
+	if end >= 0 {
+		err = binary.Read(io.NewSectionReader(bundle, end, bundle.Size()), binary.LittleEndian, &t)
+	}
+	if err != nil || t.Magic != bundleMagic {
+		return config, nil, cmp.Or(err, errors.New("the function's image has not been fetched"))
+	}
+	err = json.NewDecoder(io.NewSectionReader(bundle, end-t.ConfigBytes, t.ConfigBytes)).Decode(&config)
+	return config, io.NewSectionReader(bundle, end-t.ConfigBytes-t.IndexBytes, t.IndexBytes), err
 }
 
 // Variables turns a configuration's NAME=VALUE pairs into a map.

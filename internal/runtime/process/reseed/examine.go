@@ -38,6 +38,7 @@ var byExport = map[string]source{
 	"Py_Initialize":         {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S"},
 	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators", keepEnvironment + ", with the launcher java and the module java.instrument"},
 	"PyInit_mtrand":         {"", "a generator of NumPy's that the program makes other than by default_rng", "if requests draw from one, " + useHook},
+	"perl_parse":            {activeMark, "Perl's rand", keepEnvironment},
 	"ruby_init":             {activeMark, "Ruby's rand, sample and shuffle", keepEnvironment},
 }
 

@@ -2,12 +2,12 @@
 //
 // Nothing is done when a clone starts, so nothing races with its timers. Instead
 // a library is preloaded into each of the server's processes. It makes OpenSSL
-// draw from the kernel, and brings in an agent for Node.js, Python, Java or Ruby. An
+// draw from the kernel, and brings in an agent for Node.js, Python, Java, Ruby or Perl. An
 // agent has generators look, before every draw, at a page marked MADV_WIPEONFORK.
 // Snapshots leave such pages out, so in a new clone they read as zeros.
 //
 // The library also keeps the device numbers that stat shows from changing; see agents/devices.c.
-// It renews the generators of SQLite and PHP itself, and lets a deploy move the date; see agents/clock.c.
+// It renews the generators of the C library, SQLite and PHP itself, and lets a deploy move the date; see agents/clock.c.
 package reseed
 
 import (
@@ -36,7 +36,7 @@ const (
 
 // The folder built is made from the sources beside it, by `make generate-agents`.
 //
-//go:embed agents/node.cjs agents/ruby.rb agents/python/sitecustomize.py agents/built/*.so agents/built/*.jar
+//go:embed agents/node.cjs agents/ruby.rb agents/perl/Forktree.pm agents/python/sitecustomize.py agents/built/*.so agents/built/*.jar
 var agents embed.FS
 
 // Install puts the agents in the root folder of a server that has yet to start,
@@ -45,7 +45,7 @@ func Install(root *os.Root, env map[string]string) error {
 	files := map[string][]byte{activeMark: {'\n'}}
 	for name, source := range map[string]string{
 		"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar",
-		"node.cjs": "node.cjs", "ruby.rb": "ruby.rb", "python/sitecustomize.py": "python/sitecustomize.py",
+		"node.cjs": "node.cjs", "ruby.rb": "ruby.rb", "perl/Forktree.pm": "perl/Forktree.pm", "python/sitecustomize.py": "python/sitecustomize.py",
 	} {
 		content, err := agents.ReadFile("agents/" + source)
 		if err != nil {

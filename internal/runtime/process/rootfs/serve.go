@@ -33,13 +33,18 @@ func openDevice() (int, error) {
 // so a node is asked once for each name and page, whatever the number of its clones.
 const forever = math.MaxInt32
 
+// InodeShift spaces the inode numbers that files show. An overlay sets their top bit, and
+// from there on a float, the form in which Node.js has them, holds only every 2,048th number.
+const InodeShift = 11
+
 // Serve answers for the files until their last mount is gone. mount must mount a file
 // system of the kind "fuse" with the given options. A read of contents may wait, and
-// is made from several goroutines. One that fails gives its reader EIO or SIGBUS.
+// is made from several goroutines. One that fails gives its reader EIO or SIGBUS. shift
+// is InodeShift, or what that was when a snapshot was taken.
 //
 // This process must never look a name up in the mount. If it were killed meanwhile, it
 // would wait for its own answer and never end.
-func Serve(index Index, contents io.ReaderAt, mount func(options string) error) error {
+func Serve(index Index, shift uint, contents io.ReaderAt, mount func(options string) error) error {
 	fd, err := openDevice()
 	if err != nil {
 		return err
@@ -48,7 +53,7 @@ func Serve(index Index, contents io.ReaderAt, mount func(options string) error) 
 		unix.Close(fd)
 		return fmt.Errorf("mounting the image's files: %w", err)
 	}
-	server, err := fuse.NewServer(&fileSystem{fuse.NewDefaultRawFileSystem(), index, contents}, fmt.Sprint("/dev/fd/", fd), &fuse.MountOptions{
+	server, err := fuse.NewServer(&fileSystem{fuse.NewDefaultRawFileSystem(), index, shift, contents}, fmt.Sprint("/dev/fd/", fd), &fuse.MountOptions{
 		// Reading further ahead would make a lazy clone wait for chunks that it does not need.
 		MaxReadAhead: snapshot.ChunkSize,
 		// Readers that wait for the network must not hold up those whose chunks are here.
@@ -68,6 +73,7 @@ func Serve(index Index, contents io.ReaderAt, mount func(options string) error) 
 type fileSystem struct {
 	fuse.RawFileSystem
 	index    Index
+	shift    uint
 	contents io.ReaderAt
 }
 
@@ -79,7 +85,7 @@ func (f *fileSystem) attributes(number uint64) fuse.Attr {
 	}
 	seconds := uint64(in.Seconds)
 	return fuse.Attr{
-		Ino: number, Mode: in.Mode, Nlink: in.Links, Owner: fuse.Owner{Uid: in.UID, Gid: in.GID},
+		Ino: number << f.shift, Mode: in.Mode, Nlink: in.Links, Owner: fuse.Owner{Uid: in.UID, Gid: in.GID},
 		Size: uint64(in.Size), Blocks: uint64(in.Size+sectorSize-1) / sectorSize, Blksize: blockSize,
 		Atime: seconds, Mtime: seconds, Ctime: seconds, Atimensec: in.Nanos, Mtimensec: in.Nanos, Ctimensec: in.Nanos,
 	}
@@ -132,7 +138,7 @@ func (f *fileSystem) ReadDir(_ <-chan struct{}, request *fuse.ReadIn, out *fuse.
 			name, number := f.index.entry(folder, int(k-2))
 			e = fuse.DirEntry{Name: string(name), Ino: number}
 		}
-		if e.Mode, e.Off = f.index.inode(e.Ino).Mode, k+1; !out.AddDirEntry(e) {
+		if e.Mode, e.Off, e.Ino = f.index.inode(e.Ino).Mode, k+1, e.Ino<<f.shift; !out.AddDirEntry(e) {
 			break
 		}
 	}

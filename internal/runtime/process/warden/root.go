@@ -65,6 +65,7 @@ func mountImage(order Order) error {
 	}
 	for _, name := range order.ReadOnly {
 		const flags = unix.MS_BIND | unix.MS_REMOUNT | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV
+		_ = os.MkdirAll(ImageRoot+name, 0o755) // an older snapshot may lack it, and otherwise the mount says what is wrong
 		if err := errors.Join(unix.Mount(ImageRoot+name, ImageRoot+name, "", unix.MS_BIND, ""), unix.Mount("", ImageRoot+name, "", flags, "")); err != nil {
 			return fmt.Errorf("making the image's Volume %s read-only: %w", name, err)
 		}

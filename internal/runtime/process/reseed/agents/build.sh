@@ -6,7 +6,7 @@ cd "$(dirname "$0")"
 
 for target in amd64:x86_64 arm64:aarch64; do
 	"${target#*:}-linux-gnu-gcc" -Os -Wall -Werror -shared -fPIC -nostdlib -s -fno-stack-protector -U_FORTIFY_SOURCE \
-		-Wl,--build-id=none,--hash-style=both,-z,noexecstack,-z,noseparate-code -o "built/preload-${target%:*}.so" preload.c devices.c clock.c sleeps.c
+		-Wl,--build-id=none,--hash-style=both,-z,noexecstack,-z,noseparate-code -o "built/preload-${target%:*}.so" preload.c devices.c clock.c sleeps.c rand.c
 done
 
 classes=$(mktemp -d)
@@ -16,4 +16,4 @@ echo 'Premain-Class: forktree.Agent' >"$classes/manifest"
 jar --create --file built/java.jar --manifest "$classes/manifest" --date 2000-01-01T00:00:00Z -C "$classes" forktree
 
 chmod 644 built/*
-sha256sum build.sh preload.c devices.c clock.c sleeps.c java/forktree/*.java built/*.so built/*.jar >built/SHA256SUMS
+sha256sum build.sh preload.c devices.c clock.c sleeps.c rand.c java/forktree/*.java built/*.so built/*.jar >built/SHA256SUMS

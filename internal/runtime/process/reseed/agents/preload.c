@@ -82,7 +82,7 @@ void sqlite3_randomness(int size, void *buffer)
 // The agents of Node.js and Java. Each gets a page that reads as zeros in a new
 // clone or fork, and looks at it before every draw.
 
-static void *wiped_page(void)
+__attribute__((visibility("hidden"))) void *wiped_page(void)
 {
 	void *page = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	if (page == MAP_FAILED || madvise(page, PAGE, MADV_WIPEONFORK) != 0) {
@@ -153,6 +153,7 @@ __attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
 WEAK int Py_BytesMain(void); // since Python 3.8, as is the madvise that its agent needs
 WEAK void JLI_Launch(void);
 WEAK void ruby_init(void);
+WEAK void perl_parse(void);
 
 static void prepend(const char *name, const char *ours, const char *separator)
 {
@@ -189,6 +190,10 @@ __attribute__((constructor)) static void bring_agents(void)
 		prepend("PYTHONPATH", DIR "/python", ":");
 	if (ruby_init) {
 		prepend("RUBYOPT", "-r" DIR "/ruby.rb", " ");
+		show_active();
+	}
+	if (perl_parse) {
+		prepend("PERL5OPT", "-I" DIR "/perl -MForktree", " ");
 		show_active();
 	}
 	if (JLI_Launch && java_takes_agents())

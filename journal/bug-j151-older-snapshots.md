@@ -1,0 +1,16 @@
+# J151: an older snapshot keeps some of its release's faults (open)
+
+**Showed.** In a snapshot from before [F23](bug-f23-volumes.md)'s fix, a clone could write in an image's Volume, and the data ended with it.
+
+**Cause.** Such a snapshot does not list its Volumes.
+
+**Fix.** It does hold the image's configuration. A node that finds no list reads the Volumes from there, and mounts them read-only.
+If the parent had a file there open for writing, a clone's start fails, and the error says to deploy again.
+
+**Test.** `TestVolumeOfAnOlderSnapshotLosesNoWrite`, for both cases, with a new snapshot whose list is taken out. A snapshot that an earlier release made was not run.
+
+**Cost.** Such a function can stop serving at the upgrade, also if its Volume is only scratch, until it is deployed again with `scratch_volumes`. A node reads one more chunk before the first clone.
+
+**Still open.** `/dev/shm` is still `/tmp`, and an image's files keep their [inode numbers](bug-j203-inode-numbers-as-floats.md). No code was written for these, since the snapshot cannot say what is right.
+Its `/dev/shm` was a link, so the checkpoint has `/tmp/x` both for a parent that mapped `/dev/shm/x` and will open that again, and for one that mapped `/tmp/x` and will make another
+`/dev/shm/x`. Likewise a parent may have remembered an inode number. `TestSharedMemoryFolderOfAnOlderSnapshotIsNotTmp` is the expected failure.
