@@ -5,9 +5,12 @@
 **Fix.** The preloaded library stands before the C library's `rand`, `random` and `drand48` and their seeding, and Perl has an agent. Both follow the other agents' rule:
 a generator is seeded anew at its first draw in a clone, unless a second start has the same seed.
 
+Rust's `ThreadRng` is compiled into its program, in a layout that no version promises, so it is not renewed. A deploy is refused if the snapshot has one that has been drawn from, which its counters show.
+One that is linked and unused seeds itself in each clone, and passes. Both were run by hand with rand 0.8.5; a case of `TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused` imitates the state.
+
 **Test.** `TestGeneratorsOfCAndPerlDifferInEachClone`, which also has constant seeds that must stay. The way to glibc's functions before 2.34 without `dlsym`, and arm64, were built and not run.
 
-**Cost.** A server one of whose processes seeds those generators, as nginx does, is now started twice by its deploy. Perl's `rand` is a call of a subroutine.
+**Cost.** A server one of whose processes seeds those generators, as nginx does, is now started twice by its deploy. Perl's `rand` is a call of a subroutine. A server whose Rust library drew only for a pause or a login needs `shared_generators`.
 
-**Still open.** Generators whose state the program holds itself: `rand_r`, C++'s `mt19937`, a static C library's, NumPy's other ones, and private copies of libraries.
+**Still open.** Generators whose state the program holds itself: `rand_r`, C++'s `mt19937`, a static C library's, Rust's other crates and rand from 0.10 on, NumPy's other ones, and private copies of libraries.
 Such a state is bytes that differ between two starts, as a hash seed or a key is, and changing those would break the server. `TestGeneratorWithNoAgentDiffersInEachClone`, now with `rand_r`, is the expected failure.

@@ -220,13 +220,14 @@ type outlook struct {
 	lateLimit time.Duration    // bounds the watch for late calls
 }
 
-// takeSeeds must come before the server's /tmp is looked at, or packed.
+// takeSeeds must come before the server's /tmp is looked at, or packed. It removes all the agents' notes.
 func takeSeeds(cell *jail.Cell) []string {
 	tmp, err := os.OpenRoot(cell.Path("/tmp"))
 	if err != nil {
 		return nil // the cell has ended
 	}
 	defer tmp.Close()
+	reseed.ForgetIDs(tmp)
 	return reseed.TakeSeeds(tmp)
 }
 

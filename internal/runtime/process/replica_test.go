@@ -159,16 +159,6 @@ every(0.5, lambda: (os.fchmod(beat.fileno(), 0o600), time.time() - os.fstat(beat
 	})
 }
 
-func TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J70")
-	s, _, err := deployShop(t, newProvider(t, inTheClear, nil), `import uuid; owner = str(uuid.uuid4())
-route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`)
-	if owner := python("answer = owner"); err == nil && ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
-		bug.Errorf("the deploy passed, and two clones take locks under one id")
-	}
-}
-
 func TestJobThatBeginsWithAQueryIsRefused(t *testing.T) {
 	const refund = oneJob + `later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`
 	inParallel(t, map[string]func(*testing.T){

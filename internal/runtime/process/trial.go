@@ -117,7 +117,10 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err != nil {
 		return clone.postMortem("trying a clone", err)
 	}
-	return w.judgeConnections(clone, due, dead, hook)
+	if err := w.judgeConnections(clone, due, dead, hook); err != nil {
+		return err
+	}
+	return w.judgeOwners(ctx, clone, sent)
 }
 
 // tryHeldBack makes the checks in which no clone's call reaches its host. It returns the

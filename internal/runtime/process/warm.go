@@ -78,6 +78,7 @@ type warmup struct {
 	sources     sources
 	libraries   []string         // see loadedLibraries
 	seeds       []string         // see reseed.TakeSeeds
+	owners      []reseed.ID      // see possibleOwners
 	open        map[string]int   // connections that it had after its warm-up, by host
 	sent        *transcript      // by the parent
 	taken       *transcript      // the answers to those of its calls that had effects
@@ -168,13 +169,14 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	}
 	defer parent.letFinish()
 	w.startUp = w.sent.all()
-	files := writtenFiles(parent.cell)
+	ids, files := w.startUpIDs(parent), writtenFiles(parent.cell)
 	if err = w.exercise(ctx, parent); err == nil {
 		err = w.settle(ctx, parent)
 	}
 	if err != nil {
 		return w.adviseOnSecrets(parent.postMortem("warming up", err))
 	}
+	w.owners = w.possibleOwners(parent, ids)
 	w.seeds = takeSeeds(parent.cell)
 	written := stateFiles(parent.cell, files)
 	if err := w.judgeVolumes(written); err != nil {
@@ -298,6 +300,9 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		return nil, 0, err
 	}
 	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, Account: w.account(), MemoryLimit: w.fn.MemoryLimitBytes}
+	if len(w.fn.AllowHosts) > 0 {
+		order.Notes = map[string]string{reseed.WatchIDs: ""}
+	}
 	if w.container != nil {
 		if err := w.container.mount(j, &order); err != nil {
 			return nil, 0, err

@@ -2,6 +2,7 @@ package reseed
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"regexp"
@@ -29,6 +30,23 @@ var statefulLibraries = []struct{ trace, name, advice string }{
 	{"integration/jdbc/lock/JdbcLockRegistry$", "JdbcLockRegistry", ownerAdvice},
 }
 
+// hasThreadRng finds one of Rust's that has been drawn from, in versions 0.7 to 0.9 of the crate rand. One that
+// has not seeds itself in each clone. Four words follow its key: the blocks that it has made, a stream
+// of 0, the bytes after which it is seeded again, and those that are left until then.
+func hasThreadRng(memory []byte) bool {
+	const word, threshold, blockSize, blocksAtOnce = 8, 64 << 10, 64, 4
+	for ; len(memory) >= 4*word; memory = memory[2*word:] { // the state is aligned so
+		if binary.NativeEndian.Uint64(memory[2*word:]) != threshold || binary.NativeEndian.Uint64(memory[word:]) != 0 {
+			continue
+		}
+		blocks, left := binary.NativeEndian.Uint64(memory), binary.NativeEndian.Uint64(memory[3*word:])
+		if blocks > 0 && blocks <= threshold/blockSize && blocks%blocksAtOnce == 0 && left == threshold-blocks*blockSize {
+			return true
+		}
+	}
+	return false
+}
+
 // examineMemory finds libraries that the sample request may not reach, and so the
 // comparison of trial clones may not.
 func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advice string)) error {
@@ -40,6 +58,9 @@ func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advi
 			if bytes.Contains(buffer[:n], []byte(library.trace)) {
 				refuse(library.name, library.advice)
 			}
+		}
+		if hasThreadRng(buffer[:n]) {
+			refuse("ThreadRng", "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
 		}
 		if bytes.Contains(buffer[:n], []byte("randomblob(")) || bytes.Contains(buffer[:n], []byte("RANDOMBLOB(")) {
 			warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")

@@ -36,7 +36,7 @@ const (
 
 // The folder built is made from the sources beside it, by `make generate-agents`.
 //
-//go:embed agents/node.cjs agents/ruby.rb agents/perl/Forktree.pm agents/python/sitecustomize.py agents/built/*.so agents/built/*.jar
+//go:embed agents/*.cjs agents/*.rb agents/perl/*.pm agents/python/*.py agents/built/*.so agents/built/*.jar
 var agents embed.FS
 
 // Install puts the agents in the root folder of a server that has yet to start,
@@ -46,6 +46,7 @@ func Install(root *os.Root, env map[string]string) error {
 	for name, source := range map[string]string{
 		"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar",
 		"node.cjs": "node.cjs", "ruby.rb": "ruby.rb", "perl/Forktree.pm": "perl/Forktree.pm", "python/sitecustomize.py": "python/sitecustomize.py",
+		"ids.cjs": "ids.cjs", "ids.rb": "ids.rb", "python/forktree_ids.py": "python/forktree_ids.py",
 	} {
 		content, err := agents.ReadFile("agents/" + source)
 		if err != nil {

@@ -15,7 +15,7 @@ const (
 	// seedsFile, in a parent's /tmp, is where the agents name each seed that the program gives a generator.
 	seedsFile = ".forktree-seeds"
 
-	maxSeeds, maxSeedsBytes = 512, 1 << 20
+	maxSeeds, maxNotesBytes = 512, 1 << 20
 )
 
 var seedName = regexp.MustCompile(`(?m)^[0-9a-f]{1,16}$`)
@@ -23,20 +23,25 @@ var seedName = regexp.MustCompile(`(?m)^[0-9a-f]{1,16}$`)
 // TakeSeeds returns a hash of each seed that a server has given a generator so far, but for
 // small numbers. It removes the agents' notes from the server's /tmp.
 func TakeSeeds(tmp *os.Root) (seeds []string) {
-	file, err := tmp.OpenFile(seedsFile, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
 	defer tmp.Remove(seedsFile)
-	_ = file.SetReadDeadline(time.Now().Add(time.Second)) // the server may have put a pipe there
-	notes, _ := io.ReadAll(io.LimitReader(file, maxSeedsBytes))
-	for _, seed := range seedName.FindAllString(string(notes), -1) {
+	for _, seed := range seedName.FindAllString(readNotes(tmp, seedsFile), -1) {
 		if len(seeds) < maxSeeds && !slices.Contains(seeds, seed) {
 			seeds = append(seeds, seed)
 		}
 	}
 	return seeds
+}
+
+// readNotes returns the start of a file that agents have written, if there is one.
+func readNotes(tmp *os.Root, name string) string {
+	file, err := tmp.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	_ = file.SetReadDeadline(time.Now().Add(time.Second)) // the server may have put a pipe there
+	notes, _ := io.ReadAll(io.LimitReader(file, maxNotesBytes))
+	return string(notes)
 }
 
 // Notes returns the files that a clone's agents look for in /dev/forktree. They treat generators with

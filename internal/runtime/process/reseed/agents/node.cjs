@@ -13,6 +13,14 @@ const left = new Int32Array(addon.exports, 0, 1);
 const stock = new Uint32Array(addon.exports, 8);
 const { randomFillSync } = crypto;
 
+const isParent = new Int32Array(addon.exports, 4, 1).fill(1);
+const noteId = threads.isMainThread && require('fs').existsSync('/dev/forktree/ids') && require('./ids.cjs');
+
+function noted(kind, value) {
+  if (noteId && isParent[0]) noteId(kind, value);
+  return value;
+}
+
 // Returns 32 random bits, and 21 more above them.
 function bits53() {
   let n = left[0];
@@ -29,7 +37,7 @@ function replace(owner, name, wrap) {
 
 // V8's generators cannot be reseeded. Each context has its own.
 if (!process.execArgv.some((flag) => /^--random[-_]seed\b/.test(flag))) {
-  const random = () => bits53() / 2 ** 53;
+  const random = () => noted('fraction', bits53() / 2 ** 53);
   Math.random = random;
   // A context gets a function and errors of its own, which do not lead back to ours.
   // It may have been given another Math, or none.
@@ -52,7 +60,7 @@ const uncached = { disableEntropyCache: true };
 for (const name of ['randomUUID', 'randomUUIDv7']) {
   replace(crypto, name, (original) => (options) => {
     if (options !== undefined) original(options);
-    return original(uncached);
+    return noted('id', original(uncached));
   });
 }
 const { randomUUID } = crypto;
@@ -77,7 +85,6 @@ replace(crypto, 'randomInt', (original) => (...args) => {
 // Some libraries draw in bulk, and make ids from that later. A stock cannot be told from
 // data, so only those of known libraries are drawn again. A deploy finds a note in memory
 // for each of the others, and warns.
-const isParent = new Int32Array(addon.exports, 4, 1).fill(1);
 const notes = new Map();
 const stocks = new WeakSet();
 const objectIdBytes = 5;
@@ -115,9 +122,12 @@ function watchStock(bytes, callee) {
 
 for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync'], [webcrypto, 'getRandomValues']]) {
   replace(owner, name, (original) => function draw(...args) {
-    return watchStock(original.apply(this, args), draw);
+    const bytes = original.apply(this, args);
+    return watchStock(name === 'randomBytes' ? noted('id', bytes) : bytes, draw);
   });
 }
+
+if (noteId) replace(require('os'), 'hostname', (original) => Object.assign(() => noted('host', original()), original));
 
 // A clone's files have new inodes and times of change, which fs.watchFile would take for a change.
 const watched = new WeakSet();

@@ -68,6 +68,8 @@ class Random
   end
 end
 
+require '/forktree/ids.rb' if File.exist?('/dev/forktree/ids')
+
 # Rack and Rails believe X-Forwarded-For from loopback and from private addresses. The node's
 # address, jail.Peer, is neither, so they would take all clients for one.
 peer = '169.254.7.1'

@@ -233,10 +233,12 @@ class _AfterImport:
 
 _WARMUP = "/etc/forktree-warmup"
 _here = os.path.dirname(__file__)
-sys.path[:] = [folder for folder in sys.path if folder != _here]
 try:
     _watch_generators()
+    if os.path.exists("/dev/forktree/ids"):
+        import forktree_ids  # noqa: F401
 finally:
+    sys.path[:] = [folder for folder in sys.path if folder != _here]
     # This file has hidden any other of its name.
     _self = sys.modules.pop(__name__)
     try:

@@ -14,6 +14,7 @@ public final class Agent implements ClassFileTransformer {
             SPLITTABLE = "java/util/SplittableRandom", SHA1PRNG = "sun/security/provider/SecureRandom",
             DRBG = "sun/security/provider/DRBG", NATIVE = "sun/security/provider/NativePRNG$RandomIO",
             DEFAULT = "jdk/random/L32X64MixRandom", DEFAULT_SINCE_23 = "jdk/internal/random/L32X64MixRandom";
+    private static final String UUID = "java/util/UUID";
     private static final String[] CLASSES = {RANDOM, LOCAL, SPLITTABLE, SHA1PRNG, DRBG, NATIVE, DEFAULT, DEFAULT_SINCE_23};
 
     private final Map<String, Throwable> outcomes = new HashMap<>(); // null for a class that is patched
@@ -28,6 +29,9 @@ public final class Agent implements ClassFileTransformer {
             Generators.life();
             for (String name : CLASSES) {
                 agent.load(jvm, name);
+            }
+            if (IDs.WATCHED.exists()) {
+                Class.forName(UUID.replace('/', '.'), false, null);
             }
             showActive();
         } catch (Exception e) {
@@ -100,6 +104,8 @@ public final class Agent implements ClassFileTransformer {
                         .callBefore("engineNextBytes([BLjava/security/SecureRandomParameters;)V", "drbg");
             case NATIVE:
                 return new Patch().callBefore("ensureBufferValid()V", "readAhead");
+            case UUID:
+                return new Patch().filterResult("randomUUID()Ljava/util/UUID;", "made");
             default:
                 return null;
         }

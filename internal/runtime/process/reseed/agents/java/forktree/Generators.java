@@ -126,6 +126,10 @@ public final class Generators {
         }
     }
 
+    public static java.util.UUID made(java.util.UUID id) {
+        return IDs.made(id);
+    }
+
     /** ThreadLocalRandom scrambles a counter. Each clone counts from another place. */
     public static long shift(long counter) {
         return counter + life();

@@ -5,6 +5,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -16,7 +17,7 @@ final class Patch {
     static final String FIELD = "forktree$life";
 
     private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3;
-    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, LRETURN = 0xad, RETURN = 0xb1,
+    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, LRETURN = 0xad, ARETURN = 0xb0, RETURN = 0xb1,
             GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
     /** The bytes that follow each tag in the constant pool. */
@@ -46,7 +47,7 @@ final class Patch {
         return edit(method, CALL, callee);
     }
 
-    /** Passes the long result through a method of Generators. */
+    /** Passes the result, a long or an object, through a method of Generators. */
     Patch filterResult(String method, String callee) {
         return edit(method, FILTER, callee);
     }
@@ -67,8 +68,11 @@ final class Patch {
 
         int name = text(FIELD), type = text("J"), fields = u2();
         field = constant(FIELDREF, self, constant(NAME_AND_TYPE, name, type));
-        copyMembers(body.u2(fields + 1), fields);
-        body.u2(PRIVATE_TRANSIENT_SYNTHETIC, name, type, 0);
+        boolean needsField = !Collections.singleton(FILTER).containsAll(edits.values());
+        copyMembers(body.u2(needsField ? fields + 1 : fields), fields);
+        if (needsField) {
+            body.u2(PRIVATE_TRANSIENT_SYNTHETIC, name, type, 0);
+        }
         int methods = u2();
         copyMembers(body.u2(methods), methods);
         body.write(take(in.remaining()));
@@ -116,13 +120,14 @@ final class Patch {
             edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;J)V"));
             shift = edited.size();
             edited.write(code);
-        } else if (last == (kind == FILTER ? LRETURN : RETURN)) { // a jump to the return now lands on what precedes it
+        } else if (kind == FILTER ? last == LRETURN || last == ARETURN : last == RETURN) { // a jump to the return now lands on what precedes it
             if (kind == WATCH && callees.get(method) != null) {
                 shift = edited.u1(INVOKESTATIC).u2(callee(method, "()V")).u1(NOP).size();
             }
             edited.write(code, 0, code.length - 1);
             if (kind == FILTER) {
-                edited.u1(INVOKESTATIC).u2(callee(method, "(J)J"));
+                String result = method.substring(method.indexOf(')') + 1);
+                edited.u1(INVOKESTATIC).u2(callee(method, "(" + result + ")" + result));
             } else if (kind == WATCH) {
                 edited.u1(ALOAD_0, LCONST_1, PUTFIELD).u2(field);
             } else if (method.endsWith("(J)V")) {

@@ -1,0 +1,104 @@
+package process
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+)
+
+// Each replica of a server has its own of an id that start-up makes, and all clones have one.
+// No sample shows what buyers' requests do with it, so a server that keeps such an id and may
+// call a host is refused. preflight.CheckOwners finds those of libraries, if the sample sends them.
+
+// keptLimit is how long a trial clone may take to search its heap.
+const keptLimit = time.Minute
+
+// startUpIDs is for a parent that has just become ready.
+func (w *warmup) startUpIDs(parent *instance) []reseed.ID {
+	const mostAsked = 64
+	ids := idsMadeOnce(parent)
+	if len(ids) > 0 { // An id for each request is thus made twice in some process.
+		for range min(len(parent.cell.PIDs())+1, mostAsked) {
+			parent.readyStatus()
+		}
+	}
+	return ids
+}
+
+func idsMadeOnce(in *instance) []reseed.ID {
+	tmp, err := os.OpenRoot(in.cell.Path("/tmp"))
+	if err != nil {
+		return nil // the cell has ended
+	}
+	defer tmp.Close()
+	return reseed.IDsMadeOnce(tmp)
+}
+
+// possibleOwners returns those of start-up's ids whose sites have made no other since.
+func (w *warmup) possibleOwners(parent *instance, startUp []reseed.ID) []reseed.ID {
+	return slices.DeleteFunc(idsMadeOnce(parent), func(id reseed.ID) bool {
+		name, _ := id.Place()
+		excused := slices.ContainsFunc(w.fn.RepeatingIDs, func(listed string) bool { return strings.EqualFold(listed, name) })
+		return excused || !slices.Contains(startUp, id) || !id.MayBeAnOwner()
+	})
+}
+
+// judgeOwners takes a trial clone that has had its hook and is of no further use, and what others have sent.
+func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*transcript) error {
+	// A supervisor gets no hook, and so keeps an id that its workers have replaced.
+	pids := clone.cell.PIDs()
+	hooked := w.fn.AfterClone != ""
+	ids := slices.DeleteFunc(slices.Clone(w.owners), func(id reseed.ID) bool {
+		supervises := slices.ContainsFunc(pids, func(pid int) bool { return clone.cell.Process(pid).Parent == id.PID })
+		return !slices.Contains(pids, id.PID) || hooked && (supervises || id.HostName)
+	})
+	if len(ids) == 0 {
+		return nil
+	}
+	tmp, err := os.OpenRoot(clone.cell.Path("/tmp"))
+	if err != nil {
+		return err
+	}
+	defer tmp.Close()
+	ctx, cancel := context.WithTimeout(ctx, keptLimit)
+	defer cancel()
+	var lines, names []string
+	asked := map[int]bool{}
+	for _, id := range ids {
+		name, where := id.Place()
+		if slices.Contains(names, name) {
+			continue
+		}
+		start, answered := "", false
+		if !id.HostName && !asked[id.PID] {
+			asked[id.PID] = true
+			clone.cell.Signal(clone.cell.Process(id.PID), reseed.AskKept)
+		}
+		for !id.HostName {
+			if start, answered = id.Kept(tmp); answered || clone.cell.Err() != nil || !poll.Sleep(ctx, readyPeriod) {
+				break
+			}
+		}
+		// One that the sample sends has been excused by the name under which it went.
+		excused := len(w.fn.RepeatingIDs) > 0 && len(sent) > 0 &&
+			slices.ContainsFunc(sent[0].all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(start)) })
+		if !answered || start != "" && !excused {
+			lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s, at %s), and every clone has the same.", name, where)), append(names, name)
+		}
+	}
+	if len(names) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join(append(lines,
+		"If a request takes a lock or a lease under it, every clone holds that at once. Draw a random one for each use, or replace it in the after_clone hook.",
+		preflight.Excuse("If clones may share the value", "repeating_ids", w.fn.RepeatingIDs, names...)), "\n"))
+}

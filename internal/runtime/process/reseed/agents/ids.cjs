@@ -1,0 +1,72 @@
+// Loaded by a parent that may call hosts. It notes where the program's own code makes an id,
+// and says on a signal which of those ids it still holds. See ids.go.
+'use strict';
+const { appendFileSync, readFileSync, statSync, writeFileSync } = require('fs');
+
+const MOST_FRAMES = 4;
+const LARGEST_SOURCE = 256 << 10; // bytes; a larger file is a bundle, with libraries in it
+const looks = { id: 1000, fraction: 1000, host: 100 }; // each costs a stack trace
+const sources = new Map(); // the lines of each file, or null if it is not the program's own
+const made = new Map(); // by site: a count, and the id's start in numbers, in which no search finds it
+
+function linesOf(file) {
+  if (!sources.has(file)) {
+    sources.set(file, null);
+    if (file.startsWith('/') && !/^\/forktree\/|\/node_modules\/|\/\./.test(file) && statSync(file).size <= LARGEST_SOURCE) {
+      sources.set(file, readFileSync(file, 'utf8').split('\n'));
+    }
+  }
+  return sources.get(file);
+}
+
+function callers() {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  try {
+    Object.assign(Error, { prepareStackTrace: (_, frames) => frames, stackTraceLimit: 24 });
+    return new Error().stack.map((frame) => ({ frame, file: decodeURI(frame.getFileName() || '').replace(/^file:\/\//, '') }));
+  } finally {
+    Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  }
+}
+
+function note(kind, value) {
+  const frames = callers().filter(({ file }) => file.startsWith('/') && !/^\/forktree\/|\/node_modules\/uuid\//.test(file));
+  if (!frames.length || !linesOf(frames[0].file)) return;
+  const site = frames.filter(({ file }) => linesOf(file)).slice(0, MOST_FRAMES).map(({ frame, file }) => {
+    const before = (linesOf(file)[frame.getLineNumber() - 1] || '').slice(0, frame.getColumnNumber() - 1).slice(-200);
+    return `${file}:${frame.getLineNumber()} ${before}`.replace(/\s+/g, ' ').trim();
+  }).join('\t');
+  const start = kind === 'fraction' ? value : [...(typeof value === 'string' ? Buffer.from(value.slice(0, 8), 'hex') : value.subarray(0, 6))];
+  const count = made.has(site) ? made.get(site).count + 1 : 1;
+  made.set(site, { count, start });
+  if (count <= 2) appendFileSync('/tmp/.forktree-ids', `${process.pid}\t${kind === 'host' ? kind : 'id'}\t${site}\n`);
+}
+
+function spellings(start) {
+  if (typeof start === 'number') return [start.toString(36).slice(2, 9), start.toString(16).slice(2, 10), String(start).slice(2, 12)];
+  const raw = Buffer.from(start);
+  const hex = raw.toString('hex', 0, 4);
+  return [hex, hex.toUpperCase(), raw.toString('base64'), raw.toString('base64url')].filter((text) => text.length === 8 && !text.includes('='));
+}
+
+// A snapshot of the heap has only what can still be reached.
+process.on('SIGSTKFLT', async () => {
+  const heap = require('v8').getHeapSnapshot();
+  const kept = new Set();
+  let last = '';
+  for await (const chunk of heap) {
+    last = last.slice(-16) + chunk.toString('latin1');
+    for (const [site, { count, start }] of made) {
+      for (const text of count === 1 ? spellings(start) : []) {
+        if (last.includes(text)) kept.add(`${text}\t${site}\n`);
+      }
+    }
+  }
+  writeFileSync(`/tmp/.forktree-kept-${process.pid}`, `${[...kept].join('')}end\n`);
+});
+
+module.exports = (kind, value) => {
+  try {
+    if (value && looks[kind]-- > 0) note(kind, value);
+  } catch {} // no note is worth the program's call
+};

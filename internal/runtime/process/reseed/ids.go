@@ -1,0 +1,100 @@
+package reseed
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// An id that a server makes once, as it starts, cannot be renewed: it is an ordinary string
+// by then. But the agents of Node.js, Python, Java and Ruby see it made. In a parent they note each
+// site, which is a stack of the program's own code, the first two times that it makes an id. In a
+// trial clone they say, on a signal, which of those ids the program can still reach.
+
+const (
+	// WatchIDs is the note that has a parent's agents do so.
+	WatchIDs = "ids"
+	// AskKept is the signal. Only a process that has noted an id may be sent it.
+	AskKept = unix.SIGSTKFLT
+
+	// These are in the server's /tmp. A line of the first has a process, a kind and a site. A line of
+	// the second, which is a process's answer, has the start of an id and a site. The last says "end".
+	idsFile, keptFile = ".forktree-ids", ".forktree-kept-"
+)
+
+// An ID is one that a site has made once in a process.
+type ID struct {
+	PID      int
+	HostName bool   // it was read, and not drawn
+	Site     string // for each frame a file and line, and the source before the call; tabs part them
+}
+
+// IDsMadeOnce leaves out each site that has made several in any process, as that of a request's id has.
+func IDsMadeOnce(tmp *os.Root) (ids []ID) {
+	const most = 4096
+	repeats := map[string]bool{}
+	for line := range strings.Lines(readNotes(tmp, idsFile)) {
+		if fields := strings.SplitN(strings.TrimSpace(line), "\t", 3); len(fields) == 3 && len(ids) < most {
+			pid, _ := strconv.Atoi(fields[0])
+			id := ID{pid, fields[1] == "host", fields[2]}
+			repeats[id.Site] = repeats[id.Site] || slices.Contains(ids, id)
+			ids = append(ids, id)
+		}
+	}
+	return slices.DeleteFunc(ids, func(id ID) bool { return repeats[id.Site] })
+}
+
+// ForgetIDs removes the agents' notes.
+func ForgetIDs(tmp *os.Root) { _ = tmp.Remove(idsFile) } // there may be none
+
+// Kept returns the first characters of the id, or "" if its process no longer holds it.
+func (id ID) Kept(tmp *os.Root) (start string, answered bool) {
+	answer := readNotes(tmp, fmt.Sprint(keptFile, id.PID))
+	for line := range strings.Lines(answer) {
+		if text, site, _ := strings.Cut(strings.TrimSpace(line), "\t"); site == id.Site {
+			start = text
+		}
+	}
+	return start, strings.HasSuffix("\n"+answer, "\nend\n")
+}
+
+var (
+	frameParts = regexp.MustCompile(`^(.*?):(\d+)(?: (.*))?$`)
+	// assignment matches the name that a value is given, in Python with a type between.
+	assignment = regexp.MustCompile(`(\w+)["']?\s*(?::\s*[\w.\[\]]+\s*=|\|\|=|\?\?=|[:=])(?:[^=>:]|$)`)
+	// definition matches a line that only says how ids are made.
+	definition = regexp.MustCompile(`=>|\b(lambda|def|function|return)\b`)
+
+	ownerName = regexp.MustCompile(`(?i)owner|holder|lease|(^|[^bc])lock|worker|consumer`)
+	// Clones do well to share a secret, and the others name a release, a start, or one call or file.
+	harmlessName = regexp.MustCompile(`(?i)secret|key|salt|pepper|passw|csrf|nonce|etag|version|build|deploy|boot|trace|request|correlation|te?mp|dummy`)
+)
+
+// Place returns the name that the program gives the id, or else that of its file or class, and where that is.
+func (id ID) Place() (name, where string) {
+	for i, frame := range strings.Split(id.Site, "\t") {
+		parts := frameParts.FindStringSubmatch(frame)
+		if parts == nil {
+			continue
+		}
+		if names := assignment.FindAllStringSubmatch(parts[3], -1); names != nil && !definition.MatchString(parts[3]) {
+			return names[len(names)-1][1], parts[1] + ":" + parts[2]
+		}
+		if i == 0 {
+			name, where = path.Base(parts[1]), parts[1]+":"+parts[2]
+		}
+	}
+	return name, where
+}
+
+// MayBeAnOwner goes by the id's name. The host's name is mostly read for logs.
+func (id ID) MayBeAnOwner() bool {
+	name, _ := id.Place()
+	return ownerName.MatchString(name) || !id.HostName && !harmlessName.MatchString(name)
+}

@@ -1,0 +1,19 @@
+# J70: clones share an id from start-up that only buyers' requests use (open)
+
+**Showed.** A server named the owner of its locks by a UUID from start-up, and its sample took no lock. The deploy passed. See [F2](bug-f2-owner-of-a-lock.md).
+
+**Cause.** A deploy compared only what the sample sends without TLS.
+
+**Fix, by refusal.** In a parent that may call hosts, the agents of Node.js, Python, Java and Ruby note where the program's own code makes an id. One that was made once, before the server was ready, is looked for
+in the last trial clone, among the objects that can still be reached. If it is there after the hook, the deploy is refused with its line and name. A server with no `allow_hosts` is not looked at.
+
+Comparing the memory of two cold starts was not written. They differ in every address, key and piece of garbage, so whether a deploy passed would depend on what the allocator had overwritten.
+The agents know both that a value is random and that it is kept, and need no second start.
+
+**Tests.** `TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone`, and `TestIDThatStartUpMakesAndKeepsIsRefusedByItsName`. In that, each language also has a server that must pass, with ids for a call of start-up, for rows and for requests.
+
+**Cost.** An id that only labels an instance in its logs needs a line in the manifest: under TLS nothing tells that from an owner. Names decide two things, and are a guess: a secret or a version is let through, and the host's name counts only for an owner or a worker.
+A parent takes up to some 2,000 stack traces. Only where there is such an id, `ready` is asked a few times more and a trial clone searches its heap.
+
+**Still open.** Ids that libraries make: most that keep one use it for traces or sessions, and refusing those would turn away ordinary servers. There was no time for Go, PHP and Perl, for nanoid, for an id that the first request makes,
+or for several that one loop makes. `TestOwnerThatALibraryMakesDiffersInEachClone` is the expected failure.
