@@ -4,8 +4,10 @@
 
 **Cause.** The kernel keeps the deadline to itself, so the checkpoint does not have it. See [F14](bug-f14-sleep-ignores-age.md).
 
-**Fix.** A sleep may end late, and never early. So such a sleep goes on for its whole length less the snapshot's age. The node lends the thread that length for one call, in a page that it then puts back.
+**Fix.** The node looks at a parent's threads ten times a second, and so knows how much of such a sleep has surely passed. A clone's goes on for the rest, less the snapshot's age.
+The node lends the thread that length for one call, in a page that it then puts back.
 
-**Test.** `TestBareSleepThatAsksForNoRemainderLastsInAClone`.
+**Tests.** `TestBareSleepThatAsksForNoRemainderLastsInAClone` and `TestBareSleepCountsWhatHadPassedAtTheCheckpoint`.
 
-**Cost.** The sleep ends late by what had passed of it at the checkpoint, which is less than the parent's life.
+**Cost.** A sleep may end late, and never early: by two looks at most, or, if it was due within those of the checkpoint or its process had been stopped during it, by what had passed of it.
+A bare `nanosleep` whose process was stopped looks like a `poll` in its registers, so it must have been seen before that (`TestBareSleepLastsInACloneThoughItsProcessWasOnceStopped`).

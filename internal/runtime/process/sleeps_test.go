@@ -2,6 +2,7 @@ package process_test
 
 import (
 	goruntime "runtime"
+	"strings"
 	"testing"
 	"time"
 )
@@ -51,7 +52,7 @@ answer = wrong, len(ended)`, "([], 7)")
 }
 
 // endedInClone returns those of some long sleeps that a new clone has been woken from.
-func endedInClone(t *testing.T, sleeps string) string {
+func endedInClone(t *testing.T, sleeps string, then ...string) string {
 	if goruntime.GOARCH != "amd64" {
 		t.Skip("sleeps are told by the registers of x86-64")
 	}
@@ -60,7 +61,8 @@ func endedInClone(t *testing.T, sleeps string) string {
 HOUR, ended = (ctypes.c_long * 2)(3600, 0), []
 for name, sleep in `+sleeps+`.items():
     threading.Thread(target=lambda name=name, sleep=sleep: (sleep(), ended.append(name)), daemon=True).start()
-time.sleep(0.5)`)
+time.sleep(0.5)
+`+strings.Join(then, "\n"))
 	lazy, _ := s.lazy()
 	return ask(t, s.clone(lazy.Image), python(`time.sleep(1); answer = sorted(ended)`))
 }
@@ -75,4 +77,26 @@ func TestBareSleepThatAsksForNoRemainderLastsInAClone(t *testing.T) {
 	if ended := endedInClone(t, `{"system call": lambda: libc.syscall(35, HOUR, None), "clock_nanosleep": lambda: libc.clock_nanosleep(1, 0, HOUR, None)}`); ended != "[]" {
 		t.Errorf("%s ended early", ended)
 	}
+}
+
+func TestBareSleepLastsInACloneThoughItsProcessWasOnceStopped(t *testing.T) {
+	const stop = `lambda: (time.sleep(2), os.system(f"kill -STOP {os.getpid()}; sleep 0.1; kill -CONT {os.getpid()}"), time.sleep(3600))`
+	if ended := endedInClone(t, `{"system call": lambda: libc.syscall(35, HOUR, None), "stop": `+stop+`}`, "time.sleep(4)"); ended != "[]" {
+		t.Errorf("%s ended early", ended)
+	}
+}
+
+func TestBareSleepCountsWhatHadPassedAtTheCheckpoint(t *testing.T) {
+	if goruntime.GOARCH != "amd64" {
+		t.Skip("sleeps are told by the registers of x86-64")
+	}
+	t.Parallel()
+	s := warmUnruly(t, `import threading
+LENGTH, PASSED, slept = 20, 10, []
+def sleep():
+    began = time.monotonic(); libc.syscall(35, (ctypes.c_long * 2)(LENGTH, 0), None); slept.extend((began, time.monotonic()))
+sleeper = threading.Thread(target=sleep, daemon=True); sleeper.start()
+time.sleep(PASSED)`)
+	expect(t, s.clone(s.whole()), `born = time.monotonic(); sleeper.join(); began, ended = slept
+answer = began + LENGTH <= ended < max(born, began + LENGTH) + PASSED * 0.8`, "True")
 }

@@ -76,8 +76,9 @@ type warmup struct {
 	reopened    map[string]int         // those that it had again, unasked, after they were closed
 	hosts       map[string]egress.Host // that had answered it
 	sources     sources
-	libraries   []string         // see loadedLibraries
-	seeds       []string         // see reseed.TakeSeeds
+	libraries   []string // see loadedLibraries
+	seeds       []string // see reseed.TakeSeeds
+	sleepers    *criu.Sleepers
 	owners      []reseed.ID      // see possibleOwners
 	open        map[string]int   // connections that it had after its warm-up, by host
 	sent        *transcript      // by the parent
@@ -195,6 +196,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
+	checkpoint.Sleeps = w.sleepers.Shorten(checkpoint.Sleeps)
 	parent.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
 	if w.calledTooLate(parent) {
 		return errCalledTooLate
@@ -318,6 +320,7 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
+	w.sleepers = criu.WatchSleepers(parent.cell)
 	pid, err = parent.cell.Run(ctx, order)
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
 	status := 0

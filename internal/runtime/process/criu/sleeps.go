@@ -28,6 +28,8 @@ type Sleep struct {
 	Resumes         uint64        // the address after the call's instruction
 	Left            time.Duration // at most, if Remainder is 0
 	Remainder       uint64        // the address at which the caller is told that
+
+	doubtful bool // it may be another call, until Sleepers has looked at it
 }
 
 // unit is that of the second half of a length of time in memory.
@@ -86,8 +88,8 @@ func sleepOf(thread *core.CoreEntry) (_ Sleep, asked uint64) {
 	// restart too, but their second is small, and the third of a poll of nothing leads to no length.
 	if s.Call == sysRestart && isClock && r.GetSi() == 0 {
 		s.Call = sysClockNanosleep
-	} else if s.Call == sysRestart && r.GetDi() >= lowestAddress && r.GetSi() >= lowestAddress {
-		s.Call = sysNanosleep
+	} else if s.Call == sysRestart && r.GetDi() >= lowestAddress && (r.GetSi() >= lowestAddress || r.GetSi() == 0) {
+		s.Call, s.doubtful = sysNanosleep, r.GetSi() == 0
 	}
 	switch {
 	case s.Call == sysNanosleep:
@@ -105,6 +107,9 @@ func sleepOf(thread *core.CoreEntry) (_ Sleep, asked uint64) {
 // ageSleeps is for a clone that has not run yet, and whose memory is guarded.
 func ageSleeps(cell *jail.Cell, sleeps []Sleep, age time.Duration) error {
 	for _, s := range sleeps {
+		if s.doubtful {
+			continue
+		}
 		s.Left = max(s.Left-age, 0)
 		thread, err := cell.OuterThread(s.Process, s.Thread)
 		if err == nil && s.Remainder != 0 {
