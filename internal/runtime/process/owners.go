@@ -78,22 +78,26 @@ func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*trans
 		if slices.Contains(names, name) {
 			continue
 		}
-		start, answered := "", false
-		if !id.HostName && !asked[id.PID] {
-			asked[id.PID] = true
-			clone.cell.Signal(clone.cell.Process(id.PID), reseed.AskKept)
-		}
-		for !id.HostName {
-			if start, answered = id.Kept(tmp); answered || clone.cell.Err() != nil || !poll.Sleep(ctx, readyPeriod) {
-				break
+		verdict := "every clone has the same"
+		if !id.HostName {
+			if !asked[id.PID] {
+				asked[id.PID] = true
+				clone.cell.Signal(clone.cell.Process(id.PID), reseed.AskKept)
+			}
+			start, answered := id.Kept(tmp)
+			for !answered && clone.cell.Err() == nil && poll.Sleep(ctx, readyPeriod) {
+				start, answered = id.Kept(tmp)
+			}
+			if !answered && hooked {
+				w.warn(fmt.Sprintf("a trial clone could not search its heap for an id from start-up (%s, at %s); see that the after_clone hook replaces it", name, where))
+				continue
+			} else if !answered {
+				verdict = "a trial clone could not search its heap for it, so every clone may have the same"
+			} else if start == "" || w.isExcusedAsSent(start, sent) {
+				continue
 			}
 		}
-		// One that the sample sends has been excused by the name under which it went.
-		excused := len(w.fn.RepeatingIDs) > 0 && len(sent) > 0 &&
-			slices.ContainsFunc(sent[0].all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(start)) })
-		if !answered || start != "" && !excused {
-			lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s, at %s), and every clone has the same.", name, where)), append(names, name)
-		}
+		lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s, at %s), and %s.", name, where, verdict)), append(names, name)
 	}
 	if len(names) == 0 {
 		return nil
@@ -101,4 +105,10 @@ func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*trans
 	return errors.New(strings.Join(append(lines,
 		"If a request takes a lock or a lease under it, every clone holds that at once. Draw a random one for each use, or replace it in the after_clone hook.",
 		preflight.Excuse("If clones may share the value", "repeating_ids", w.fn.RepeatingIDs, names...)), "\n"))
+}
+
+// isExcusedAsSent reports whether the sample sends an id, which has then been excused by the name under which it went.
+func (w *warmup) isExcusedAsSent(start string, sent []*transcript) bool {
+	return len(w.fn.RepeatingIDs) > 0 && len(sent) > 0 &&
+		slices.ContainsFunc(sent[0].all(), func(c preflight.Call) bool { return bytes.Contains(c.Bytes, []byte(start)) })
 }

@@ -1,6 +1,7 @@
 package reseed
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path"
@@ -67,7 +68,7 @@ func (id ID) Kept(tmp *os.Root) (start string, answered bool) {
 var (
 	frameParts = regexp.MustCompile(`^(.*?):(\d+)(?: (.*))?$`)
 	// assignment matches the name that a value is given, in Python with a type between.
-	assignment = regexp.MustCompile(`(\w+)["']?\s*(?::\s*[\w.\[\]]+\s*=|\|\|=|\?\?=|[:=])(?:[^=>:]|$)`)
+	assignment = regexp.MustCompile(`(\w+)(?:["']]?)?\s*(?::\s*[\w.\[\]]+\s*=|\|\|=|\?\?=|[:=])(?:[^=>:]|$)`)
 	// definition matches a line that only says how ids are made.
 	definition = regexp.MustCompile(`=>|\b(lambda|def|function|return)\b`)
 
@@ -76,25 +77,40 @@ var (
 	harmlessName = regexp.MustCompile(`(?i)secret|key|salt|pepper|passw|csrf|nonce|etag|version|build|deploy|boot|trace|request|correlation|te?mp|dummy`)
 )
 
-// Place returns the name that the program gives the id, or else that of its file or class, and where that is.
-func (id ID) Place() (name, where string) {
-	for i, frame := range strings.Split(id.Site, "\t") {
-		parts := frameParts.FindStringSubmatch(frame)
-		if parts == nil {
-			continue
-		}
-		if names := assignment.FindAllStringSubmatch(parts[3], -1); names != nil && !definition.MatchString(parts[3]) {
-			return names[len(names)-1][1], parts[1] + ":" + parts[2]
-		}
-		if i == 0 {
-			name, where = path.Base(parts[1]), parts[1]+":"+parts[2]
-		}
-	}
-	return name, where
+// A frame is a line of the program's own on the way to an id.
+type frame struct {
+	file, line, source string
+	name               string // that the line gives a value, if it does
 }
 
-// MayBeAnOwner goes by the id's name. The host's name is mostly read for logs.
+// frames returns at least one, and the innermost first.
+func (id ID) frames() (frames []frame) {
+	for text := range strings.SplitSeq(id.Site, "\t") {
+		var f frame
+		if parts := frameParts.FindStringSubmatch(text); parts != nil {
+			f = frame{file: parts[1], line: parts[2], source: parts[3]}
+		}
+		if names := assignment.FindAllStringSubmatch(f.source, -1); names != nil && !definition.MatchString(f.source) {
+			f.name = names[len(names)-1][1]
+		}
+		frames = append(frames, f)
+	}
+	return frames
+}
+
+// Place returns the name that the program gives the id, or else that of its file or class, and where that is.
+func (id ID) Place() (name, where string) {
+	frames := id.frames()
+	f := frames[max(slices.IndexFunc(frames, func(f frame) bool { return f.name != "" }), 0)]
+	return cmp.Or(f.name, path.Base(f.file)), f.file + ":" + f.line
+}
+
+// MayBeAnOwner goes by the names that the id is given on its way. The host's name is mostly read for logs.
 func (id ID) MayBeAnOwner() bool {
-	name, _ := id.Place()
-	return ownerName.MatchString(name) || !id.HostName && !harmlessName.MatchString(name)
+	frames := id.frames()
+	names := cmp.Or(frames[0].name, frames[0].source)
+	for _, f := range frames[1:] {
+		names += " " + f.name
+	}
+	return ownerName.MatchString(names) || !id.HostName && !harmlessName.MatchString(names)
 }

@@ -32,6 +32,8 @@ function callers() {
 function note(kind, value) {
   const frames = callers().filter(({ file }) => file.startsWith('/') && !/^\/forktree\/|\/node_modules\/uuid\//.test(file));
   if (!frames.length || !linesOf(frames[0].file)) return;
+  // Most fractions are for a pause or a choice, and not worth a search of the heap.
+  if (kind === 'fraction' && !/toString\((16|32|36)/.test(linesOf(frames[0].file)[frames[0].frame.getLineNumber() - 1])) return;
   const site = frames.filter(({ file }) => linesOf(file)).slice(0, MOST_FRAMES).map(({ frame, file }) => {
     const before = (linesOf(file)[frame.getLineNumber() - 1] || '').slice(0, frame.getColumnNumber() - 1).slice(-200);
     return `${file}:${frame.getLineNumber()} ${before}`.replace(/\s+/g, ' ').trim();
@@ -43,7 +45,7 @@ function note(kind, value) {
 }
 
 function spellings(start) {
-  if (typeof start === 'number') return [start.toString(36).slice(2, 9), start.toString(16).slice(2, 10), String(start).slice(2, 12)];
+  if (typeof start === 'number') return [16, 32, 36].map((base) => start.toString(base).slice(2, base === 16 ? 10 : 8));
   const raw = Buffer.from(start);
   const hex = raw.toString('hex', 0, 4);
   return [hex, hex.toUpperCase(), raw.toString('base64'), raw.toString('base64url')].filter((text) => text.length === 8 && !text.includes('='));

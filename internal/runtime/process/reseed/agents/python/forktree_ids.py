@@ -1,12 +1,12 @@
 """Loaded by a parent that may call hosts. It notes where the program's own code makes an id,
 and says on a signal which of those ids it still holds. See ids.go."""
 
+import _signal
 import _socket
 import _thread
 import gc
 import os
 import random
-import signal
 import sys
 
 WATCHED, NOTES, KEPT = "/dev/forktree/ids", "/tmp/.forktree-ids", "/tmp/.forktree-kept-%d"
@@ -130,6 +130,6 @@ def report(_, frame):
 os.urandom = random._urandom = Watched("id", os.urandom, "os")
 _socket.gethostname = Watched("host", _socket.gethostname, "_socket")
 try:
-    signal.signal(16, report)  # SIGSTKFLT, which the kernel never sends
+    _signal.signal(16, report)  # SIGSTKFLT, which the kernel never sends
 except ValueError:  # this is a further interpreter in its process
     pass
