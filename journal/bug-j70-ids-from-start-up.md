@@ -13,6 +13,7 @@ The agents know both that a value is random and that it is kept, and need no sec
 **Tests.** `TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone`, and `TestIDThatStartUpMakesAndKeepsIsRefusedByItsName`. In that, each language also has a server that must pass, with ids for a call of start-up, for rows and for requests.
 
 By hand, Flask under gunicorn with and without `--preload`, and Node.js with a million objects. The first showed a secret's name that was not read, and the second that a search of the heap can outgrow `memory_limit_mb`, which with a hook now only warns.
+A case of `TestDeployRefusesWhatClonesWouldGetWrong` was refused for a login's token, so one that the parent sends in `Authorization` is let through.
 
 **Cost.** An id that only labels an instance in its logs needs a line in the manifest: under TLS nothing tells that from an owner. Names decide two things, and are a guess: a secret or a version is let through, and the host's name counts only for an owner or a worker.
 A parent takes up to some 2,000 stack traces. Only where there is such an id, `ready` is asked a few times more and a trial clone searches its heap.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -93,7 +94,7 @@ func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*trans
 				continue
 			} else if !answered {
 				verdict = "a trial clone could not search its heap for it, so every clone may have the same"
-			} else if start == "" || w.isExcusedAsSent(start, sent) {
+			} else if start == "" || w.isLoginToken(start) || w.isExcusedAsSent(start, sent) {
 				continue
 			}
 		}
@@ -105,6 +106,12 @@ func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*trans
 	return errors.New(strings.Join(append(lines,
 		"If a request takes a lock or a lease under it, every clone holds that at once. Draw a random one for each use, or replace it in the after_clone hook.",
 		preflight.Excuse("If clones may share the value", "repeating_ids", w.fn.RepeatingIDs, names...)), "\n"))
+}
+
+// isLoginToken reports whether the parent has sent an id as one. Clones may well share that, and preflight.CheckLogout sees to its end.
+func (w *warmup) isLoginToken(start string) bool {
+	header := regexp.MustCompile(`(?i)\nauthorization: \w+ ` + regexp.QuoteMeta(strings.ToValidUTF8(start, "")))
+	return slices.ContainsFunc(slices.Concat(w.sent.all(), w.lastSent.all()), func(c preflight.Call) bool { return header.Match(c.Bytes) })
 }
 
 // isExcusedAsSent reports whether the sample sends an id, which has then been excused by the name under which it went.
