@@ -8,6 +8,6 @@
 
 **Test.** `TestRootFollowsNoLinkOfTheServers`, `TestSocketWhoseNameLeadsOutOfTheServersFoldersIsRefused`, `TestNoStrayRunsWhileTheServersFilesArePacked` and `TestSocketsAndFilesBehindHarmlessLinksAreCloned`.
 
-**Cost and limits.** Descriptors are not compared with the parent's afterwards. Sockets' names are checked only at a deploy, and a stored snapshot whose socket lies behind a link in `/tmp` must be deployed again. Root still opens the files of `/proc` that a server holds; the threat model says what that shows.
+**Cost and limits.** Descriptors were not compared with the parent's afterwards, until [J263](bug-j263-descriptors-unchecked.md). Sockets' names are checked only at a deploy, and a stored snapshot whose socket lies behind a link in `/tmp` must be deployed again. Root still opens the files of `/proc` that a server holds; see [J262](bug-j262-roots-view-of-the-kernel.md).
 
 **Second reading.** Ran a dozen harmless servers with sockets, pipes, deleted files and watches behind links in `/tmp`, `/dev/shm` and an image, here and on 1cf09d3: none that deployed then fails now, though `getsockname` shows the name without links. The rule for `/proc/N` now has a test, `TestFileOfAProcessThatIsRootsInACloneIsRefused`. By reading, the overlay on `/app` needs no `nosymfollow`, since a server can make no link there.

@@ -160,7 +160,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
 - [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asks for no remainder ends early in a clone (open)
-- [J121](bug-j121-evicted-page-lost.md): an unmap that fails loses pages that the kernel has evicted (open)
+- [J121](bug-j121-evicted-page-lost.md): an unmap that fails lost pages that the kernel had evicted
 - [J122](bug-j122-port-of-an-abandoned-call.md): a call that got the port of an abandoned one never connected
 - [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
 - [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if its site and its witness both die (open)

@@ -248,7 +248,9 @@ func (img *Image) add(c snapshot.Chunk, relayed bool) error {
 	if region == img.memory && img.dense && img.throttle.paced() {
 		region.makeHugePage(offset)
 	}
-	if err := region.fill(offset, size, c); err != nil {
+	// A server is let in only to chunks that have come. A page that one has made too early,
+	// by tampering with its userfaultfd, has so been seen by no other.
+	if err := region.fill(offset, size, c, img.served.Load()); err != nil {
 		err = fmt.Errorf("filling chunk %d: %w", c.Index, err)
 		img.Lose(err)
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -81,11 +82,11 @@ func (r *region) seal(file *os.File) (err error) {
 var scratches = sync.Pool{New: func() any { return new([snapshot.ChunkSize]byte) }}
 
 // fill puts a chunk of the given size at offset, and leaves nothing foreign in its slot.
-func (r *region) fill(offset int64, size int, c snapshot.Chunk) error {
+func (r *region) fill(offset int64, size int, c snapshot.Chunk, mend bool) error {
 	s := &r.slots[offset/snapshot.ChunkSize]
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if err := r.write(offset, c); err != nil {
+	if err := r.write(offset, c, mend); err != nil {
 		s.holds = foreign // whatever part was written
 		return err
 	}
@@ -101,8 +102,8 @@ func (r *region) fill(offset int64, size int, c snapshot.Chunk) error {
 // It must not use write(2) or a plain store while clones rely on holes. Where shared
 // memory has huge pages those create 2 MiB at once, and a clone would read the
 // rest as zeros without a fault. UFFDIO_COPY creates only the pages it is
-// given, and tells us if one is there already.
-func (r *region) write(offset int64, c snapshot.Chunk) error {
+// given, and tells us if one is there already. With mend, that one is overwritten.
+func (r *region) write(offset int64, c snapshot.Chunk, mend bool) error {
 	if r.filler == nil {
 		return c.CopyTo(r.mem[offset:])
 	}
@@ -116,10 +117,21 @@ func (r *region) write(offset int64, c snapshot.Chunk) error {
 		data = append(make([]byte, 0, padded), data...)[:padded]
 	}
 	err = r.copyPages(offset, data)
-	if errors.Is(err, unix.EEXIST) {
+	if !errors.Is(err, unix.EEXIST) {
+		return err
+	}
+	if !mend {
 		return ErrPoisoned
 	}
-	return err
+	for page := range slices.Chunk(data, unix.Getpagesize()) {
+		if err := r.copyPages(offset, page); errors.Is(err, unix.EEXIST) {
+			copy(r.mem[offset:], page)
+		} else if err != nil {
+			return err
+		}
+		offset += int64(len(page))
+	}
+	return nil
 }
 
 // makeHugePage gives a dense region the huge page around an offset, which a blank

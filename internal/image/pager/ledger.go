@@ -6,7 +6,7 @@ import (
 )
 
 // ErrUnsure ends a process tree that might otherwise read a wrong page.
-var ErrUnsure = errors.New("it freed memory while it forked, and the kernel does not say which came first")
+var ErrUnsure = errors.New("it freed memory while it forked or grew a mapping, and the kernel does not say which came first")
 
 // A ledger says which of a process's missing pages hold the snapshot's memory.
 //
@@ -22,7 +22,7 @@ type ledger struct {
 	busy, forked bool    // there has been an event, or a fork, since the ledger settled
 	doubted      Extents // what a child forked meanwhile may or may not have
 	landed       Extents // where a mapping that has moved meanwhile may lie
-	// contested is what a shared mapping has been free to grow over, had it been
+	// contested is the shared pages that a mapping has been free to grow over, had they been
 	// unmapped just before.
 	contested Extents
 	immovable Extents // unsure pages that a call has been free to move
@@ -30,6 +30,7 @@ type ledger struct {
 
 // settle says that every change so far has been reported. It drops the extents that have really
 // been unmapped. Each has been as a whole or not at all, so survives is asked about its first page.
+// It returns ErrUnsure if it cannot tell.
 func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)) error {
 	isUnmapped := func(e Extent) bool { return e.unmapped }
 	for _, area := range l.landed {
@@ -49,6 +50,9 @@ func (l *ledger) settle(survives func(page uint64, contested bool) (bool, error)
 			stays := true
 			if e.unmapped && err == nil {
 				stays, err = survives(e.Start, len(l.contested.Within(e.Start, e.Start+pageSize)) > 0)
+				if err == ErrUnsure {
+					stays, e.unsure, err = true, true, nil
+				}
 				e.unmapped = err != nil
 			}
 			if stays || err != nil {

@@ -74,3 +74,20 @@ func holds(extents Extents, page uint64) string {
 	}
 	return "snapshot"
 }
+
+func TestPageInTheWayOfASharedMappingIsJudgedByItsWitness(t *testing.T) {
+	attempts := map[uint32]attempt{1: {from: 0, witness: 10 * pageSize, end: 30 * pageSize}}
+	l := newLedger()
+	check := func(when string, want map[uint64]proof) {
+		for page, proof := range want {
+			if got := l.proofFor(page*pageSize, attempts); got != proof {
+				t.Errorf("%s: page %d has proof %d, want %d", when, page, got, proof)
+			}
+		}
+	}
+	check("while it stands", map[uint64]proof{10: byPresence, 20: byKind, 30: byKind})
+	l.unmap(pages(10, 15))
+	check("once it may have gone", map[uint64]proof{10: byPresence, 20: noProof, 30: byKind})
+	l.remove(pages(10, 15))
+	check("once it has gone", map[uint64]proof{5: byKind, 20: noProof, 30: byKind})
+}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -35,8 +36,7 @@ func mapsFile(thread uint32, start, end uint64) bool {
 
 // outgrowsFile reports whether a shared mapping of that length would reach past the
 // end of the snapshot's memory, where a touch gives SIGBUS and no fault.
-func outgrowsFile(thread uint32, start, length uint64) bool {
-	mappings, _ := fileMappings(thread) // none if the thread is gone
+func outgrowsFile(thread uint32, mappings Extents, start, length uint64) bool {
 	i := mappings.after(start)
 	if i == len(mappings) || mappings[i].Start > start {
 		return false
@@ -71,6 +71,27 @@ func unshare(thread uint32, shared Extents) error {
 		}
 	}
 	return nil
+}
+
+// isOwn reports whether a thread's process has a page that is no file's.
+func isOwn(thread uint32, page uint64) bool {
+	table, err := os.Open(fmt.Sprintf("/proc/%d/pagemap", thread))
+	if err != nil {
+		return false
+	}
+	defer table.Close()
+	var entry [entryBytes]byte
+	_, _ = table.ReadAt(entry[:], int64(page/pageSize*entryBytes)) // zeros say no
+	return entry[entryBytes-1]&(pagePresent|pageOfFile) == pagePresent
+}
+
+// innerPID returns the number of a thread's process in its own namespace, or 0.
+func innerPID(thread uint32) (pid int) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	_, rest, _ := strings.Cut(string(status), "\nNStgid:")
+	numbers, _, _ := strings.Cut(rest, "\n")
+	pid, _ = strconv.Atoi(numbers[strings.LastIndexByte(numbers, '\t')+1:])
+	return pid
 }
 
 // eachMapped visits the runs of a process's pages that are a file's, in pieces of at most a chunk.

@@ -56,6 +56,8 @@ type Layout struct {
 	Anonymous Extents
 	// PageTable is the path of its pagemap under /proc.
 	PageTable string
+	// PID is its number in its own namespace. That of a child which it forks later is not known.
+	PID int
 }
 
 // A Pager serves one process tree.
@@ -120,7 +122,7 @@ func (p *Pager) Serve(fd int, layout Layout) error { return p.serve(fd, layout, 
 func (p *Pager) serve(fd int, layout Layout, pruned bool) error {
 	unix.CloseOnExec(fd)
 	_ = unix.SetNonblock(fd, true) // fails only for a bad descriptor, as the anchoring then does
-	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, ledger: ledger{extents: layout.Extents}, pruned: pruned}
+	s := &space{pager: p, fd: fd, file: os.NewFile(uintptr(fd), "userfaultfd"), layout: layout, ledger: ledger{extents: layout.Extents}, pruned: pruned, attempts: map[uint32]attempt{}}
 	s.raw, _ = s.file.SyscallConn() // fails only for a nil file
 	p.mu.Lock()
 	defer p.mu.Unlock()

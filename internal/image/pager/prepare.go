@@ -9,17 +9,14 @@ import (
 	"github.com/forktree/forktree/internal/image/uffd"
 )
 
-// maxGrowths bounds the calls of mremap whose new lengths are remembered.
-const maxGrowths = 4096
-
 // A refusal fails a call before it has any effect.
 type refusal unix.Errno
 
 func (r refusal) Error() string { return unix.Errno(r).Error() }
 
 // prepare does what must come before an intercepted call: it fills the pages
-// that the call may move or empty, and those that a mapping may grow over if
-// another thread unmaps them first. Nothing says which space is the caller's, so
+// that the call may move or empty, and sees to those that a mapping may grow over if
+// another thread unmaps them first. Where nothing says which space is the caller's,
 // all are treated alike. To fill a page early is never wrong.
 func (p *Pager) prepare(c call) error {
 	start, length := c.args[0], roundUp(c.args[1])
@@ -27,6 +24,7 @@ func (p *Pager) prepare(c call) error {
 		return nil // the call fails
 	}
 	moved, grown := length, length
+	own, needsWitness := p.spaceOf(c.thread), false
 	if c.number == unix.SYS_MREMAP {
 		flags := c.args[3]
 		grown = roundUp(c.args[2])
@@ -34,8 +32,13 @@ func (p *Pager) prepare(c call) error {
 		if moved = min(length, grown); !forced && (grown <= length || flags&unix.MREMAP_MAYMOVE == 0) {
 			moved = 0
 		}
-		if p.noteResize(start, start+length) && grown > length && outgrowsFile(c.thread, start, grown) {
-			return refusal(unix.ENOMEM) // on which an allocator copies the block instead
+		if p.noteResize(start, start+length) && grown > length {
+			mappings, err := fileMappings(c.thread)
+			needsWitness = !forced && len(mappings.Within(start, start+pageSize)) > 0 && len(mappings.Within(start+length, start+grown)) > 0
+			// One that may not move has no room anyway.
+			if err != nil || outgrowsFile(c.thread, mappings, start, grown) || needsWitness && (own == nil || flags&unix.MREMAP_MAYMOVE == 0) {
+				return refusal(unix.ENOMEM) // on which an allocator copies the block instead
+			}
 		}
 		p.noteGrowth(start, grown)
 		if forced {
@@ -46,8 +49,11 @@ func (p *Pager) prepare(c call) error {
 	}
 	var shared Extents
 	err := p.eachSpace(func(s *space, fd uffd.FD) error {
+		if own != nil && s != own {
+			return nil
+		}
 		return s.do(fd, func() error {
-			if err := s.prune(fd); err != nil {
+			if err := cmp.Or(s.endAttempts(fd, c.thread), s.prune(fd)); err != nil {
 				return err
 			}
 			if err := s.fillAll(fd, s.ledger.extents.Within(start, start+moved)); err != nil {
@@ -57,10 +63,25 @@ func (p *Pager) prepare(c call) error {
 			return s.clearWay(fd, start+length, start+grown)
 		})
 	})
-	if err != nil || len(shared) == 0 || c.number != unix.SYS_MREMAP {
-		return err
+	if err == nil && len(shared) > 0 && c.number == unix.SYS_MREMAP {
+		err = unshare(c.thread, shared)
 	}
-	return unshare(c.thread, shared)
+	if err == nil && needsWitness {
+		err = own.plantWitness(c.thread, start, start+length, start+grown)
+	}
+	return err
+}
+
+// spaceOf returns nil unless the thread's process was restored, and still runs the same program.
+func (p *Pager) spaceOf(thread uint32) (own *space) {
+	pid := innerPID(thread)
+	_ = p.eachSpace(func(s *space, fd uffd.FD) error { // it fails only if this does
+		if pid != 0 && s.layout.PID == pid && !s.ended(fd) {
+			own = s
+		}
+		return nil
+	})
+	return own
 }
 
 func roundUp(length uint64) uint64 { return (length + pageSize - 1) &^ (pageSize - 1) }
@@ -157,35 +178,18 @@ func fillRun(fd uffd.FD, run Extent, fill filler) error {
 
 // clearWay sees to the pages that a mapping may grow over, which has no event.
 func (s *space) clearWay(fd uffd.FD, start, end uint64) error {
-	var sure Extents
+	var copied Extents
+	if len(s.ledger.extents.Within(start, end)) > 0 {
+		if err := s.settle(fd); err != nil { // some may have gone already
+			return err
+		}
+	}
 	for _, e := range s.ledger.extents.Within(start, end) {
 		if e.Shared {
 			s.ledger.contested = s.ledger.contested.with(Extents{e})
-		}
-		if !e.unsure {
-			sure = append(sure, e)
+		} else if !e.unsure {
+			copied = append(copied, e)
 		}
 	}
-	return s.fillAll(fd, sure)
-}
-
-// A growth is the lengths that mremap was asked for at one address. A mapping that moves from there
-// has the latest, unless another call has come in between, and never more than the most.
-type growth struct{ latest, most uint64 }
-
-// noteGrowth remembers how long a mapping may be once it has moved, which its event does not say.
-func (p *Pager) noteGrowth(from, length uint64) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.growths) == maxGrowths {
-		clear(p.growths)
-	}
-	p.growths[from], p.longest = growth{length, max(p.growths[from].most, length)}, max(p.longest, length)
-}
-
-// growthAt is for a mapping that has just moved.
-func (p *Pager) growthAt(from uint64) growth {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return cmp.Or(p.growths[from], growth{p.longest, p.longest})
+	return s.fillAll(fd, copied)
 }

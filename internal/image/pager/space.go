@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -33,9 +34,10 @@ type space struct {
 
 	mu       sync.Mutex // guards the rest
 	ledger   ledger
-	err      error    // why an event could not be noted, after which nothing is filled
-	pruned   bool     // the ledger has nothing where the process has no mapping
-	faults   []uint64 // pages that threads wait for; at most one a thread
+	attempts map[uint32]attempt // by thread
+	err      error              // why an event could not be noted, after which nothing is filled
+	pruned   bool               // the ledger has nothing where the process has no mapping
+	faults   []uint64           // pages that threads wait for; at most one a thread
 	messages [32 * uffd.MessageBytes]byte
 
 	lastChunk, streak int // faults in a row in one chunk
@@ -62,6 +64,12 @@ func (s *space) do(fd uffd.FD, step func() error) error {
 		}
 	}
 	return s.pager.ctx.Err()
+}
+
+// use is do for another goroutine than the one that serves. It does nothing once the process has ended.
+func (s *space) use(step func(uffd.FD) error) (err error) {
+	_ = s.raw.Control(func(fd uintptr) { err = s.do(uffd.FD(fd), func() error { return step(uffd.FD(fd)) }) })
+	return err
 }
 
 func (s *space) try(fd uffd.FD, step func() error) error {
@@ -100,15 +108,7 @@ func (s *space) settle(fd uffd.FD) error {
 		if !mapped || !contested {
 			return mapped, err
 		}
-		// The mapping may be one that has grown here. Then the page that clearWay put there has gone, and zeros are right.
-		switch _, errno := withZeros(fd, page, pageSize); errno {
-		case nil, unix.EEXIST, unix.ENOENT, unix.ESRCH:
-			return errno == unix.EEXIST, nil
-		case unix.EAGAIN:
-			return false, errChanging
-		default:
-			return false, fmt.Errorf("filling a page: %w", errno)
-		}
+		return s.isOriginal(fd, page)
 	})
 }
 
@@ -162,6 +162,7 @@ func (s *space) note(m uffd.Message) error {
 		return s.ledger.unmap(m.Gone())
 	case uffd.Remap:
 		from, to, length := m.Moved()
+		maps.DeleteFunc(s.attempts, func(_ uint32, a attempt) bool { return a.from == from })
 		grown := s.pager.growthAt(from)
 		s.ledger.land(to, to+max(length, grown.latest), to+grown.most)
 		return s.ledger.remap(from, to, length, grown.most)

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The kernel writes a signal's frame as soon as CRIU lets go of a thread. This stack ends in the middle of a page.
@@ -157,19 +156,44 @@ func evict(t *testing.T, pid int, start, length uintptr) {
 }
 
 func TestFailedUnmapKeepsEvictedPagesThatAMappingTriedToGrowOver(t *testing.T) {
-	bug := testenv.KnownBug(t, "J121")
 	s := warmUnruly(t, lowHeap+"\nimport resource")
-	lazy := imagetest.Empty(t, s.contents)
-	lazy.FeedCode()
-	lazy.FeedFaults()
-	in := s.clone(lazy.Image)
-	expect(t, in, `attempt("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 0)`, "")
-	evict(t, in.PID(), 3<<20, 1<<20)
-	if got := ask(t, in, python(`limit = resource.getrlimit(resource.RLIMIT_AS)
+	for name, growth := range map[string]string{
+		"in place":  `attempt("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 0)`,
+		"moving":    `call("mremap", call("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 1), LENGTH * 3 // 4, LENGTH // 4, 3, LOW)`,
+		"failing":   `attempt("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 0x101)`,
+		"witnessed": `attempt("mremap", LOW, LENGTH // 2, LENGTH * 3 // 4, 0x101)`,
+		"a child's": `os.fork() or os._exit(attempt("mremap", LOW, LENGTH // 4, LENGTH * 3 // 4, 1)); os.wait()`,
+		"anonymous": `call("mremap", call("mmap", LOW - PAGE, PAGE, 3, 0x100022, -1, 0), PAGE, LENGTH, 1)`,
+	} {
+		t.Log(name)
+		lazy := imagetest.Empty(t, s.contents)
+		lazy.FeedCode()
+		lazy.FeedFaults()
+		in := s.clone(lazy.Image)
+		expect(t, in, growth+"\nctypes.string_at(LOW, LENGTH)", "")
+		evict(t, in.PID(), 3<<20, 1<<20)
+		expect(t, in, `limit = resource.getrlimit(resource.RLIMIT_AS)
 resource.setrlimit(resource.RLIMIT_AS, (1 << 20, limit[1]))
 failure = attempt("mmap", LOW + LENGTH // 2, LENGTH // 2, 3, 0x32, -1, 0)
 resource.setrlimit(resource.RLIMIT_AS, limit)
-answer = failure, set(ctypes.string_at(LOW, LENGTH))`)); got != "(12, {7})" {
-		bug.Errorf("got the error and the bytes %s", got)
+answer = failure, set(ctypes.string_at(LOW, LENGTH))`, "(12, {7})")
 	}
+}
+
+// The kernel gives the image a page of zeros for each hole that is touched with no userfaultfd.
+func TestCloneThatTampersWithItsUserfaultfdHarmsNoSibling(t *testing.T) {
+	t.Parallel()
+	s := warmUnruly(t, "import fcntl, struct")
+	lazy := imagetest.Empty(t, s.contents)
+	lazy.FeedCode()
+	lazy.FeedFaults()
+	vandal, sibling := s.clone(lazy.Image), s.clone(lazy.Image)
+	expect(t, vandal, `control = socket.socket(fileno=os.dup(3)).recvmsg(1, 256, socket.MSG_PEEK)[1]
+fcntl.ioctl(memoryview(control[0][2]).cast("i")[0], 0x8010AA01, struct.pack("QQ", base, PAGES*PAGE)) # UFFDIO_UNREGISTER
+answer = look(300, 1), look(600, 100)`, "('zeros', 'zeros')")
+	expect(t, sibling, `answer = look(0, PAGES)`, "intact")
+	if lazy.FeedAll(); lazy.Image.Err() != nil {
+		t.Fatal(lazy.Image.Err())
+	}
+	expect(t, s.clone(lazy.Image), `answer = look(0, PAGES)`, "intact")
 }

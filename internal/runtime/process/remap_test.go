@@ -24,19 +24,51 @@ var (
 	remapFor    = flag.Duration("remap.for", 0, "how long each case goes on trying more")
 )
 
-func TestThreadsThatReallocKeepTheirMemory(t *testing.T) { remapInClones(t, "realloc", 0) }
+// In the first modes clones copy their memory, and in the others they may share it.
+var (
+	copyModes  = []string{"lazy", "arriving", "full"}
+	shareModes = []string{"lazy-shared", "arriving-shared", "full-shared"}
+	allModes   = slices.Concat(copyModes, shareModes)
+)
+
+// A remapping is a workload of the remapper's.
+type remapping struct {
+	work        string
+	apart       bool // its blocks lie apart from what is always copied, so that they can be shared
+	mayBeUnsure float64
+}
+
+func TestThreadsThatReallocKeepTheirMemory(t *testing.T) {
+	remapping{work: "realloc"}.run(t, allModes)
+}
+
+// The pager may be unsure if two of a growing block's neighbours go within the same microseconds.
+func TestThreadsThatReallocAndFreeNeighboursKeepTheirMemory(t *testing.T) {
+	for _, work := range []string{"realloc", "trade"} {
+		t.Run(work, func(t *testing.T) { remapping{work: work, apart: true, mayBeUnsure: 0.02}.run(t, shareModes) })
+	}
+}
 
 // A fork that races with the freeing of memory may leave the pager unsure of a
 // page. Here it does in about one clone in five; a pager that always gave up must not pass.
-func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) { remapInClones(t, "fuzz", 0.25) }
+func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) {
+	remapping{work: "fuzz", mayBeUnsure: 0.25}.run(t, allModes)
+}
 
-// remapInClones has each of many new clones of the remapper do its work once.
-func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
-	for _, mode := range []string{"lazy", "arriving", "full", "lazy-shared", "arriving-shared", "full-shared"} {
+// A shared page stays in doubt even once it has been touched, so here that is about two clones in five.
+func TestFuzzedSharedMemoryMatchesItsModel(t *testing.T) {
+	remapping{work: "fuzz", apart: true, mayBeUnsure: 0.45}.run(t, shareModes)
+}
+
+// run has each of many new clones of the remapper do its work once.
+func (r remapping) run(t *testing.T, modes []string) {
+	for _, mode := range modes {
 		t.Run(mode, func(t *testing.T) {
 			t.Parallel()
 			fn, artifact := processtest.Remapper(t)
-			fn.CopyMemory = !strings.HasSuffix(mode, "shared")
+			if fn.CopyMemory = !strings.HasSuffix(mode, "shared"); r.apart {
+				fn.Env = map[string]string{"APART": "1"}
+			}
 			s := warm(t, fn, artifact)
 			s.Runtime = process.New(process.Config{Output: func(_, _, line string) {
 				if strings.Contains(line, "differs: ") { // seen even if the clone is then killed
@@ -45,9 +77,12 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			}})
 			defer s.Close()
 			whole := s.whole()
+			if copied := (<-s.Fit(whole.Manifest())).CopyBytes; r.apart && !fn.CopyMemory && copied > whole.Manifest().MemoryBytes/4 {
+				t.Fatalf("its clones copy %d of its %d bytes, so sharing is hardly tried", copied, whole.Manifest().MemoryBytes)
+			}
 			clones, unsure := 0, 0
 			for began := time.Now(); clones < *remapClones || time.Since(began) < *remapFor; clones++ {
-				uri := fmt.Sprintf("/%s/%d", work, rand.Uint32())
+				uri := fmt.Sprintf("/%s/%d", r.work, rand.Uint32())
 				raw, err := s.askNewClone(t, whole, strings.TrimSuffix(mode, "-shared"), uri)
 				if err != nil && strings.Contains(err.Error(), pager.ErrUnsure.Error()) {
 					unsure++
@@ -57,7 +92,7 @@ func remapInClones(t *testing.T, work string, mayBeUnsure float64) {
 			}
 			t.Logf("%d clones, of which %d were killed because the pager was unsure", clones, unsure)
 			// Three standard deviations of chance are allowed: 11 of 20, or 26.5% of 10,000.
-			if share := mayBeUnsure * float64(clones); float64(unsure) > share+3*math.Sqrt(share) {
+			if share := r.mayBeUnsure * float64(clones); float64(unsure) > share+3*math.Sqrt(share) {
 				t.Error("that is too many")
 			}
 		})

@@ -144,3 +144,33 @@ if os.fork() == 0:
 os.wait()`)
 	expect(t, s.clone(s.whole()), `answer = open("/tmp/second").read()`, "as it was")
 }
+
+func TestFileThatWouldShowRootsViewOfTheKernelIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"/proc/kallsyms", "/proc/thread-self/pagemap"} {
+		inFolderAndImage(t, fmt.Sprintf(`held = open(%q, "rb")`, name), refusedFor("would then show the machine's addresses"))
+	}
+}
+
+func TestClonesKeepFilesOfEveryKindThatTheirParentHeld(t *testing.T) {
+	t.Parallel()
+	inFolderAndImage(t, `import select, multiprocessing
+open("/proc/kallsyms").close()
+held = [open(name, "rb") for name in ["/proc/meminfo", "/proc/self/stat", "/proc/self/maps", "/proc/net/dev", "/dev/urandom", "server.py"]]
+held += [open("/dev/stdout", "w"), os.open("/dev/stderr", os.O_RDWR), os.dup(3), os.openpty(), os.pipe(), select.epoll(), os.eventfd(0), multiprocessing.Lock()]
+held += [os.open("/usr", os.O_PATH), os.open("/tmp", os.O_TMPFILE | os.O_RDWR), mmap.mmap(-1, PAGE), os.memfd_create("a / b")]
+os.mkfifo("/tmp/fifo"); held.append(os.open("/tmp/fifo", os.O_RDWR))
+for flags in mmap.MAP_PRIVATE, mmap.MAP_SHARED:
+    held.append(call("mmap", 0, 3*PAGE, 3, flags, os.open("/dev/zero", os.O_RDWR), 0))
+    for n, name in enumerate([b"/tmp/a [b] c", b"/dev/shm/a", b"/tmp/" + b"long" * 60, b"/tmp/deleted\xff"]):
+        fd = os.open(name, os.O_RDWR | os.O_CREAT); os.ftruncate(fd, 8*PAGE)
+        at = call("mmap", 0, 4*PAGE, 3, flags, fd, PAGE); ctypes.memset(at, 1, 1)
+        call("mprotect", at + PAGE, PAGE, 1); call("madvise", at + 3*PAGE, PAGE, mmap.MADV_RANDOM)
+    os.unlink(name)
+os.mkdir("/tmp/gone"); os.chdir("/tmp/gone"); os.rmdir("/tmp/gone")
+if os.fork() == 0:
+    time.sleep(1e8)`, func(t *testing.T, fn manifest.Function, artifact []byte) {
+		s := warm(t, fn, artifact)
+		expect(t, s.clone(s.whole()), `answer = held[0].read(8)`, "b'MemTotal'")
+	})
+}

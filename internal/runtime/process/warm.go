@@ -206,6 +206,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	checkpoint.Account = w.account()
+	w.warnOfNamesake()
 	if w.container != nil {
 		if err := w.container.save(j, parent.cell, w.memory, w.held, w.fn.MemoryLimitBytes, w.warn); err != nil {
 			return fmt.Errorf("keeping the files that the server has written: %w", err)

@@ -43,6 +43,7 @@ type Checkpoint struct {
 	Locks     map[int][]Lock // by process
 	Timed     []string       // the images in which a timer of the kernel's is set
 	Sleeps    []Sleep
+	Holdings  map[int][]holding // by process
 }
 
 // ErrNothingLazy is chance: CRIU 3.17 takes all of a process's pages for stack
@@ -80,7 +81,7 @@ func blame(err error) error {
 
 func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int, memory io.Writer, share bool) (Checkpoint, error) {
 	const work = "run/dump"
-	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}}
+	c := Checkpoint{PID: pid, Extents: map[int]pager.Extents{}, Anonymous: map[int]pager.Extents{}, Holdings: map[int][]holding{}}
 	var err error
 	c.Output, err = os.Readlink(cell.Path(fmt.Sprint("/proc/1/fd/", warden.OutputFD)))
 	room, raiseErr := cell.RaiseMemoryLimit()
@@ -126,6 +127,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		}
 		if err == nil {
 			c.Anonymous[pid], err = s.anonymous(pid)
+		}
+		if err == nil {
+			c.Holdings[pid], err = readHoldings(cell, pid, c.Extents[pid])
 		}
 		if err != nil {
 			return c, fmt.Errorf("reading the checkpoint of process %d: %w", pid, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -18,6 +19,9 @@ import (
 // CRIU is root when it gives a clone its files and sockets, and goes by their names. The warden
 // keeps it from following the server's links. This file is about names that lead astray without one.
 
+// showsRootMore matches the files that anybody may open, and whose contents go by the rights of whoever did.
+var showsRootMore = regexp.MustCompile(`^/proc/(kallsyms|modules|iomem|ioports|\d+(/task/\d+)?/pagemap)$`)
+
 // Check refuses a jail's checkpoint that would give clones more than their parent had.
 func Check(jail *os.Root, account warden.Account) error {
 	s := splitter{root: jail}
@@ -30,6 +34,10 @@ func Check(jail *os.Root, account warden.Account) error {
 		var pid int // in a clone the low numbers are root's, whoever had them in the parent
 		if fmt.Sscanf(strings.TrimPrefix(name, warden.ImageRoot), "/proc/%d", &pid); pid > 0 && pid < warden.FirstServerPID {
 			return fmt.Errorf("the server holds %s, which is another process's in a clone; it must close that before it reports ready", name)
+		}
+		if showsRootMore.MatchString(strings.TrimPrefix(name, warden.ImageRoot)) {
+			return fmt.Errorf("the server holds %s, which root would open for each clone, and which would then show the machine's addresses; "+
+				"it must close that before it reports ready", name)
 		}
 	}
 	return s.checkFilters(account)

@@ -47,7 +47,7 @@ func (t *Tool) Restore(ctx context.Context, r Restoration) (pid int, err error) 
 	if err := t.restoreStopped(ctx, &r, age); err != nil {
 		return 0, err
 	}
-	if err := checkRights(r.Cell, r.Account); err != nil {
+	if err := cmp.Or(checkRights(r.Cell, r.Account), checkHoldings(r.Cell, r.Holdings)); err != nil {
 		return 0, cmp.Or(r.Cell.Err(), err)
 	}
 	if pid, err = r.Cell.OuterPID(r.PID); err != nil {
@@ -142,7 +142,7 @@ func (r *Restoration) receive(conn *net.UnixConn) error {
 			unix.Close(uffd) // the process is killed without ever having run
 			return fmt.Errorf("CRIU restores process %d, which the snapshot does not have", pid)
 		}
-		layout := pager.Layout{Extents: extents, Anonymous: r.Anonymous[int(pid)], PageTable: r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", pid))}
+		layout := pager.Layout{PID: int(pid), Extents: extents, Anonymous: r.Anonymous[int(pid)], PageTable: r.Cell.Path(fmt.Sprintf("/proc/%d/pagemap", pid))}
 		if err := r.Pager.Serve(uffd, layout); err != nil {
 			return err
 		}

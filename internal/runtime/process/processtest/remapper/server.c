@@ -3,6 +3,7 @@
 //
 //	GET /fuzz/SEED     draws calls of mmap, mremap, munmap, madvise and fork
 //	GET /realloc/SEED  grows tables with realloc, as an ordinary program does
+//	GET /trade/SEED    grows some tables while other threads free their neighbours
 //
 // Each is for one use in a new clone, whose pages are still with the pager. As a clone is
 // restored, signals come from an idle child and from a timer.
@@ -240,6 +241,28 @@ static void *grow_tables(void *thread)
 	return NULL;
 }
 
+// Each table lies just below the one before it, so it can grow in place as soon as that has been freed.
+static void *trade_tables(void *thread)
+{
+	state = seed * THREADS + (uintptr_t)thread;
+	for (size_t t = (uintptr_t)thread; t < TABLES; t += THREADS) {
+		pthread_barrier_wait(&together);
+		if (t % 2 == 0) {
+			usleep(draw(500));
+			free(tables[t].words);
+			continue;
+		}
+		size_t count = tables[t].count, more = 64 * 1024 / 8;
+		uint64_t *words = realloc(tables[t].words, (count + more) * 8);
+		for (size_t i = 0; i < count + more; i++)
+			if (i >= count)
+				words[i] = 1;
+			else if (words[i] != word(t, i))
+				REPORT("word %zu of table %zu is %lx", i, t, words[i]);
+	}
+	return NULL;
+}
+
 static void on_threads(void *(*work)(void *))
 {
 	pthread_t threads[THREADS];
@@ -280,6 +303,9 @@ int main(void)
 	if (fork() == 0)
 		for (;;)
 			pause();
+	// Pages that adjoin the main thread's own data are copied with it, and none is shared.
+	if (getenv("APART"))
+		mprotect(map(NULL, MAX_PAGES), MAX_PAGES * page, PROT_NONE);
 	invite_signals();
 	// This lies above the regions, so a shared one cannot grow past the end of the snapshot.
 	memset(map(NULL, MAX_PAGES), 1, MAX_PAGES * page);
@@ -307,6 +333,8 @@ int main(void)
 				on_threads(fuzz);
 			if (sscanf(request, "GET /realloc/%lu", &seed) == 1)
 				on_threads(grow_tables);
+			if (sscanf(request, "GET /trade/%lu", &seed) == 1)
+				on_threads(trade_tables);
 			if (seed)
 				check_block();
 			const char *body = *verdict ? verdict : "ok";

@@ -1,0 +1,150 @@
+package criu
+
+import (
+	"bufio"
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/forktree/forktree/internal/image/pager"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
+)
+
+// CRIU is root when it opens a clone's files, so one that it took for another could be any. The kernel
+// says what the parent holds and what a clone does, and no clone runs unless the two agree.
+
+// A holding is a descriptor, a mapping of a file, or a process's program or folder, in words.
+type holding = string
+
+// nameless stands for a file that has been deleted, or never had a name. A clone's is a copy.
+const nameless = "a file without a name"
+
+// readHoldings returns a stopped process's, in order. Its clones will also map the extents that are shared.
+func readHoldings(cell *jail.Cell, pid int, extents pager.Extents) (held []holding, err error) {
+	process := cell.Path(fmt.Sprintf("/proc/%d/", pid))
+	descriptors, err := os.ReadDir(process + "fd")
+	if err != nil {
+		return nil, err
+	}
+	links := []string{"exe", "cwd", "root"}
+	for _, descriptor := range descriptors {
+		links = append(links, "fd/"+descriptor.Name())
+	}
+	for _, link := range links {
+		target, err := os.Readlink(process + link)
+		if err != nil {
+			return nil, err
+		}
+		file, hasPath := describeFile(target)
+		if hasPath { // the link's own mode says what the file is open for
+			info, err := os.Lstat(process + link)
+			if err != nil {
+				return nil, err
+			}
+			file += " " + info.Mode().Perm().String()[1:3]
+		}
+		held = append(held, link+" as "+file)
+	}
+	maps, err := os.Open(process + "maps")
+	if err != nil {
+		return nil, err
+	}
+	defer maps.Close()
+	mappings, err := describeMappings(maps, extents)
+	held = append(held, mappings...)
+	slices.Sort(held)
+	return held, err
+}
+
+// describeFile leaves out of the kernel's name for a file what is new in each clone.
+func describeFile(name string) (text string, hasPath bool) {
+	const longest = 200
+	if inside := strings.TrimPrefix(name, warden.ImageRoot); strings.HasPrefix(inside, "/proc/") {
+		name = strings.TrimSuffix(inside, " (deleted)") // as a file of a process that has ended may be
+	} else if strings.HasPrefix(inside, "/dev/") {
+		name = inside
+	}
+	switch kind, _, _ := strings.Cut(name, ":"); {
+	case name == "/"+warden.AnchorPath:
+		return "socket", false
+	case kind == "anon_inode":
+		return name, false
+	case !strings.HasPrefix(name, "/"):
+		return kind, false
+	case strings.HasSuffix(name, " (deleted)"):
+		return nameless, false
+	case len(name) > longest:
+		name = fmt.Sprintf("%s...%x", name[:longest], sha256.Sum256([]byte(name)))
+	}
+	return strconv.QuoteToASCII(name), true
+}
+
+// describeMappings joins neighbours, which the kernel may or may not have done.
+func describeMappings(maps io.Reader, extents pager.Extents) (held []holding, err error) {
+	type mapping struct {
+		start, end uint64
+		file       string
+	}
+	var mappings []mapping
+	for _, e := range extents {
+		if e.Shared {
+			mappings = append(mappings, mapping{e.Start, e.End, nameless + " rw-p"})
+		}
+	}
+	lines := bufio.NewScanner(maps)
+	for lines.Scan() {
+		numbers, name, isFile := strings.Cut(lines.Text(), " /")
+		if !isFile || strings.Contains(numbers, "[") || name == "dev/zero" || "/"+name == warden.ImageRoot+"/dev/zero" {
+			continue
+		}
+		var m mapping
+		var access string
+		var offset uint64
+		if _, err := fmt.Sscanf(numbers, "%x-%x %s %x", &m.start, &m.end, &access, &offset); err != nil {
+			return nil, err
+		}
+		file, hasPath := describeFile("/" + name)
+		if m.file = file + " " + access; hasPath {
+			m.file += fmt.Sprintf(" from %x", m.start-offset)
+		}
+		mappings = append(mappings, m)
+	}
+	slices.SortFunc(mappings, func(a, b mapping) int { return cmp.Compare(a.start, b.start) })
+	for i, m := range mappings {
+		if next := i + 1; next < len(mappings) && mappings[next].start == m.end && mappings[next].file == m.file {
+			mappings[next].start = m.start
+		} else {
+			held = append(held, fmt.Sprintf("memory %x-%x as %s", m.start, m.end, m.file))
+		}
+	}
+	return held, lines.Err()
+}
+
+// checkHoldings looks at a clone that has not run yet. An older snapshot has none to compare with.
+func checkHoldings(cell *jail.Cell, parents map[int][]holding) error {
+	for pid, want := range parents {
+		got, err := readHoldings(cell, pid, nil)
+		if err != nil {
+			return fmt.Errorf("looking at the files of the clone's process %d: %w", pid, err)
+		}
+		if !slices.Equal(got, want) {
+			return fmt.Errorf("the clone's process %d has %s, where its parent had %s", pid, firstNotIn(got, want), firstNotIn(want, got))
+		}
+	}
+	return nil
+}
+
+func firstNotIn(list, other []holding) holding {
+	for _, held := range list {
+		if _, found := slices.BinarySearch(other, held); !found {
+			return held
+		}
+	}
+	return "nothing"
+}

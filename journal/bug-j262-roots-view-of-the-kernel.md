@@ -1,0 +1,9 @@
+# J262: a clone got root's view of `kallsyms` and `pagemap`
+
+**Cause.** CRIU opens a clone's files as root, and a few of `/proc` that anybody may open show addresses if root opened them.
+
+**Fix.** A server that holds `kallsyms`, `modules`, `iomem`, `ioports` or a `pagemap` at its checkpoint is refused, with the file's name. So is such a stored snapshot.
+
+**Test.** `TestFileThatWouldShowRootsViewOfTheKernelIsRefused`. `TestClonesKeepFilesOfEveryKindThatTheirParentHeld` holds other files of `/proc`, and has read `kallsyms` and closed it.
+
+**Cost and limits.** It is a list, made from what we know of the kernel, and a later one may add to it. Allowing only known files would refuse harmless servers, which keep all kinds open for their metrics.

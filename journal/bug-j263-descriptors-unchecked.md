@@ -1,0 +1,9 @@
+# J263: nothing checked a clone's descriptors and mappings
+
+**Cause.** [H2](bug-h2-root-follows-link.md) closed the known way to have CRIU open another file than the parent's. Any other would have gone unseen.
+
+**Fix.** At the checkpoint the node notes what the kernel says of each process: its program and folders, each descriptor's name and access, and each mapped file's name, addresses, offset and access. It reads the same of every clone before that runs, and kills one that has more, less or another.
+
+**Test.** `TestCloneThatIsGivenAnotherFileThanItsParentsNeverRuns` changes a checkpoint, so that CRIU opens another file, or the same for writing. `TestClonesKeepFilesOfEveryKindThatTheirParentHeld` is for harmless servers.
+
+**Cost and limits.** Two calls for each descriptor and a read of each process's map, in every clone. A checkpoint has one more field, and an older one is restored unchecked. Pipes, sockets and deleted files are new in each clone, and are compared only by kind.
