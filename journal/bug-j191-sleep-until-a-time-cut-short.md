@@ -12,7 +12,14 @@ off a time is, and the timer ends within a second of it. What `context` and `net
 **Tests.** `TestSleepUntilAnyMomentThatAHostGaveLasts`, which was an expected failure, `TestSleepUntilAWholeMinuteThatAHostGaveLasts` and `TestPauseAsLongAsATimeoutIsCutShort`.
 
 **Cost, and what is left.** One comparison in each `Until` and `Sub`. A length that the program works out in another way, as from Unix times or with a margin, still looks like a pause
-and ends early (`TestSleepForTheSecondsUntilAMomentLasts`, an expected failure). A pause that is written as a sleep until a time is not cut short, so the life serves before what follows it.
+and ends early (but see the second fix). A pause that is written as a sleep until a time is not cut short, so the life serves before what follows it.
 
 **Second reading.** The three tests above were run, and pass. The rest was only read, and no new case was tried: the edit of package `time` leaves results as they were, the watcher is set only
 during a catch-up, and its list is bounded. Nothing was found beyond what is listed as left. `TestSleepUntilAnyMomentThatAHostGaveLasts` has the same case and check as before, and now has to pass.
+
+**Second fix.** A timer is also left alone if its goroutine's own code has asked for `Time.Unix` or `UnixMilli` since its last call, or if it lasts from half to one and a half times a span that was asked for.
+`TestSleepForTheSecondsUntilAMomentLasts` now has to pass, as have `TestSleepUntilAMarginBeforeAMomentLasts` and `TestPauseAfterOtherLooksAtTheClockIsCutShort`. The cost, by reading: a mere pause
+that follows such a question is no longer cut short, so the life serves before what comes after it.
+
+**Still open.** A length that a host gives (`TestSleepForTheSecondsThatAHostGaveLasts`, an expected failure). "The sale opens in 1,200 s" and "pause for 1,200 s before you reload" lead to the same
+call, the same timer and no look at the clock, and only the second may end early.

@@ -65,7 +65,7 @@ func beginCatchUp() *catchUp {
 	for i, t := range overdue {
 		t.Move(now - int64(len(overdue)-i))
 	}
-	host.Observe, goruntime.WatchSpan = c.noteCall, c.noteSpan
+	host.Observe, goruntime.WatchSpan, goruntime.WatchUnix = c.noteCall, c.noteSpan, c.noteUnix
 	return c
 }
 
@@ -79,7 +79,7 @@ func (c *catchUp) run() {
 		}
 		host.RunUntil(goruntime.Never, done)
 	}
-	host.Observe, goruntime.WatchSpan = nil, nil
+	host.Observe, goruntime.WatchSpan, goruntime.WatchUnix = nil, nil, nil
 	if survey != nil {
 		survey.noteTimers(hostcall.Rested, timersWhere(func(t *goruntime.Timer) bool { return !isDeadline(t) }))
 	}
@@ -136,22 +136,27 @@ func (c *catchUp) endOf(t *goruntime.Timer) (end int64, wanted bool) {
 	}
 }
 
-// An appointment is a time to come, of which a goroutine has asked how far off it is.
+// An appointment holds the times at which a goroutine's timer may end, if its length is worked out from the clock.
 type appointment struct {
 	goroutine uint64
-	due       int64
+	from, to  int64
 }
 
-// noteSpan is the goruntime.WatchSpan of a catch-up.
+// noteSpan is the goruntime.WatchSpan of a catch-up. A program may add or take off a margin.
 func (c *catchUp) noteSpan(end time.Time, span time.Duration) {
-	const mostAppointments = 256
-	due := deadlineIn(span)
-	if span <= 0 || !end.After(time.Now()) {
-		return
+	if span > 0 && span < goruntime.Never/4 && end.After(time.Now()) {
+		c.appoint(deadlineIn(span/2), deadlineIn(span+span/2+time.Second))
 	}
-	caller, _, _, _ := runtime.Caller(2)
+}
+
+// noteUnix is its goruntime.WatchUnix. What a Unix time is taken from does not show.
+func (c *catchUp) noteUnix() { c.appoint(0, goruntime.Never) }
+
+func (c *catchUp) appoint(from, to int64) {
+	const mostAppointments = 256
+	caller, _, _, _ := runtime.Caller(3)
 	name := runtime.FuncForPC(caller).Name()
-	for _, prefix := range []string{"time.", "context.", "net/http.", "github.com/forktree/forktree/sdk"} {
+	for _, prefix := range []string{"time.", "context.", "net/http.", sdkPath} {
 		if strings.HasPrefix(name, prefix) {
 			return // a timeout, which may be as long as a pause
 		}
@@ -161,7 +166,7 @@ func (c *catchUp) noteSpan(end time.Time, span time.Duration) {
 	if len(c.appointments) == mostAppointments {
 		c.appointments = c.appointments[1:]
 	}
-	c.appointments = append(c.appointments, appointment{goruntime.GoroutineID(), due})
+	c.appointments = append(c.appointments, appointment{goruntime.GoroutineID(), from, to})
 }
 
 // noteCall forgets the caller's appointments, which were the call's deadlines.
@@ -174,8 +179,7 @@ func (c *catchUp) noteCall(service hostcall.Service, payload []byte) {
 
 // isForATime reports whether a timer is set for a time, such as a sale's opening, and not for a length.
 func (c *catchUp) isForATime(t *goruntime.Timer) bool {
-	const tolerance = time.Second // the program asks a little before it sets the timer
 	return slices.ContainsFunc(c.appointments, func(a appointment) bool {
-		return a.goroutine == t.Owner().Goroutine && time.Duration(t.When()-a.due).Abs() < tolerance
+		return a.goroutine == t.Owner().Goroutine && a.from <= t.When() && t.When() <= a.to
 	})
 }

@@ -93,6 +93,7 @@ func beforeSnapshot() {
 	host.AllowPreemption(false)
 	goruntime.StopCollecting()
 	restOrFail("the sample request")
+	nameLoops()
 	background.addPresent()
 	clockOffset = readClockOffset()
 	goruntime.EmptyPools() // again, since other goroutines have run
@@ -131,6 +132,7 @@ func refresh(size uint32) {
 
 //go:wasmexport forktree_survey
 func surveyLoops() {
+	surveyLocks()
 	host.Respond(survey.take())
 }
 
@@ -158,7 +160,9 @@ func afterClone(size uint32) {
 	}
 	c := beginCatchUp()
 	goruntime.Unpin()
-	c.run()
+	if c.run(); survey == nil {
+		watchLocks()
+	}
 }
 
 // A server runs the handler for one request after another, in one goroutine,
@@ -197,6 +201,7 @@ func (s *server) serve() {
 	}()
 	s.goroutine = goruntime.GoroutineID()
 	for request := range s.next {
+		goruntime.MarkRequest(function.identity != "")
 		s.handleFreshly(request)
 		s.respond(s.buffer)
 	}

@@ -2,12 +2,10 @@ package sdk
 
 import (
 	"context"
-	"hash/maphash"
 	"runtime"
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
@@ -19,26 +17,38 @@ type ending struct {
 	isLast   bool // the life is ending
 
 	skipped map[hostcall.Place]bool // the pauses that this round has cut short
-	sent    map[uint64]bool         // hashes of the calls that may have carried work
-	news    int                     // how many of those were unlike any before
+	news    *news
 }
 
 // finishWork waits for unfinished work and empties the function's buffers. It
 // reports false if something is left.
 func finishWork(grace time.Duration, isLast bool) bool {
-	e := &ending{deadline: deadlineIn(grace), isLast: isLast, skipped: map[hostcall.Place]bool{}, sent: map[uint64]bool{}}
+	e := &ending{deadline: deadlineIn(grace), isLast: isLast, skipped: map[hostcall.Place]bool{}, news: newNews()}
 	goruntime.Pin()
 	finished := e.isFinished()
 	goruntime.Unpin()
 	if isLast {
-		host.Observe = e.noteCall
+		host.Observe, host.ObserveAnswer = e.news.noteCall, e.news.noteAnswer
 	}
 	// Each step waits for the whole program, so one stuck call would keep every buffer full.
 	defer time.AfterFunc(grace/10, e.prod).Stop()
 	defer time.AfterFunc(grace*8/10, e.prod).Stop()
 	// Work may be waiting for a buffer to empty, and may fill it again.
 	finished = finished || e.await(haveFired(e.firstRound())) && e.runFlushHooks()
-	return finished && e.runLoops() && e.runFlushHooks() && unsettled == "" && len(timersWhere(isWork)) == 0
+	return finished && e.runLoops() && e.runFlushHooks() && unsettled == "" && len(timersWhere(isWork)) == 0 && holdsNothing()
+}
+
+func holdsNothing() bool {
+	queued, holders := goruntime.Held()
+	return queued == 0 && len(holders) == 0 && len(timersWhere(isFilledJob)) == 0
+}
+
+// progress changes whenever a loop may have got rid of some work.
+type progress struct{ news, queued int }
+
+func (e *ending) progress() progress {
+	queued, _ := goruntime.Held()
+	return progress{e.news.count, queued}
 }
 
 // flushRefresh sends on what the refresh hooks have buffered, while the snapshot's timers are
@@ -145,15 +155,15 @@ func (e *ending) runLoops() bool {
 	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return background.has(t) && t.When() < e.deadline }) {
 		near[t.Owner()] = true
 	}
-	failures, news := host.Failures(), e.news
+	failures, before := host.Failures(), e.progress()
 	loops := e.firstRound()
 	for round := 1; ; round++ {
 		fired := haveFired(loops)
 		if !e.await(func() bool { return fired() && e.isFinished() }) {
 			return false
 		}
-		failed, sent := host.Failures() != failures, e.news != news
-		news, unsettled = e.news, ""
+		failed, sent := host.Failures() != failures, e.progress() != before
+		before, unsettled = e.progress(), ""
 		switch clear(e.skipped); {
 		case !e.isLast || len(loops) == 0:
 			return true
@@ -163,7 +173,7 @@ func (e *ending) runLoops() bool {
 			failures = host.Failures()
 			// A loop whose time has not come holds nothing if it has made only routine calls.
 			loops = beginRound(deadlineIn(longestPause), func(t *goruntime.Timer) bool {
-				return background.has(t) && (near[t.Owner()] || e.news > 0 && isIntervalLoop(t))
+				return background.has(t) && (near[t.Owner()] || before != (progress{}) && isIntervalLoop(t))
 			})
 			if len(loops) > 0 {
 				unsettled = "background loop whose last call failed"
@@ -179,28 +189,6 @@ func (e *ending) runLoops() bool {
 				return true
 			}
 		}
-	}
-}
-
-var callSeed = maphash.MakeSeed()
-
-// noteCall counts the calls that may carry work. A reload is made with no request too, or says
-// the same each time.
-func (e *ending) noteCall(service hostcall.Service, payload []byte) {
-	const mostKept = 1 << 14
-	place := originOf(service, payload)
-	if service == hostcall.ServiceDatabase {
-		call, _ := abi.ParseSessionCall(payload)
-		payload = call.Data // without the number of its loan
-	}
-	hash := maphash.Bytes(callSeed, payload)
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	if isRoutine(place) || e.sent[hash] {
-		return
-	}
-	if e.news++; len(e.sent) < mostKept {
-		e.sent[hash] = true
 	}
 }
 

@@ -1,14 +1,12 @@
 package sdk
 
 import (
-	"bytes"
-	"fmt"
-	"net/http"
+	"cmp"
+	"hash/maphash"
 	"runtime"
-	"runtime/debug"
+	"slices"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 )
@@ -30,78 +28,75 @@ func isInterval(t *goruntime.Timer) bool { return t.Repeats() || roleOf(t) == ho
 // loop calls with no request to work on, or it is no loop. A life's end does not bring that forward.
 func isJob(t *goruntime.Timer) bool {
 	const slow = 30 * time.Minute
-	owner := t.Owner()
-	if max(t.Period(), background.delays[owner]) <= slow || background.places[owner] == nil {
-		return false
+	delay := t.Period()
+	if !t.Repeats() {
+		delay = background.delays[loopOf(t)]
 	}
-	loop := hostcall.Place(owner.Function)
-	if owner.Goroutine != 0 {
-		loop = loopOf(owner.Goroutine, t.Stack())
-	}
-	return roleOf(t) != hostcall.Interval || isRoutine(loop) || isRoutine(loop|writes) || isRoutine(loop|delegates) || isRoutine(loop|queries)
+	return delay > slow && background.places[t.Owner()] != nil && (roleOf(t) != hostcall.Interval || isRoutine(loopOf(t)))
 }
 
 func isRoutine(place hostcall.Place) bool { return roles[place] == hostcall.Routine }
 
-// A loop's place has one of these bits for some of its calls.
-const (
-	writes    hostcall.Place = 1 << 63 // HTTP, other than GET and HEAD
-	delegates hostcall.Place = 1 << 62 // by goroutines that it starts
-	queries   hostcall.Place = 1 << 61 // to a database; with no place, by any other goroutine
+// A loop is a goroutine or a time.AfterFunc that waits for a timer once start-up or the AfterClone
+// hooks are over, with all that it starts. It has the same name in every life.
+var (
+	founders   = map[uint64]bool{}        // those goroutines
+	loopsAlike = map[hostcall.Place]int{} // how many loops have begun with some code and period
 )
 
-// inherited holds the goroutines that waited for a timer in the snapshot.
-var inherited = map[uint64]bool{}
-
-// knownLoops holds what loopOf says of those, and of the goroutines that a life's start has left waiting for one.
-var knownLoops = map[uint64]hostcall.Place{}
-
-func knownLoop(goroutine uint64) (loop hostcall.Place, known bool) {
+// nameLoops is for a time when no request has left a timer. Loops that begin alike, as through
+// one helper, are told apart by their order.
+func nameLoops() {
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	loop, known = knownLoops[goroutine]
-	return loop, known
-}
-
-// loopOf names a goroutine alike in every life. Several loops may share their code, so
-// only one that is not from the snapshot is known by where it began.
-func loopOf(goroutine uint64, stack []uintptr) hostcall.Place {
-	if inherited[goroutine] {
-		return hostcall.Place(goroutine)
-	}
-	return hostcall.Place(runtime.FuncForPC(stack[len(stack)-2] - 1).Entry()) // the last is runtime.goexit
-}
-
-// origin names the calling goroutine.
-func origin() hostcall.Place {
-	var callers [128]uintptr
-	return loopOf(goruntime.GoroutineID(), callers[:runtime.Callers(0, callers[:])])
-}
-
-// originOf also tells a loop's reloads from what it sends.
-func originOf(service hostcall.Service, payload []byte) hostcall.Place {
-	if service == hostcall.ServiceDatabase {
-		// A pool connects in a goroutine of its own, and a trial may get no further. That
-		// is traced back only to a known loop. One that begins on first use is in no trial.
-		goroutine := goruntime.GoroutineID()
-		if loop, known := knownLoop(goroutine); known {
-			return loop | queries
-		} else if goruntime.StartedOnce(goroutine) {
-			return origin() | queries
+	timers := timersWhere(func(t *goruntime.Timer) bool { return !isDeadline(t) })
+	slices.SortFunc(timers, func(a, b *goruntime.Timer) int {
+		return cmp.Or(cmp.Compare(a.Owner().Goroutine, b.Owner().Goroutine), cmp.Compare(a.Period(), b.Period()), cmp.Compare(a.When(), b.When()))
+	})
+	for _, t := range timers {
+		goroutine := t.Owner().Goroutine
+		if founders[goroutine] || goroutine == 0 && t.Family() != 0 {
+			continue
 		}
-		return queries
+		kind := within(entryOf(t.Stack()), t.Period())
+		loopsAlike[kind]++
+		t.Found(uint64(within(kind, loopsAlike[kind])))
+		founders[goroutine] = goroutine != 0
 	}
-	if request, _ := abi.ParseRequest(payload); request.Method != http.MethodGet && request.Method != http.MethodHead {
-		return origin() | writes
-	}
-	return origin()
 }
 
-// parent returns the goroutine that started the caller's, or 0.
-func parent() (goroutine uint64) {
-	_, creator, _ := bytes.Cut(debug.Stack(), []byte(" in goroutine "))
-	_, _ = fmt.Sscan(string(creator), &goroutine)
-	return goroutine
+// within names a part of something, alike in every clone of a snapshot.
+func within[Part comparable](whole hostcall.Place, part Part) hostcall.Place {
+	return hostcall.Place(maphash.Comparable(callSeed, struct {
+		hostcall.Place
+		part Part
+	}{whole, part}))
+}
+
+// entryOf is the function that a goroutine began with, or that a timer will call.
+func entryOf(stack []uintptr) hostcall.Place {
+	return hostcall.Place(runtime.FuncForPC(stack[max(len(stack)-2, 0)] - 1).Entry()) // the last is runtime.goexit
+}
+
+// loopOf names a timer's loop. What belongs to none is known by its code.
+func loopOf(t *goruntime.Timer) hostcall.Place {
+	return cmp.Or(hostcall.Place(t.Family()), entryOf(t.Stack()))
+}
+
+// origin names the caller's loop.
+func origin() hostcall.Place {
+	if family := goruntime.Family(); family != 0 {
+		return hostcall.Place(family)
+	}
+	return ownEntry()
+}
+
+// reader names the caller within its loop. It is routine if that makes GET or HEAD calls with no request.
+func reader() hostcall.Place { return within(origin(), ownEntry()) }
+
+func ownEntry() hostcall.Place {
+	var callers [128]uintptr
+	return entryOf(callers[:runtime.Callers(0, callers[:])])
 }
 
 // A loopSurvey holds a trial clone's sightings in one round. It is nil in any other life.
@@ -141,28 +136,25 @@ func (s loopSurvey) noteTimers(kind hostcall.SightingKind, timers []*goruntime.T
 	}
 }
 
-// noteRoutineCall is for the calls that a life makes before any request.
-func noteRoutineCall(service hostcall.Service, payload []byte) {
-	noteRoutine(originOf(service, payload))
-	kind := delegates
-	if service == hostcall.ServiceDatabase {
-		kind = queries
-		noteRoutine(queries)
-	}
-	if survey != nil {
-		if loop, known := knownLoop(parent()); known {
-			noteRoutine(loop | kind)
-		}
-	}
-}
-
-func noteRoutine(place hostcall.Place) {
-	goruntime.Pin()
-	defer goruntime.Unpin()
+// markRoutine needs a caller that is pinned.
+func markRoutine(place hostcall.Place) {
 	if roles == nil {
 		roles = map[hostcall.Place]hostcall.Role{}
 	}
-	if roles[place] = hostcall.Routine; survey != nil {
+	roles[place] = hostcall.Routine
+}
+
+// noteRoutine tells a trial's node too.
+func noteRoutine(place hostcall.Place) {
+	if markRoutine(place); survey != nil {
 		survey[place] = hostcall.Sighting{Place: place, Kind: hostcall.Called, Name: "-"}
+	}
+}
+
+// noteDetail is for the places of which a program may have thousands. They must not crowd out its timers.
+func noteDetail(place hostcall.Place) {
+	const mostSightings = 512
+	if markRoutine(place); len(survey) < mostSightings {
+		noteRoutine(place)
 	}
 }

@@ -55,7 +55,7 @@ func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload b
 	case !isClone:
 		return func(r host.Result) { s.remember(subject, arguments, r) }, false
 	}
-	isReload = !inHandler && !isRoutine(origin())
+	isReload = !inHandler && !isRoutine(reader())
 	return func(r host.Result) {
 		goruntime.Pin()
 		defer goruntime.Unpin()

@@ -22,11 +22,11 @@ import (
 
 type backgroundTimers struct {
 	places map[goruntime.Owner][]hostcall.Place
-	delays map[goruntime.Owner]time.Duration // of its one-shot timer, when that was first seen
+	delays map[hostcall.Place]time.Duration // of a loop's one-shot timer, when that was first seen
 	timers map[*goruntime.Timer]bool
 }
 
-var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[goruntime.Owner]time.Duration{}, map[*goruntime.Timer]bool{}}
+var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[hostcall.Place]time.Duration{}, map[*goruntime.Timer]bool{}}
 
 // endlessLoops are those that libraries start on first use, or for each cache.
 var endlessLoops = []string{
@@ -49,21 +49,12 @@ func (b backgroundTimers) has(t *goruntime.Timer) bool {
 }
 
 func (b backgroundTimers) addPlace(t *goruntime.Timer) {
-	if b.has(t) {
-		return
+	if loop := loopOf(t); b.delays[loop] == 0 && !t.Repeats() && t.When() != held {
+		b.delays[loop] = time.Duration(t.When() - goruntime.Now())
 	}
-	owner := t.Owner()
-	if b.places[owner] == nil && !owner.Repeats && t.When() != held {
-		b.delays[owner] = time.Duration(t.When() - goruntime.Now())
+	if owner := t.Owner(); !b.has(t) {
+		b.places[owner] = append(b.places[owner], placeOf(t))
 	}
-	b.places[owner] = append(b.places[owner], placeOf(t))
-	if owner.Goroutine == 0 {
-		return
-	}
-	if function.identity == "" {
-		inherited[owner.Goroutine] = true
-	}
-	knownLoops[owner.Goroutine] = loopOf(owner.Goroutine, t.Stack())
 }
 
 // addAll is for a time when no request has left a timer. Later ones of the same
@@ -71,6 +62,7 @@ func (b backgroundTimers) addPlace(t *goruntime.Timer) {
 func (b backgroundTimers) addAll() {
 	goruntime.Pin()
 	defer goruntime.Unpin()
+	nameLoops()
 	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return !isDeadline(t) }) {
 		b.addPlace(t)
 	}
@@ -205,6 +197,14 @@ func describeWork(withTimers bool) string {
 		default:
 			counts["timer for "+runtime.FuncForPC(owner.Function).Name()]++
 		}
+	}
+	queued, holders := goruntime.Held()
+	counts["value that a request left in a channel"] = queued
+	for _, holder := range holders {
+		counts["goroutine"+startedBy(stacks(), holder)+" that keeps what a request sent it (sdk.OnFlush can send that on)"]++
+	}
+	for _, t := range timersWhere(isFilledJob) {
+		counts["slow loop"+startedBy(stacks(), t.Owner().Goroutine)+" that shares a lock with requests and got no last round (sdk.OnFlush can send on what they left it)"]++
 	}
 	var parts []string
 	for _, kind := range slices.Sorted(maps.Keys(counts)) {

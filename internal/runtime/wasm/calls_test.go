@@ -150,17 +150,24 @@ func TestReloadsStatementsDoNotHideThoseOfALoopThatBeganLater(t *testing.T) {
 }
 
 func TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines(t *testing.T) {
-	bug := testenv.KnownBug(t, "J192")
-	if sales, cutOff := startCallerRig(t).salesOfALife(t, "/delegated"); sales != "15" && cutOff == "" {
-		bug.Errorf("%s of 15 sales were stored, and nothing was cut off", sales)
+	if sales, cutOff := startCallerRig(t).salesOfALife(t, "/delegated"); sales != "15" || cutOff != "" {
+		t.Errorf("%s of 15 sales were stored, and %q was cut off", sales, cutOff)
 	}
 }
 
 func TestSlowBatcherThatSharesAHelperWithAReloadIsEmptiedOrCounted(t *testing.T) {
 	r := startCallerRig(t)
-	bug := testenv.KnownBug(t, "J204")
-	if sales, cutOff := r.salesOf(t, r.function("BATCHES", "1"), "/queue"); sales != "15" && cutOff == "" {
-		bug.Errorf("%s of 15 sales were stored, and nothing was cut off", sales)
+	if sales, cutOff := r.salesOf(t, r.function("BATCHES", "1"), "/queue"); sales != "15" || cutOff != "" {
+		t.Errorf("%s of 15 sales were stored, and %q was cut off", sales, cutOff)
+	}
+}
+
+func TestQueueUnderALockIsStoredBesideAReload(t *testing.T) {
+	r := startCallerRig(t)
+	for _, path := range []string{"/beside", "/hourly", "/delegated"} {
+		if sales, cutOff := r.salesOf(t, r.function("LOCKED", "1"), path); sales != "15" || cutOff != "" {
+			t.Errorf("%s: %s rows were stored for 15 buyers, and %q was cut off", path, sales, cutOff)
+		}
 	}
 }
 

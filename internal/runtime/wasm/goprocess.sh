@@ -102,10 +102,12 @@ edit_once() {
 	echo 'var watchOnce func(address uintptr) (done func())'
 }
 
-# A timer does not show whether it is for a length or a time. Asking how far off a time is does.
+# A timer does not show whether it is for a length or a time. Asking how far off a time is does, or for a Unix time.
 edit_time() {
 	sed -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
-		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' "$1"
+		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' \
+		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { watchUnix() }/' "$1"
+	echo 'var watchUnix func()'
 	echo 'var watchSpan func(end Time, span Duration)'
 }
 
@@ -122,15 +124,94 @@ edit_sql() {
 	END
 }
 
-case $TOOLEXEC_IMPORTPATH in database/sql | syscall | sync | time | math/rand | math/rand/v2)
+# A value that a request sends on a channel is followed until it may have left the program. The
+# goroutine that receives it holds it until it calls, sends, wakes or starts another, unlocks, or prints.
+edit_runtime2() { sed -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds bool/' "$1"; }
+
+edit_chan() {
+	sed -e 's/^.elemsize uint16$/&; marks uint8/' \
+		-e 's/^.c.elemtype = elem$/&; if !getg().ofRequest { c.marks = lasting }/' \
+		-e 's/^func chansend(.*{$/& noteSend(c)/' \
+		-e 's/^func closechan(.*{$/& passOn()/' \
+		-e 's/^func chanrecv\((.*\) {$/& noteAsking(c); selected, received = receive(c, ep, block); noteReceipt(c, received); return }; func receive\1 {/' "$1"
+	cat <<-'END'
+		const (lasting = 1 << iota; carries; listed; lends)
+		var queues [256]*hchan
+		var queueCount int
+		func noteSend(c *hchan) {
+			gp := getg()
+			if c != nil && c.elemsize > 0 && (gp.ofRequest || gp.holds) {
+				if c.marks |= carries; c.marks&(lasting|listed) == lasting && c.dataqsiz > 0 && queueCount < len(queues) {
+					c.marks |= listed
+					queues[queueCount] = c
+					queueCount++
+				}
+			}
+			gp.holds = false
+		}
+		func noteAsking(c *hchan) { if c != nil && c.marks&(lasting|lends) == lasting && getg().ofRequest { c.marks |= lends } }
+		func noteReceipt(c *hchan, received bool) { if received && c.marks&carries != 0 { getg().holds = true } }
+		//go:linkname passOn
+		func passOn() { getg().holds = false }
+		var notePassedOn func()
+		var markRequest func(bool) bool
+		var heldValues func(func(uint64)) int
+		func init() {
+			notePassedOn = passOn
+			markRequest = func(is bool) (was bool) { gp := getg(); was, gp.ofRequest = gp.ofRequest, is; return was }
+			heldValues = func(holder func(uint64)) (queued int) {
+				forEachGRace(func(gp *g) { if gp.holds && readgstatus(gp) == _Gwaiting { holder(gp.goid) } })
+				for _, c := range queues[:queueCount] { if c.marks&lends == 0 { queued += int(c.qcount) } }
+				return queued
+			}
+		}
+	END
+}
+
+edit_select() {
+	sed -e 's/^..if cas.c.timer != nil {$/if i < nsends { noteSend(cas.c) } else { noteAsking(cas.c) }; &/' \
+		-e 's/^retc:$/& if recvOK { noteReceipt(scases[casi].c, true) }/' "$1"
+}
+
+edit_proc() {
+	sed -e 's/^func goready(.*{$/& passOn()/' \
+		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, callergp.holds, newg.labels = callergp.ofRequest, false, false, firingLabels/' "$1"
+}
+
+passes_on() {
+	sed -e "s/^func $2(.*{\$/& passOn(); $3/" "$1"
+	echo '//go:linkname passOn runtime.passOn'
+	echo 'func passOn()'
+}
+edit_fs() { passes_on "$1" Write ''; }
+edit_mutex() {
+	passes_on "$1" '(m \*Mutex) Unlock' 'if watchUnlock != nil { watchUnlock(uintptr(unsafe.Pointer(m))) }'
+	echo 'var watchUnlock func(address uintptr)'
+}
+
+# The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
+edit_timers() {
+	sed -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
+		-e 's/^func (t \*timer) init(.*{$/& t.labels = getg().labels/' \
+		-e 's/^.f(arg, seq, delay)$/firingLabels = t.labels; &; firingLabels = nil/' "$1"
+	echo 'var firingLabels unsafe.Pointer'
+	echo 'var timerLabels func(*timer) *unsafe.Pointer'
+	echo 'func init() { timerLabels = func(t *timer) *unsafe.Pointer { return &t.labels } }'
+}
+
+case $TOOLEXEC_IMPORTPATH in database/sql | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
 		case $TOOLEXEC_IMPORTPATH/$file in
-		database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+		runtime/time.go) file=timers ;;
+		esac
+		case $TOOLEXEC_IMPORTPATH/$file in
+		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
+			database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
-				echo "//line $TOOLEXEC_IMPORTPATH/$file:1"
+				echo "//line $TOOLEXEC_IMPORTPATH/${argument##*/}:1"
 				"edit_${file%%[_.]*}" "$argument"
 			} >"$copy.go"
 			argument=$copy.go

@@ -109,12 +109,11 @@ func TestEndingLifeRunsNoJobBeforeItsTime(t *testing.T) {
 }
 
 func TestLoopThatSendsAsItReloadsIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J110")
 	u := newUpstream(t)
 	clone := u.subject(t, "reload and get one each tick").clone(t)
 	want := placeOrders(t, clone, 900)
 	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) && cutOff == "" {
-		bug.Errorf("of %d buyers the upstream heard of %d, and nothing was cut off", len(want), len(got))
+		t.Errorf("of %d buyers the upstream heard of %d, and nothing was cut off", len(want), len(got))
 	}
 }
 
@@ -128,12 +127,11 @@ func TestLifeWhoseLoopsHoldNothingIsRebornInPlace(t *testing.T) {
 }
 
 func TestBatcherWithNoTimerIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
 	u := newUpstream(t)
 	clone := u.subject(t, "full batches").clone(t)
 	want := placeOrders(t, clone, 3)
 	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) && cutOff == "" {
-		bug.Errorf("of %d buyers the upstream heard of %q, and nothing was cut off", len(want), got)
+		t.Errorf("of %d buyers the upstream heard of %q, and nothing was cut off", len(want), got)
 	}
 }
 
@@ -252,9 +250,8 @@ func TestPauseAsLongAsATimeoutIsCutShort(t *testing.T) {
 }
 
 func TestSleepForTheSecondsUntilAMomentLasts(t *testing.T) {
-	bug := testenv.KnownBug(t, "J191")
 	if opensEarly(t, "sleep for the seconds left") {
-		bug.Errorf("the sale opened as the life began")
+		t.Errorf("the sale opened as the life began")
 	}
 }
 

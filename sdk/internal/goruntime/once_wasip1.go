@@ -25,8 +25,12 @@ func WatchOnces() {
 		}
 		s := new(span)
 		spans = append(spans, s)
+		ofRequest := MarkRequest(false)
 		go func() { s.before = GoroutineID() }()
-		return func() { go func() { s.after = GoroutineID() }() }
+		return func() {
+			go func() { s.after = GoroutineID() }()
+			MarkRequest(ofRequest)
+		}
 	}
 }
 

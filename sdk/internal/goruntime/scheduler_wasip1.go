@@ -21,10 +21,15 @@ func Now() int64
 //go:linkname NextTimer runtime.timeSleepUntil
 func NextTimer() int64
 
-// OthersRunnable reports whether any goroutine but the caller could run now.
-//
-//go:linkname OthersRunnable runtime.pollWork
-func OthersRunnable() bool
+//go:linkname pollWork runtime.pollWork
+func pollWork() bool
+
+//go:linkname collectorPhase runtime.gcphase
+var collectorPhase uint32
+
+// OthersRunnable reports whether any goroutine but the caller could run now. The
+// garbage collector's are in no queue.
+func OthersRunnable() bool { return pollWork() || collectorPhase != 0 }
 
 //go:linkname procPin runtime.procPin
 func procPin() int

@@ -10,3 +10,8 @@ import (
 //
 //go:linkname WatchSpan time.watchSpan
 var WatchSpan func(end time.Time, span time.Duration)
+
+// WatchUnix is the same for Time.Unix and Time.UnixMilli.
+//
+//go:linkname WatchUnix time.watchUnix
+var WatchUnix func()

@@ -61,6 +61,7 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 		goruntime.Unpin()
 		return nil, err
 	}
+	goruntime.PassOn()
 	lastCall++
 	id := lastCall
 	openCalls[id] = openCall{replied, lane}

@@ -29,6 +29,9 @@ func Call(ctx context.Context, service Service, to string, payload []byte) ([]by
 	if err != nil && err != context.Canceled {
 		NoteFailure()
 	}
+	if observe := ObserveAnswer; observe != nil {
+		observe(service, payload, answer)
+	}
 	return answer, err
 }
 
@@ -41,6 +44,9 @@ func Announce(service Service, payload []byte) {
 
 // Observe, if set, hears of each call in its caller's goroutine.
 var Observe func(service Service, payload []byte)
+
+// ObserveAnswer, if set, hears how each call ended.
+var ObserveAnswer func(service Service, payload, answer []byte)
 
 var failures atomic.Uint32
 

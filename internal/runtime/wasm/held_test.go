@@ -1,0 +1,106 @@
+package wasm_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// lifeOfBuyers sends so many buyers to a path, and ends the life.
+func lifeOfBuyers(t *testing.T, background, path string, count int) (heardOf []string, cutOff string) {
+	u := newUpstream(t)
+	clone := u.subject(t, background).clone(t)
+	for buyer := range count {
+		get(t, clone, fmt.Sprint(path, "?buyer=", buyer))
+	}
+	cutOff = stop(t, clone)
+	return u.takeBuyers(), cutOff
+}
+
+func TestQueueUnderALockIsEmptiedBesideCallsThatNeedNoRequest(t *testing.T) {
+	for _, kind := range []string{"reload and one from the basket", "heartbeat and one from the basket", "one from the basket, or an empty call",
+		"hook's reload and hourly basket", "functions for a reload and an hourly basket"} {
+		t.Run(kind, func(t *testing.T) {
+			if got, cutOff := lifeOfBuyers(t, kind, "/basket", 15); len(got) != 15 || cutOff != "" {
+				t.Errorf("of 15 buyers the upstream heard of %q, and %q was cut off", got, cutOff)
+			}
+		})
+	}
+}
+
+func TestWhatARequestSentAndNoRoundGetsOutIsNamed(t *testing.T) {
+	for kind, says := range map[string]string{
+		"":                               "3 x value that a request left in a channel",
+		"hourly reload and orders":       "3 x value that a request left in a channel",
+		"hourly reload and batch":        "1 x goroutine from main.",
+		"full batches in a second stage": "1 x goroutine from main.",
+	} {
+		t.Run(kind, func(t *testing.T) {
+			if _, cutOff := lifeOfBuyers(t, kind, "/order", 3); !strings.Contains(cutOff, says) {
+				t.Errorf("%q was cut off, want %q", cutOff, says)
+			}
+		})
+	}
+}
+
+func TestChannelsAndLocksThatHoldNoWorkAreNotCounted(t *testing.T) {
+	for kind, path := range map[string]string{"": "/spare", "worker": "/order", "worker that prints": "/order", "worker with a lock": "/order",
+		"worker that reports": "/order", "worker and a count with the time": "/order",
+		"daily": "/basket", "hourly reload into the basket": "/basket", "hourly reload and basket with a hook": "/basket"} {
+		t.Run(kind, func(t *testing.T) {
+			if _, cutOff := lifeOfBuyers(t, kind, path, 3); cutOff != "" {
+				t.Errorf("%q was cut off", cutOff)
+			}
+		})
+	}
+}
+
+func TestBufferUnderALockWithNoTimerIsEmptiedOrCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	if got, cutOff := lifeOfBuyers(t, "full baskets", "/order", 3); len(got) != 3 && cutOff == "" {
+		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
+	}
+}
+
+func TestJobsBufferUnderALockIsNamed(t *testing.T) {
+	if _, cutOff := lifeOfBuyers(t, "hourly reload and basket", "/basket", 3); !strings.Contains(cutOff, "1 x slow loop from main.") {
+		t.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestBufferThatAJobEmptiesAfterASuccessIsEmptiedOrCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J110")
+	if got, cutOff := lifeOfBuyers(t, "hourly reload, and basket if that worked", "/basket", 3); len(got) != 3 && cutOff == "" {
+		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
+	}
+}
+
+func TestSleepUntilAMarginBeforeAMomentLasts(t *testing.T) {
+	if opensEarly(t, "sleep with a margin") {
+		t.Error("the sale opened as the life began")
+	}
+}
+
+func TestPauseAfterOtherLooksAtTheClockIsCutShort(t *testing.T) {
+	u := newUpstream(t)
+	if u.aged(t, "pause after a look at a token", 2*time.Hour).clone(t); !slices.Contains(u.take(), "/?reload") {
+		t.Error("the clone was ready before it had reloaded")
+	}
+}
+
+func TestSleepForTheSecondsThatAHostGaveLasts(t *testing.T) {
+	bug := testenv.KnownBug(t, "J191")
+	if opensEarly(t, "sleep for the seconds that a host gave") {
+		bug.Errorf("the sale opened as the life began")
+	}
+}
+
+func TestHandlerMayCollectGarbage(t *testing.T) {
+	clone := unruly(t).clone(t)
+	get(t, clone, "/garbage?kb=20000")
+	get(t, clone, "/collect-now")
+}

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"maps"
+	"net/http"
+	"runtime"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/sdk"
+)
+
+// A basket gets the buyer of each request to /basket. It is a queue with no channel.
+var basket struct {
+	sync.Mutex
+	buyers []string
+}
+
+// sendFromBasket sends so many buyers at most, each in a call.
+func sendFromBasket(url string, most int) {
+	basket.Lock()
+	buyers := basket.buyers[:min(most, len(basket.buyers))]
+	basket.buyers = basket.buyers[len(buyers):]
+	basket.Unlock()
+	for _, buyer := range buyers {
+		call(url + "?buyers=" + buyer)
+	}
+}
+
+func addToBasket(buyer string) {
+	basket.Lock()
+	defer basket.Unlock()
+	basket.buyers = append(basket.buyers, buyer)
+}
+
+func stamp() string { return strconv.FormatInt(time.Now().UnixNano(), 10) }
+
+//go:noinline
+func afterEach(delay time.Duration, work func()) {
+	time.AfterFunc(delay, func() { work(); afterEach(delay, work) })
+}
+
+func forEachOrder(work func(buyer string)) {
+	go func() {
+		for buyer := range orders {
+			work(buyer)
+		}
+	}()
+}
+
+// spares is a free list, which requests to /spare take from and give back to.
+var spares = make(chan []byte, 4)
+
+func init() {
+	tasks["basket"] = func(r *http.Request, _ time.Duration) {
+		addToBasket(r.FormValue("buyer"))
+		log.Print("sold")
+	}
+	tasks["collect-now"] = func(*http.Request, time.Duration) { runtime.GC() }
+	tasks["spare"] = func(*http.Request, time.Duration) {
+		select {
+		case spare := <-spares:
+			spares <- spare
+		default:
+			spares <- make([]byte, 1)
+		}
+		unread := make(chan error, 1)
+		go func() { unread <- nil }()
+	}
+	maps.Copy(loops, basketLoops)
+	maps.Copy(loops, holders)
+	maps.Copy(loops, passers)
+	maps.Copy(loops, sleepers)
+}
+
+var basketLoops = map[string]func(url string){
+	"reload and one from the basket": func(url string) {
+		every(period, func() { call(url); sendFromBasket(url, 1) })
+	},
+	"heartbeat and one from the basket": func(url string) {
+		every(period, func() { call(url + "?at=" + stamp()); sendFromBasket(url, 1) })
+	},
+	"one from the basket, or an empty call": func(url string) {
+		every(period, func() {
+			basket.Lock()
+			empty := len(basket.buyers) == 0
+			basket.Unlock()
+			if sendFromBasket(url, 1); empty {
+				call(url + "?buyers")
+			}
+		})
+	},
+	"hook's reload and hourly basket": func(url string) {
+		sdk.AfterClone(func() {
+			every(time.Hour, func() { call(url) })
+			every(time.Hour, func() { sendFromBasket(url, 100) })
+		})
+	},
+	"functions for a reload and an hourly basket": func(url string) {
+		afterEach(time.Hour, func() { call(url) })
+		afterEach(time.Hour, func() { sendFromBasket(url, 100) })
+	},
+}
+
+// holders keep orders that no round gets out.
+var holders = map[string]func(url string){
+	"hourly reload and orders": func(url string) {
+		every(time.Hour, func() { call(url); sendOrders(url) })
+	},
+	"hourly reload and batch": func(url string) {
+		go func() {
+			var batch string
+			for hourly := time.Tick(time.Hour); ; {
+				select {
+				case buyer := <-orders:
+					batch += buyer
+				case <-hourly:
+					call(url + "?batch=" + batch)
+				}
+			}
+		}()
+	},
+	"full batches in a second stage": func(url string) {
+		checked := make(chan string)
+		forEachOrder(func(buyer string) { checked <- buyer })
+		go func() {
+			for {
+				call(url + "?buyers=" + <-checked + "," + <-checked)
+			}
+		}()
+	},
+	"hourly reload and basket": func(url string) {
+		every(time.Hour, func() { call(url); sendFromBasket(url, 100) })
+	},
+	"hourly reload, and basket if that worked": func(url string) {
+		every(time.Hour, func() {
+			if _, err := http.Head(url); err == nil {
+				sendFromBasket(url, 100)
+			}
+		})
+	},
+	"full baskets": func(url string) {
+		forEachOrder(func(buyer string) {
+			if addToBasket(buyer); len(basket.buyers) == 2 {
+				sendFromBasket(url, 2)
+			}
+		})
+	},
+}
+
+// passers keep nothing that they meant to send.
+var passers = map[string]func(url string){
+	"worker":             func(url string) { forEachOrder(func(buyer string) { call(url + "?buyers=" + buyer) }) },
+	"worker that prints": func(string) { forEachOrder(func(buyer string) { fmt.Println(buyer) }) },
+	"worker with a lock": func(string) { forEachOrder(addToBasket) },
+	"worker that reports": func(url string) {
+		results := make(chan string, 100)
+		forEachOrder(func(buyer string) { results <- read(url + "?buyers=" + buyer) })
+		go func() {
+			for range results {
+			}
+		}()
+	},
+	"hourly reload into the basket": func(url string) {
+		every(time.Hour, func() {
+			if _, err := http.Head(url); err != nil {
+				log.Print(err)
+			} else {
+				addToBasket("")
+			}
+		})
+	},
+	"hourly reload and basket with a hook": func(url string) {
+		every(time.Hour, func() { call(url); sendFromBasket(url, 100) })
+		sdk.OnFlush(func(context.Context) { sendFromBasket(url, 100) })
+	},
+	"worker and a count with the time": func(url string) {
+		forEachOrder(addToBasket)
+		every(period, func() {
+			basket.Lock()
+			count := len(basket.buyers)
+			basket.Unlock()
+			call(fmt.Sprint(url, "/counts/", stamp(), "?count=", count))
+		})
+	},
+}
+
+// sleepers sleep after a call that succeeds. All but the last wait for a sale's opening.
+var sleepers = map[string]func(url string){
+	"sleep with a margin": func(url string) {
+		sleepAfter(url, "?open", func() time.Duration { return time.Until(time.Now().Add(20*time.Minute)) - time.Minute })
+	},
+	"sleep for the seconds that a host gave": func(url string) {
+		sleepAfter(url, "?open", func() time.Duration { return 1200 * time.Second })
+	},
+	"pause after a look at a token": func(url string) {
+		sleepAfter(url, "?reload", func() time.Duration {
+			fmt.Fprintln(io.Discard, time.Until(time.Now().Add(time.Hour)), time.Since(time.Now()))
+			return 30*time.Second + time.Duration(time.Now().UnixNano()%1e9)
+		})
+	},
+}
+
+func sleepAfter(url, query string, length func() time.Duration) {
+	every(time.Hour, func() {
+		if _, err := http.Head(url); err == nil {
+			time.Sleep(length())
+			call(url + query)
+		}
+	})
+}

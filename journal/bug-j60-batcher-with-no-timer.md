@@ -1,0 +1,27 @@
+# J60: a batcher with no timer lost its rest unseen (open in part)
+
+**How it showed.** A goroutine sent orders in pairs. The third of three was lost as the life ended, and nothing was counted.
+
+**Cause.** Parked on its channel, it looked like an idle worker.
+
+**Fix.** Nothing can make it send, and a server loses the same on SIGTERM, so the loss is now counted and logged. The build edits Go's runtime to follow what a request sends on a
+channel. The goroutine that receives it holds it until it does something by which it could leave: a call, a send, an unlock, a print, or starting or waking a goroutine. At a life's end
+each holder is named, and so is what lies in a channel that requests send on, but neither made nor receive from.
+
+**Tests.** `TestBatcherWithNoTimerIsEmptiedOrCounted`, `TestWhatARequestSentAndNoRoundGetsOutIsNamed`, and for harmless programs `TestChannelsAndLocksThatHoldNoWorkAreNotCounted`.
+
+**Cost.** A function call in each channel operation and unlock. A goroutine that only adds to a total of its own, or drops a value, is counted too; its instance is then replaced and not reborn, with no wait.
+
+**What is left.** A buffer under a lock (`TestBufferUnderALockWithNoTimerIsEmptiedOrCounted`, an expected failure). Until its 500th entry, a program that sends each 500 does exactly what one
+does that keeps the last 500 for a page of recent sales. Counting both would count every program with a cache. By reading, a value is not followed either if a `time.AfterFunc` sends it, and
+what lies in a channel is not counted if requests also receive from it.
+
+**Collecting garbage in place of a rebirth** would make this loss rarer, and was measured: the checkout example, one worker on a busy machine, six collections each, a life's worth of requests apart.
+
+| Heap | A life's requests | Rebirth | Collection, processor time | Private memory, reborn | Collected |
+|---|---|---|---|---|---|
+| 20 MB | about 15,000 | 1 to 11 ms | 10 to 14 ms | 45 MB at most | 45 MB |
+| 600 MB | about 6,000 | 1 to 2 ms | 236 ms, then 158 to 174 | 41 MB at most | 64 MB |
+
+It was not built. It is cheap on the small heap. On the large one it takes most of the example's 250 ms deadline, and by reading it needs the whole image on the node. Every scale-in and release
+would still lose the rest. It is worth trying for small heaps.

@@ -1,0 +1,53 @@
+package goruntime
+
+import _ "unsafe" // for go:linkname
+
+// These mirror variables that forktree's build adds to package runtime. They are nil in any other build.
+
+//go:linkname markRequest runtime.markRequest
+var markRequest func(is bool) (was bool)
+
+//go:linkname notePassedOn runtime.notePassedOn
+var notePassedOn func()
+
+//go:linkname heldValues runtime.heldValues
+var heldValues func(holder func(goroutine uint64)) (queued int)
+
+// MarkRequest says whether the caller, and the goroutines that it will start, work for a request.
+func MarkRequest(is bool) (was bool) { return markRequest != nil && markRequest(is) }
+
+// PassOn says that what the caller has received may now leave the program.
+func PassOn() {
+	if notePassedOn != nil {
+		notePassedOn()
+	}
+}
+
+// Held finds what requests have sent on channels, and is still in the program. queued counts
+// the values in channels that no request made or receives from. The holders have received a
+// value, and then done nothing by which it could have left them.
+func Held() (queued int, holders []uint64) {
+	if heldValues == nil {
+		return 0, nil
+	}
+	Pin()
+	defer Unpin()
+	queued = heldValues(func(goroutine uint64) { holders = append(holders, goroutine) })
+	return queued, holders
+}
+
+// OfRequest reports whether the caller works for a request.
+func OfRequest() bool {
+	was := MarkRequest(false)
+	MarkRequest(was)
+	return was
+}
+
+// WatchUnlock mirrors a variable that forktree's build adds to the mutex. Unless it is nil, each
+// Unlock calls it first. An RUnlock does not.
+//
+//go:linkname WatchUnlock internal/sync.watchUnlock
+var WatchUnlock func(address uintptr)
+
+// IsInherited reports whether an object is from the snapshot, and so has this address in every life.
+func IsInherited(address uintptr) bool { return address < top }

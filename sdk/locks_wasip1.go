@@ -1,0 +1,80 @@
+package sdk
+
+import (
+	"runtime"
+	"runtime/debug"
+	"strings"
+
+	"github.com/forktree/forktree/internal/abi/hostcall"
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+)
+
+// A job gets no last round, and may be what empties a buffer. Then it takes that buffer's lock even in
+// a trial, where every call fails, while a reload takes its lock to store what a call has brought.
+
+// lockPlace is like no place that stands for code.
+func lockPlace(address uintptr) hostcall.Place { return hostcall.Place(address) | 1<<63 }
+
+// surveyLocks has a trial note which locks each loop takes in the program's own code.
+func surveyLocks() {
+	module := "main"
+	if build, known := debug.ReadBuildInfo(); known {
+		module = build.Main.Path
+	}
+	goruntime.WatchUnlock = func(address uintptr) {
+		loop := hostcall.Place(goruntime.Family())
+		if loop == 0 || !goruntime.IsInherited(address) {
+			return
+		}
+		if name := unlocker(); strings.HasPrefix(name, "main.") || strings.HasPrefix(name, module+"/") && !strings.HasPrefix(name, sdkPath) {
+			goruntime.Pin()
+			defer goruntime.Unpin()
+			noteDetail(lockPlace(address))
+			noteDetail(within(loop, address))
+		}
+	}
+}
+
+const sdkPath = "github.com/forktree/forktree/sdk"
+
+// unlocker names the function that has called Unlock, for a goruntime.WatchUnlock.
+func unlocker() string {
+	var callers [8]uintptr
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])]); ; {
+		frame, more := frames.Next()
+		if pkg, _, _ := strings.Cut(frame.Function, "."); !more || pkg != "sync" && pkg != "internal/sync" && pkg != "runtime" {
+			return frame.Function
+		}
+	}
+}
+
+// filled holds those of the loops' locks that a request has had, and no flush hook since.
+var filled = map[uintptr]bool{}
+
+// watchLocks is for a life that has caught up.
+func watchLocks() {
+	if len(timersWhere(isJob)) == 0 {
+		return
+	}
+	goruntime.WatchUnlock = func(address uintptr) {
+		goruntime.Pin()
+		defer goruntime.Unpin()
+		switch {
+		case !isRoutine(lockPlace(address)):
+		case goruntime.OfRequest():
+			filled[address] = true
+		case flushing.Load() > 0:
+			delete(filled, address)
+		}
+	}
+}
+
+// isFilledJob reports whether a timer is that of a job for which requests may have left something.
+func isFilledJob(t *goruntime.Timer) bool {
+	for address := range filled {
+		if isRoutine(within(loopOf(t), address)) && isJob(t) {
+			return true
+		}
+	}
+	return false
+}
