@@ -109,18 +109,13 @@ func (s *startUpReads) end() {
 
 func (s *startUpReads) remain() bool { return len(s.results) > 0 && function.identity != "" }
 
-// await returns when no reload is open, nor about to be.
-func (s *startUpReads) await(ctx context.Context) {
-	for ctx.Err() == nil {
-		goruntime.Pin()
-		open, ended := s.open, s.ended
-		goruntime.Unpin()
-		if open == 0 {
-			return
-		}
+// await returns when no reload is open, nor about to be. ended is from before the caller's last Yield.
+func (s *startUpReads) await(ctx context.Context, ended chan struct{}) {
+	for ctx.Err() == nil && (s.open > 0 || s.ended != ended) {
 		select {
 		case <-ended:
-			host.Yield() // a reload may have several calls
+			ended = s.ended
+			host.Yield() // the reload takes its answer, and may make another call
 		case <-ctx.Done():
 		}
 	}
@@ -184,12 +179,12 @@ func (s *server) checkData(writes bool) error {
 	if inHandler && f.stale != nil {
 		return f.stale
 	}
-	news := startUp.news
+	news, ended := startUp.news, startUp.ended
 	host.Yield() // a goroutine that the handler has started gets as far as its call
 	if !inHandler && (s.data != f || goruntime.GoroutineID() <= f.earlier || creator() != s.goroutine) {
 		return nil // it does another's work
 	}
-	if startUp.await(f.ctx); startUp.news != news && s.data == f && !f.isSample() { // no client sees a sample's answer
+	if startUp.await(f.ctx, ended); startUp.news != news && s.data == f && !f.isSample() { // no client sees a sample's answer
 		f.stale = startUp.staleError()
 	}
 	f.wrote = f.wrote || writes && f.stale == nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/sdk"
@@ -75,6 +76,15 @@ func leavesState(batch *pgx.Batch) (leaves bool) {
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
 	return admit(ctx, conn)
 }
+
+// TraceAcquireStart is in the caller's goroutine, where a pool connects in one of its own. A
+// refusal lasts, and fails the statement.
+func (guard) TraceAcquireStart(ctx context.Context, _ *pgxpool.Pool, _ pgxpool.TraceAcquireStartData) context.Context {
+	_ = host.Allow(false)
+	return ctx
+}
+
+func (guard) TraceAcquireEnd(context.Context, *pgxpool.Pool, pgxpool.TraceAcquireEndData) {}
 
 // retriedClasses are the SQLSTATE classes of a lost connection, a transaction that
 // was rolled back, and a server that is full, busy or stopping.

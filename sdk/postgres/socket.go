@@ -148,8 +148,8 @@ func (s *socket) interrupted() error {
 // start needs the lock.
 func (s *socket) start(steps abi.Step, data []byte) {
 	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
-	if steps&abi.Send != 0 {
-		if err := host.Allow(!s.harmless); err != nil {
+	if steps&(abi.Greet|abi.Send) != 0 { // a reload could end unseen while the caller connects
+		if err := host.Allow(steps != abi.Greet && !s.harmless); err != nil {
 			s.err = cmp.Or(s.err, err)
 			return
 		}
