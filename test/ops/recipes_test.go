@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -26,6 +27,13 @@ func awaitStoredTwice(t *testing.T, cluster *local.Cluster, revisions []*apiv1.F
 	})
 }
 
+func backUpSnapshots(t *testing.T, cluster *local.Cluster, backup string) {
+	for _, node := range cluster.Nodes {
+		must(t, os.MkdirAll(filepath.Join(backup, node.Name), 0o700))
+		run(t, exec.Command("cp", "-au", filepath.Join(node.Dir(), "snapshots"), filepath.Join(backup, node.Name)))
+	}
+}
+
 func TestBackupHoldsEveryKeptRevision(t *testing.T) {
 	t.Parallel()
 	store, backup := newEtcd(t), t.TempDir()
@@ -33,16 +41,10 @@ func TestBackupHoldsEveryKeptRevision(t *testing.T) {
 	cluster := clustertest.Start(t, store.cluster([]int{3, 3}, noImages))
 	kept := deployEchoVia(t, cluster, "s0-n0", "s0-n1", "s0-n2")
 
-	copySnapshots := func() {
-		for _, node := range cluster.Nodes {
-			must(t, os.MkdirAll(filepath.Join(backup, node.Name), 0o700))
-			run(t, exec.Command("cp", "-au", filepath.Join(node.Dir(), "snapshots"), filepath.Join(backup, node.Name)))
-		}
-	}
-	copySnapshots()
+	backUpSnapshots(t, cluster, backup)
 	run(t, exec.Command("etcdctl", "--endpoints", store.url, "--cacert", store.cert, "--cert", store.cert, "--key", store.key,
 		"snapshot", "save", filepath.Join(backup, "etcd.db")))
-	copySnapshots()
+	backUpSnapshots(t, cluster, backup)
 	killEtcd()
 	destroy(t, cluster)
 
@@ -60,6 +62,37 @@ func TestBackupHoldsEveryKeptRevision(t *testing.T) {
 	run(t, forktree(t, cluster, "status"))
 	mustServeEach(t, cluster, kept, askEcho(t, returning[0]))
 	awaitStoredTwice(t, cluster, kept)
+}
+
+func TestBackupOfEmbeddedEtcdHoldsEveryKeptRevision(t *testing.T) {
+	for name, voters := range map[string][]string{"one voter": {"s0-n0"}, "three voters": {"s0-n0", "s0-n1", "s1-n0"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := clustertest.Start(t, local.Config{
+				Sites: []int{3, 2}, Args: []string{noImages},
+				Customize: func(node *local.NodeSpec) { node.Voter = slices.Contains(voters, node.Name) },
+			})
+			kept := deployEchoVia(t, cluster, "s0-n1", "s0-n2", "s1-n1")
+			voter, backup, folder := cluster.Node(voters[0]), t.TempDir(), filepath.Join(t.TempDir(), "data")
+			backUpSnapshots(t, cluster, backup)
+			must(t, voter.Stop(patience))
+			run(t, exec.Command("cp", "-a", voter.Dir(), folder))
+			clustertest.Restart(t, voter)
+			backUpSnapshots(t, cluster, backup)
+			destroy(t, cluster)
+
+			for _, node := range cluster.Nodes {
+				if node.Voter {
+					run(t, exec.Command("cp", "-a", folder, node.Dir()))
+				}
+				must(t, os.MkdirAll(node.Dir(), 0o700))
+				run(t, exec.Command("cp", "-au", filepath.Join(backup, node.Name, "snapshots"), node.Dir()))
+			}
+			clustertest.Restart(t, cluster.Nodes...)
+			mustServeEach(t, cluster, kept, askEcho(t, cluster.Node("s1-n1")))
+			awaitStoredTwice(t, cluster, kept)
+		})
+	}
 }
 
 func TestFormerTokenCanBeThrownAwayOnceEveryNodeIsReady(t *testing.T) {
