@@ -22,6 +22,7 @@ func loneVoterWithOldFolder(t *testing.T) (c *cluster, a *resident, old disk, re
 	lone.kill()
 	old = lone.saveDisk()
 	c.start()
+	must(t, node.Ping(patient(t))) // so it has vouched; the voter's node may have opened on its copy alone
 	node.stop()
 	return c, a, old, release
 }
