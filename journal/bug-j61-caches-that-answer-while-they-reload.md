@@ -8,7 +8,7 @@ another goroutine, and every request after a reload that had failed.
 **Fix.** It remembers the results of all HTTP calls and lone queries of `init` and of the sample's handler. A request is checked at each call and at its answer, until it has written something.
 So are the writes of goroutines that its handler started. Their reads pass, or a handler that waits for several at once would fail for nothing. A reload that fails ends the life, through the new import `retire`.
 
-As first written, a reload could end unseen while the handler opened a connection, and `TestCallsToHostsAndDatabases` failed once. The check now comes before that too.
+As first written, a reload could end unseen while the handler opened a connection, and `TestCallsToHostsAndDatabases` failed once. The check now comes before that too. A ticker's first reload from a database failed requests as well (`TestTickersReloadFromADatabaseFailsNoRequest`).
 
 **Tests.** Those in `stale_test.go`. `TestRequestThatCallsBeforeItReadsACacheGetsNoOldData` was an expected failure.
 

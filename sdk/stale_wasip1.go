@@ -55,7 +55,8 @@ func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload b
 	case !isClone:
 		return func(r host.Result) { s.remember(subject, arguments, r) }, false
 	}
-	isReload = !inHandler && !isRoutine(reader())
+	// A loop that reads with no request too has been caught up with.
+	isReload = !inHandler && !isRoutine(reader()) && (read.Gets || !isRoutine(origin()))
 	return func(r host.Result) {
 		goruntime.Pin()
 		defer goruntime.Unpin()

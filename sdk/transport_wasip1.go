@@ -71,7 +71,7 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var response abi.Response
 	url := r.URL.String()
-	done, isReload := host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Arguments: func() []byte { return body }})
+	done, isReload := host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
 	if isReload {
 		defer host.Expect()()
 	}

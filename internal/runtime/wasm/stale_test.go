@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
@@ -131,6 +132,24 @@ func TestCacheFromADatabaseGivesNoOldData(t *testing.T) {
 			must(r.server.Exec(t.Context(), "DELETE FROM sales"))
 		})
 	}
+}
+
+func TestTickersReloadFromADatabaseFailsNoRequest(t *testing.T) {
+	r := startCallerRig(t)
+	fn := r.function("CACHE", "a ticker")
+	fn.Grace = time.Second // so that the life begins before the first tick
+	clone, err := r.deploy(t, fn)
+	if err == nil {
+		_, err = r.server.Exec(t.Context(), "INSERT INTO sales VALUES ('ann')")
+	}
+	var instance runtime.Instance
+	if err == nil {
+		instance, err = clone()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "the ticker has reloaded", func() bool { return get(t, instance, "/") == "1" })
 }
 
 func TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData(t *testing.T) {

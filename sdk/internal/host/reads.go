@@ -4,6 +4,7 @@ package host
 type Read struct {
 	From      string        // a host or a database, for a log
 	Subject   string        // what is asked, and where
+	Gets      bool          // it is a GET
 	Arguments func() []byte // the rest of the question, which is seldom needed
 }
 

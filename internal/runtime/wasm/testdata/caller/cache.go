@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/forktree/forktree/sdk/postgres"
 )
@@ -17,6 +18,14 @@ func newCache(through string) http.Handler {
 	if through == "pool" {
 		pool, _ := postgres.OpenPool("orders")
 		load = func() { pool.QueryRow(context.Background(), query, "nobody").Scan(&sales) }
+	}
+	if through == "a ticker" {
+		load = func() { db.QueryRow("SELECT count(*) FROM sales, pg_sleep(0.3)").Scan(&sales) }
+		go func() {
+			for range time.Tick(8 * time.Second) {
+				load()
+			}
+		}()
 	}
 	load()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
