@@ -10,7 +10,8 @@ each holder is named, and so is what lies in a channel that requests send on, bu
 
 **Tests.** `TestBatcherWithNoTimerIsEmptiedOrCounted`, `TestWhatARequestSentAndNoRoundGetsOutIsNamed`, and for harmless programs `TestChannelsAndLocksThatHoldNoWorkAreNotCounted`.
 
-**Cost.** A function call in each channel operation and unlock. A goroutine that only adds to a total of its own, or drops a value, is counted too; its instance is then replaced and not reborn, with no wait.
+**Cost.** A function call in each channel operation and unlock. An empty request took the worker 70 to 83 µs, and 73 to 76 before (three runs each, on a busy machine).
+A goroutine that only adds to a total of its own, or drops a value, is counted too; its instance is then replaced and not reborn, with no wait.
 
 **What is left.** A buffer under a lock (`TestBufferUnderALockWithNoTimerIsEmptiedOrCounted`, an expected failure). Until its 500th entry, a program that sends each 500 does exactly what one
 does that keeps the last 500 for a page of recent sales. Counting both would count every program with a cache. By reading, a value is not followed either if a `time.AfterFunc` sends it, and
