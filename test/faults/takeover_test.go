@@ -202,12 +202,8 @@ func TestNodeThatRefreshesOutpaceIsNamedAndThenForwards(t *testing.T) {
 	}
 	for _, args := range [][]string{{"snapshot", checkout, "--wait", "3s"}, {"status"}} {
 		// On a crowded machine the limit may have passed by now.
-		said, err := r.command(args...)
-		if !strings.Contains(said, slow) && r.answer(slow) == first.Snapshot {
+		if said, _ := r.command(args...); !strings.Contains(said, slow) && r.answer(slow) == first.Snapshot {
 			t.Errorf("%v does not name %s, which still sells revision 1:\n%s", args, slow, said)
-		}
-		if args[0] == "status" && err == nil && (strings.Contains(said, "still serves") || r.answer(slow) == first.Snapshot) {
-			t.Errorf("status succeeds while %s sells revision 1:\n%s", slow, said)
 		}
 	}
 	clustertest.Eventually(t, func() error {

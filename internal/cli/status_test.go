@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/forktree/forktree/internal/api/apiv1"
+	"github.com/forktree/forktree/internal/identity"
+)
+
+// A laggingFleet has a node that is behind in so many of its answers.
+type laggingFleet struct {
+	apiv1.UnimplementedFleetServiceHandler
+	answers atomic.Int64
+}
+
+func (f *laggingFleet) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.FunctionsResponse, error) {
+	return &apiv1.FunctionsResponse{}, nil
+}
+
+func (f *laggingFleet) Status(context.Context, *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
+	if f.answers.Add(-1) < 0 {
+		return &apiv1.StatusResponse{}, nil
+	}
+	return &apiv1.StatusResponse{Laggards: []*apiv1.Laggard{{Node: "a", MayServe: true, Text: "a still serves revision 1 of shop"}}}, nil
+}
+
+func TestStatusFailsWhileANodeStaysBehind(t *testing.T) {
+	fleet, token := &laggingFleet{}, identity.NewToken()
+	mux := http.NewServeMux()
+	mux.Handle(apiv1.NewFleetServiceHandler(fleet))
+	server := httptest.NewUnstartedServer(mux)
+	var err error
+	if server.TLS, err = identity.APIServerTLS(token); err != nil {
+		t.Fatal(err)
+	}
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	t.Setenv(apiEnv, server.URL)
+	t.Setenv(apiTokenEnv, identity.APIToken(token))
+
+	for answers, behind := range map[int64]bool{0: false, 1 << 20: true} {
+		fleet.answers.Store(answers)
+		var said strings.Builder
+		cmd := statusCommand()
+		cmd.SetArgs([]string{})
+		cmd.SetOut(&said)
+		cmd.SetErr(&said)
+		if err := cmd.ExecuteContext(t.Context()); (err != nil) != behind || strings.Contains(said.String(), "a still serves") != behind {
+			t.Errorf("with a node behind for %d answers, status gives %v and says:\n%s", answers, err, &said)
+		}
+	}
+}
