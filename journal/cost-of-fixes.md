@@ -14,5 +14,20 @@ on one machine of 32 cores that ran nothing else. Figures are the median, and th
 
 A request may cost about 8% more, but the ranges overlap. An idle voter does cost more, presumably for the probes that now find a stalled one.
 
-Cloned servers, deploys, large fleets and separate machines were not measured. The largest cost expected there is [C8's](bug-c8-heap-in-anothers-socket.md): an image that a server has
+## Cloned servers
+
+`onsale-16 --standby on`, 1cf09d3 against 6d31f46, in the same way. Every promise was kept in all twelve runs, and what was lost was refused, but for under 1% that came late.
+
+| Lost | 1cf09d3 | 6d31f46 |
+|---|---|---|
+| Node.js | 23% (23 to 30) | 30% (25 to 38) |
+| Java | 36% (35 to 43) | 57% (56 to 58) |
+
+**Java loses clearly more since the fixes.** Which fix costs that was not found. Sending `Connection: close` again did not help, in one run on a busy machine.
+
+No stall or wrong count showed behind either loss. In every run the quota of 96 was all but filled within 2 s of the ramp's start, no scale-out failed, and every second had answers.
+The machine is short of processor time: over a whole run, calm seconds included, its cores were 74 to 89% busy. In a profile of the Java ramp, taken beside other work, the clones' compilers
+had a quarter of all cycles, more than the nodes and the load generator together. So each clone compiles anew what its parent had compiled, or had never needed.
+
+Deploys, large fleets and separate machines were not measured. The largest cost expected there is [C8's](bug-c8-heap-in-anothers-socket.md): an image that a server has
 run from is freed and not overwritten, which earlier figures put at 770 ms against 139 for 600 MB.

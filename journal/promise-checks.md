@@ -19,6 +19,7 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 016443b | `faults`, `skew`, `servers`, `runtimes`, `commands` | 270105 | 29 to 73 | held: 116,152 requests, 95 faults |
 | 7f959a7 | all 36, three at a time | 270201 | 5 to 61, median 30 | held: 320,495 requests, 333 faults, 838 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
 | f2e8121 | `runtimes`, `faults` | 270202 | 3 to 7 | held: 61,159 requests, 32 faults |
+| 9a63a66 | `runtimes`, `faults` | 270301 | not noted | held: 57,871 requests |
 
 ## The quota
 
