@@ -190,10 +190,11 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 			}
 		},
 		"Rust's ThreadRng": func(t *testing.T) { // its state as rand 0.8 lays it out, after some blocks
-			const state = `import struct; area[:64] = os.urandom(32) + struct.pack("4Q", %d, 0, 65536, 65536 - 64 * %[1]d)`
+			const state = `import struct; area[:64] = bytes(range(1, 256, 8)) + struct.pack("4Q", %d, 0, 65536, 65536 - 64 * %[1]d)`
 			expectRefusal(t, "shared_generators: [ThreadRng]", nil, fmt.Sprintf(state, 4))
 			mustDeployShop(t, nil, fmt.Sprintf(state, 4), func(fn *manifest.Function) { fn.SharedGenerators = []string{"ThreadRng"} })
 			mustDeployShop(t, nil, fmt.Sprintf(state, 0))
+			mustDeployShop(t, nil, `import struct; area[:64] = struct.pack("8Q", base, base + 8, 7, id(area), 1024, 0, 65536, 0)`)
 		},
 		"a lock library": func(t *testing.T) {
 			const loads = `loaded = "org/redisson/RedissonLock"`

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
+	"unicode/utf8"
 )
 
 const (
@@ -34,17 +36,25 @@ var statefulLibraries = []struct{ trace, name, advice string }{
 // has not seeds itself in each clone. Four words follow its key: the blocks that it has made, a stream
 // of 0, the bytes after which it is seeded again, and those that are left until then.
 func hasThreadRng(memory []byte) bool {
-	const word, threshold, blockSize, blocksAtOnce = 8, 64 << 10, 64, 4
-	for ; len(memory) >= 4*word; memory = memory[2*word:] { // the state is aligned so
-		if binary.NativeEndian.Uint64(memory[2*word:]) != threshold || binary.NativeEndian.Uint64(memory[word:]) != 0 {
+	const keySize, word, threshold, blockSize, blocksAtOnce = 32, 8, 64 << 10, 64, 4
+	for ; len(memory) >= keySize+4*word; memory = memory[2*word:] { // the state is aligned so
+		words := memory[keySize:]
+		if binary.NativeEndian.Uint64(words[2*word:]) != threshold || binary.NativeEndian.Uint64(words[word:]) != 0 {
 			continue
 		}
-		blocks, left := binary.NativeEndian.Uint64(memory), binary.NativeEndian.Uint64(memory[3*word:])
-		if blocks > 0 && blocks <= threshold/blockSize && blocks%blocksAtOnce == 0 && left == threshold-blocks*blockSize {
+		blocks, left := binary.NativeEndian.Uint64(words), binary.NativeEndian.Uint64(words[3*word:])
+		if blocks > 0 && blocks <= threshold/blockSize && blocks%blocksAtOnce == 0 && left == threshold-blocks*blockSize && looksDrawn(memory[:keySize]) {
 			return true
 		}
 	}
 	return false
+}
+
+// looksDrawn tells 32 random bytes from numbers, addresses and text. A JVM has such counters after those.
+func looksDrawn(key []byte) bool {
+	const mostZeros, leastValues = 4, 20
+	values := slices.Compact(slices.Sorted(slices.Values(key)))
+	return bytes.Count(key, []byte{0}) <= mostZeros && len(values) >= leastValues && values[len(values)-1] >= utf8.RuneSelf
 }
 
 // examineMemory finds libraries that the sample request may not reach, and so the
