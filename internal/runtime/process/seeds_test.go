@@ -189,12 +189,29 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 				}
 			}
 		},
-		"Rust's ThreadRng": func(t *testing.T) { // its state as rand 0.8 lays it out, after some blocks
-			const state = `import struct; area[:64] = bytes(range(1, 256, 8)) + struct.pack("4Q", %d, 0, 65536, 65536 - 64 * %[1]d)`
-			expectRefusal(t, "shared_generators: [ThreadRng]", nil, fmt.Sprintf(state, 4))
-			mustDeployShop(t, nil, fmt.Sprintf(state, 4), func(fn *manifest.Function) { fn.SharedGenerators = []string{"ThreadRng"} })
-			mustDeployShop(t, nil, fmt.Sprintf(state, 0))
-			mustDeployShop(t, nil, `import struct; area[:64] = struct.pack("8Q", base, base + 8, 7, id(area), 1024, 0, 65536, 0)`)
+		"Rust's ThreadRng": func(t *testing.T) { // its state as rand 0.8 lays it out, and its message in a library
+			testenv.Tool(t, "gcc")
+			deploy := func(key string, blocks int, message string, excused ...string) string {
+				source := fmt.Sprintf(`import ctypes, http.server, mmap, struct
+ctypes.CDLL("./rand.so"); state = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE)
+state[:64] = %s + struct.pack("4Q", %d, 0, 65536, 65536 - 64 * %[2]d)
+class Handler(http.server.SimpleHTTPRequestHandler): do_POST = http.server.SimpleHTTPRequestHandler.do_GET
+http.server.HTTPServer(("127.0.0.1", 8080), Handler).serve_forever()`, key, blocks)
+				_, err := deploySource(t, "shop.py", source, `echo 'const char text[] = "`+message+`";' | gcc -shared -o rand.so -xc -`, []string{"python3", "shop.py"},
+					func(fn *manifest.Function) { fn.SharedGenerators = excused })
+				return fmt.Sprint(err)
+			}
+			const key, message = "bytes(range(1, 256, 8))", "could not initialize thread_rng: "
+			if got := deploy(key, 4, message); !strings.Contains(got, "shared_generators: [ThreadRng]") {
+				t.Errorf("got %s", got)
+			}
+			for name, got := range map[string]string{
+				"excused": deploy(key, 4, message, "ThreadRng"), "unused": deploy(key, 0, message), "no key": deploy("bytes(32)", 4, message), "no Rust": deploy(key, 4, "other"),
+			} {
+				if got != "<nil>" {
+					t.Errorf("%s: %s", name, got)
+				}
+			}
 		},
 		"a lock library": func(t *testing.T) {
 			const loads = `loaded = "org/redisson/RedissonLock"`

@@ -69,6 +69,9 @@ func Examine(server Server, warn func(string)) error {
 		}
 	}
 	err := errors.Join(examineFiles(server, note, refuse), examineMemory(server.Memory, note, refuse))
+	if shared[threadRng] != "" && !linksThreadRng(server) {
+		delete(shared, threadRng)
+	}
 	slices.Sort(warnings)
 	for _, warning := range slices.Compact(warnings) {
 		warn(warning)

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"unicode/utf8"
@@ -15,6 +17,8 @@ const (
 	stockMark = "forktree\x00stock\x00"
 	// maxNote and maxStocks bound the bytes of one note, and how many are reported.
 	maxNote, maxStocks = 1024, 10
+
+	threadRng = "ThreadRng"
 
 	objectIDAdvice = "ObjectId counts on from the snapshot in every clone; let the database make the id, or make one of 12 random bytes"
 	ownerAdvice    = "its locks name their owner by an id from start-up, so every clone would hold each at once; make the client anew in the after_clone hook"
@@ -50,6 +54,29 @@ func hasThreadRng(memory []byte) bool {
 	return false
 }
 
+// linksThreadRng reports whether a file that the server has mapped has that generator's message of failure.
+func linksThreadRng(server Server) bool {
+	seen, budget := map[string]bool{}, int64(maxExamined)
+	for _, pid := range server.PIDs {
+		links, _ := filepath.Glob(fmt.Sprintf("%s/%d/map_files/*", server.Proc, pid)) // the pattern is well formed
+		for _, link := range links {
+			name, _ := os.Readlink(link)
+			if seen[name] {
+				continue
+			}
+			seen[name] = true
+			if file := openProgram(link, &budget); file != nil {
+				constants := file.section(".rodata")
+				file.close()
+				if bytes.Contains(constants, []byte("could not initialize thread_rng")) || bytes.Contains(constants, []byte("could not initialize ThreadRng")) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // looksDrawn tells 32 random bytes from numbers, addresses and text. A JVM has such counters after those.
 func looksDrawn(key []byte) bool {
 	const mostZeros, leastValues = 4, 20
@@ -70,7 +97,7 @@ func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advi
 			}
 		}
 		if hasThreadRng(buffer[:n]) {
-			refuse("ThreadRng", "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
+			refuse(threadRng, "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
 		}
 		if bytes.Contains(buffer[:n], []byte("randomblob(")) || bytes.Contains(buffer[:n], []byte("RANDOMBLOB(")) {
 			warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
