@@ -11,3 +11,5 @@
 **Cost and limits.** A round trip to the node for each thread, and 8 bytes read for each shared page; neither was timed. The order of calls in CRIU was read in 3.17.1, and only that was run. With another order the check fails the clone.
 
 **Second reading.** Ran the reproduction (none wrong of 508 lazy clones) and 2,400 clones of the fuzzer on a crowded machine, and found nothing. Other versions of CRIU were not tried.
+
+**Once more,** after the fixes of J121 and [J263](bug-j263-descriptors-unchecked.md): 2,000 lazy clones each of the C server and of gunicorn with two workers and `PYTHONFAULTHANDLER=1`, half from sparse images, again gave no wrong answer, failed start or spoilt image.

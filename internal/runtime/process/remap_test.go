@@ -55,9 +55,9 @@ func TestFuzzedMemoryMapMatchesItsModel(t *testing.T) {
 	remapping{work: "fuzz", mayBeUnsure: 0.25}.run(t, allModes)
 }
 
-// A shared page stays in doubt even once it has been touched, so here that is about two clones in five.
+// A shared page stays in doubt even once it has been touched, so here that is about one clone in three.
 func TestFuzzedSharedMemoryMatchesItsModel(t *testing.T) {
-	remapping{work: "fuzz", apart: true, mayBeUnsure: 0.45}.run(t, shareModes)
+	remapping{work: "fuzz", apart: true, mayBeUnsure: 0.4}.run(t, shareModes)
 }
 
 // run has each of many new clones of the remapper do its work once.
