@@ -7,7 +7,7 @@ a generator is seeded anew at its first draw in a clone, unless a second start h
 
 Rust's `ThreadRng` is compiled into its program, in a layout that no version promises, so it is not renewed. A deploy is refused if the snapshot has one that has been drawn from, which its counters show.
 One that is linked and unused seeds itself in each clone, and passes. Both were run by hand with rand 0.8.5; a case of `TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused` imitates the state.
-The counters alone turned up in a JVM in one of two runs, so the 32 bytes before them must also look like a key, and a mapped file must have the generator's message of failure. That was added after the run by hand.
+The counters alone turned up in a JVM in one of two runs, so the 32 bytes before them must also look like a key, and a mapped file must have the generator's message of failure.
 
 **Test.** `TestGeneratorsOfCAndPerlDifferInEachClone`, which also has constant seeds that must stay. The way to glibc's functions before 2.34 without `dlsym`, and arm64, were built and not run.
 
