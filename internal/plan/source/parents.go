@@ -26,6 +26,7 @@ type conn struct {
 	peer     bool    // otherwise a bulk stream is from a source
 	stripe   *stripe // the one that a source is asked for first
 	accepted bool
+	leaving  bool // it is asked for no more
 	closed   bool
 
 	opened, heard time.Duration // awake time
@@ -36,6 +37,7 @@ type conn struct {
 	window
 	has, claimed     Set
 	offeredAt        []time.Duration // by run: when this source first had some of it; 0 until then
+	ownAskAt         time.Duration   // when a source was last asked for a chunk of its stripe
 	start            int             // the word at which picking from a peer begins
 	keptUp           time.Duration   // when a peer was last neither stalled nor lagging
 	stalled, lagging bool
@@ -110,7 +112,7 @@ func (m *Machine) regroup(feed Feed) {
 		}
 	}
 	for _, c := range spare {
-		if c.planned = false; !c.accepted || slices.Contains(m.peers, c.node) {
+		if c.planned, c.leaving = false, false; !c.accepted || slices.Contains(m.peers, c.node) {
 			m.close(c)
 		} else {
 			c.stripe = &stripe{index: c.stripe.index % m.stripeCount, chunks: NewSet(m.config.Chunks)}
@@ -185,8 +187,9 @@ func (m *Machine) connectStripe(s *stripe) (fed bool) {
 		at := slices.IndexFunc(m.conns, func(c *conn) bool { return c.planned && c.stripe == s && c.node == node })
 		switch {
 		case at >= 0 && proved:
-			m.close(m.conns[at])
+			m.leave(m.conns[at])
 		case at >= 0:
+			m.conns[at].leaving = false
 			fed, proved = fed || !m.conns[at].stalled, m.conns[at].proved
 		case !fed && m.usable(node):
 			m.open(&conn{role: Bulk, node: node, planned: true, stripe: s})
@@ -194,6 +197,15 @@ func (m *Machine) connectStripe(s *stripe) (fed bool) {
 		}
 	}
 	return fed
+}
+
+// leave hangs up on a source once it has sent what it was asked for. Much of that is
+// on its way already, and would have to cross again.
+func (m *Machine) leave(c *conn) {
+	c.leaving = true
+	if !c.serving() || !slices.ContainsFunc(c.asks, func(a ask) bool { return !m.have.Has(a.chunk) }) {
+		m.close(c)
+	}
 }
 
 // An orphan remembers the loss of a parent until another delivers.

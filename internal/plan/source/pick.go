@@ -222,7 +222,7 @@ func (m *Machine) refill(c *conn) {
 	}
 	spare := c.spare()
 	worthAsking := func() bool { return spare >= m.leastAsk(c) }
-	if !c.serving() || !worthAsking() || !c.peer && m.meetingPeers() {
+	if !c.serving() || c.leaving || !worthAsking() || !c.peer && m.meetingPeers() {
 		return
 	}
 	open := m.scratch
@@ -237,7 +237,7 @@ func (m *Machine) refill(c *conn) {
 	}
 	for p, wanted := range m.byPriority {
 		for present[p] != 0 && worthAsking() {
-			chunk := m.pick(c, open, wanted)
+			chunk := m.pick(c, open, p)
 			if chunk < 0 {
 				break
 			}
@@ -284,7 +284,8 @@ func (m *Machine) askAhead(c *conn) {
 }
 
 // pick returns the best of the open chunks of one priority to ask for, or -1.
-func (m *Machine) pick(c *conn, open, wanted Set) int {
+func (m *Machine) pick(c *conn, open Set, priority int) int {
+	wanted := m.byPriority[priority]
 	if c.peer {
 		// Rarest first. The children of one peer begin at different places, so that
 		// they can pass on to each other what a busy peer has sent only once.
@@ -296,7 +297,10 @@ func (m *Machine) pick(c *conn, open, wanted Set) int {
 	if chunk := first(0, open, func(i int) uint64 { return wanted[i] & c.stripe.chunks[i] }); chunk >= 0 {
 		return chunk
 	}
-	return m.steal(c, open, wanted)
+	if priority == urgent {
+		return m.steal(c, open, wanted, 0)
+	}
+	return m.steal(c, open, wanted, c.ownAskAt)
 }
 
 // first returns the first chunk of a set that passes a mask, from one word on and round again.
@@ -314,8 +318,9 @@ func first(start int, s Set, mask func(word int) uint64) int {
 // steal picks a chunk of another stripe. For each run the other stripes stand in a
 // different order, and each waits its turn. Once several turns have come, two nodes can
 // ask for one chunk before either has heard the other's claim. That is rare only if they
-// look in different places, so each theft starts somewhere new.
-func (m *Machine) steal(c *conn, open, wanted Set) int {
+// look in different places, so each theft starts somewhere new. No turn begins before
+// since, or every turn would have come for all the nodes that end their stripes together.
+func (m *Machine) steal(c *conn, open, wanted Set, since time.Duration) int {
 	n, best, bestTurn := m.stripeCount, -1, math.MaxInt
 	start, heard := m.random.IntN(len(open)), m.peersHeard()
 	for step := 0; step < len(open) && bestTurn > 1; step++ {
@@ -325,7 +330,7 @@ func (m *Machine) steal(c *conn, open, wanted Set) int {
 			if len(m.peers) > 0 && n > 1 {
 				turn += ((c.stripe.index-run%n+n)%n + run/n) % (n - 1)
 			}
-			if turn < bestTurn && heard-c.offeredAt[run] >= time.Duration(turn)*m.turnLasts {
+			if turn < bestTurn && heard-max(c.offeredAt[run], since) >= time.Duration(turn)*m.turnLasts {
 				best, bestTurn = chunk, turn
 			}
 		}
@@ -372,7 +377,9 @@ func (m *Machine) ask(c *conn, chunk, count int) {
 	for i := chunk; i < chunk+count; i++ {
 		c.add(m.awake, i, !c.has.Has(i))
 		if m.asked.Add(i); !c.peer {
-			m.claims.Add(i)
+			if m.claims.Add(i); c.stripe.chunks.Has(i) {
+				c.ownAskAt = m.awake
+			}
 		}
 	}
 	a := c.action(Ask)

@@ -28,6 +28,7 @@ type window struct {
 
 	roundTrip time.Duration // the shortest seen
 	latency   time.Duration // from asking to receiving, smoothed
+	waited    time.Duration // the same, for chunks that were asked for ahead of their offer
 	rate      float64       // chunks a second while it has work, smoothed; 0 until one has come
 }
 
@@ -63,7 +64,7 @@ func (w *window) deliver(now time.Duration, chunk int) {
 
 	took := max(now-a.at, time.Microsecond)
 	if a.ahead {
-		if took <= w.prompt() {
+		if w.waited += (took - w.waited) / 8; took <= w.prompt() {
 			w.grow(a)
 		}
 		return
@@ -110,5 +111,5 @@ func (w *window) patience() time.Duration {
 	if w.rate > 0 {
 		queued = w.roundTrip + time.Duration(float64(len(w.asks))/w.rate*float64(time.Second))
 	}
-	return 2*queued + queueTime
+	return 2*max(queued, w.waited) + queueTime
 }
