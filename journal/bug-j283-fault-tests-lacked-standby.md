@@ -12,3 +12,5 @@ The load average was about 30, where it had been 150 to 270. None of them was ch
 
 **Second reading of three changed tests.** All are as strict as at 1cf09d3. `test/netns` only gained a way to pass flags, and its old tests pass none. `test/layers` places three new packages, and moves none.
 `TestCrashAtEveryStepOfPublishing` keeps every check and adds one; its wait also makes sure that a deploy, and not a moving copy, sets off each crash.
+
+`make demo` was also run from a clean clone as a user with no privileges and an empty module cache, on three busy cores. It ended well, with no checkout lost by forks.
