@@ -12,3 +12,5 @@ others (`plan/agent/witness.go`). `TestAutomaticScaleOutHasAResultThoughItsWitne
 **What is left, and why.** A report needs a living node that knew of the scale-out, so every design has some set of deaths that loses it. Here that is a whole site and three more nodes within 29 s, or a
 cluster's only site. A write to etcd at the start of every spike would only change the set to a site and two voters. No buyer's answer depends on the report.
 `TestAutomaticScaleOutHasAResultThoughAllWhoKnewOfItDie` is the expected failure.
+
+**Second reading.** Ran 270 drawn kills, pauses and cuts on toy fleets of six sites, and no scale-out was left with no result. One more cost was found: a witness whose site is cut off for the whole wait reports a failure beside the true result, as one could before, and now any of three may. It cannot tell that cut from the death of all the others, and its report says that it heard of no result.

@@ -12,3 +12,5 @@ selling withdrawn prices without end are the only choices. Finishing the copy in
 revision after a `rollback` had withdrawn it, which is a wrong answer in place of a refusal.
 
 **Test.** `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, an expected failure.
+
+**Second reading.** Only read. The proof covers only a copy that takes longer than the gap between releases plus 40 s. Below that, finishing the copy in hand is untried, not impossible: it would have to be given up after a `rollback`, and kept after an ordinary release.

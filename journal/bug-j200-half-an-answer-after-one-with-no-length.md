@@ -18,3 +18,5 @@ So whatever passes PHP's answer passes the half, and to refuse both would fail P
 
 **Considered, not built.** To say `Connection: close` with every body would need no search, but would fail every flushed answer of Jetty's to a POST. To hand a body over line by line, each once the last has been read,
 would need no header, but does not hold for a server that reads ahead.
+
+**Second reading.** Only read. The argument holds for a body that is sent as it came. Chunks that divide `HTTP/` and `GET` would need no header, but servers such as Python's `http.server` do not read chunked requests.

@@ -11,3 +11,5 @@ What is still searched for is HTTP's own grammar: a version, or `GET`, one word 
 In `TestWhichBodiesMayHideARequest`, `GET /after-clone` no longer needs the header; the new test runs that case.
 
 **Cost.** A server is not told of a hang-up if the body has `GET` in it, and may log a bad request after its answer.
+
+**Second reading.** Ran bodies of 11 bytes, 1 MiB and 16 MiB that end in `GET /refund`, read and unread, against Node.js, `http.server`, gunicorn, waitress, PHP, WEBrick, nginx, Jetty, Tomcat and Go, through the node's client with no clone. Every answer was right and nothing ran as a request. An answer that leaves 16 MiB unread now waits for the server to close: 0.5 s with Go, and 1 s with Tomcat.

@@ -12,3 +12,5 @@
 **Cost.** A stranger with 4,096 addresses can make the peer port hold 304 MiB, not 48.
 
 **Limit.** By the same sums, beyond some 5,000 handshakes at once some must still be tried again. Until its handshake ends a node looks like a stranger, so any bound on memory has such a number.
+
+**Second reading.** Only read, for the sums as guests come, grow and leave; nothing was found. The flood test's further 128 KiB is exactly what its two addresses bring, and it still demands that the other address's guest stays.

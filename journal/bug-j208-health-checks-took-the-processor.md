@@ -14,3 +14,5 @@ of a stand-in with no admission. It now asks for `/healthz`, with the same limit
 
 **Limits.** Each connection still gets two such answers a second, and new connections are not paced. Requests to a function are shared by the time that they hold instances,
 not by the gateway's own work, which is what the old test showed; see [fair admission](fair-admission.md) for a starved node.
+
+**Second reading.** Ran its tests, and read the pause: it cannot pass half a second, and fencing's probes never wait, as each has a new connection. The replaced test asks for the path that the bug is about, and has the same limit.

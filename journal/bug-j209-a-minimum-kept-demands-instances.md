@@ -9,3 +9,5 @@
 **Cost.** As [without load](bug-d5-named-nodes-cancel-the-minimum.md), the minimum dips while a right moves, if the quota has none to spare.
 
 **Tests.** `TestNamedNodeGetsRightsThatAMinimumUsesElsewhere` failed in both runs before the fix. `TestMinimumHoldsWhateverNodesARequestNames` no longer excuses a failed request at a tight quota; 300 seeds of it passed.
+
+**Second reading.** Ran 300 drawn fleets in the simulator under light load, overload and load that ends, with tight and spare quotas, and then killed a node. No request failed, where 20 did before the fix, and no minimum dipped while the quota had rights to spare, or stayed short after the death.

@@ -9,3 +9,5 @@
 **Test.** `TestCheckThatNamesAFunctionFailsWhereOnlyOthersCanBeServed`, which failed before.
 
 **Cost.** To gain by it a balancer needs a backend for each function.
+
+**Second reading.** Ran its test and read the change; nothing was found.

@@ -9,3 +9,5 @@ decide alike. Sparing it in the second means never fencing a dead machine, which
 Only the load balancer knows, and the operator's command can ask it. The quota holds either way, and no answer is wrong.
 
 **Test.** `TestNodeThatOnlyBuyersStillReachIsSpared`, an expected failure.
+
+**Second reading.** Only read. The two histories are alike to every other node, so the argument holds.

@@ -56,7 +56,7 @@ type Gateway struct {
 	budget    *Budget
 	directory atomic.Pointer[directory]
 
-	largePaths marks // those that have lately had large answers
+	largeCallers, largePaths marks // those that have lately had large answers
 
 	pacing     sync.Mutex // guards ownAnswers
 	ownAnswers fair.Limiter

@@ -11,7 +11,7 @@ import (
 
 // An answer of over smallRequest bytes is large. It stays in memory for as long as its
 // reader or a link takes, and nothing in a request says that it will have one. So a gateway
-// remembers which paths have had them lately, and a link knows whose it has. When too many wait, it refuses
+// remembers which paths and clients have had them lately, and a link knows whose it has. When too many wait, it refuses
 // those before they run. An answer that still finds no room gives way to an error.
 
 // The sixteenths of the budget that large answers may hold before more are refused,
@@ -23,6 +23,9 @@ const (
 
 // The same for what waits for the link to one peer, in bytes. Soon beyond, the mesh turns every call away.
 const refuseRepliesAt, dropRepliesAt = 32 << 20, 64 << 20
+
+// crowdedAt is a backlog that very many clients can cause with one answer each.
+const crowdedAt = 48 << 20
 
 // markTime is how long a large answer is remembered.
 const markTime = writeTimeout
@@ -121,6 +124,8 @@ func CallerOf(payload []byte) uint64 {
 }
 
 // fillsLink reports whether more than that many bytes wait to go to the peer, and a large answer of the caller's is among them.
+// On a crowded link it is enough to have had one lately.
 func (g *Gateway) fillsLink(caller uint64, peer string, bytes int) bool {
-	return g.peers.Backlog(peer) > bytes && g.peers.Owes(peer, caller)
+	backlog := g.peers.Backlog(peer)
+	return backlog > bytes && (backlog > crowdedAt && g.largeCallers.has(g.now(), caller) || g.peers.Owes(peer, caller))
 }

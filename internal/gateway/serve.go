@@ -198,8 +198,11 @@ func (g *Gateway) ServePeer(ctx context.Context, from string, payload []byte) []
 	reply := handBack{repeatable: call.repeatable}
 	span := g.tracePeer(call)
 	reply.answer, reply.problem = f.place(ctx, buffer[:0], call.request, call.origin, time.Now().Add(call.budget), call.repeatable)
-	if len(reply.answer.Response) > smallRequest && g.fillsLink(caller, from, dropRepliesAt) {
-		reply.answer, reply.problem = dispatch.Answer{}, answerDropped
+	if len(reply.answer.Response) > smallRequest {
+		if g.fillsLink(caller, from, dropRepliesAt) {
+			reply.answer, reply.problem = dispatch.Answer{}, answerDropped
+		}
+		g.largeCallers.add(g.now(), caller)
 	}
 	if span != nil {
 		span.End(outcomeOf("", reply.answer, reply.problem))

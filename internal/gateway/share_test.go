@@ -254,6 +254,10 @@ func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
 		{0, 70 << 20, bot, largeAnswer, answerDropped},
 		{70 << 20, 70 << 20, buyer, largeAnswer, nil},
 		{40 << 20, 40 << 20, buyer, largeAnswer, nil},
+		// One answer for each of very many clients fills a link too.
+		{50 << 20, 50 << 20, buyer, largeAnswer, overShare},
+		{0, 70 << 20, buyer, largeAnswer, answerDropped},
+		{70 << 20, 70 << 20, "10.0.0.3:1", 10, nil},
 	} {
 		link.bytes, meanwhile = step.before, func() { link.bytes = step.after }
 		if got := ask(step.from, step.size); got != step.want {

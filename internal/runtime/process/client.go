@@ -99,10 +99,10 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 			_, _ = io.WriteString(conn, spoiler)
 		}()
 	}
-	from, over, decided := &wanted{from: conn}, make(chan struct{}), make(chan struct{})
+	began, from, over, decided := time.Now(), &wanted{from: conn}, make(chan struct{}), make(chan struct{})
 	stop := context.AfterFunc(ctx, func() {
 		defer close(decided)
-		if c.hangUps != nil && !open && c.hangUps.tell(over) {
+		if c.hangUps != nil && !open && c.hangUps.tell(began, over) {
 			from.told.Store(true)
 			_ = conn.CloseWrite()
 		}

@@ -157,3 +157,35 @@ func TestAnsweringOneHangUpEarnsAServerNoMoreSpareLanes(t *testing.T) {
 	close(c.gone)
 	<-firstEnded
 }
+
+// As in Node.js, the server would close the connection if it were told, which would idle the instance until the timeout.
+func TestHangUpOnAShortRequestDoesNotCostAnOnlyLane(t *testing.T) {
+	c, fn := newImpatient(t), manifest.New("shop")
+	fn.Concurrency, fn.Timeout = 1, time.Minute
+	c.hangUps = newHangUps(fn, c.gone)
+	defer close(c.gone)
+	server, ended := c.abandon()
+	defer server.Close()
+	if toldWithin(server, 200*time.Millisecond) {
+		t.Fatal("the server was told at once, with no lane to spare")
+	}
+	io.WriteString(server, emptyAnswer)
+	<-ended
+}
+
+func TestServerWithAnOnlyLaneIsToldAtOnceAfterItHasAnsweredAHangUp(t *testing.T) {
+	c, fn := newImpatient(t), manifest.New("shop")
+	fn.Concurrency, fn.Timeout = 1, 100*time.Millisecond
+	c.hangUps = newHangUps(fn, c.gone)
+	defer close(c.gone)
+	for range 2 {
+		server, ended := c.abandon()
+		defer server.Close()
+		if !toldWithin(server, 30*time.Second) {
+			t.Fatal("the server was not told")
+		}
+		io.WriteString(server, emptyAnswer)
+		<-ended
+		c.hangUps.patience = time.Hour
+	}
+}
