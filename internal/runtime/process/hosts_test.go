@@ -273,11 +273,17 @@ func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 			t.Fatal("the host is back, and a permit is not")
 		}
 	}
+	var arrived string
 	for i, conn := range held {
 		conn.SetReadDeadline(time.Now().Add(time.Second))
-		if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		got, err := io.ReadAll(conn)
+		if errors.Is(err, os.ErrDeadlineExceeded) {
 			t.Errorf("the host still has connection %d, whose permit is free", i)
 		}
+		arrived += string(got)
+	}
+	if arrived != "query" {
+		t.Errorf("of what was sent before a close, the host got %q", arrived)
 	}
 }
 

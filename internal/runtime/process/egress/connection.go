@@ -25,9 +25,10 @@ type connection struct {
 	accepted        chan *net.TCPConn
 	target          string
 	outcomes        *outcomes
-	limited         bool        // it needs a permit
-	severed         atomic.Bool // the node has closed it, and no server
-	unheard         bool        // once it has been carried: nothing shows that the host knows of its end
+	limited         bool         // it needs a permit
+	severed         atomic.Bool  // the node has closed it, and no server
+	resendPause     atomic.Int64 // the kernel's, if the host was silent as it was closed
+	unheard         bool         // once it has been carried: nothing shows that the host knows of its end
 
 	mu         sync.Mutex // guards the rest
 	dialogue   dialogue
@@ -73,8 +74,8 @@ func (c *connection) report(subject, failure string) {
 }
 
 func (c *connection) close() {
-	if outside := c.outside.Load(); c.limited && outside != nil && infoOf(outside).Retransmits > 0 {
-		control(outside, boundResending)
+	if outside := c.outside.Load(); c.limited && outside != nil {
+		c.noteResending(outside)
 	}
 	for _, conn := range []*net.TCPConn{c.inside.Load(), c.outside.Load()} {
 		if conn != nil {

@@ -14,8 +14,8 @@ import (
 // the old one: a host that still has it acknowledges the old numbers, and is sent a reset (RFC 9293, 3.5.1).
 // If only another port is answered, the old connection's way has failed for good, as in a failover.
 const (
-	// resendLimit is how long the last bytes of a closed connection are sent to a silent host. They keep its port.
-	resendLimit = 10 * time.Second
+	// resendMargin is added to the time in which the kernel must have resent a closed connection's last bytes.
+	resendMargin = 5 * time.Second
 	// knockTimeout allows for the second SYN, which follows that reset.
 	knockTimeout, knockPause = 2 * time.Second, 250 * time.Millisecond
 )
@@ -23,14 +23,21 @@ const (
 // sharePort lets a port be bound again while the kernel remembers a closed connection from it.
 func sharePort(fd int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) }
 
-// boundResending is for a connection that is being closed, and whose host is silent.
-func boundResending(fd int) {
-	const end = 1 // which counts as a byte
-	limit := hostLinger
-	if queued, _ := unix.IoctlGetInt(fd, unix.SIOCOUTQ); queued > end {
-		limit = resendLimit
+// noteResending is for a connection that is about to be closed. If its host is silent and lacks only its end, the kernel
+// soon gives up, which frees the port. Bytes are resent for as long as on any machine, since the server takes them for delivered.
+func (c *connection) noteResending(outside *net.TCPConn) {
+	info := infoOf(outside)
+	if info.Retransmits == 0 {
+		return
 	}
-	_ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	c.resendPause.Store(int64(time.Duration(info.Rto) * time.Microsecond))
+	control(outside, func(fd int) {
+		const end = 1 // which counts as a byte
+		ended := info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT
+		if queued, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err == nil && ended && queued <= end {
+			_ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(hostLinger.Milliseconds()))
+		}
+	})
 }
 
 // releaseOnceHeard takes a connection that is closed, and does not wait. The limit bounds its goroutines.
@@ -40,21 +47,29 @@ func (r *Relay) releaseOnceHeard(c *connection, release func()) {
 		return
 	}
 	go func() {
-		if r.awaitHost(c.target, c.outside.Load().LocalAddr().(*net.TCPAddr).Port) {
+		if r.awaitHost(c.target, c.outside.Load().LocalAddr().(*net.TCPAddr).Port, time.Duration(c.resendPause.Load())) {
 			release()
 		}
 	}()
 }
 
-// awaitHost returns false if the relay is closed first.
-func (r *Relay) awaitHost(target string, port int) bool {
-	for began := time.Now(); ; {
+// awaitHost returns false if the relay is closed first. While the kernel is resending, the port is taken. Its pauses
+// double, up to a limit, so a host that is back gets the bytes within as long again as it was silent.
+func (r *Relay) awaitHost(target string, port int, resendPause time.Duration) bool {
+	const longestPause = 2 * time.Minute
+	began := time.Now()
+	for silent := began; ; {
 		err := r.knock(target, port)
-		resending := (errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EADDRNOTAVAIL)) && time.Since(began) < 2*resendLimit
-		if err == nil {
+		resending := errors.Is(err, unix.EADDRINUSE) || errors.Is(err, unix.EADDRNOTAVAIL)
+		switch {
+		case err == nil:
 			return true
-		} else if !resending && r.knock(target, 0) == nil {
+		case r.knock(target, 0) != nil:
+			silent = time.Now()
+		case !resending:
 			_ = r.knock(target, port) // the host may have come back between the two
+			return true
+		case time.Since(silent) > min(silent.Sub(began)+2*resendPause, longestPause)+resendMargin:
 			return true
 		}
 		select {
