@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The tests of most refusals go on to follow their advice. These are the others.
@@ -65,4 +66,61 @@ route("/hook", lambda _: globals().update(db=sqlite3.connect("/tmp/newer/seats.d
 			expect(t, s.clone(s.whole()), "answer = table[-1]", "0")
 		},
 	})
+}
+
+// lockingJava stands in for Redisson, whose client draws the id that its locks name.
+const lockingJava = `package org.redisson;
+
+public class RedissonLock {
+    static volatile RedissonLock client = new RedissonLock();
+    final String owner = java.util.UUID.randomUUID().toString();
+
+    public static void main(String[] args) throws Exception {
+        var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress("127.0.0.1", 8080), 0);
+        server.createContext("/", exchange -> {
+            String path = exchange.getRequestURI().getPath();
+            if (path.equals("/hook")) client = new RedissonLock();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write((path.equals("/owner") ? client.owner : "").getBytes());
+            exchange.close();
+        });
+        server.start();
+    }
+}`
+
+func TestLockLibraryThatTheHookMakesAnewHasAnOwnerInEachClone(t *testing.T) {
+	t.Parallel()
+	testenv.Tool(t, "javac")
+	deploy := func(changes ...func(*manifest.Function)) (*subject, error) {
+		return deploySource(t, "RedissonLock.java", lockingJava, "javac -d . RedissonLock.java", []string{"java", "-Xmx32m", "org.redisson.RedissonLock"},
+			append(changes, func(fn *manifest.Function) { fn.AllowHosts = []string{"cache:6379"} })...)
+	}
+	if _, err := deploy(); !strings.Contains(fmt.Sprint(err), "make the client anew in the after_clone hook") {
+		t.Errorf("got %v", err)
+	}
+	s := must(deploy(withHook, func(fn *manifest.Function) { fn.SharedGenerators = []string{"Redisson"} }))
+	if owner := request("GET", "/owner", ""); ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
+		t.Error("two clones have one owner")
+	}
+}
+
+func TestGoSchedulerThatTheHookStartsRunsNoJobAgain(t *testing.T) {
+	t.Parallel()
+	const library = "github.com/robfig/cron"
+	const build = `go mod init shop; mkdir cron; echo "module ` + library + `" >cron/go.mod; go mod edit -require ` + library + `@v0.0.0 -replace ` + library + `=./cron
+		printf 'package cron\n//go:noinline\nfunc Start(loop func()) { go loop() }\n' >cron/stub.go; CGO_ENABLED=0 go build -buildvcs=false -o server`
+	source := strings.NewReplacer(`"time"`, `"time"; "`+library+`"`, "go schedule()", "cron.Start(schedule)").Replace(dailyGo)
+	mailer := newProvider(t, inTheClear, nil)
+	deploy := func(change func(*manifest.Function)) (*subject, error) {
+		return deploySource(t, "main.go", source, build, []string{"./server"}, change, func(fn *manifest.Function) {
+			fn.Env["PROVIDER"], fn.AllowHosts = mailer.url, []string{mailer.host}
+		})
+	}
+	if _, err := deploy(func(*manifest.Function) {}); !strings.Contains(fmt.Sprint(err), "the server uses "+library) {
+		t.Errorf("got %v", err)
+	}
+	s := must(deploy(func(fn *manifest.Function) { withHook(fn); fn.Env["HOOKED"], fn.RepeatingJobs = "yes", []string{library} }))
+	if stopAndWait(s.clone(s.whole())); len(mailer.heard("/mail")) > 0 {
+		t.Error("a mail was sent")
+	}
 }

@@ -205,9 +205,10 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 
 // calledTooLate reports whether a parent that has just been checkpointed has begun a call since it came to rest, and
 // has not had all of the answer. A new connection counts too, but not at the last try: a pool may fill itself at that moment every time.
+// Nor does a usual call then, which may leave no pause that is long enough.
 func (w *warmup) calledTooLate(parent *instance) bool {
 	if w.checkpoints++; !w.rested {
-		return false
+		return w.checkpoints < criu.Tries && w.cutsARareCall(parent)
 	}
 	atRest := map[string]uint64{}
 	for _, c := range w.connections {
@@ -229,5 +230,21 @@ func (w *warmup) calledTooLate(parent *instance) bool {
 		}
 	})
 	w.connections = append(w.connections, late...) // trial clones must cope with these too
+	usual, rare := w.routine.since(w.settled.Add(-settleTime))
+	return cut && (w.checkpoints < criu.Tries || rare || !usual)
+}
+
+// cutsARareCall is for a parent that never rests, and so may always have a long poll open.
+func (w *warmup) cutsARareCall(parent *instance) bool {
+	_, rare := w.routine.since(w.settled.Add(-restLimit))
+	cut := rare && w.sources.overdue(parent.calls.Unanswered(time.Now())) != ""
+	held := heldConnections(parent.cell, parent.calls.Routes())
+	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
+		if i := slices.IndexFunc(held, func(c heldConnection) bool { return c.socket == name }); i >= 0 {
+			unread, _ := unix.IoctlGetInt(fd, unix.SIOCINQ)
+			isNew := !slices.ContainsFunc(w.connections, func(c heldConnection) bool { return c.socket == name })
+			cut = cut || rare && unread > 0 || isNew && held[i].sent == 0
+		}
+	})
 	return cut
 }

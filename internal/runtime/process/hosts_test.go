@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -322,4 +323,38 @@ import select
 		"once the warm-up is over": deploy(`at_the_checkpoint(lambda: os.path.exists(os.environ["FORKTREE_WARMUP"]) or query(connect()))`, false),
 		"a frequent ping":          deploy(live+`time.sleep = threading.Event().wait; every(0.3, lambda: say(pooled, b"Q\0\0\0\x0dselect 1\0"))`, false),
 	})
+}
+
+// Its pauses are long enough to pass for rest, and too short for a checkpoint.
+func TestServerThatEveryCheckpointFindsInItsUsualCallDeploys(t *testing.T) {
+	t.Parallel()
+	mustDeployShop(t, newProvider(t, inTheClear, func(http.ResponseWriter, *http.Request) { time.Sleep(300 * time.Millisecond) }), `import http.client
+kept = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1])
+def poll():
+    while True:
+        try: kept.request("GET", "/changes"); kept.getresponse().read()
+        except Exception: kept.close(); continue
+        for _ in range(40): os.path.exists("/run/dump") or threading.Event().wait(0.005)
+threading.Thread(target=poll, daemon=True).start()`)
+}
+
+func TestReloadBesideALongPollIsNotCutByTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	var loads atomic.Int64
+	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/poll" || r.URL.Path == "/reload" {
+			<-r.Context().Done()
+		}
+		fmt.Fprint(w, loads.Add(1))
+	})
+	s := mustDeployShop(t, feed, `import http.client
+first, reloading = fetch("/price") == "1", False
+def reload():
+    global reloading
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.request("GET", "/reload")
+    reloading = os.path.exists(os.environ["FORKTREE_WARMUP"]); conn.getresponse()
+if first: threading.Thread(target=reload, daemon=True).start()
+every(0.01, lambda: fetch("/poll"))`)
+	expect(t, s.clone(s.whole()), "answer = reloading", "False")
 }

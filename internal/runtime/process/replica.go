@@ -1,14 +1,12 @@
 package process
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/image/memfile"
@@ -64,10 +62,18 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 
 // unusedReplicasCalls is callsAhead for the snapshot of a second cold start that has had no sample.
 func (w *warmup) unusedReplicasCalls(ctx context.Context, view outlook) (calls []preflight.Call, err error) {
+	err = w.withUnusedReplica(ctx, func(other *warmup, t *template) {
+		view.working = other.connections
+		calls = other.callsAhead(ctx, t, view)
+	})
+	return calls, err
+}
+
+func (w *warmup) withUnusedReplica(ctx context.Context, use func(*warmup, *template)) (err error) {
 	other := w.another()
 	other.unused = true
 	if other.memory, err = memfile.New("forktree-warmup", 0); err != nil {
-		return nil, err
+		return err
 	}
 	defer other.Close()
 	var t *template
@@ -75,11 +81,11 @@ func (w *warmup) unusedReplicasCalls(ctx context.Context, view outlook) (calls [
 		t, err = other.trialTemplate()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", secondStart, err)
+		return fmt.Errorf("%s: %w", secondStart, err)
 	}
 	defer t.jail.Close()
-	view.working = other.connections
-	return other.callsAhead(ctx, t, view), nil
+	use(other, t)
+	return nil
 }
 
 // effectOf takes a held-back call. Nothing is reloaded on SIGTERM, whatever the method.
@@ -172,28 +178,6 @@ func (w *warmup) judgeSchedules(ctx context.Context, t *template, due []prefligh
 			return fmt.Errorf("with the date moved a month ahead, a trial clone called %s, as a job for a time of day does. The call was held back.\n"+
 				"Every clone that is made after the job's time would run it again. Schedule it in the after_clone hook, or in a program of its own.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
 		}
-	}
-	return nil
-}
-
-// judgeDistantJobs refuses a write that is hours away, as after a sleep until midnight. A replica
-// would make it about once a day, and each clone that is made after its time makes it at once.
-func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
-	soon := sync.OnceValue(func() []preflight.Call {
-		view.ahead, view.wallClock = soonAhead, true
-		return w.callsAhead(ctx, t, view)
-	})
-	for _, call := range withEffect(due, egress.Write) {
-		alike := func(c preflight.Call) bool { return !c.Idle && kindOf(c) == kindOf(call) }
-		// Every start of a replica makes such a call too.
-		atStartUp := slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool {
-			return alike(c) && (egress.Subject(c.Bytes) != "" || bytes.Contains(call.Bytes, c.Bytes))
-		})
-		if call.Idle || atStartUp || w.hosts[call.To].Unread || outbound.Lists(w.fn.RepeatingJobs, call.To) || slices.ContainsFunc(soon(), alike) {
-			continue
-		}
-		return fmt.Errorf("a timer that is over an hour away had a trial clone write to %s, as a daily job does. The call was held back.\n"+
-			"Every clone that is made after the job's time would run it again. Schedule it in the after_clone hook, or in a program of its own.\n%s", call.To, preflight.RepeatingJobsAdvice(w.fn, call.To))
 	}
 	return nil
 }

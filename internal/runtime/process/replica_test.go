@@ -232,22 +232,34 @@ func TestJobThatLooksLikeAReloadIsRefused(t *testing.T) {
 	})
 }
 
-// nightly sleeps until a time of day that is so many seconds away.
-const nightly = `def schedule(*_):
-    moment = time.time() + away
+// nightly sleeps until a time of day that is so far away, and which is the same for every start.
+func nightly(away time.Duration) string {
+	return fmt.Sprintf(`def job(): fetch("/mail", "all")
+def schedule(*_):
     def loop():
-        while True: time.sleep((moment - time.time()) % 86400); fetch("/mail", "all")
+        while True: time.sleep((%d - time.time()) %% 86400); job()
     threading.Thread(target=loop, daemon=True).start()
-`
+`, time.Now().Add(away).Unix())
+}
 
 func TestSleepUntilMidnightIsRefused(t *testing.T) {
 	inParallel(t, map[string]func(*testing.T){
 		"from start-up on": func(t *testing.T) {
-			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly+"away = 7200; schedule()")
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(2*time.Hour)+"schedule()")
+		},
+		"one that begins with a read": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(2*time.Hour)+`job = lambda: fetch("/mail", fetch("/subscribers")); schedule()`)
+		},
+		"a day after each start": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), `every(86400, lambda: fetch("/mail", "all"))`)
+		},
+		"a clean-up and a token's renewal every few hours": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), `every(6 * 3600, lambda: fetch("/purge", "old"))
+fetch("/login", "shop"); every(2 * 3600, lambda: fetch("/refresh", "shop"))`)
 		},
 		"scheduled by the hook": func(t *testing.T) {
 			mailer := newProvider(t, inTheClear, nil)
-			s := mustDeployShop(t, mailer, nightly+`away = 7200; route("/hook", schedule)`, withHook)
+			s := mustDeployShop(t, mailer, nightly(2*time.Hour)+`route("/hook", schedule)`, withHook)
 			if stopAndWait(s.clone(s.whole())); len(mailer.heard("/mail")) > 0 {
 				t.Error("a mail was sent")
 			}
@@ -262,7 +274,7 @@ every(3600, lambda: fetch("/beat", "now")); every(86400, lambda: fetch("/rates")
 func TestSleepUntilAMidnightThatIsNearIsRefused(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J142")
-	if _, _, err := deployShop(t, newProvider(t, inTheClear, nil), nightly+"away = 1800; schedule()"); err == nil {
+	if _, _, err := deployShop(t, newProvider(t, inTheClear, nil), nightly(30*time.Minute)+"schedule()"); err == nil {
 		bug.Errorf("the deploy passed, and every clone that is half an hour old sends the mail")
 	}
 }

@@ -27,8 +27,6 @@ const (
 	// nearAhead fits in 31 bits of milliseconds. Beyond those libuv looks at its sockets
 	// before its timers, and so notices a dead connection sooner than a real clone does.
 	nearAhead = 20 * 24 * time.Hour
-	// soonAhead passes an hourly timer, and its jitter.
-	soonAhead = 70 * time.Minute
 	// A trial clone whose timers are due is watched for watchTime at least. Each of
 	// its calls fails after holdTime, so that it goes on to the next.
 	watchTime, holdTime = time.Second, 30 * time.Millisecond

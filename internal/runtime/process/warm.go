@@ -68,23 +68,25 @@ type warmup struct {
 	concurrency float64 // see runtime.Fit
 	effects     bool    // the samples made calls other than reads
 
-	checkpoints int                    // that have been taken
-	rested      bool                   // the parent was at rest at its checkpoint
-	connections []heldConnection       // that it held then
-	held        []warden.HeldFile      // the files that it held then
-	holds       []egress.Hold          // that hosts kept for it
-	reopened    map[string]int         // those that it had again, unasked, after they were closed
-	hosts       map[string]egress.Host // that had answered it
-	sources     sources
-	libraries   []string // see loadedLibraries
-	seeds       []string // see reseed.TakeSeeds
-	sleepers    *criu.Sleepers
-	owners      []reseed.ID      // see possibleOwners
-	open        map[string]int   // connections that it had after its warm-up, by host
-	sent        *transcript      // by the parent
-	taken       *transcript      // the answers to those of its calls that had effects
-	lastSent    transcript       // by the clone that ended in its place
-	startUp     []preflight.Call // the part of that from before it was ready
+	checkpoints    int       // that have been taken
+	began, settled time.Time // when the parent was started, and when it was last seen at rest, or given up on
+	routine        *routine
+	rested         bool                   // the parent was at rest at its checkpoint
+	connections    []heldConnection       // that it held then
+	held           []warden.HeldFile      // the files that it held then
+	holds          []egress.Hold          // that hosts kept for it
+	reopened       map[string]int         // those that it had again, unasked, after they were closed
+	hosts          map[string]egress.Host // that had answered it
+	sources        sources
+	libraries      []string // see loadedLibraries
+	seeds          []string // see reseed.TakeSeeds
+	sleepers       *criu.Sleepers
+	owners         []reseed.ID      // see possibleOwners
+	open           map[string]int   // connections that it had after its warm-up, by host
+	sent           *transcript      // by the parent
+	taken          *transcript      // the answers to those of its calls that had effects
+	lastSent       transcript       // by the clone that ended in its place
+	startUp        []preflight.Call // the part of that from before it was ready
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -316,8 +318,9 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 		parent.output.Hide(value)
 	}
 	w.sent, w.taken = &transcript{}, &transcript{}
-	tap := w.sent.tap()
-	tap.Taken = w.taken.tap().Copy
+	w.began, w.routine = time.Now(), &routine{}
+	keep, note := w.sent.tap().Copy, w.routine.note
+	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy}
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
@@ -364,6 +367,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if err := w.dropGarbage(ctx, parent); err != nil {
 		return err
 	}
+	w.routine.watch()
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
 	polls := parent.calls.Unanswered(time.Now())
 	if err := w.noteHolds(parent); err != nil {
@@ -386,6 +390,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		}
 	}
 	w.rested = w.rested && parent.awaitRest(ctx, parentRestLimit) // so any later call shows in what those have sent
+	w.settled = time.Now()
 	if cause := parent.dismissal.Load(); cause != nil {
 		return *cause
 	}

@@ -1,0 +1,59 @@
+package process
+
+import (
+	"fmt"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+)
+
+// A routine tells the calls that a parent makes again and again, with no request, from the others. A checkpoint
+// may have to cut one of the former, and a clone then soon makes the next. The zero value notes nothing.
+type routine struct {
+	mu          sync.Mutex
+	last        map[string]time.Time // by kind
+	usual, rare time.Time            // when the latest of each was sent
+}
+
+var numbers = regexp.MustCompile(`\d+`)
+
+// watch is for a parent that gets no more requests.
+func (r *routine) watch() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.last = map[string]time.Time{}
+}
+
+func (r *routine) note(target string, sent []byte) {
+	const longestPause, mostKinds, kindBytes = 15 * time.Second, 1024, 64
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.last == nil {
+		return
+	}
+	kind := egress.Subject(sent)
+	if egress.EffectOf(sent) == egress.Hidden {
+		kind = fmt.Sprint(len(sent))
+	} else if kind == "" {
+		kind = string(numbers.ReplaceAll(sent[:min(len(sent), kindBytes)], nil))
+	}
+	kind = target + " " + kind
+	before, known := r.last[kind]
+	if known && time.Since(before) < longestPause {
+		r.usual = time.Now()
+	} else {
+		r.rare = time.Now()
+	}
+	if known || len(r.last) < mostKinds {
+		r.last[kind] = time.Now()
+	}
+}
+
+// since reports which calls have been sent since a time.
+func (r *routine) since(then time.Time) (usual, rare bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.usual.After(then), r.rare.After(then)
+}
