@@ -16,3 +16,5 @@ with a queue that hands out jobs on `GET`, that clone would take a real job and 
 
 **Still open** (`TestJobThatLooksLikeAReloadIsRefused`). A job that a `GET` took shows the node the same calls as a reload with a cursor, until its read is really answered. Under TLS a refund and a reload
 of one length show the same for ever, and one must be refused and the other not. The line that offers `stale_hosts` now says that no timer may finish a job there.
+
+**Second reading.** The rule was only read, and no sound way to tell the rest apart was seen. Ordinary servers on node-postgres, ioredis, redis-py, psycopg2, SQLAlchemy and pgx were run, and it refused none.

@@ -16,3 +16,5 @@ always hands out the latest and is not a known one needs `checked_connections`.
 and a server that has opened a new pool in its hook may keep the old one's sockets and never use them. From outside, such a socket and a bare one that only a buyer's request uses are the same. The failure is a failed call, as after a restart of the database.
 
 Also run, three times each: gunicorn with 2 to 5 workers and up to 8 threads against PostgreSQL, with a connection for each thread or worker, and with psycopg2's pool and a check. All deployed.
+
+**Second reading.** Run: pools of node-postgres, psycopg2, SQLAlchemy, redis-py and `database/sql` deploy. Asking for every connection to be replaced beside hooks and known pools was written and run too. It refused the bare connection in both, and also a hook that tries one connection of a checking pool, and SQLAlchemy with `pool_use_lifo`, so it was not kept.

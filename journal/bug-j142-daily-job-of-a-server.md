@@ -9,7 +9,11 @@ And a write that the parent never made, and that a clone 70 minutes ahead does n
 
 **Test.** `TestGoServersOwnDailyLoopIsRefused` and `TestSleepUntilMidnightIsRefused`, each after the advice too. An hourly heartbeat, a daily login and a daily reload still deploy.
 
-**Cost.** One more trial clone for a server whose timers write. A clean-up every few hours needs the key, unless start-up runs it too. A call that a token's expiry causes is now seen in Go too. The date is moved on x86-64 only.
+**Cost.** One more trial clone for a server whose timers write. A clean-up every few hours needed the key, until [J311](bug-j311-clean-up-every-few-hours.md). A call that a token's expiry causes is now seen in Go too. The date is moved on x86-64 only.
 
-**Still open** (`TestSleepUntilAMidnightThatIsNearIsRefused`). A job whose time is within the 70 minutes looks like an hourly heartbeat, and one that begins with a read like a reload.
-Two starts would show it, since their timers end at one moment. Finding that moment takes some twenty trial clones, and there was no time to try it.
+**Still open** (`TestSleepUntilAMidnightThatIsNearIsRefused`). A job whose time is within the 70 minutes looks like an hourly heartbeat, and one whose first call start-up makes too, or that cannot be read, like a reload.
+
+**What failed.** The comparison of two starts was run on timers from two minutes on. It refused a midnight that was half an hour away, and also a clean-up at the top of each hour, which at 23:30 does just the same
+until its first call has succeeded. It also cost every server with an hourly write some 25 s and another start. So it is kept for timers beyond 70 minutes.
+
+**Second reading.** Run: a Go server with a token that expires, a metrics pusher and an hourly clean-up deploys with its date moved, but writes every 2 or 6 hours were newly refused (J311). That fix also refuses a distant job that begins with a read. The tests' midnight was counted from each start, as no real one is, and is now one moment for all.

@@ -10,7 +10,9 @@ No handshake is completed, so the host's program has nothing more to count. This
 
 **Test.** `TestHostThatIsCutOffStillHasItsLimit` ends a connection in those four ways, and checks the host's side once the permits are back. `TestClosedConnectionToASilentHostGivesUpItsPermit` is unchanged.
 
-**Cost.** After a failover a permit with unsent bytes comes back in 10 to 20 s, not in 1 to 10. Those bytes are dropped after 10 s of silence; the kernel used to go on for some 100 s.
+**Cost.** After a failover a permit with unsent bytes comes back later. At first those bytes were dropped after 10 s, which was [J310](bug-j310-last-bytes-were-dropped.md).
 A node that stays cut off keeps its permits. If a firewall drops just the old connection for good, no packet can tell the host, and it counts that one until its own keep-alive ends it.
 
 **What failed.** Bounding the resending only when the server closed missed instances that were killed; the test's look at the host's side found that.
+
+**Second reading.** Run: a cut of 15 s lost what a server had sent just before it closed its connection (J310). The knocks were only read.

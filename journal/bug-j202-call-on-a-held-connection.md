@@ -9,4 +9,6 @@ missing or unread, or if it was dead. So does a connection that is still being o
 
 **Test.** `TestCallOnAHeldConnectionThatTheCheckpointCutsIsNotInTheSnapshot`: on a dead connection and a live one, for a server that has followed the advice, and for one that pings three times a second.
 
-**Cost.** One more look for rest, and now and then a second warm-up. A server that never comes to rest is not checked, as before: its deploy says that every clone goes on with its work.
+**Cost.** One more look for rest, and now and then a second warm-up.
+
+**Second reading.** Run: pushers from once in 1.2 s to three times a second deploy, but a poll with hardly a pause was newly refused, and a server that never rests could have its reload cut. Both are fixed as [J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md).

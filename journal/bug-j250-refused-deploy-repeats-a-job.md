@@ -9,3 +9,5 @@
 **Test.** `TestRefusedServerIsRightOnceItFollowsTheAdvice`, "a worker under TLS", which failed before.
 
 **Cost.** None. With a hook that does fail, the trial clones run, which belongs to [J140](bug-j140-job-that-begins-with-a-read.md).
+
+**Second reading.** Read, and its test was run: the early refusal has the condition of the later one, so it refuses no further server. The refusals of lock libraries and of Go's cron libraries now have tests that follow their advice too, with stand-ins for the libraries.

@@ -119,7 +119,10 @@ func TestGoSchedulerThatTheHookStartsRunsNoJobAgain(t *testing.T) {
 	if _, err := deploy(func(*manifest.Function) {}); !strings.Contains(fmt.Sprint(err), "the server uses "+library) {
 		t.Errorf("got %v", err)
 	}
-	s := must(deploy(func(fn *manifest.Function) { withHook(fn); fn.Env["HOOKED"], fn.RepeatingJobs = "yes", []string{library} }))
+	s := must(deploy(func(fn *manifest.Function) {
+		withHook(fn)
+		fn.Env["HOOKED"], fn.RepeatingJobs = "yes", []string{library}
+	}))
 	if stopAndWait(s.clone(s.whole())); len(mailer.heard("/mail")) > 0 {
 		t.Error("a mail was sent")
 	}

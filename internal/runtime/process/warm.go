@@ -133,10 +133,10 @@ func (w *warmup) Close() error {
 	return w.memory.Close()
 }
 
-// captureSurely tries again after a failure that is chance.
+// captureSurely tries again after a failure that is chance. Each of the two kinds has its own tries.
 func (w *warmup) captureSurely(ctx context.Context, artifact []byte) error {
 	err := w.capture(ctx, artifact)
-	for tries := 1; tries < criu.Tries && (errors.Is(err, criu.ErrNothingLazy) || errors.Is(err, errCalledTooLate)); tries++ {
+	for tries := 1; errors.Is(err, criu.ErrNothingLazy) && tries-w.checkpoints < criu.Tries || errors.Is(err, errCalledTooLate) && w.checkpoints < criu.Tries; tries++ {
 		w.runtime.log.Warn("warming the server up again", "function", w.fn.Name, "err", err)
 		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
 			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
