@@ -15,3 +15,5 @@
 **Test.** `TestFailedUnmapKeepsEvictedPagesThatAMappingTriedToGrowOver`, now with six kinds of growth, `TestPageInTheWayOfASharedMappingIsJudgedByItsWitness`, and for the harmless server `TestThreadsThatReallocAndFreeNeighboursKeepTheirMemory`.
 
 **Cost and limits.** One page for such a call, and a read of `/proc` for every `mremap`; not timed. A lazy clone no longer waits for the shared chunks in a mapping's way. `realloc` copies where a forked child gets `ENOMEM`; a program that calls `mremap` itself sees the error. C10's other case, of a mapping that lands within the same microseconds, was not looked at again.
+
+**Second reading.** Ran the fuzzer in 480 clones that share their memory and 600 that copy it, and grew a shared block in clones of snapshots from 1cf09d3 and a99c5b9: no wrong byte. The witness was only read, and no hole found. The changed test keeps its one case and its expectation, and adds five.

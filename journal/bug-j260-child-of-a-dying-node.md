@@ -7,3 +7,5 @@
 **Test.** `TestNothingThatACloneSendsLeavesWithoutItsNode` stops a node, has its clone send on an open connection, and kills the node. The host gets nothing. It passes with no change to the code, and is there for whoever would let the kernel carry a clone's bytes, which would make the gap a real one.
 
 **What was not done.** The gap itself is still there. By reading, a second userfaultfd on each process's highest mapping would close it, since a fork waits for one event after the other. It needs a call made by ptrace in every process of every clone, past its seccomp filter, and was not tried.
+
+**Second reading.** Listed from within a clone, of a folder and of an image, its interfaces, its writable mounts, and the sockets and pipes under `/run`, `/dev`, `/etc` and `/var`: there is only loopback, and no socket, pipe or mount that would carry a write past its node. By reading, the relay copies each byte, so none waits in a socket by reference, and a living node closes a pager only once its cell is gone. The gap itself was not brought about, and the argument stands.

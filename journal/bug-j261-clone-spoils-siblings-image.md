@@ -9,3 +9,5 @@
 **Test.** `TestCloneThatTampersWithItsUserfaultfdHarmsNoSibling`.
 
 **Cost and limits.** None. The clone that tampers still reads zeros itself.
+
+**Second reading.** Ran its test, and read for other ways into the image: filling by the clone's own userfaultfd makes only private pages, and a huge page of zeros is mended page by page. Nothing found.

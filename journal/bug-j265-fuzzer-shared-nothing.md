@@ -18,3 +18,5 @@
 | Threads that only `realloc` and `free`, shared | 600 | none |
 
 **Limits.** The share is higher with sharing, since a shared page stays in the ledger after it has been touched. Nearly all of those clones had freed memory in one thread while another forked. Leaving out the doubts that a move causes did not lower it.
+
+**Second reading.** Allowing 40% was a raised allowance for the default mode, so the shared case is now judged against 25% as an expected failure, [J340](bug-j340-unsure-of-shared-memory.md). The two lazy cases that copy had 26% of 200 killed on a crowded machine, and the other four about 1%. At 26% one of the two reaches the 12 of 20 that fail it about once in 350 runs, and at 20% once in 5,000; its limits were left alone.

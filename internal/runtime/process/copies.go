@@ -21,13 +21,13 @@ const maxCopies, maxCopiedBytes = 256, 4 << 20
 
 // A writtenFile is a regular one among the parent's changes.
 type writtenFile struct {
-	names []string
+	names []warden.Path
 	inode uint64 // that the server saw; 0 if that was the image's number
 	inUse bool
 }
 
 // planCopies returns warden.Order's Inodes and Copies for the clones of a stopped parent.
-func planCopies(parent *jail.Cell, held []warden.HeldFile, warn func(string)) (inodes map[uint64]string, copies [][]string) {
+func planCopies(parent *jail.Cell, held []warden.HeldFile, warn func(string)) (inodes map[uint64]warden.Path, copies [][]warden.Path) {
 	inUse := map[string]bool{}
 	for _, name := range parent.SharedMappings() {
 		inUse[serversName(name)] = true
@@ -56,11 +56,11 @@ func planCopies(parent *jail.Cell, held []warden.HeldFile, warn func(string)) (i
 			}
 			byInode[number], files, size = file, append(files, file), size+info.Size()
 		}
-		file.names, file.inUse = append(file.names, name), file.inUse || inUse[name]
+		file.names, file.inUse = append(file.names, warden.Path(name)), file.inUse || inUse[name]
 	})
 
-	inodes = map[uint64]string{}
-	var left []string
+	inodes = map[uint64]warden.Path{}
+	var left []warden.Path
 	for _, file := range files {
 		if (len(files) > maxCopies || size > maxCopiedBytes) && !file.inUse && len(file.names) == 1 {
 			left = append(left, file.names[0])

@@ -38,8 +38,8 @@ type savedImage struct {
 	InodeShift  uint  // see rootfs.Serve
 
 	// See warden.Order.
-	Inodes     map[uint64]string
-	Copies     [][]string
+	Inodes     map[uint64]warden.Path
+	Copies     [][]warden.Path
 	ReadOnly   []string
 	StopSignal unix.Signal
 

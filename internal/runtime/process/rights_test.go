@@ -147,7 +147,7 @@ os.wait()`)
 
 func TestFileThatWouldShowRootsViewOfTheKernelIsRefused(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"/proc/kallsyms", "/proc/thread-self/pagemap"} {
+	for _, name := range []string{"/proc/kallsyms", "/proc/thread-self/pagemap", "/proc/self/stack"} {
 		inFolderAndImage(t, fmt.Sprintf(`held = open(%q, "rb")`, name), refusedFor("would then show the machine's addresses"))
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path"
 	"strconv"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,7 +72,8 @@ func (u *unpacker) leave() {
 }
 
 func (u *unpacker) make(header *tar.Header, content io.Reader) (err error) {
-	if !fs.ValidPath(header.Name) || header.Name == "." {
+	// A name may have any bytes, and ValidPath wants UTF-8.
+	if !fs.ValidPath(strings.ToValidUTF8(header.Name, "?")) || header.Name == "." {
 		return errors.New("the name is not a plain relative path")
 	}
 	if header.Typeflag == tar.TypeLink {

@@ -70,11 +70,18 @@ func (t *Tool) Dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 var unsupported = regexp.MustCompile(`Can't dump file \d+ of that type|Can't lookup mount|Unknown shit|non-regular mapping|` +
 	`Unsupported (proto|family|type)|Unknown socket collected|External socket|half of stream`)
 
+// unsavedFile matches its complaints about a deleted file.
+var unsavedFile = regexp.MustCompile(`Can't link remap to|Can't dump ghost file`)
+
 // blame asks for a change to the server only if CRIU has named something of the server's.
 func blame(err error) error {
 	if unsupported.MatchString(err.Error()) {
 		return fmt.Errorf("the server cannot be checkpointed: %w; before it reports ready it must close devices, "+
 			"and sockets other than TCP, UDP and Unix ones", err)
+	}
+	if unsavedFile.MatchString(err.Error()) {
+		return fmt.Errorf("the server holds a deleted file that clones cannot be given, such as one that came with its image, or one of over 2 GB; "+
+			"it must close that before it reports ready, or leave it in place: %w", err)
 	}
 	return fmt.Errorf("the checkpoint failed: %w", err)
 }
@@ -88,7 +95,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 	if err := errors.Join(err, raiseErr, j.Root.Mkdir(Images, 0o700), j.Root.Mkdir(work, 0o700)); err != nil {
 		return c, err
 	}
-	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "64M")
+	// A deleted file is copied, and the cell's limit on memory bounds those. One that has another name left, as every
+	// semaphore from sem_open has, gets a further link in its own file system, which each restore removes.
+	order := t.imageOrder("dump", Images, work, "--tree", fmt.Sprint(pid), "--leave-stopped", "--skip-in-flight", "--ghost-limit", "2047M", "--link-remap")
 	if j.HasImage() { // an overlay has no file handles, so CRIU must search for what inotify watches
 		order.Argv = append(order.Argv, "--irmap-scan-path", warden.ImageRoot)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -134,10 +135,38 @@ func checkHoldings(cell *jail.Cell, parents map[int][]holding) error {
 			return fmt.Errorf("looking at the files of the clone's process %d: %w", pid, err)
 		}
 		if !slices.Equal(got, want) {
+			want = asOnThisNode(cell, want)
+		}
+		if !slices.Equal(got, want) {
 			return fmt.Errorf("the clone's process %d has %s, where its parent had %s", pid, firstNotIn(got, want), firstNotIn(want, got))
 		}
 	}
 	return nil
+}
+
+// machinesFile matches the names in a jail that are the node's own, where a server can make no link.
+var machinesFile = regexp.MustCompile(`^/(usr|opt|s?bin|lib|lib64)/`)
+
+// asOnThisNode follows the links that this node has among those, and that the parent's had not.
+func asOnThisNode(cell *jail.Cell, parents []holding) []holding {
+	root, err := os.Open(cell.Path("/"))
+	if err != nil {
+		return parents
+	}
+	defer root.Close()
+	held := slices.Clone(parents)
+	for i, h := range held {
+		_, file, _ := strings.Cut(h, " as ")
+		quoted, _ := strconv.QuotedPrefix(file) // none if the file has no path
+		if name, _ := strconv.Unquote(quoted); machinesFile.MatchString(name) {
+			if real := realName(root, name); machinesFile.MatchString(real) {
+				text, _ := describeFile(real)
+				held[i] = strings.Replace(h, quoted, text, 1)
+			}
+		}
+	}
+	slices.Sort(held)
+	return held
 }
 
 func firstNotIn(list, other []holding) holding {

@@ -20,7 +20,7 @@ import (
 // keeps it from following the server's links. This file is about names that lead astray without one.
 
 // showsRootMore matches the files that anybody may open, and whose contents go by the rights of whoever did.
-var showsRootMore = regexp.MustCompile(`^/proc/(kallsyms|modules|iomem|ioports|\d+(/task/\d+)?/pagemap)$`)
+var showsRootMore = regexp.MustCompile(`^/proc/(kallsyms|modules|iomem|ioports|keys|bus/pci/\S+/\S+|\d+(/task/\d+)?/(pagemap|stack))$`)
 
 // Check refuses a jail's checkpoint that would give clones more than their parent had.
 func Check(jail *os.Root, account warden.Account) error {
@@ -36,7 +36,7 @@ func Check(jail *os.Root, account warden.Account) error {
 			return fmt.Errorf("the server holds %s, which is another process's in a clone; it must close that before it reports ready", name)
 		}
 		if showsRootMore.MatchString(strings.TrimPrefix(name, warden.ImageRoot)) {
-			return fmt.Errorf("the server holds %s, which root would open for each clone, and which would then show the machine's addresses; "+
+			return fmt.Errorf("the server holds %s, which root would open for each clone, and which would then show the machine's addresses, keys or devices; "+
 				"it must close that before it reports ready", name)
 		}
 	}
@@ -85,14 +85,19 @@ func withoutLinks(root *os.File, name string) string {
 	if strings.HasPrefix(path.Clean(name), warden.ImageRoot+"/") {
 		return path.Clean(name)
 	}
-	fd, err := unix.Openat2(int(root.Fd()), dir, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS})
+	return path.Join(realName(root, dir), base)
+}
+
+// realName returns a name as it is if it leads nowhere.
+func realName(root *os.File, name string) string {
+	fd, err := unix.Openat2(int(root.Fd()), name, &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT | unix.RESOLVE_NO_MAGICLINKS})
 	if err == nil {
 		defer unix.Close(fd)
 		if real, err := os.Readlink(fmt.Sprint("/proc/self/fd/", fd)); err == nil {
-			dir = real
+			return real
 		}
 	}
-	return path.Join(dir, base)
+	return name
 }
 
 // isServers reports whether a clean name in a jail lies where the server makes its files.

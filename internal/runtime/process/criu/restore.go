@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"regexp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -116,10 +117,21 @@ func (t *Tool) restoreStopped(ctx context.Context, r *Restoration, age time.Dura
 		"--inherit-fd", fmt.Sprintf("fd[%d]:%s", warden.MemoryFD, memoryPath))
 	r.SetUp.Argv, r.SetUp.Env, r.SetUp.Restores = order.Argv, order.Env, r.PID
 	if err = run(ctx, r.Jail, r.Cell, r.SetUp, work); err != nil {
+		err = blameEnded(err)
 		r.Cell.Kill(err)
 		listener.Close()
 	}
 	return cmp.Or(err, <-received)
+}
+
+// endedTask matches CRIU's complaint about a file of a process or thread that clones do not have.
+var endedTask = regexp.MustCompile(`Can't open file \S*(proc/\d+\S*) on restore: No such file`)
+
+func blameEnded(err error) error {
+	if match := endedTask.FindStringSubmatch(err.Error()); match != nil {
+		return fmt.Errorf("the server holds /%s, whose process or thread has ended; it must close that before it reports ready: %w", match[1], err)
+	}
+	return err
 }
 
 // receive hands each process's userfaultfd to the pager as it comes, because

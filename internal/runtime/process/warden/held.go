@@ -52,7 +52,7 @@ func heldFiles() (held []HeldFile) {
 		for _, link := range links {
 			var stat unix.Stat_t
 			name, _ := os.Readlink(link)
-			if unix.Stat(link, &stat) != nil || strings.HasSuffix(name, " (deleted)") {
+			if unix.Stat(link, &stat) != nil || stat.Nlink == 0 {
 				continue // nothing can open it a second time
 			}
 			text, _ := os.ReadFile(process + "/fdinfo/" + filepath.Base(link))

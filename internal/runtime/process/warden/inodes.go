@@ -8,6 +8,8 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 )
@@ -15,10 +17,29 @@ import (
 // MaxInode bounds the numbers of Order.Inodes. Each one before takes some microseconds to use up.
 const MaxInode = 20000
 
+// A Path is absolute. JSON would replace what is not UTF-8, so such a one is written in quotes.
+type Path string
+
+func (p Path) MarshalText() ([]byte, error) {
+	if utf8.ValidString(string(p)) {
+		return []byte(p), nil
+	}
+	return strconv.AppendQuote(nil, string(p)), nil
+}
+
+func (p *Path) UnmarshalText(text []byte) error {
+	name, err := strconv.Unquote(string(text))
+	if err != nil {
+		name = string(text)
+	}
+	*p = Path(name)
+	return nil
+}
+
 // keepInodes copies files of the image into the cell's changes, where they get the inode
 // numbers that they had in the parent. SQLite stops writing to a database whose number
 // has changed. The overlay must not be mounted yet.
-func keepInodes(names map[uint64]string) error {
+func keepInodes(names map[uint64]Path) error {
 	// A tmpfs numbers its files in turn, so all are made before any of their folders.
 	files := map[string]*os.File{}
 	for _, number := range slices.Sorted(maps.Keys(names)) {
@@ -27,7 +48,7 @@ func keepInodes(names map[uint64]string) error {
 			return err
 		}
 		defer file.Close()
-		files[names[number]] = file
+		files[string(names[number])] = file
 	}
 	for name, file := range files {
 		original, err := os.OpenInRoot(ImageFiles, "."+name)
@@ -49,14 +70,15 @@ func keepInodes(names map[uint64]string) error {
 }
 
 // copyUp has the mounted overlay copy each file that keepInodes has not, and joins its names again.
-func copyUp(files [][]string) error {
+func copyUp(files [][]Path) error {
 	for _, names := range files {
-		file, err := os.OpenFile(ImageRoot+names[0], os.O_WRONLY, 0)
+		file, err := os.OpenFile(ImageRoot+string(names[0]), os.O_WRONLY, 0)
 		if err != nil {
 			return err
 		}
 		file.Close()
-		for _, name := range names[1:] {
+		for _, other := range names[1:] {
+			name := string(other)
 			if err := errors.Join(os.Remove(ImageRoot+name), os.Link(file.Name(), ImageRoot+name), copyAttributes(path.Dir(name))); err != nil {
 				return err
 			}

@@ -62,12 +62,12 @@ type Order struct {
 	// Measure starts no program, but asks for Reply.Usage.
 	Measure bool
 
-	Dir        string            // where the server starts, if not in /app
-	Account    Account           // the server's, and the owner of what /tmp starts with
-	Inodes     map[uint64]string // files of an image that must have these inode numbers
-	Copies     [][]string        // files of an image that the cell must have its own of, each with all its names
-	ReadOnly   []string          // folders of an image that the server may not write in; no link leads to them
-	StopSignal unix.Signal       // that Terminate sends in place of SIGTERM; taken from the first order
+	Dir        string          // where the server starts, if not in /app
+	Account    Account         // the server's, and the owner of what /tmp starts with
+	Inodes     map[uint64]Path // files of an image that must have these inode numbers
+	Copies     [][]Path        // files of an image that the cell must have its own of, each with all its names
+	ReadOnly   []string        // folders of an image that the server may not write in; no link leads to them
+	StopSignal unix.Signal     // that Terminate sends in place of SIGTERM; taken from the first order
 
 	Notes map[string]string // for the agents of package reseed, by name
 

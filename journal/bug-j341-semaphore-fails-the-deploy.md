@@ -1,0 +1,14 @@
+# J341: a named semaphore, or a large temporary file, failed the deploy
+
+**How it showed.** The checkpoint failed with CRIU's "Use link-remap option" for a server that had made a semaphore with `sem_open`, as Python's locks for spawned processes do.
+A `TemporaryFile` of over 64 MB failed with "increase limit". Smaller ones, and a heartbeat file such as gunicorn's, worked.
+
+**Cause.** `sem_open` maps a file, links it and removes the first name. CRIU was not allowed to make a link to such a file.
+
+**Fix.** It now is. The link cannot leave the file's own mount, travels with the server's files, and is removed by each restore. Such a file can be opened again, so its locks
+are checked as any other's. A deleted file may have 2 GB, within the limit on memory.
+
+**Test.** `TestClonesKeepFilesThatHaveLostOnlyOneOfTheirNames`, `TestClonesKeepTemporaryFilesThatHaveNoName` and `TestFileThatClonesCannotBeGivenFailsTheDeployWithAdvice`.
+
+**Cost and limits.** Each clone copies its deleted files. The deploy still fails, now with advice, for a deleted file that came with the image, and for a `/proc` file
+of a thread that has ended, or in an image of a process.
