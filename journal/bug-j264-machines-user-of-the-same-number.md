@@ -11,3 +11,5 @@ Two other ways were only thought through. A process that is not dumpable becomes
 **What it does now.** A deploy with secrets warns if its node has an account of that number. It does not see other nodes' accounts.
 
 **Test.** `TestMachinesUserWithTheImagesNumberReadsNoSecret`, an expected failure.
+
+**Second reading.** There is a way that was not tried: the kernel also keeps a user out of a process that has a capability which it lacks, and an ambient one outlasts `exec`. With `setpriv` and `CAP_NET_BROADCAST`, `nobody` was refused another `nobody`'s `/proc/PID/root`. It was not tried in a clone, since servers are promised to have no capabilities.
