@@ -20,3 +20,6 @@ case as it is, and would let any one dead node keep etcd down. Three voters chec
 **Cost.** A lone voter that restarts while most other nodes are down stays down until they return, or an operator says so. In a cluster of two, it needs the other. Each node makes one more read for each session,
 and one write for each start of the voter. The keys `vouches/` and `vouched` are new; older versions ignore them, and are not waited for.
 Four tests had a voter serve from its disk with no member there to check it. Each now has such a member, and asserts what it did before.
+
+**Second reading.** Run with real nodes: `up` on 1, 2 and 6 killed nodes, starts in either order, a dead, removed and returning member, and a restored backup. Only a downgraded member hung the voter ([J330](bug-j330-voter-waits-for-downgraded-member.md)).
+By reading, the argument holds for a witness that the old folder does not list, while for one that it lists, waiting for only half is a choice for availability. A folder from before vouching waits for nobody, which the known issue now says.

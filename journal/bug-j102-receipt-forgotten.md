@@ -9,6 +9,9 @@ deleted its copies of the releases that were lost.
 and a session's first request reads the one page that could hold the node's. 1,024 pages are kept. A node whose command is in none is refused, so running out of pages costs an operator's flag, never data.
 
 **Tests.** `TestNodeRefusesAnOlderCatalogThatHasSinceForgottenItsCommands` was the expected failure. `TestNodesReturnToACatalogThatHasSinceForgottenTheirCommands` shows that nodes which were merely away still join.
-Dropping the oldest pages was only read.
+`TestHistoryKeepsOnlyItsNewestPages` drops the oldest page.
 
 **Cost.** Keys under `history/`, about 6 MB after half a million commands. A node that was away for more than that needs `--accept-catalog-loss`, as does one whose receipt an older version dropped during an upgrade.
+
+**Second reading.** Run with real nodes: a node that missed 4,700 commands on 1cf09d3 joined after the upgrade, and again after 4,900 more on this version. One that missed them on a99c5b9 was refused, as said above, and joined with the flag;
+the message now names an upgrade as a cause. The test of dropping pages is new.

@@ -10,3 +10,6 @@ A voter whose node was removed is named too, and fails nothing, since an operato
 **Tests.** `TestStatusNamesAVoterThatIsFrozenOrRemoved` and `TestStatusFailsWhileANodeStaysBehind`, which has a stand-in for the fleet.
 
 **Cost.** Each `status` has every embedded voter log one empty write, and takes 4 s longer beside a frozen one. `StatusResponse` has a new field. A script that runs `status` during a release now sees it fail.
+
+**Second reading.** Run on six nodes and overloaded cores, `status` succeeded every time in some 45 calls during refreshes, a deploy, a canary, a rollback, a drain and a deletion, and also beside a node of 1cf09d3.
+Its empty write passes a full database and moves no revision (run), and is not sent to an external etcd (read). `list`, `describe` and `doctor` use the same call, so by reading they too take 4 s longer beside a frozen voter.

@@ -11,3 +11,5 @@ That is stricter than before, when a move could have died in the deploy's place.
 **Test.** The same one. It also passed with the wait for the last round's move taken out.
 
 **Cost.** None outside the lab.
+
+**Second reading.** The test is as strict as before, by reading. A node's own repair passes the steps of storing without the new one, but only if its copy is damaged or both listed nodes are lost, and this test causes neither.

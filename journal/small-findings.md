@@ -55,3 +55,6 @@ an instance that serves buyers or a hold. What they can cost is bounded otherwis
 | waits for others to check its lone voter | `TestLoneVoterWhoseWholeDiskIsOldShowsNoWithdrawnRelease` |
 
 Beginning an epoch and forgetting receipts each take effect in one transaction, and a node's note in one rename. Moving a copy to a second site has the same steps as a drain, and deletes nothing.
+
+**Second reading.** The arguments above were only read, and no fault was found in them. The three about a restart and fencing each rest on two histories that look alike, and hold for as long as a disk may be old and no clock is trusted.
+That a deploy's processes are no instances is a definition: a host that they call still sees them, beside a full quota.

@@ -91,7 +91,7 @@ func (p past) objection(f finding) error {
 	case !f.epochs.continues(p.Epochs), len(p.Epochs) == 0 && f.blank && (p.hasData || p.Revision > 0):
 		problem = "it is empty, or is not the one that this node's data belongs to"
 	case lacks && len(p.Commands) > 0 && f.forgotten >= p.Commands[0].Revision:
-		problem = "it is older than the one that this node knew, or has had half a million commands since"
+		problem = "it is older than the one that this node knew, or no longer shows what it knew, after half a million commands or an upgrade"
 	case lacks:
 		problem = "it is older than the one that this node knew"
 	default:

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
 func TestObjectionsToACatalog(t *testing.T) {
@@ -271,4 +273,32 @@ func TestNodeWhoseCatalogWasNeverUsedJoinsAnother(t *testing.T) {
 	a.mustStart().stop()
 	a.Join = join
 	a.mustStart()
+}
+
+func TestHistoryKeepsOnlyItsNewestPages(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0, "early", "late").start()
+	other, early, late := c.join("other"), c.resident("early"), c.resident("late")
+	leave := func(node *resident) {
+		other.publish(t, 1)
+		node.mustStart().stop()
+		other.publish(t, 1)
+		must(t, other.forgetOldCommands(1))
+	}
+	leave(early)
+	for batch := range pagesKept / 64 {
+		var pages []clientv3.Op // their keys sort before those of real pages, but they are newer
+		for i := range 64 {
+			pages = append(pages, put(fmt.Sprintf("%s-%d-%d", pageKey(0), batch, i), page{}))
+		}
+		_, err := other.commit(patient(t), nil, pages, nil)
+		must(t, err)
+	}
+	leave(late)
+	if pages, err := other.allButNewest(patient(t), historyPrefix, 0); len(pages) != pagesKept {
+		t.Errorf("%d pages are left, want %d: %v", len(pages), pagesKept, err)
+	}
+	late.mustStart()
+	_, err := early.start()
+	wantError(t, err, ErrRolledBack)
 }

@@ -24,7 +24,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 		return err
 	}
 	r, term := readingOf(response, keys...), int64(response.Header.RaftTerm)
-	// Older versions do not vouch, so only those count that have done so before.
+	// Older versions do not vouch, so only those count that have done so before, and have not gone back.
 	terms := map[string]int64{}
 	for _, record := range r.records[vouchesPrefix] {
 		terms[strings.TrimPrefix(string(record.Key), vouchesPrefix)], _ = decodeJSON[int64](record)
@@ -39,7 +39,7 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 	for _, m := range (fleetCopy{Records: r.records[membersPrefix]}).members() {
 		if last, vouches := terms[m.Name]; last == term {
 			vouched++
-		} else if vouches && !m.Fenced {
+		} else if vouches && m.Format > 0 && !m.Fenced {
 			missing = append(missing, m.Name)
 		}
 	}
@@ -58,5 +58,6 @@ func (c *Catalog) checkVouchers(s *session, accepted bool) error {
 		return nil
 	}
 	return fmt.Errorf("the only voter's disk could be an old one, so half of the other nodes must check it first; start %s, "+
-		"or if they are gone for good, restart the voter once with --recover-catalog", strings.Join(missing[:min(len(missing), 8)], ", "))
+		"or if they are gone for good, restart the voter once with --recover-catalog and then `forktree node remove` them",
+		strings.Join(missing[:min(len(missing), 8)], ", "))
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/forktree/forktree/internal/snapshot"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -115,4 +117,18 @@ func TestLoneVoterWhoseOnlyWitnessMissedAReleaseShowsNoWithdrawnOne(t *testing.T
 	if a.mustStart().View().Functions["f"].Snapshot.ID() == withdrawn {
 		bug.Errorf("the withdrawn release is the current one again")
 	}
+}
+
+// A node that has gone back to an older version runs, and will never vouch again.
+func TestLoneVoterDoesNotWaitForAMemberThatWasDowngraded(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).start()
+	node := c.join("downgraded")
+	record := node.self
+	record.Format = 0
+	_, err := node.commit(patient(t), nil, []clientv3.Op{put(memberKey(record.Name), record)}, nil)
+	must(t, err)
+	node.stop()
+	c.killAll()
+	must(t, c.start().join("new").Ping(patient(t)))
 }
