@@ -135,12 +135,15 @@ func (m *Machine) takeOffer(c *conn, offer Offer) {
 func (m *Machine) recount() {
 	var peers, sourceRate float64
 	var wait, queued time.Duration
+	var keepingUp int
 	for _, c := range m.conns {
 		switch {
 		case !c.serving():
 		case c.peer:
-			peers++
-			queued += c.latency
+			// A lagging peer's chunks are fetched again anyway, so no turn waits for its claims.
+			if peers++; !c.lagging {
+				queued, keepingUp = queued+c.latency, keepingUp+1
+			}
 		default:
 			sourceRate, wait = max(sourceRate, c.rate), max(wait, c.patience())
 		}
@@ -148,7 +151,7 @@ func (m *Machine) recount() {
 	if sourceRate == 0 { // a source that is yet to be tried, or found, is taken to be just passable
 		sourceRate = slowRate / float64(m.config.ChunkBytes)
 	}
-	m.turnLasts = stealAfter + 2*queued/time.Duration(max(peers, 1))
+	m.turnLasts = stealAfter + 2*queued/time.Duration(max(keepingUp, 1))
 	clear(m.asked)
 	clear(m.nearby)
 	clear(m.common)

@@ -64,7 +64,8 @@ func (w *window) deliver(now time.Duration, chunk int) {
 
 	took := max(now-a.at, time.Microsecond)
 	if a.ahead {
-		if w.waited += (took - w.waited) / 8; took <= w.prompt() {
+		// One long gap in the parent's supply must not make it patient for the rest of the fetch.
+		if w.waited += (min(took, claimLasts) - w.waited) / 8; took <= w.prompt() {
 			w.grow(a)
 		}
 		return
