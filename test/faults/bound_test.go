@@ -60,7 +60,7 @@ func TestRequestsInFrozenInstancesEndWithinTheBound(t *testing.T) {
 
 func TestRequestsInStarvedLazyClonesEndWithinTheBound(t *testing.T) {
 	const clones = 4
-	tr := start(t, fleet(3), bounded(trial.Function{Quota: clones, HeapMB: 256}))
+	tr := start(t, withoutStandby(fleet(3)), bounded(trial.Function{Quota: clones, HeapMB: 256}))
 	stored := tr.Deploy(checkout).StoredOn
 	child := slices.DeleteFunc(tr.Names(), func(n string) bool { return slices.Contains(stored, n) })[0]
 	slowDown(t, tr, child, 100)

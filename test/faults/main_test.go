@@ -25,6 +25,14 @@ func fleet(sites ...int) local.Config {
 	}}
 }
 
+const noStandby = "--reserve-mb=0"
+
+// withoutStandby is for tests of how an image gets to a node. Standby would bring it there by itself, 3 s after the deploy.
+func withoutStandby(cluster local.Config) local.Config {
+	cluster.Args = append(cluster.Args, noStandby)
+	return cluster
+}
+
 func start(t *testing.T, cluster local.Config, functions ...trial.Function) *trial.Trial {
 	t.Helper()
 	t.Parallel()

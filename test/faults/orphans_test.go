@@ -34,7 +34,7 @@ func hatch(t *testing.T) *brood {
 	const nodes = childNodes + 3
 	cluster := fleet(nodes)
 	cluster.Args = []string{fmt.Sprint("--room=", clonesEach)}
-	b := &brood{parent: "s0-n6", Trial: start(t, cluster, trial.Function{
+	b := &brood{parent: "s0-n6", Trial: start(t, withoutStandby(cluster), trial.Function{
 		Name: checkout, Quota: nodes * clonesEach, HeapMB: 128,
 		// A request may wait long for its pages without its instance being killed for that.
 		Adjust: func(fn *manifest.Function) { fn.Timeout = 40 * time.Second },

@@ -58,7 +58,7 @@ func stopEtcd(t *testing.T, tr *trial.Trial) (resume func()) {
 
 func TestSalesAndScaleOutGoOnWhileEtcdIsDown(t *testing.T) {
 	const quota = 24
-	tr := start(t, fleet(2, 2, 2), trial.Function{Name: checkout, Quota: quota})
+	tr := start(t, withoutStandby(fleet(2, 2, 2)), trial.Function{Name: checkout, Quota: quota})
 	tr.Deploy(checkout)
 	steady := tr.Offer(checkout, 20, "s0-n0")
 	steady.AwaitGood(20)
@@ -115,7 +115,7 @@ func TestScaleUsesRightsWhereTheyLieWhileEtcdIsDown(t *testing.T) {
 }
 
 func TestSiteThatIsCutOffServesItsOwnBuyers(t *testing.T) {
-	tr := start(t, fleet(2, 2, 3), trial.Function{Name: checkout, Quota: 28})
+	tr := start(t, withoutStandby(fleet(2, 2, 3)), trial.Function{Name: checkout, Quota: 28})
 	tr.Deploy(checkout, "s0-n0")
 	site := tr.Names("s2")
 	tr.Scale(trial.Hold(checkout, 1, "s2-n1"))

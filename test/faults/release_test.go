@@ -165,7 +165,7 @@ func awaitImageInEverySite(t *testing.T, tr *trial.Trial, snapshot string, sites
 
 func TestScheduledWindowOutlivesRestartsAndEtcd(t *testing.T) {
 	const total = 12
-	tr := start(t, fleet(2, 2, 2), trial.Function{Name: checkout, Quota: 24})
+	tr := start(t, withoutStandby(fleet(2, 2, 2)), trial.Function{Name: checkout, Quota: 24})
 	tr.Deploy(checkout)
 	window := &apiv1.Window{
 		Id: "tour", Function: checkout, Instances: total, Stage: durationpb.New(2 * time.Hour),
@@ -206,7 +206,7 @@ func TestScheduledWindowOutlivesRestartsAndEtcd(t *testing.T) {
 }
 
 func TestEverySiteKeepsACopyWithoutTraffic(t *testing.T) {
-	tr := start(t, fleet(2, 2, 2, 2), trial.Function{Name: checkout, Quota: 2, Adjust: func(fn *manifest.Function) { fn.EverySite = true }})
+	tr := start(t, withoutStandby(fleet(2, 2, 2, 2)), trial.Function{Name: checkout, Quota: 2, Adjust: func(fn *manifest.Function) { fn.EverySite = true }})
 	sites := []string{"s0", "s1", "s2", "s3"}
 	awaitImageInEverySite(t, tr, tr.Deploy(checkout).Snapshot, sites...)
 	newest := tr.Deploy(checkout)

@@ -16,9 +16,9 @@ import (
 
 // nineNodes has three sites. The service time is long and spent asleep, so the
 // instances are the limit and not the machine.
-func nineNodes(t *testing.T, quota int) *trial.Trial {
+func nineNodes(t *testing.T, quota int, args ...string) *trial.Trial {
 	cluster := fleet(3, 3, 3)
-	cluster.Args = []string{"--room=4"}
+	cluster.Args = append([]string{"--room=4"}, args...)
 	return start(t, cluster, trial.Function{Name: checkout, Quota: quota, Service: 200 * time.Millisecond})
 }
 
@@ -111,7 +111,7 @@ func TestSiteThatIsCutFromTheLeadSellsThroughAnother(t *testing.T) {
 
 // The sale needs its own site's room and more, and that site has no copy.
 func TestSiteThatIsCutFromAHolderFetchesFromAnother(t *testing.T) {
-	tr := nineNodes(t, 36)
+	tr := nineNodes(t, 36, noStandby)
 	stored := tr.Deploy(checkout, "s0-n0").StoredOn
 	site := "s1"
 	if slices.ContainsFunc(stored, func(node string) bool { return tr.Node(node).Site == site }) {
