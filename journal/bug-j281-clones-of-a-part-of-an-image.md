@@ -10,3 +10,6 @@ were killed 3 s later. While any instance is ready, no node looks for a stored c
 **Test.** `TestNoCloneStartsOnAPartOfAnImageThatWasLostBefore`, on real depots. The first case was not reproduced on a cluster.
 
 **Cost.** When a holder returns, those nodes serve only once their copy is whole. They may still pass the part round meanwhile, which is also how they find the holder.
+
+**Second reading.** Run once on a cluster, with over 200 lazy clones and both holders killed: after the clones' death all 486 buyers got `snapshot_unreachable`.
+When the holders returned, a `scale` that asked for lazy forks on those nodes was ready in 1.3 s, with full ones. Nothing was found.

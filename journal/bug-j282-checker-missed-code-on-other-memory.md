@@ -9,3 +9,5 @@ A piece that is not that snapshot's, and is another's, breaks `one_snapshot`.
 A build that gave new clones the old memory file alone was run once on real processes, with the older check taken out. It was caught on three nodes.
 
 **Limits.** It is a sample, taken once, and needs both snapshots stored on the checker's machine.
+
+**Second reading.** Read for false alarms, and its test was run. An overwritten image's old bytes are cleared before any clone gets the file, so a lazy clone on it raises none. Nothing was found.

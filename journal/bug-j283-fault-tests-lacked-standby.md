@@ -14,3 +14,5 @@ The load average was about 30, where it had been 150 to 270. None of them was ch
 `TestCrashAtEveryStepOfPublishing` keeps every check and adds one; its wait also makes sure that a deploy, and not a moving copy, sets off each crash.
 
 `make demo` was also run from a clean clone as a user with no privileges and an empty module cache, on three busy cores. It ended well, with no checkout lost by forks.
+
+**Second reading.** The tests that need an image to travel were read, and three were run with changes. Two had become vacuous and one could fail by chance: [J371](bug-j371-standby-did-the-fault-tests-work.md). Eight run without standby again.
