@@ -19,7 +19,7 @@ import (
 
 // startUpReads is what was read before the snapshot, for as long as this life has not read it again.
 type startUpReads struct {
-	results map[uint64]map[uint64]uint64 // a hash of each, by hashes of its subject and its arguments
+	results map[uint64]map[uint64]startUpRead // by hashes of its subject and its arguments
 	count   int
 	sealed  bool // the init functions are over
 
@@ -30,11 +30,17 @@ type startUpReads struct {
 	failed bool          // one has, so the life is ending
 }
 
-var startUp = startUpReads{results: map[uint64]map[uint64]uint64{}, ended: make(chan struct{})}
+type startUpRead struct {
+	digest   uint64 // of its result
+	isToken  bool   // it is waited for, since a reload may follow it, but is never out of date
+	bySample bool   // it may be a sale, if a handler makes it
+}
+
+var startUp = startUpReads{results: map[uint64]map[uint64]startUpRead{}, ended: make(chan struct{})}
 
 func init() { host.Watch, host.Expect = startUp.watch, startUp.expect }
 
-func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload bool) {
+func (s *startUpReads) watch(read host.Read) host.Watcher {
 	subject, isClone := maphash.String(callSeed, read.Subject), function.identity != ""
 	inHandler := goruntime.GoroutineID() == requests.goroutine
 	// What the sample waits for may fill a cache. What it leaves to a goroutine is more likely a report.
@@ -42,8 +48,8 @@ func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload b
 	goruntime.Pin()
 	known := s.results[subject] != nil
 	goruntime.Unpin()
-	if !known && !isNew {
-		return nil, false
+	if !known && !isNew || !isClone && host.MayBeStale(read.From) {
+		return host.Watcher{}
 	}
 	arguments := maphash.Bytes(callSeed, read.Arguments())
 	goruntime.Pin()
@@ -51,13 +57,13 @@ func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload b
 	before, known := s.results[subject][arguments]
 	switch {
 	case !known && !isNew:
-		return nil, false
+		return host.Watcher{}
 	case !isClone:
-		return func(r host.Result) { s.remember(subject, arguments, r) }, false
+		return host.Watcher{Done: func(r host.Result) { s.remember(subject, arguments, r) }}
 	}
 	// A loop that reads with no request too has been caught up with.
-	isReload = !inHandler && !isRoutine(reader()) && (read.Gets || !isRoutine(origin()))
-	return func(r host.Result) {
+	isReload := !inHandler && !isRoutine(reader()) && (read.Gets || !isRoutine(origin()))
+	return host.Watcher{IsReload: isReload, Harmless: isReload || !before.bySample, Done: func(r host.Result) {
 		goruntime.Pin()
 		defer goruntime.Unpin()
 		if r.Outcome != host.Failed {
@@ -65,32 +71,33 @@ func (s *startUpReads) watch(read host.Read) (done func(host.Result), isReload b
 				delete(s.results, subject)
 			}
 		}
-		if !isReload {
+		if !isReload || before.isToken {
 			return
 		}
-		if r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before) {
+		if r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before.digest) {
 			s.news, s.from = s.news+1, read.From
 		}
 		if r.Outcome == host.Failed { // the cache may not try again for long, and the next life will
 			s.failed = true
 			host.Retire()
 		}
-	}, isReload
+	}}
 }
 
 func (s *startUpReads) remember(subject, arguments uint64, r host.Result) {
 	const mostKept = 4096
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	if _, known := s.results[subject][arguments]; r.Outcome != host.Data || !known && s.count == mostKept {
+	before, known := s.results[subject][arguments]
+	if r.Outcome != host.Data && r.Outcome != host.Token || !known && s.count == mostKept {
 		return
 	} else if !known {
 		s.count++
 	}
 	if s.results[subject] == nil {
-		s.results[subject] = map[uint64]uint64{}
+		s.results[subject] = map[uint64]startUpRead{}
 	}
-	s.results[subject][arguments] = r.Digest
+	s.results[subject][arguments] = startUpRead{r.Digest, r.Outcome == host.Token, s.sealed && (!known || before.bySample)}
 }
 
 func (s *startUpReads) expect() (answered func()) {
@@ -124,7 +131,8 @@ func (s *startUpReads) await(ctx context.Context, ended chan struct{}) {
 
 func (s *startUpReads) staleError() error {
 	return fmt.Errorf("the request was failed, since it may have used data from the time of the deploy: a goroutine had not yet reloaded that from %s; "+
-		"reload it in sdk.AfterClone too, or with a ticker, or say `idempotent: true` if requests may be run twice", s.from)
+		"reload it in sdk.AfterClone too, or with a ticker, or say `idempotent: true` if requests may be run twice; "+
+		"if the program keeps nothing from there that must be new, list it under stale_hosts", s.from)
 }
 
 // A freshness is what is known of the data that one request has used.

@@ -71,15 +71,17 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var response abi.Response
 	url := r.URL.String()
-	done, isReload := host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
-	if isReload {
+	var watcher host.Watcher
+	if method == http.MethodGet || method == http.MethodPost {
+		watcher = host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
+	}
+	if watcher.IsReload {
 		defer host.Expect()()
 	}
-	if done != nil {
-		defer func() { done(resultOf(response)) }()
+	if watcher.Done != nil {
+		defer func() { watcher.Done(resultOf(method, response)) }()
 	}
-	// A call that start-up made too is taken to read, whatever its method.
-	writes := method != http.MethodGet && method != http.MethodHead && done == nil
+	writes := method != http.MethodGet && method != http.MethodHead && !watcher.Harmless
 	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)
 	if err := host.Allow(writes); err != nil {
 		return nil, callError(err.Error())
@@ -119,14 +121,16 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 }
 
 // resultOf takes an empty response for none.
-func resultOf(response abi.Response) host.Result {
+func resultOf(method string, response abi.Response) host.Result {
 	switch {
 	case response.Status == 0 || abi.IsFailure(response.Status):
 		return host.Result{Outcome: host.Failed}
 	case response.Status == http.StatusNotModified:
 		return host.Result{Outcome: host.Unchanged}
-	case response.Status != http.StatusOK || len(response.Body) == 0:
+	case response.Status != http.StatusOK || len(response.Body) == 0 || method == http.MethodPost && isReceipt(response.Body):
 		return host.Result{Outcome: host.NoData}
+	case isToken(response.Body):
+		return host.Result{Outcome: host.Token}
 	}
 	return host.Result{Outcome: host.Data, Digest: maphash.Bytes(callSeed, response.Body)}
 }

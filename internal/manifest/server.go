@@ -91,7 +91,9 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(len(f.StartSecrets) == 0, "start_secrets", advice)
 		require(len(f.SecretEnv) == 0, "secret_env", advice)
 		require(len(f.ConnectionLimits) == 0, "connection_limits", advice+"; see database_connections")
-		require(len(f.StaleHosts) == 0, "stale_hosts", advice)
+		for _, host := range f.StaleHosts {
+			require(hostPattern.MatchString(host) || secretPattern.MatchString(host), "stale_hosts", "%q is neither a host nor a database; spell it as in allow_hosts or databases", host)
+		}
 		require(len(f.CheckedConnections) == 0, "checked_connections", advice)
 		require(!f.CopyMemory, "share_memory", advice)
 		require(f.Concurrency == 0, "concurrency", advice)

@@ -40,17 +40,18 @@ func (w *watchedRead) follow(answer []byte) {
 // beginQuery comes before a lone statement. Whatever else a socket sends is taken to write.
 func (s *socket) beginQuery(query pgx.TraceQueryStartData) {
 	var watched *watchedRead
-	reads := sqltext.Reads(query.SQL)
-	if reads {
+	harmless := sqltext.Begins(query.SQL)
+	if sqltext.Reads(query.SQL) {
 		arguments := func() []byte { return fmt.Appendf(nil, "%#v", query.Args) }
-		if done, isReload := host.Watch(host.Read{From: s.database, Subject: s.database + " " + query.SQL, Arguments: arguments}); done != nil {
-			watched = &watchedRead{done: done, isReload: isReload}
+		watcher := host.Watch(host.Read{From: s.database, Subject: s.database + " " + query.SQL, Arguments: arguments})
+		if harmless = watcher.Harmless || !sqltext.CallsFunction(query.SQL); watcher.Done != nil {
+			watched = &watchedRead{done: watcher.Done, isReload: watcher.IsReload}
 			watched.row.SetSeed(rowSeed)
 		}
 	}
 	s.mu.Lock()
 	earlier := s.watched
-	s.harmless, s.watched = reads || sqltext.Begins(query.SQL), watched
+	s.harmless, s.watched = harmless, watched
 	s.mu.Unlock()
 	if earlier != nil { // its rows were never closed
 		earlier.done(host.Result{Outcome: host.Failed})

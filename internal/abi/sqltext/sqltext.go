@@ -4,8 +4,10 @@ package sqltext
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
+	"unicode"
 )
 
 // Compiled at first use, since every worker process runs the node's initialisers.
@@ -49,6 +51,26 @@ func Reads(text string) bool {
 		return !mentions(strings.ToLower(text), "insert ", "update ", "delete ", "merge ")
 	default:
 		return strings.EqualFold(word, "select")
+	}
+}
+
+// plainWords are keywords, and functions that write nothing.
+var plainWords = strings.Fields(`select from join on using where and or not in exists any all as over filter by values union lateral when then else
+	count sum min max avg coalesce nullif greatest least cast extract lower upper length round now date_trunc unnest array array_agg string_agg json_agg jsonb_agg`)
+
+// CallsFunction reports whether text may call a function that writes, as in "SELECT sell(1)".
+func CallsFunction(text string) bool {
+	endsWord := func(r rune) bool { return r != '_' && r != '"' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
+	for {
+		before, after, found := strings.Cut(text, "(")
+		if !found {
+			return false
+		}
+		before = strings.TrimSpace(before)
+		if word := before[strings.LastIndexFunc(before, endsWord)+1:]; word != "" && !slices.Contains(plainWords, strings.ToLower(word)) {
+			return true
+		}
+		text = after
 	}
 }
 

@@ -39,3 +39,14 @@ func TestReads(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsFunction(t *testing.T) {
+	for text, want := range map[string]bool{
+		"SELECT sell($1)": true, `SELECT * FROM shop."Sell" (1)`: true, "SELECT max(nextval('a'))": true,
+		"SELECT 1": false, "SELECT COUNT(*) FROM a WHERE b IN (1, (2)) AND c = (SELECT 1)": false,
+	} {
+		if CallsFunction(text) != want {
+			t.Errorf("%q calls one: %v", text, !want)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/abi/sqltext"
 )
 
 // Reads is what a function has read as it started, and so may hold in its snapshot.
@@ -24,6 +25,14 @@ func isRead(call Call) bool {
 	}
 	request, err := abi.ParseRequest(call.HTTP)
 	return err == nil && request.Method == http.MethodGet
+}
+
+// MayWrite reports whether a call may have an effect.
+func MayWrite(call Call) bool {
+	if text := string(call.Bytes); call.Database {
+		return !call.Idle && (!sqltext.Reads(text) || sqltext.CallsFunction(text))
+	}
+	return !isRead(call)
 }
 
 // Add passes over a call that reads nothing.

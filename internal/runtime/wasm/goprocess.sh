@@ -43,10 +43,11 @@ lineage() {
 				digest = (digest ^ uint64(b)) * 0x100000001b3
 			}
 			short := uint32(digest>>32^digest) | 1
-			noted := noteSeed(short)
+			said := short - 1
 			for i := range seeds {
-				if noted || !isConstant(unsafe.Pointer(&seeds[i]), uint32(size)) { return uint64(short)<<32 | uint64(thisLineage.generation+1) }
+				if !isConstant(unsafe.Pointer(&seeds[i]), uint32(size)) { said = short }
 			}
+			if noteSeed(said) || said == short { return uint64(short)<<32 | uint64(thisLineage.generation+1) }
 			return 0
 		}
 		func isInherited(heir *uint64) bool { return *heir != 0 && uint32(*heir) <= thisLineage.generation && !keep(heir) }

@@ -242,6 +242,7 @@ func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.S
 		MaxMessageBytes:  in.fn.MaxMessageBytes(),
 		Grace:            in.fn.Grace,
 		RestLimit:        in.fn.WarmupTimeout / 4,
+		StaleHosts:       in.fn.StaleHosts,
 		Idempotent:       in.fn.Idempotent,
 		Rehearsal:        in.transcript.isRehearsal(),
 		State:            state,

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
@@ -33,12 +34,14 @@ type transcript struct {
 	bytes int
 
 	called bool
+	wrote  bool        // perhaps
 	first  *transcript // for a rehearsal: whose calls it uses up
 	wanted int         // and how many seeds that had
 }
 
 type seed struct {
 	digest    uint32
+	small     bool
 	afterCall bool
 }
 
@@ -66,7 +69,8 @@ func (t *transcript) noteSeed(payload []byte) (enough bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.seeds) < wire.MostSeeds {
-		t.seeds = append(t.seeds, seed{binary.LittleEndian.Uint32(payload), t.called})
+		digest := binary.LittleEndian.Uint32(payload)
+		t.seeds = append(t.seeds, seed{digest | 1, digest&1 == 0, t.called})
 	}
 	return t.first != nil && len(t.seeds) >= t.wanted
 }
@@ -82,10 +86,10 @@ func (t *transcript) record(kind wire.Kind, payload, answer []byte, err error) {
 	if t == nil {
 		return
 	}
-	call := callOf(kind, payload)
+	call, described := callOf(kind, payload), describe(kind, payload)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.called = true
+	t.called, t.wrote = true, t.wrote || preflight.MayWrite(described)
 	if t.bytes += len(answer); t.bytes <= maxRecordedBytes && len(t.calls) < maxRecordedCalls {
 		call.answer, call.err = slices.Clone(answer), err
 		t.calls = append(t.calls, call)
@@ -109,9 +113,17 @@ func (t *transcript) replay(kind wire.Kind, payload []byte) (call recordedCall, 
 	return call, true
 }
 
+func (t *transcript) hasWritten() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.wrote
+}
+
 func (t *transcript) isRehearsal() bool { return t != nil && t.first != nil }
 
 var errRehearsed = errors.New("the rehearsal is over")
+
+var errWroteOnce = errors.New("the hook has written something, and is not run twice")
 
 // A start takes a warm-up that has only its code to a capture.
 type start func(*warmup, *instance) error
@@ -125,23 +137,33 @@ func (w *warmup) keepCommonSeeds(again start, warn func(string)) {
 		return
 	}
 	rehearsed, _ := w.seedsOf(again, &transcript{first: first, wanted: len(seeds)}) // however it ends, the seeds until then count
-	var kept, unsure []uint32
+	var kept []uint32
+	var unsure seedList
 	for i, s := range seeds {
 		switch agrees := rehearsed.has(s.digest); {
 		case agrees && !s.afterCall:
 			kept = append(kept, s.digest)
 		case agrees || i >= len(rehearsed):
-			unsure = append(unsure, s.digest)
+			unsure = append(unsure, s)
 		}
 	}
 	// No seed that is made of the clock's seconds may agree by chance.
 	if len(unsure) > 0 && poll.Sleep(w.ctx, time.Until(ended.Add(time.Second))) {
-		second, err := w.seedsOf(again, &transcript{bytes: maxRecordedBytes})
-		if err != nil && len(second) < len(seeds) {
-			warn(w.secrets().Redact(fmt.Sprintf("a second start, which was to show the seeds of math/rand that replicas share, failed: %v. "+
-				"A generator that it had not seeded by then gives other numbers in each life, even if its seed is a constant", err)))
+		// Replicas repeat a start-up, but what a refresh takes from a queue, say, would be lost.
+		second, err := seedList(nil), errWroteOnce
+		if w.module != nil || !first.hasWritten() {
+			second, err = w.seedsOf(again, &transcript{bytes: maxRecordedBytes})
 		}
-		kept = append(kept, slices.DeleteFunc(unsure, func(digest uint32) bool { return !second.has(digest) })...)
+		if err != nil && len(second) < len(seeds) {
+			second = append(second, slices.DeleteFunc(slices.Clone(seeds[len(second):]), func(s seed) bool { return !s.small })...)
+			warn(w.secrets().Redact(fmt.Sprintf("a second start, which was to show the seeds of math/rand that replicas share, failed: %v. "+
+				"A generator that it had not seeded by then gives other numbers in each life, unless its seed is from 0 to 65,535", err)))
+		}
+		for _, s := range unsure {
+			if second.has(s.digest) {
+				kept = append(kept, s.digest)
+			}
+		}
 	}
 	for _, digest := range kept { // a refresh adds to its snapshot's
 		if len(w.state.Seeds) < 2*wire.MostSeeds && !slices.Contains(w.state.Seeds, digest) {

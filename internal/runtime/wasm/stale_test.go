@@ -23,6 +23,10 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 		if quoted := r.FormValue("price"); quoted != "" && quoted != fmt.Sprint(price.Load()) {
 			t.Errorf("%s was paid", quoted)
 		}
+		if r.URL.Path == "/token" {
+			fmt.Fprintf(w, `{"access_token":"%d"}`, time.Now().UnixNano())
+			return
+		}
 		if price.Load() == 0 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -34,7 +38,7 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 }
 
 func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
-	for _, kind := range []string{"cache", "cache by POST", "cache on first use"} {
+	for _, kind := range []string{"cache", "cache by POST", "cache behind a token", "cache on first use"} {
 		t.Run(kind, func(t *testing.T) {
 			s, price, paid := cachedPrice(t, kind)
 			if got := get(t, s.clone(t), "/quote?reload=1"); got != "100" {

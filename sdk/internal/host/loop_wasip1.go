@@ -35,6 +35,13 @@ func idempotent() bool
 // Idempotent reports whether the manifest lets a request be run again.
 func Idempotent() bool { return idempotent() }
 
+//go:wasmimport forktree may_be_stale
+//go:noescape
+func mayBeStale(name string) bool
+
+// MayBeStale reports whether the manifest lets a life keep what start-up read from a host or a database.
+func MayBeStale(name string) bool { return mayBeStale(name) }
+
 // Take reads what the host has announced, into buffer if it fits.
 func Take(buffer []byte, size uint32) []byte {
 	buffer = slices.Grow(buffer[:0], int(size))[:size]

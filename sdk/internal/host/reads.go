@@ -22,12 +22,19 @@ const (
 	Failed    Outcome = iota // it may succeed later
 	Data                     // there is something to keep
 	NoData                   // the answer is final, and has none
+	Token                    // a credential, which the host that is shown it will judge
 	Unchanged                // what the caller has is still good
 )
 
-// Watch comes before a Read, in the goroutine that asks. done is nil if the result is of
-// no interest. A reload is one that requests must wait for, so its calls need Expect.
-var Watch = func(Read) (done func(Result), isReload bool) { return nil, false }
+// A Watcher follows a Read.
+type Watcher struct {
+	Done     func(Result) // nil if the result is of no interest
+	IsReload bool         // requests must wait for it, so its calls need Expect
+	Harmless bool         // it writes nothing, whatever it looks like
+}
+
+// Watch comes before a Read, in the goroutine that asks.
+var Watch = func(Read) Watcher { return Watcher{} }
 
 // Expect comes before a call of a reload's, and before one that opens a connection, which may be for a reload.
 var Expect = func() (answered func()) { return func() {} }

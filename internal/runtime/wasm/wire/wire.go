@@ -105,6 +105,7 @@ type Setup struct {
 	MaxMessageBytes  int
 	Grace            time.Duration
 	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
+	StaleHosts       []string      // whose data a life may keep from start-up
 	Idempotent       bool          // a request may be run again
 	Rehearsal        bool          // the start only shows its seeds, with its clocks far ahead
 	State            State         // zero before a cold start

@@ -11,8 +11,8 @@ import (
 // rehearsalSkip makes a seed differ that comes from any part of the date or the time.
 const rehearsalSkip = 402*24*time.Hour + 7*time.Hour + 13*time.Minute + 17*time.Second
 
-// noteSeed is the import go_seed. It passes on the digest of a seed from before a snapshot,
-// and returns 0 if there have been too many.
+// noteSeed is the import go_seed. It passes on the digest of a seed from before a snapshot, whose
+// lowest bit is cleared if the seed is small. It returns 0 if there have been too many.
 func (w *worker) noteSeed(args []uint64) (int32, error) {
 	if w.seeds++; w.seeds > wire.MostSeeds {
 		return 0, nil
@@ -24,8 +24,8 @@ func (w *worker) noteSeed(args []uint64) (int32, error) {
 	return 1, err
 }
 
-// isConstant is the import go_constant, for a seed that go_seed had no room for. One
-// that fits in two bytes is taken to be the same on every replica.
+// isConstant is the import go_constant. A seed that fits in two bytes is taken to be the same
+// on every replica, if no other start can tell.
 func (w *worker) isConstant(args []uint64) (int32, error) {
 	seed, err := w.guest.bytes(args[0], args[1])
 	return truth(len(bytes.TrimRight(seed, "\x00")) <= 2), err

@@ -10,7 +10,7 @@ import (
 )
 
 // newCache answers with the number of sales, from a cache that ?reload=1 starts to reload, through
-// "sql" or a "pool". ?first=1 asks something else before that, and ?buyer= is stored after it.
+// "sql" or a "pool". ?first=1 asks something else before that, ?sell=1 sells in a query, and ?buyer= is stored after it.
 func newCache(through string) http.Handler {
 	const query = "-- name: Sales :one\nSELECT count(*) FROM sales WHERE buyer <> $1"
 	var sales int
@@ -31,6 +31,9 @@ func newCache(through string) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.FormValue("first") != "" {
 			db.QueryRow("SELECT 1").Scan(new(int))
+		}
+		if r.FormValue("sell") != "" {
+			db.QueryRow("SELECT sell('eve')").Scan(new(int))
 		}
 		known := sales
 		if r.FormValue("reload") != "" {

@@ -24,6 +24,9 @@ func fillCache(kind string) {
 		fallthrough
 	case "cache":
 		price = loadPrice()
+	case "cache behind a token":
+		loadPrice = func() string { post(os.Getenv("URL") + "/token"); return read(os.Getenv("URL")) }
+		price = loadPrice()
 	case "cache on first use":
 		inSample = func() { price = loadPrice() }
 	}

@@ -1,0 +1,25 @@
+package sdk
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"unicode"
+)
+
+// acknowledgements are the letters of answers that only say that a call has arrived.
+var acknowledgements = []string{"", "ok", "success", "accepted", "oktrue", "successtrue", "statusok", "statussuccess", "statusaccepted"}
+
+// isToken reports whether an answer is OAuth's.
+func isToken(body []byte) bool {
+	const mostBytes = 16 << 10
+	return len(body) <= mostBytes && bytes.Contains(body, []byte(`"access_token"`))
+}
+
+// isReceipt reports whether the answer to a POST has no data.
+func isReceipt(body []byte) bool {
+	const mostBytes = 32
+	isPunctuation := func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune(`{}":`, r) }
+	return len(body) <= mostBytes &&
+		slices.Contains(acknowledgements, strings.Join(strings.FieldsFunc(strings.ToLower(string(body)), isPunctuation), ""))
+}
