@@ -63,6 +63,7 @@ func (s *startUpReads) watch(read host.Read) host.Watcher {
 	}
 	// A loop that reads with no request too has been caught up with.
 	isReload := !inHandler && !isRoutine(reader()) && (read.Gets || !isRoutine(origin()))
+	isLate := requests.data == nil || requests.data.wrote // no request will wait for it
 	return host.Watcher{IsReload: isReload, Harmless: isReload || !before.bySample, Done: func(r host.Result) {
 		goruntime.Pin()
 		defer goruntime.Unpin()
@@ -73,6 +74,9 @@ func (s *startUpReads) watch(read host.Read) host.Watcher {
 		}
 		if !isReload || before.isToken {
 			return
+		}
+		if isLate && r.Outcome == host.Data && r.Digest != before.digest {
+			go log.Printf("forktree: a goroutine has reloaded from %s, so earlier answers of this life may have used data from the time of the deploy; reload it in sdk.AfterClone too", read.From)
 		}
 		if r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before.digest) {
 			s.news, s.from = s.news+1, read.From

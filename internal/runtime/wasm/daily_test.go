@@ -11,7 +11,8 @@ import (
 )
 
 func TestDailyJobOnATickerIsRefused(t *testing.T) {
-	for _, kind := range []string{"new day", "new day beside a reload", "daily", "daily post", "daily read and post", "daily sleep", "daily from a hook"} {
+	for _, kind := range []string{"new day", "new day beside a reload", "daily", "daily post", "daily read and post", "daily sleep", "daily from a hook",
+		"daily reload and post", "in one minute"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs = nil
@@ -22,7 +23,9 @@ func TestDailyJobOnATickerIsRefused(t *testing.T) {
 
 func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
 	for _, kind := range []string{"daily reload", "reload on a new day", "reload of the day's shows", "daily token", "hourly post", "hourly sleep", "report when old",
-		"reload of any show", "heartbeat by name", "tenth", "heartbeat", "long jitter", "detached jitter", "function"} {
+		"reload of any show", "heartbeat by name", "tenth", "heartbeat", "long jitter", "detached jitter", "function",
+		"reload and report", "hourly reload and report", "daily token and keys", "daily keys from a hook", "report in each 600th round", "reload on the hour",
+		"reload of the weekday's shows"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs, fn.Grace = nil, 4*time.Second // the deploy waits for no longer ticker
@@ -44,15 +47,17 @@ func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 	}
 }
 
-func TestDailyJobThatReloadsFirstIsRefused(t *testing.T) {
+func TestDailyJobThatNoTrialTellsApartIsRefused(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
-	fn, module := newUpstream(t).function(t, "daily reload and post")
-	fn.RepeatingJobs = nil
-	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
-	if err == nil {
-		warm.Close()
-		bug.Errorf("a job that every life would run from tomorrow on was deployed")
-	} else if !strings.Contains(err.Error(), "repeating_jobs") {
-		t.Fatal(err)
+	for _, kind := range []string{"daily post if any are due", "in one minute beside a heartbeat"} {
+		fn, module := newUpstream(t).function(t, kind)
+		fn.RepeatingJobs = nil
+		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
+		if err == nil {
+			warm.Close()
+			bug.Errorf("%s: a job that many lives would run was deployed", kind)
+		} else if !strings.Contains(err.Error(), "repeating_jobs") {
+			t.Fatal(err)
+		}
 	}
 }

@@ -43,6 +43,7 @@ type instance struct {
 	state    wire.State       // of its snapshot; set before its first order
 
 	transcript *transcript   // nil unless this is a start that leads to a capture
+	answers    *transcript   // nil unless a trial clone's held calls get these
 	stillStep  time.Duration // if not 0, a trial clone's date stands, and its timers first move by this
 
 	life       atomic.Pointer[life]

@@ -48,6 +48,7 @@ type seed struct {
 type recordedCall struct {
 	payload digest
 	shape   string // what a rehearsal's call has too, whatever its arguments
+	subject string // of an HTTP call: its method and its address up to any query
 	answer  []byte
 	err     error
 }
@@ -87,6 +88,9 @@ func (t *transcript) record(kind wire.Kind, payload, answer []byte, err error) {
 		return
 	}
 	call, described := callOf(kind, payload), describe(kind, payload)
+	if kind == wire.HTTP {
+		call.subject = described.Subject()
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.called, t.wrote = true, t.wrote || preflight.MayWrite(described)
@@ -113,6 +117,22 @@ func (t *transcript) replay(kind wire.Kind, payload []byte) (call recordedCall, 
 	return call, true
 }
 
+// answerTo returns the last answer to such an HTTP call, or nil. t may be nil.
+func (t *transcript) answerTo(call preflight.Call) []byte {
+	if t == nil || call.HTTP == nil {
+		return nil
+	}
+	subject := call.Subject()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, recorded := range slices.Backward(t.calls) {
+		if recorded.subject == subject && recorded.err == nil {
+			return recorded.answer
+		}
+	}
+	return nil
+}
+
 func (t *transcript) hasWritten() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -131,7 +151,7 @@ type start func(*warmup, *instance) error
 // keepCommonSeeds adds to the state those seeds of the start that replicas would agree on.
 func (w *warmup) keepCommonSeeds(again start, warn func(string)) {
 	ended, first := time.Now(), w.transcript
-	w.transcript = nil
+	w.transcript, w.answers = nil, first
 	seeds := first.allSeeds()
 	if len(seeds) == 0 {
 		return

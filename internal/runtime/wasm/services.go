@@ -90,6 +90,9 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 			call.Idle = true // so that the trial sees what the transaction is for
 		}
 		if trial.Observe(call); trial.TimersDue && !call.Idle {
+			if answer := l.in.answers.answerTo(call); answer != nil {
+				return answer, nil
+			}
 			return nil, errHeldBack
 		}
 	}

@@ -3,7 +3,6 @@ package wasm
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -113,40 +112,6 @@ func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
 			return rounds
 		}
 	}
-}
-
-// checkDailyJobs has a trial clone go round for half a day while its date stands.
-func (w *warmup) checkDailyJobs() error {
-	unexcused := w.fn
-	unexcused.RepeatingJobs, w.days.Rounds = nil, len(w.sightings)
-	switch {
-	case w.module == nil: // a refresh has no start-up to compare with, and the jobs of its deploy
-		return nil
-	case len(w.days.Jobs(w.fn)) == 0 || !w.state.Schedules:
-		return nil
-	case preflight.CheckSchedules(unexcused, w.sightings) != nil: // the calls may be those of a schedule that is excused
-		return nil
-	}
-	const step, patience = 10 * time.Minute, 5 * time.Second
-	err := w.inNewProcess(func(in *instance) error {
-		in.id, in.serves, in.stillStep = w.nextTrial(), true, step
-		in.trial = &preflight.Trial{TimersDue: true, Observe: w.days.Hours.Add}
-		err := in.restore(w.code, w.memory, w.state)
-		began, left := time.Now(), preflight.HalfADay-2*step // a ticker of just that period stays out
-		for round := 1; err == nil && left > 0 && len(w.days.Jobs(w.fn)) > 0; round++ {
-			skip := step
-			if round >= len(w.sightings) && time.Since(began) > patience {
-				skip = left
-			}
-			left -= skip
-			_, err = in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.SkipAgain, binary.LittleEndian.AppendUint64(nil, uint64(skip)))
-		}
-		return err
-	})
-	if err != nil { // it may well have died of a call that was held back, and then shows nothing
-		return context.Cause(w.ctx)
-	}
-	return w.days.Check(w.fn)
 }
 
 func (in *instance) holdsCalls() bool { return in.trial != nil && in.trial.TimersDue }

@@ -38,6 +38,7 @@ type warmup struct {
 	sightings    [][]hostcall.Sighting // of the first trial clone, by round
 	days         preflight.Days
 	transcript   *transcript // of the start, until its seeds are judged
+	answers      *transcript // and then until its jobs are
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {

@@ -19,6 +19,17 @@ func onANewDay(work func(day string)) {
 	})
 }
 
+// inOneMinute works each day at a time that is soon.
+func inOneMinute(work func()) {
+	const layout = "15:04"
+	at := time.Now().Add(10 * time.Minute).Format(layout)
+	every(time.Minute, func() {
+		if time.Now().Format(layout) == at {
+			work()
+		}
+	})
+}
+
 func postAfter(first, url string) {
 	if _, err := http.Get(first); err == nil {
 		post(url)
@@ -37,6 +48,22 @@ var dailies = map[string]func(url string){
 		call(url + "/prices")
 		every(24*time.Hour, func() { postAfter(url+"/prices", url) })
 	},
+	"in one minute": func(url string) { inOneMinute(func() { post(url) }) },
+	"in one minute beside a heartbeat": func(url string) {
+		every(time.Minute, func() { post(url + "/alive") })
+		inOneMinute(func() { post(url + "/settle") })
+	},
+	"daily post if any are due": func(url string) {
+		call(url + "/due")
+		every(24*time.Hour, func() {
+			if read(url+"/due") != "" {
+				post(url)
+			}
+		})
+	},
+	"reload of the weekday's shows": func(url string) {
+		every(time.Minute, func() { call(url + "/shows/" + time.Now().Weekday().String()) })
+	},
 	"daily post": func(url string) { every(24*time.Hour, func() { post(url) }) },
 
 	"reload on a new day": func(url string) {
@@ -52,8 +79,42 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { call(url + "/shows/" + string(rune('a'+rand.N(26))) + string(rune('a'+rand.N(26)))) })
 	},
 	"heartbeat by name": func(url string) { every(time.Minute, func() { post(url + "/alive/" + sdk.Identity()) }) },
-	"daily token":       func(url string) { post(url); every(24*time.Hour, func() { post(url) }) },
-	"hourly post":       func(url string) { every(time.Hour, func() { post(url) }) },
+	"reload and report": func(url string) {
+		call(url + "/prices")
+		every(time.Minute, func() { postAfter(url+"/prices", url) })
+	},
+	"hourly reload and report": func(url string) {
+		call(url + "/prices")
+		every(time.Hour, func() { postAfter(url+"/prices", url) })
+	},
+	"daily token and keys": func(url string) {
+		load := func() { post(url + "/token"); postAfter(url+"/keys", url+"/loaded") }
+		load()
+		every(24*time.Hour, load)
+	},
+	"daily keys from a hook": func(url string) {
+		sdk.AfterClone(func() { postAfter(url+"/keys", url) })
+		every(24*time.Hour, func() { postAfter(url+"/keys", url) })
+	},
+	"report in each 600th round": func(url string) {
+		rounds := 0
+		every(5*time.Second, func() {
+			if rounds++; rounds%600 == 0 {
+				post(url)
+			}
+		})
+	},
+	"reload on the hour": func(url string) {
+		call(url)
+		every(time.Minute, func() { call(url) })
+		every(time.Minute, func() {
+			if time.Now().Minute() == 0 {
+				call(url)
+			}
+		})
+	},
+	"daily token": func(url string) { post(url); every(24*time.Hour, func() { post(url) }) },
+	"hourly post": func(url string) { every(time.Hour, func() { post(url) }) },
 	"hourly sleep": func(url string) {
 		go func() {
 			for {
