@@ -33,3 +33,5 @@ Any other function keeps the 502. The reload starts only inside a request, and a
 would repeat what the first had queued, against the promise that a request runs at most once.
 
 **Third reading.** Only read what a refused statement leaves in its socket, and ran the test; nothing was found.
+
+**Fourth reading.** Run: the second run sold twice if the sample had made the same `POST`, which was taken for a read; it is now a write (`TestSaleThatTheSampleMadeTooIsNotRunAgain`). Work that the first run left for later is still done twice, which `idempotent` allows, but once with the old data (J61). The 502 of other functions is [J350](bug-j350-one-failed-request-in-each-life.md).

@@ -1,4 +1,4 @@
-# J112: a generator with a computed constant for a seed differed in each life
+# J112: a generator with a computed constant for a seed differed in each life (open in part)
 
 **How it showed.** A seat map's generator, seeded with a name's hash, gave other numbers in each life. Replicas of a server agree on them.
 
@@ -34,3 +34,8 @@ The node keeps up to 64 MB of a start's answers. Two more imports, `go_seed` and
 
 **Its limits.** A seed with few values, such as the process id modulo 4, agrees by chance as often as in two replicas. Past 4,096 seeds only small ones are kept. If the rehearsal fails early, a seed from the date
 is kept, as by replicas that start on one day. If the real second start fails, the deploy warns, and the seeds that it missed are renewed.
+
+**Second reading of that fix.** Run on the release before too, it had two regressions: a refresh hook's `POST` was sent twice, and the seed 42 was renewed if start-up could not run twice. A refresh that may have written now has no second start,
+and a small seed that no start reached is kept (`TestRefreshThatWritesIsRunOnce`, `TestSmallSeedOfAProgramThatStartsOnlyOnceIsLeftAlone`). A deploy's second start stays, since a second replica or a restart repeats a migration too.
+
+**What is left** (`TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone`). A large seed is still renewed in those two cases, with a warning. The record cannot tell it from one that is made of a sequence's next number, and to keep that would repeat codes.

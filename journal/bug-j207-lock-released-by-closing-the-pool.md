@@ -9,3 +9,5 @@
 **Tests.** `TestLockThatAWarmUpReleasesByClosingItsPoolIsNotNamed`, which was an expected failure, and `TestClosingOnePoolReleasesOnlyItsOwnLocks`.
 
 **Cost and limits.** One more call, only after such a lock. A pgx connection that has prepared a named statement is closed by the SDK and not by the program, so its lock still refuses the deploy.
+
+**Second reading.** Only read, and ran the packages' tests. Nothing was found: a lock is forgotten only as the connection that took it closes, which is when a normal server loses it.

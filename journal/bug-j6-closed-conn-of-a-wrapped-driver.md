@@ -9,3 +9,5 @@
 **Test.** `TestClosedConnOfAWrappedDriverHoldsNoSession`. It was an expected failure in `sdk/postgres`, and now runs in real instances, since only their build has the edit.
 
 **Cost and limits.** A tracer may record that ping, and another driver with no `IsValid` is really pinged. A wrapper that hides `Ping` too, or a module from plain `go build`, still keeps the session until the next use.
+
+**Second reading.** Read the edit, and ran the moved test without it: it fails. Nothing was found.

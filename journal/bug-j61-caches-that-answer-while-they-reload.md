@@ -15,9 +15,17 @@ As first written, a reload could end unseen while the handler opened a connectio
 **Cost.** Such programs too now get one 502 in each life once their data has changed, and a new life for each request while their reload fails. A `GET` or a `SELECT` with effects can be followed by that 502.
 Until a life has read again all that its snapshot had, each call and each answer first lets the other goroutines run.
 
-**What is left** (`TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData`), argued and not tried:
+**What is left** (`TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData`), as first argued:
 
 - A goroutine that sleeps, or makes some other call, before it reloads looks until then like one that will send a receipt. Waiting for it would put all such work before the answer.
 - A reload that ends while the handler sleeps or waits for a lock looks like a call that the handler waited for.
 - A reload whose URL or arguments are not start-up's, or that is a batch, looks like any other read.
 - A request that writes and then starts a reload looks like one that refreshes what it has just changed, which is common. Failing it would report a stored sale as failed in every life.
+
+**Second reading.** Six harmless programs were run on the release before too, and five that it answered now got 502: a token renewed ahead of time, a counter, a sale beside a read, a sale that the sample had made too (after it was stored), and, on every request, metrics to a host that was down.
+Now a handler's `POST`, or query with a function, is a write unless `init` made it; a token is waited for but never out of date; a bare "ok" is no data; and `stale_hosts` excuses the rest (`aside_test.go`, [J350](bug-j350-one-failed-request-in-each-life.md)).
+Its price is that a cache that a `POST` fills on first use is not checked after the handler has repeated that `POST` itself.
+
+**Tried for what is left.** Two changes were written and run, and neither was kept. Holding the answer until the handler's goroutines end cured the expected failure, but a receipt sent after 1 s then delayed every answer by 1 s, and a stored sale got 502.
+Matching URLs without their query caught `?t=2` after `?t=1`, but failed a request that fetched `?show=2` after `?show=1` just the same. A reload that no request waits for is now logged if it brings news.
+Work that the request had left for later keeps the old data, though the request fails or is run again (`TestWorkThatAFailedRequestLeftHasNoOldData`). Refusing its calls was not tried: it may be a worker that later requests rely on.

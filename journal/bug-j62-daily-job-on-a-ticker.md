@@ -12,5 +12,12 @@ A first version let daily reads pass, and so missed every job that first looks u
 
 **Cost.** One more trial clone, for a function whose loops make calls that start-up did not. A daily call that is safe to repeat, and that start-up does not make, must be listed too.
 
-**What is left** (`TestDailyJobThatReloadsFirstIsRefused`). A trial's calls are held back, so only a job's first is seen. If start-up or a frequent loop makes that too, the job looks like a reload.
+**What that left.** A trial's calls are held back, so only a job's first is seen. If start-up or a frequent loop makes that too, the job looks like a reload.
 Answering a trial from start-up's recorded answers would show more, and was not tried. A job is also missed if it runs only within one minute of the day, or beside a schedule that `repeating_jobs` excuses.
+
+**Second reading.** Both untried ideas were written, and work: one more trial clone gets start-up's HTTP answers, and another goes through each minute of a day (two more cases in `TestDailyJobOnATickerIsRefused`).
+They cost about half a second, at most some 15 s, for a function with a timer and a host, and seven more harmless loops, among them daily key reloads, still deploy.
+By reading, keys that are loaded on first use and then daily still need `repeating_jobs`, since that call looks like a job's question of what is due.
+
+**What is left now** (`TestDailyJobThatNoTrialTellsApartIsRefused`). A job that goes on only after a new answer, a query, or a call that only a frequent loop makes; one beside an excused schedule; and one in a single minute that shares its host and method with other calls.
+In that trial host and method must do, or a reload of the weekday's shows would look like a job.

@@ -7,3 +7,5 @@
 **Fix.** Each start draws its own process id and host name, and small seeds are compared like any other. [J112](bug-j112-computed-seeds.md) has the rule and its cost.
 
 **Test.** `TestGeneratorSeededFromTheProcessIDAloneIsRenewed`, which was an expected failure.
+
+**Second reading.** Ran its test, and read the rest. A process id under 65,536, which one start in 64 draws, is kept as small if it follows a call and no second start reaches it; that is within what is left of J112.

@@ -9,3 +9,5 @@
 **Tests.** That test, unchanged, and `TestIDsOfTheTimeGetOneWarningThoughClonesAgreeByChance`, which gives two clones such ids and fails without either half of the fix.
 
 **Second reading.** Only warnings depend on the order, and a constant id is still no machine's, since it repeats within a clone. Nothing was found. The chance itself was not brought about in a real deploy.
+
+A later reader ran the package's tests again, and found nothing.

@@ -48,6 +48,13 @@ func (o *Writer) Label(function, instance string, keep func(function, instance, 
 	}
 }
 
+// Mute passes no later line on. The last words are still kept.
+func (o *Writer) Mute() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.log, o.keep = slog.New(slog.DiscardHandler), nil
+}
+
 // Write takes its time during a flood. The process then waits at its pipe, and the
 // node reads seldom and much at once.
 func (o *Writer) Write(text []byte) (int, error) {

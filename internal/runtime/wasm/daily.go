@@ -92,10 +92,10 @@ func (w *warmup) compareWithHalfADay(answers *transcript, step time.Duration, ro
 	return w.days.Check(w.fn)
 }
 
-// makeQuietTrial keeps what so many rounds print out of the function's log.
+// makeQuietTrial keeps what so many rounds print out of the logs.
 func (w *warmup) makeQuietTrial(in *instance, answers *transcript) {
 	in.id, in.serves, in.answers = w.nextTrial(), true, answers
-	in.output.Label(w.fn.Name, in.id, func(_, _, _ string) {})
+	in.output.Mute()
 }
 
 // skip moves a trial clone's clock on, and has it catch up.

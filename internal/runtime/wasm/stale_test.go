@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -164,5 +165,19 @@ func TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData(t *testing.T) {
 		if response, _ := wasmtest.Get(s.clone(t), uri); string(response.Body) == "100" {
 			bug.Errorf("%s: a new life quoted the deploy's price", uri)
 		}
+	}
+}
+
+func TestWorkThatAFailedRequestLeftHasNoOldData(t *testing.T) {
+	bug := testenv.KnownBug(t, "J61")
+	s, price, _ := cachedPrice(t, "cache")
+	till := newUpstream(t)
+	s.fn.Idempotent, s.fn.AllowHosts = true, []string{s.fn.AllowHosts[0], till.Listener.Addr().String()}
+	price.Store(200)
+	clone := s.clone(t)
+	quoted := get(t, clone, "/quote?reload=1&pay=later&to="+till.URL)
+	stop(t, clone)
+	if paid := till.takeBuyers(); slices.Contains(paid, "100") {
+		bug.Errorf("the buyer was told %s, and %s were paid", quoted, paid)
 	}
 }

@@ -43,7 +43,7 @@ func textOf(response *http.Response, err error) string {
 	return string(body)
 }
 
-// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1 or aside.
+// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1, aside or later.
 // With ?live=1 it fetches the price beside another call, and waits for both.
 func quote(w http.ResponseWriter, r *http.Request) {
 	url := os.Getenv("URL")
@@ -72,6 +72,9 @@ func quote(w http.ResponseWriter, r *http.Request) {
 	switch r.FormValue("pay") {
 	case "1":
 		call(url + "/pay?price=" + quoted)
+	case "later":
+		to := r.FormValue("to")
+		time.AfterFunc(time.Second, func() { post(to + "?buyers=" + quoted) })
 	case "aside":
 		steps.Go(func() { post(url + "/pay?price=" + quoted) })
 	}

@@ -1,0 +1,13 @@
+# J350: a cache that answers while it reloads fails one request in each life (open)
+
+**How it showed.** After a price had changed, 18 of 1,000 buyers of [G11](bug-g11-revalidating-cache.md)'s shop got 502. A server answers them all.
+
+**Cause.** That is how G11's fix keeps the deploy's price from them. The reload starts only inside a request, which may have read the cache by then.
+
+**Why it stays.** This was argued, and no code was tried. A life could be right only by running the reload before it serves, or the request twice.
+That shop's sample never reaches the cache, so a deploy does not see the reload. Nor could one be started apart from its handler, whose lock or flag it may release.
+A second run repeats what the first left in memory, and a handler that queues an order under a lock cannot be told from one that only reads.
+
+**What can be done.** A reload in `sdk.AfterClone`, or `idempotent: true`, avoids it. `stale_hosts`, which servers had already, now excuses a function's host or database whose data it does not keep. That needed the import `may_be_stale`.
+
+**Tests.** `TestRequestThatOvertakesTheFirstReloadIsAnswered`, an expected failure, and `TestCallsBesideARequestThatReloadNoCacheFailNoRequest`.
