@@ -1,24 +1,30 @@
 package process
 
 import (
+	"archive/tar"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
+	"github.com/forktree/forktree/internal/runtime/process/reseed/uses"
 )
 
 // Each replica of a server has its own of an id that start-up makes, and all clones have one.
 // No sample shows what buyers' requests do with it, so a server that keeps such an id and may
-// call a host is refused. preflight.CheckOwners finds those of libraries, if the sample sends them.
+// call a host is refused, unless its source shows that the id reaches none.
+// preflight.CheckOwners finds those of libraries, if the sample sends them.
 
 // keptLimit is how long a trial clone may take to search its heap.
 const keptLimit = time.Minute
@@ -44,13 +50,32 @@ func idsMadeOnce(in *instance) []reseed.ID {
 	return reseed.IDsMadeOnce(tmp)
 }
 
-// possibleOwners returns those of start-up's ids whose sites have made no other since.
+// possibleOwners returns those of start-up's ids whose sites have made no other since. It
+// also looks at later ones, if some process has had each sample twice.
 func (w *warmup) possibleOwners(parent *instance, startUp []reseed.ID) []reseed.ID {
+	repeated := w.answered > len(w.fn.WarmupSamples())*len(parent.cell.PIDs())
+	program := sync.OnceValue(w.ownSource)
 	return slices.DeleteFunc(idsMadeOnce(parent), func(id reseed.ID) bool {
 		name, _ := id.Place()
 		excused := slices.ContainsFunc(w.fn.RepeatingIDs, func(listed string) bool { return strings.EqualFold(listed, name) })
-		return excused || !slices.Contains(startUp, id) || !id.MayBeAnOwner()
+		byRequest := !slices.Contains(startUp, id)
+		return excused || byRequest && !repeated || !id.MayBeAnOwner(program(), byRequest)
 	})
+}
+
+func (w *warmup) ownSource() *uses.Program {
+	var program uses.Program
+	if c := w.container; c != nil {
+		c.index.Tree(c.contents, nil).EachFile(func(name string, contents *io.SectionReader) { program.Add(name, contents.Size(), contents) })
+		return &program
+	}
+	for files := tar.NewReader(bytes.NewReader(w.artifact)); ; {
+		header, err := files.Next()
+		if err != nil { // it has been unpacked, so that is its end
+			return &program
+		}
+		program.Add(path.Join("/", appPath, header.Name), header.Size, files)
+	}
 }
 
 // judgeOwners takes a trial clone that has had its hook and is of no further use, and what others have sent.

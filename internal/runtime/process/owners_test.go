@@ -6,9 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -99,22 +97,14 @@ public class Shop {
         server.createContext("/", exchange -> { last = UUID.randomUUID(); exchange.sendResponseHeaders(200, -1); exchange.close(); });
         server.start();
     }
-}`, owners: map[string]string{"Shop": `me = "shop-" + UUID.randomUUID();`}},
+}`, owners: map[string]string{"me": `me = "shop-" + UUID.randomUUID();`}},
 }
 
 func TestIDThatStartUpMakesAndKeepsIsRefusedByItsName(t *testing.T) {
 	cases := map[string]func(*testing.T){}
 	for language, server := range serversWithIDs {
-		deploy := func(t *testing.T, line string, excused ...string) error {
-			testenv.Tool(t, server.command[0])
-			host := newProvider(t, underTLS, nil).host
-			_, err := deploySource(t, server.file, fmt.Sprintf(server.source, line), server.build, server.command, func(fn *manifest.Function) {
-				fn.AllowHosts, fn.RepeatingIDs, fn.WarmupTimeout = []string{host}, excused, max(fn.WarmupTimeout, 2*time.Minute)
-			})
-			return err
-		}
 		cases[language+" without one"] = func(t *testing.T) {
-			if err := deploy(t, ""); err != nil {
+			if err := deployWithIDs(t, language, ""); err != nil {
 				t.Error(err)
 			}
 		}
@@ -124,13 +114,13 @@ func TestIDThatStartUpMakesAndKeepsIsRefusedByItsName(t *testing.T) {
 				separator += "    "
 			}
 			lines := strings.Join(slices.Collect(maps.Values(server.owners)), separator)
-			refusal := fmt.Sprint(deploy(t, lines))
+			refusal := fmt.Sprint(deployWithIDs(t, language, lines))
 			for _, name := range names {
 				if !strings.Contains(refusal, "as it starts ("+name+", at ") || strings.Count(refusal, "as it starts") != len(names) {
 					t.Fatalf("got %s, want a refusal for %v", refusal, names)
 				}
 			}
-			if err := deploy(t, lines, names...); err != nil {
+			if err := deployWithIDs(t, language, lines, names...); err != nil {
 				t.Errorf("with the advice followed: %v", err)
 			}
 		}

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/process/reseed/uses"
 )
 
 // An id that a server makes once, as it starts, cannot be renewed: it is an ordinary string
@@ -72,9 +74,11 @@ var (
 	// definition matches a line that only says how ids are made.
 	definition = regexp.MustCompile(`=>|\b(lambda|def|function|return)\b`)
 
-	ownerName = regexp.MustCompile(`(?i)owner|holder|lease|(^|[^bc])lock|worker|consumer`)
-	// Clones do well to share a secret, and the others name a release, a start, or one call or file.
-	harmlessName = regexp.MustCompile(`(?i)secret|key|salt|pepper|passw|csrf|nonce|etag|version|build|deploy|boot|trace|request|correlation|te?mp|dummy`)
+	ownerUse  = regexp.MustCompile(`(?i)owner|(^|[^e])(holder|lease)|(^|[^bc])lock|\bnx\b`)
+	ownerName = regexp.MustCompile(ownerUse.String() + `|worker|consumer`)
+	// Clones do well to share a secret. A label names a release, a start, or one call or file.
+	secretName = regexp.MustCompile(`(?i)secret|key|salt|pepper|passw|[cx]srf|jwt|hmac|signing|cookie|dummy`)
+	labelName  = regexp.MustCompile(`(?i)nonce|etag|version|build|release|deploy|bust|asset|boundary|boot|trace|request|correlation|te?mp`)
 )
 
 // A frame is a line of the program's own on the way to an id.
@@ -105,12 +109,26 @@ func (id ID) Place() (name, where string) {
 	return cmp.Or(f.name, path.Base(f.file)), f.file + ":" + f.line
 }
 
-// MayBeAnOwner goes by the names that the id is given on its way. The host's name is mostly read for logs.
-func (id ID) MayBeAnOwner() bool {
+// MayBeAnOwner reports false for an id that the program's source shows to reach no host. Of another, only
+// names can say. One that a request has made must also look meant for later ones, and be called an owner.
+func (id ID) MayBeAnOwner(program *uses.Program, byRequest bool) bool {
 	frames := id.frames()
+	var stack []uses.Line
 	names := cmp.Or(frames[0].name, frames[0].source)
-	for _, f := range frames[1:] {
-		names += " " + f.name
+	for _, f := range frames {
+		number, _ := strconv.Atoi(f.line)
+		stack, names = append(stack, uses.Line{File: f.file, Number: number}), names+" "+f.name
 	}
-	return ownerName.MatchString(names) || !id.HostName && !harmlessName.MatchString(names)
+	fate := program.Follow(stack)
+	name, _ := id.Place()
+	usedAsOwner := slices.ContainsFunc(fate.Exits, func(line string) bool { return strings.Contains(line, name) && ownerUse.MatchString(line) })
+	switch {
+	case fate.Stays, byRequest && !fate.Shared:
+		return false
+	case ownerName.MatchString(names):
+		return true
+	case id.HostName, secretName.MatchString(names): // the host's name is mostly read for logs
+		return false
+	}
+	return usedAsOwner || !byRequest && !labelName.MatchString(names)
 }

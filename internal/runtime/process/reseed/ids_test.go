@@ -1,6 +1,10 @@
 package reseed
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/forktree/forktree/internal/runtime/process/reseed/uses"
+)
 
 func TestIDIsJudgedByTheNamesThatItIsGiven(t *testing.T) {
 	for _, c := range []struct {
@@ -19,10 +23,12 @@ func TestIDIsJudgedByTheNamesThatItIsGiven(t *testing.T) {
 		{ID{Site: "/app/a.py:3 drawn =\t/app/settings.py:9 SALT = draw()"}, "drawn", false},
 		{ID{Site: "/app/a.js:3 const host = os.", HostName: true}, "host", false},
 		{ID{Site: "/app/a.js:3 const workerName = os.", HostName: true}, "workerName", true},
+		{ID{Site: "/app/a.js:3 const releaseVersion ="}, "releaseVersion", false},
+		{ID{Site: "shop.Tokens:3 JWT_SECRET ="}, "JWT_SECRET", false},
 		{ID{Site: "not a frame"}, ".", true},
 	} {
-		if name, _ := c.id.Place(); name != c.name || c.id.MayBeAnOwner() != c.suspect {
-			t.Errorf("%q is named %q, and may be an owner: %v", c.id.Site, name, c.id.MayBeAnOwner())
+		if name, _ := c.id.Place(); name != c.name || c.id.MayBeAnOwner(&uses.Program{}, false) != c.suspect {
+			t.Errorf("%q is named %q, and may be an owner: %v", c.id.Site, name, c.id.MayBeAnOwner(&uses.Program{}, false))
 		}
 	}
 }

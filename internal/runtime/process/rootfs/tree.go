@@ -228,6 +228,20 @@ func (t *Tree) Chown(uid, gid uint32) {
 	})
 }
 
+// EachFile calls f with the whole path of each regular file.
+func (t *Tree) EachFile(f func(name string, contents *io.SectionReader)) {
+	var walk func(name string, n *node)
+	walk = func(name string, n *node) {
+		if n.is(unix.S_IFREG) {
+			f(name, n.contents())
+		}
+		for _, child := range n.names() {
+			walk(name+"/"+child, n.children[child])
+		}
+	}
+	walk("", t.root)
+}
+
 // visit calls f for a node and all beneath it, in the order of their names.
 func (n *node) visit(name string, f func(name string, n *node)) {
 	f(name, n)

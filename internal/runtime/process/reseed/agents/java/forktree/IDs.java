@@ -48,7 +48,7 @@ final class IDs {
         List<String> frames = new ArrayList<>();
         for (int i = caller; looks > 0 && i < stack.length && isOwn(stack[caller]) && frames.size() < MOST_FRAMES; i++) {
             if (isOwn(stack[i])) {
-                frames.add(stack[i].getClassName() + ":" + stack[i].getLineNumber());
+                frames.add(stack[i].getClassName() + ":" + stack[i].getLineNumber() + Assignments.at(stack[i]));
             }
         }
         String site = String.join("\t", frames);
