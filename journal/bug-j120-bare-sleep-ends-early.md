@@ -11,3 +11,5 @@ The node lends the thread that length for one call, in a page that it then puts 
 
 **Cost.** A sleep may end late, and never early: by two looks at most, or, if it was due within those of the checkpoint or its process had been stopped during it, by what had passed of it.
 A bare `nanosleep` whose process was stopped looks like a `poll` in its registers, so it must have been seen before that (`TestBareSleepLastsInACloneThoughItsProcessWasOnceStopped`).
+
+**Second reading.** Run: clones of a C server with six loops of bare sleeps from 1 ms to 2.5 s, of a JVM and a Go server with timers, and of nginx with `timer_resolution`. Three seconds after each start no sleep had failed or ended early, and no loop was behind its period.

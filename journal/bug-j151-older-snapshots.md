@@ -14,3 +14,5 @@ If the parent had a file there open for writing, a clone's start fails, and the 
 **Still open.** `/dev/shm` is still `/tmp`, and an image's files keep their [inode numbers](bug-j203-inode-numbers-as-floats.md). No code was written for these, since the snapshot cannot say what is right.
 Its `/dev/shm` was a link, so the checkpoint has `/tmp/x` both for a parent that mapped `/dev/shm/x` and will open that again, and for one that mapped `/tmp/x` and will make another
 `/dev/shm/x`. Likewise a parent may have remembered an inode number. `TestSharedMemoryFolderOfAnOlderSnapshotIsNotTmp` is the expected failure.
+
+**Second reading.** Only read, and its tests run. The changed test asks all that the expected failure did, and the argument about `/dev/shm` holds.

@@ -10,3 +10,5 @@ A daemon that a later request would have started is then started by that request
 **Tests.** `TestDaemonThatStartsAfterManyOrphansIsCloned`, and `TestOrphansOfRequestsDoNotUseUpAServersTasks` as it was.
 
 **Cost.** A server that leaves an orphan for each sample gets some 130 samples and not thousands, is counted for a concurrency of 1, and its clones restore that many zombies in place of some 40.
+
+**Second reading.** Only read, and its tests run. Nothing was found; zombies that start-up leaves count too, so such a server's warm-up may end after one round of samples, which costs only speed.

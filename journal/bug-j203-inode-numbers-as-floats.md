@@ -9,3 +9,5 @@
 **Test.** `TestFilesOfAnImageHaveInodeNumbersThatAFloatTellsApart`.
 
 **Cost.** `image.json` has the field `InodeShift`. A snapshot from before keeps the numbers that its parent saw (see [J151](bug-j151-older-snapshots.md)).
+
+**Second reading.** Only read, and its test run. `stat` and listings show the same numbers, and an older snapshot gets a shift of 0; nothing was found.

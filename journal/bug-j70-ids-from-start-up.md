@@ -15,8 +15,12 @@ The agents know both that a value is random and that it is kept, and need no sec
 By hand, Flask under gunicorn with and without `--preload`, and Node.js with a million objects. The first showed a secret's name that was not read, and the second that a search of the heap can outgrow `memory_limit_mb`, which with a hook now only warns.
 A case of `TestDeployRefusesWhatClonesWouldGetWrong` was refused for a login's token, so one that the parent sends in `Authorization` is let through.
 
-**Cost.** An id that only labels an instance in its logs needs a line in the manifest: under TLS nothing tells that from an owner. Names decide two things, and are a guess: a secret or a version is let through, and the host's name counts only for an owner or a worker.
+**Cost.** An id that labels an instance for another host needs a line in the manifest: under TLS nothing tells that from an owner. Names decide two things, and are a guess: a secret or a version is let through, and the host's name counts only for an owner or a worker.
 A parent takes up to some 2,000 stack traces. Only where there is such an id, `ready` is asked a few times more and a trial clone searches its heap.
 
-**Still open.** Ids that libraries make: most that keep one use it for traces or sessions, and refusing those would turn away ordinary servers. There was no time for Go, PHP and Perl, for nanoid, for an id that the first request makes,
-or for several that one loop makes. `TestOwnerThatALibraryMakesDiffersInEachClone` is the expected failure.
+**Still open.** Ids that libraries make: most that keep one use it for traces or sessions, and refusing those would turn away ordinary servers. There was no time for PHP and Perl, or for several that one loop makes. Those of Go, of nanoid and of a first request
+are found only under an owner's name, and in Go only in a package's variable. An id that only goes into answers is let through, also as the prefix of a counter that the sample does not show. `TestOwnerThatALibraryMakesDiffersInEachClone` is the expected failure.
+
+**Second reading.** Run: Flask, Django and Express servers and one in each language, with ids that are only logged, shown or compared, a cache buster, a boundary and a secret in Java, were all refused, and an owner named `BOOT_ID` passed.
+What leaves for a host is no evidence, since the sample takes no lock, so the package `uses` now follows an id through the server's source, and Java's fields are named from class files (`TestIDThatIsOnlyLoggedOrShownIsLetThrough`, `TestIDThatIsUsedAsAnOwnerIsRefusedWhateverItsName`).
+Owners from a first request, from nanoid and in a Go variable are now refused (`TestOwnerThatTheFirstRequestMakesIsRefused`, `TestOwnerFromNanoidIsRefused`, `TestOwnerInAGoServersVariableIsRefused`); Tomcat and Rails were not run.

@@ -176,8 +176,16 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}
+	whileStopped := func() {
+		defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })() // it may wait for a page
+		if err := reseed.RenewTwisters(t.twisters, in.cell.OuterPID); err != nil {
+			in.cell.Kill(fmt.Errorf("renewing its generators: %w", err))
+		} else if b.whileStopped != nil {
+			b.whileStopped()
+		}
+	}
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
-		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: b.whileStopped,
+		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
 			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + t.scratch, OneFolder: t.scratch == tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.seeds, b.dateAhead)},
 	})

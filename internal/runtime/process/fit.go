@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -31,8 +32,9 @@ type platform struct {
 
 	Image bool // its files are a container image's
 
-	Seeds   []string `json:",omitempty"` // those whose generators clones renew
-	Sources sources  `json:",omitempty"`
+	Seeds    []string         `json:",omitempty"` // those whose generators clones renew
+	Twisters []reseed.Twister `json:",omitempty"` // likewise
+	Sources  sources          `json:",omitempty"`
 
 	// See runtime.Fit.
 	CopyBytes   int64

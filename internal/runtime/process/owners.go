@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/reseed/uses"
 )
@@ -57,9 +59,8 @@ func (w *warmup) possibleOwners(parent *instance, startUp []reseed.ID) []reseed.
 	program := sync.OnceValue(w.ownSource)
 	return slices.DeleteFunc(idsMadeOnce(parent), func(id reseed.ID) bool {
 		name, _ := id.Place()
-		excused := slices.ContainsFunc(w.fn.RepeatingIDs, func(listed string) bool { return strings.EqualFold(listed, name) })
 		byRequest := !slices.Contains(startUp, id)
-		return excused || byRequest && !repeated || !id.MayBeAnOwner(program(), byRequest)
+		return w.isExcused(name) || byRequest && !repeated || !id.MayBeAnOwner(program(), byRequest)
 	})
 }
 
@@ -76,6 +77,51 @@ func (w *warmup) ownSource() *uses.Program {
 		}
 		program.Add(path.Join("/", appPath, header.Name), header.Size, files)
 	}
+}
+
+// goOwners returns what the variables of reseed.GoOwners hold, by their names. It leaves out those that are excused.
+func (w *warmup) goOwners(cell *jail.Cell) map[string]string {
+	values := map[string]string{}
+	if len(w.fn.AllowHosts) == 0 {
+		return values
+	}
+	known := map[string][]reseed.GoVariable{}
+	for _, inner := range cell.PIDs() {
+		link := cell.Path(fmt.Sprint("/proc/", inner, "/exe"))
+		program, _ := os.Readlink(link) // it may just have ended
+		if _, read := known[program]; !read {
+			known[program] = reseed.GoOwners(link)
+		}
+		for _, variable := range known[program] {
+			if pid, err := cell.OuterPID(inner); err == nil && !w.isExcused(variable.Name) {
+				values[variable.Name] += variable.Read(pid)
+			}
+		}
+	}
+	return values
+}
+
+// judgeGoOwners refuses a value that the parent and its trial clone have, and a second start has another of.
+func (w *warmup) judgeGoOwners(clone *instance, sent []*transcript, second func() (replica, error)) error {
+	if len(w.goValues) == 0 {
+		return nil
+	}
+	var lines, names []string
+	clones := w.goOwners(clone.cell)
+	for _, name := range slices.Sorted(maps.Keys(w.goValues)) {
+		if value := w.goValues[name]; value == "" || clones[name] != value || w.cameWith(value) || w.isExcusedAsSent(value, sent) {
+			continue
+		} else if r, err := second(); err != nil {
+			return err
+		} else if other := r.goValues[name]; other != "" && other != value {
+			lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s), and every clone has the same.", name)), append(names, name)
+		}
+	}
+	return w.refuseOwners(lines, names)
+}
+
+func (w *warmup) isExcused(name string) bool {
+	return slices.ContainsFunc(w.fn.RepeatingIDs, func(listed string) bool { return strings.EqualFold(listed, name) })
 }
 
 // judgeOwners takes a trial clone that has had its hook and is of no further use, and what others have sent.
@@ -125,6 +171,10 @@ func (w *warmup) judgeOwners(ctx context.Context, clone *instance, sent []*trans
 		}
 		lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s, at %s), and %s.", name, where, verdict)), append(names, name)
 	}
+	return w.refuseOwners(lines, names)
+}
+
+func (w *warmup) refuseOwners(lines, names []string) error {
 	if len(names) == 0 {
 		return nil
 	}

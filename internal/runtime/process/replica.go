@@ -25,8 +25,10 @@ const secondStart = "starting the server a second time, to see what differs betw
 
 // A replica is what a second cold start showed.
 type replica struct {
-	calls []preflight.Call // for the samples too
-	seeds []string         // see reseed.TakeSeeds
+	calls    []preflight.Call // for the samples too
+	seeds    []string         // see reseed.TakeSeeds
+	twisters []reseed.Twister
+	goValues map[string]string // see goOwners
 }
 
 // another returns a warm-up of the same function, which says nothing.
@@ -57,7 +59,12 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 	if _, err := other.sendSamples(server, 1, replicaSamples*len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil && !errors.Is(err, errManyZombies) {
 		return r, server.postMortem("sending it the sample", err)
 	}
-	return replica{other.sent.all(), takeSeeds(server.cell)}, nil
+	if len(w.twisters) > 0 {
+		server.awaitRest(ctx, restLimit) // a state cannot be told in mid-twist
+		r.twisters = w.findTwisters(server.cell, server.cell.PIDs())
+	}
+	r.calls, r.seeds, r.goValues = other.sent.all(), takeSeeds(server.cell), w.goOwners(server.cell)
+	return r, nil
 }
 
 // unusedReplicasCalls is callsAhead for the snapshot of a second cold start that has had no sample.
@@ -218,7 +225,7 @@ func takeSeeds(cell *jail.Cell) []string {
 // renewSeeds keeps those of the parent's seeds that a second cold start does not have, such as
 // the time, and has clones renew the generators that were given them.
 func (w *warmup) renewSeeds(t *template, second func() (replica, error)) error {
-	if len(w.seeds) == 0 {
+	if len(w.seeds) == 0 && len(w.twisters) == 0 {
 		return nil
 	}
 	time.Sleep(time.Second) // a seed may be the time in seconds
@@ -227,6 +234,16 @@ func (w *warmup) renewSeeds(t *template, second func() (replica, error)) error {
 		return err
 	}
 	w.seeds = slices.DeleteFunc(w.seeds, func(seed string) bool { return slices.Contains(r.seeds, seed) })
-	t.seeds = w.seeds
+	w.twisters = slices.DeleteFunc(w.twisters, func(own reseed.Twister) bool {
+		return slices.ContainsFunc(r.twisters, func(other reseed.Twister) bool { return other.Seed == own.Seed })
+	})
+	t.seeds, t.twisters = w.seeds, w.twisters
 	return nil
+}
+
+func (w *warmup) findTwisters(cell *jail.Cell, pids []int) []reseed.Twister {
+	if w.fn.Env[reseed.Switch] == "off" {
+		return nil
+	}
+	return reseed.FindTwisters(cell.Path("/proc"), pids)
 }

@@ -259,6 +259,53 @@ libc.setstate(ctypes.c_void_p(libc.initstate(%s, table, 128)))`
 	})
 }
 
+const drawingCPlusPlus = `#include <arpa/inet.h>
+#include <csignal>
+#include <cstring>
+#include <ctime>
+#include <random>
+#include <string>
+#include <unistd.h>
+std::mt19937 unused(std::random_device{}()), timed(time(0)), constant(0x5eed5eed), standard;
+thread_local std::mt19937_64 wide(std::random_device{}());
+int main() {
+    signal(SIGPIPE, SIG_IGN);
+    std::mt19937 onStack(std::random_device{}()), &onHeap = *new std::mt19937(onStack()), twin = onHeap;
+    std::mt19937_64 wideConstant(0x5eed5eed5eed);
+    timed.discard(100000), wide.discard(1000), constant.discard(1000), wideConstant.discard(1000);
+    int server = socket(AF_INET, SOCK_STREAM, 0);
+    sockaddr_in address = {AF_INET, htons(8080)};
+    bind(server, (sockaddr *)&address, sizeof address), listen(server, 16);
+    for (int client; (client = accept(server, 0, 0)); close(client)) {
+        char request[8192] = {};
+        std::string text;
+        read(client, request, sizeof request - 1);
+        auto draw = [&](std::string name, auto &generator) { text += name + " " + std::to_string(generator()) + std::to_string(generator()) + "\n"; };
+        if (strstr(request, "/draw")) {
+            text += onHeap == twin ? "fixedTwin same\n" : "twin parted\n";
+            draw("unused", unused), draw("timed", timed), draw("wide", wide), draw("onStack", onStack), draw("onHeap", onHeap);
+            draw("fixed", constant), draw("fixedStandard", standard), draw("fixedWide", wideConstant);
+        }
+        dprintf(client, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %zu\r\n\r\n%s", text.size(), text.c_str());
+    }
+}`
+
+func TestMersenneTwistersOfCPlusPlusDifferInEachClone(t *testing.T) {
+	testenv.Tool(t, "g++")
+	cases := map[string]func(*testing.T){}
+	for _, memory := range []string{sharing, copying} {
+		cases[memory] = func(t *testing.T) {
+			s := must(deploySource(t, "server.cc", drawingCPlusPlus, "g++ -w -o server server.cc", []string{"./server"}, func(fn *manifest.Function) { fn.CopyMemory = memory == copying }))
+			expectDraws(t, s, drawPath)
+			lazy, _ := s.lazy()
+			if got := ask(t, s.clone(lazy.Image), drawPath); !strings.Contains(got, "fixedTwin same") {
+				t.Errorf("a clone whose memory had yet to come drew %s", got)
+			}
+		}
+	}
+	inParallel(t, cases)
+}
+
 func TestGeneratorWithNoAgentDiffersInEachClone(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J71")

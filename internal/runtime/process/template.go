@@ -38,7 +38,8 @@ type template struct {
 	scratch    string     // scratchPath or tmpPath
 	secrets    *secretFiles
 	names      []string
-	seeds      []string // whose generators clones renew
+	seeds      []string         // whose generators clones renew
+	twisters   []reseed.Twister // likewise
 	sources    sources
 }
 
@@ -64,7 +65,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				return nil, err
 			}
 			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
-			t.sources, t.seeds = t.platform.Sources, t.platform.Seeds
+			t.sources, t.seeds, t.twisters = t.platform.Sources, t.platform.Seeds, t.platform.Twisters
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

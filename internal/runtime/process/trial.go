@@ -118,6 +118,9 @@ func (w *warmup) tryClones(ctx context.Context) error {
 	if err := w.judgeConnections(clone, due, dead, hook); err != nil {
 		return err
 	}
+	if err := w.judgeGoOwners(clone, sent, replica); err != nil {
+		return err
+	}
 	return w.judgeOwners(ctx, clone, sent)
 }
 

@@ -80,13 +80,15 @@ type warmup struct {
 	sources        sources
 	libraries      []string // see loadedLibraries
 	seeds          []string // see reseed.TakeSeeds
+	twisters       []reseed.Twister
 	sleepers       *criu.Sleepers
-	owners         []reseed.ID      // see possibleOwners
-	open           map[string]int   // connections that it had after its warm-up, by host
-	sent           *transcript      // by the parent
-	taken          *transcript      // the answers to those of its calls that had effects
-	lastSent       transcript       // by the clone that ended in its place
-	startUp        []preflight.Call // the part of that from before it was ready
+	owners         []reseed.ID       // see possibleOwners
+	goValues       map[string]string // see goOwners
+	open           map[string]int    // connections that it had after its warm-up, by host
+	sent           *transcript       // by the parent
+	taken          *transcript       // the answers to those of its calls that had effects
+	lastSent       transcript        // by the clone that ended in its place
+	startUp        []preflight.Call  // the part of that from before it was ready
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -179,7 +181,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return w.adviseOnSecrets(parent.postMortem("warming up", err))
 	}
-	w.owners = w.possibleOwners(parent, ids)
+	w.owners, w.goValues = w.possibleOwners(parent, ids), w.goOwners(parent.cell)
 	w.seeds = takeSeeds(parent.cell)
 	written := stateFiles(parent.cell, files)
 	if err := w.judgeVolumes(written); err != nil {
@@ -218,6 +220,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Function: w.fn}
+	w.twisters = w.findTwisters(parent.cell, server.PIDs)
 	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
 		return err
 	}

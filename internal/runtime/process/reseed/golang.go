@@ -49,6 +49,15 @@ func (t goTable) values(base, offset uint64) iter.Seq[uint64] {
 	}
 }
 
+// ownPackages returns how the names in a program's own module begin.
+func ownPackages(buildInfo []byte) []string {
+	own := []string{"main."}
+	if module := goModule.FindSubmatch(buildInfo); module != nil {
+		own = append(own, string(module[1])+".", string(module[1])+"/")
+	}
+	return own
+}
+
 // ownGoGenerators returns those of math/rand and math/rand/v2 that a Go program's own module
 // uses. Nearly every program links them, for the standard library's pauses and shuffles.
 func ownGoGenerators(table goTable, buildInfo []byte, code func() []byte) (packages []string) {
@@ -58,10 +67,7 @@ func ownGoGenerators(table goTable, buildInfo []byte, code func() []byte) (packa
 	if table.word(0) != magic {
 		return nil
 	}
-	own := []string{"main."}
-	if module := goModule.FindSubmatch(buildInfo); module != nil {
-		own = append(own, string(module[1])+".", string(module[1])+"/")
-	}
+	own := ownPackages(buildInfo)
 	names, units, files, functions := table.word(namesField), table.word(unitsField), table.word(filesField), table.word(functionsField)
 	draws, ownFiles, runs := map[uint64]string{}, map[uint64]bool{}, 0
 	var ownCode [][2]uint64

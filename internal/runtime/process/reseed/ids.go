@@ -34,7 +34,7 @@ const (
 // An ID is one that a site has made once in a process.
 type ID struct {
 	PID      int
-	HostName bool   // it was read, and not drawn
+	HostName bool   // it was read, or taken from nanoid's stock, so no search can find it
 	Site     string // for each frame a file and line, and the source before the call; tabs part them
 }
 

@@ -5,7 +5,7 @@ const { appendFileSync, readFileSync, statSync, writeFileSync } = require('fs');
 
 const MOST_FRAMES = 4;
 const LARGEST_SOURCE = 256 << 10; // bytes; a larger file is a bundle, with libraries in it
-const looks = { id: 1000, fraction: 1000, host: 100 }; // each costs a stack trace
+const looks = { id: 1000, fraction: 1000, host: 100, stock: 1000 }; // each costs a stack trace
 const sources = new Map(); // the lines of each file, or null if it is not the program's own
 const made = new Map(); // by site: a count, and the id's start in numbers, in which no search finds it
 
@@ -29,8 +29,19 @@ function callers() {
   }
 }
 
+// nanoid fills its stock for the first draw, and looks at its length at least twice for each further one.
+const firstLooks = new WeakMap();
+function beginsDraw(stock, frame) {
+  const place = `${frame.getLineNumber()}:${frame.getColumnNumber()}`;
+  if (!firstLooks.has(stock)) return firstLooks.set(stock, null);
+  if (!firstLooks.get(stock)) firstLooks.set(stock, place);
+  return firstLooks.get(stock) === place;
+}
+
 function note(kind, value) {
-  const frames = callers().filter(({ file }) => file.startsWith('/') && !/^\/forktree\/|\/node_modules\/uuid\//.test(file));
+  const all = callers().filter(({ file }) => file.startsWith('/') && !file.startsWith('/forktree/'));
+  const frames = all.filter(({ file }) => !/\/node_modules\/(uuid|nanoid)\//.test(file));
+  if (kind === 'stock' && !beginsDraw(value, all[0].frame)) return;
   if (!frames.length || !linesOf(frames[0].file)) return;
   // Most fractions are for a pause or a choice, and not worth a search of the heap.
   if (kind === 'fraction' && !/toString\((16|32|36)/.test(linesOf(frames[0].file)[frames[0].frame.getLineNumber() - 1])) return;
@@ -41,7 +52,7 @@ function note(kind, value) {
   const start = kind === 'fraction' ? value : [...(typeof value === 'string' ? Buffer.from(value.slice(0, 8), 'hex') : value.subarray(0, 6))];
   const count = made.has(site) ? made.get(site).count + 1 : 1;
   made.set(site, { count, start });
-  if (count <= 2) appendFileSync('/tmp/.forktree-ids', `${process.pid}\t${kind === 'host' ? kind : 'id'}\t${site}\n`);
+  if (count <= 2) appendFileSync('/tmp/.forktree-ids', `${process.pid}\t${kind === 'host' || kind === 'stock' ? 'host' : 'id'}\t${site}\n`);
 }
 
 function spellings(start) {

@@ -113,7 +113,9 @@ function watchStock(bytes, callee) {
   }
   if (/\/(nanoid|uuid)\//.test(file)) { // they look at the length before each draw
     const { length } = bytes;
-    stocks.add(Object.defineProperty(bytes, 'length', { get() { refill(); return length; } }));
+    const drawn = () => file.includes('/nanoid/') && noted('stock', bytes);
+    stocks.add(Object.defineProperty(bytes, 'length', { get() { refill(); drawn(); return length; } }));
+    drawn();
   } else if (file && size >= 256 && size <= 65536) {
     notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
   }

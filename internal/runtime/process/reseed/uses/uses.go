@@ -20,7 +20,7 @@ const (
 
 var (
 	library = regexp.MustCompile(`/(node_modules|vendor|gems|(site|dist)-packages|lib/(python|ruby)[\d.]*)/|/\.|^/(forktree|usr/lib|usr/share)/`)
-	maker   = regexp.MustCompile(`^(uuid4|token_\w+|urandom|random|randomUUID|randomBytes|SecureRandom|(uuid)?[vV]4|(get)?hostname)$`)
+	maker   = regexp.MustCompile(`^(uuid4|token_\w+|urandom|random|randomUUID|randomBytes|SecureRandom|nanoid|(uuid)?[vV]4|(get)?hostname)$`)
 
 	// A value ends in these calls, and passes through the plain ones into their results.
 	logs    = `(^|\.)(print(ln|f)?|puts|console\.\w+|_?(?i:log|logger|logging)(\.\w+)?|std(out|err)\.write|child)`

@@ -81,7 +81,7 @@ func TestOwnerThatTheFirstRequestMakesIsRefused(t *testing.T) {
 		server := serversWithIDs["Python"]
 		host := newProvider(t, underTLS, nil).host
 		_, err := deploySource(t, server.file, fmt.Sprintf(server.source, fmt.Sprintf(lazily, name)), "", server.command, func(fn *manifest.Function) {
-			fn.AllowHosts, fn.WarmupRequests = []string{host}, 8
+			fn.AllowHosts, fn.WarmupRequests, fn.Sample.Method = []string{host}, 8, "POST"
 		})
 		return fmt.Sprint(err)
 	}
@@ -97,4 +97,65 @@ func TestOwnerThatTheFirstRequestMakesIsRefused(t *testing.T) {
 			}
 		},
 	})
+}
+
+const ownersInGo = `package main
+
+import ("crypto/rand"; "fmt"; "net/http"; "os"; "strings")
+
+var owner, instance, lockPrefix, lastHolder = rand.Text(), rand.Text(), strings.ToLower(fmt.Sprint("SEATS:", len(os.Args))), ""
+
+func main() {
+	http.HandleFunc("/", func(http.ResponseWriter, *http.Request) { lastHolder = rand.Text() })
+	http.HandleFunc("/hook", func(http.ResponseWriter, *http.Request) { owner = rand.Text() })
+	http.HandleFunc("/buy", func(http.ResponseWriter, *http.Request) { http.Get(fmt.Sprint(owner, instance, lockPrefix, lastHolder)) })
+	http.ListenAndServe("127.0.0.1:8080", nil)
+}`
+
+func TestOwnerInAGoServersVariableIsRefused(t *testing.T) {
+	deploy := func(t *testing.T, change func(*manifest.Function)) string {
+		host := newProvider(t, underTLS, nil).host
+		_, err := deploySource(t, "main.go", ownersInGo, "CGO_ENABLED=0 go build -o server main.go", []string{"./server"}, change, func(fn *manifest.Function) { fn.AllowHosts = []string{host} })
+		return fmt.Sprint(err)
+	}
+	passes := func(change func(*manifest.Function)) func(*testing.T) {
+		return func(t *testing.T) {
+			if got := deploy(t, change); got != "<nil>" {
+				t.Error(got)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"from start-up": func(t *testing.T) {
+			if got := deploy(t, func(*manifest.Function) {}); !strings.Contains(got, "repeating_ids: [owner]") {
+				t.Errorf("got %s", got)
+			}
+		},
+		"from the hook": passes(withHook),
+		"excused":       passes(func(fn *manifest.Function) { fn.RepeatingIDs = []string{"owner"} }),
+	})
+}
+
+func TestOwnerFromNanoidIsRefused(t *testing.T) {
+	t.Parallel()
+	testenv.Tool(t, "node")
+	// This draws as that package does.
+	const build = `mkdir -p node_modules/nanoid && echo 'let stock, used = 0; exports.nanoid = () => {
+  if (!stock || stock.length < 21) require("crypto").randomFillSync(stock = Buffer.alloc(2688));
+  else if (used + 21 > stock.length) used = 0;
+  return stock.toString("hex", used, used += 21); };' > node_modules/nanoid/index.js`
+	const source = `const { nanoid } = require('nanoid');
+const owner = nanoid();
+const instance = nanoid();
+const leaseId = nanoid();
+require('http').createServer((req, res) => {
+  const lockToken = nanoid();
+  if (req.url === '/buy') fetch(owner + instance + leaseId + lockToken);
+  res.end();
+}).listen(8080);`
+	host := newProvider(t, underTLS, nil).host
+	_, err := deploySource(t, "shop.js", source, build, []string{"node", "shop.js"}, func(fn *manifest.Function) { fn.AllowHosts = []string{host} })
+	if !strings.Contains(fmt.Sprint(err), "repeating_ids: [leaseId, owner]") && !strings.Contains(fmt.Sprint(err), "repeating_ids: [owner, leaseId]") {
+		t.Errorf("got %v", err)
+	}
 }

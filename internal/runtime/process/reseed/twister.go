@@ -1,0 +1,205 @@
+package reseed
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// C++'s mt19937 and mt19937_64 are compiled into their programs, so no agent can stand before them. But their
+// state proves what it is: run backwards, all of its hundreds of words come to follow from one seed. So a deploy
+// finds them in memory, and the node fills each anew in a clone, unless a second start has the same seed.
+
+const (
+	wordSize = 8 // libstdc++ keeps either kind's numbers in words of this size, with an index after them
+	// mostRounds are undone, which is millions of draws. The others bound a search.
+	mostRounds, mostCandidates, mostTwisters = 4096, 1024, 128
+	smallSeed                                = 1 << 16 // those below are taken for constants
+	lowBits                                  = 1<<31 - 1
+)
+
+// A twisterKind has the standard's parameters, by its names.
+type twisterKind struct {
+	w, n, m int
+	a, f    uint64
+}
+
+var twisterKinds = []twisterKind{{32, 624, 397, 0x9908b0df, 1812433253}, {64, 312, 156, 0xb5026f5aa96619e9, 6364136223846793005}}
+
+func (k twisterKind) mask() uint64 { return ^uint64(0) >> (64 - k.w) }
+
+// unmix returns the word from which the twist made the difference of two others.
+func (k twisterKind) unmix(difference uint64) uint64 {
+	odd := difference >> (k.w - 1) & 1
+	return ((difference^k.a*odd)<<1 | odd) & k.mask()
+}
+
+// follows reports whether seeding makes a state's word from the one before it.
+func (k twisterKind) follows(x []uint64, i int) bool {
+	return x[i] == (k.f*(x[i-1]^x[i-1]>>(k.w-2))+uint64(i))&k.mask()
+}
+
+// mayStart is a quick look at a state and its index. A twist leaves 31 bits that say the same as others.
+func (k twisterKind) mayStart(x []uint64) bool {
+	return len(x) > k.n && x[k.n] <= uint64(k.n) && x[0]&lowBits != 0 && (k.follows(x, 1) || (k.unmix(x[k.n-1]^x[k.m-1])^x[0])&lowBits == 0) &&
+		!slices.ContainsFunc(x[1:k.n], func(word uint64) bool { return word == 0 || word > k.mask() })
+}
+
+// origin returns the first word that was made from the seed, or false if this is no whole state.
+func (k twisterKind) origin(state []uint64) (uint64, bool) {
+	x := slices.Clone(state[:k.n])
+	for range mostRounds {
+		i := 2 // the first twist loses most of the seed itself
+		for i < k.n && k.follows(x, i) {
+			i++
+		}
+		if i == k.n {
+			return x[1], true
+		}
+		for i = k.n - 1; i >= 0; i-- {
+			x[i] = k.unmix(x[i]^x[(i+k.m)%k.n])&^lowBits | k.unmix(x[(i+k.n-1)%k.n]^x[(i+k.m-1)%k.n])&lowBits
+		}
+	}
+	return 0, false
+}
+
+func (k twisterKind) isSmall(origin uint64) bool {
+	for seed := range uint64(smallSeed) {
+		if k.follows([]uint64{seed, origin}, 1) {
+			return true
+		}
+	}
+	return false
+}
+
+// A Twister is one such generator in a server's memory.
+type Twister struct {
+	Process int
+	Address uint64
+	Bits    int
+	Seed    uint64 `json:"-"` // the same for the same seed
+	Twin    int    // the same for those that are in one state
+}
+
+type twisterSearch struct {
+	found      []Twister
+	states     []uint64 // a word of each
+	candidates int
+}
+
+// FindTwisters takes the server's /proc. It skips a process that it cannot read, as one that has ended.
+func FindTwisters(proc string, pids []int) []Twister {
+	var s twisterSearch
+	for _, pid := range pids {
+		eachWrittenRun(fmt.Sprintf("%s/%d/", proc, pid), func(address uint64, words []uint64) { s.look(pid, address, words) })
+	}
+	return s.found
+}
+
+func (s *twisterSearch) look(pid int, address uint64, words []uint64) {
+	for _, k := range twisterKinds {
+		for i := 0; i+k.n < len(words); i++ {
+			if words[i+k.n] > uint64(k.n) || words[i+1] == 0 || !k.mayStart(words[i:]) || s.candidates >= mostCandidates || len(s.found) >= mostTwisters {
+				continue
+			}
+			s.candidates++
+			t := Twister{Process: pid, Address: address + uint64(i)*wordSize, Bits: k.w}
+			known := slices.ContainsFunc(s.found, func(o Twister) bool { return o.Process == pid && o.Address == t.Address })
+			if origin, whole := k.origin(words[i:]); whole && !known && !k.isSmall(origin) {
+				s.states = append(s.states, words[i+1])
+				t.Seed, t.Twin = origin, slices.Index(s.states, words[i+1])
+				s.found = append(s.found, t)
+			}
+		}
+	}
+}
+
+// eachWrittenRun reads the private pages that a process has written, in parts that overlap by more than a state.
+func eachWrittenRun(folder string, use func(address uint64, words []uint64)) {
+	const pagesAtOnce, overlap = 256, 2
+	const present, swapped, ofAFile = 1 << 63, 1 << 62, 1 << 61
+	table, _ := os.Open(folder + "pagemap") // a nil file fails each read
+	memory, _ := os.Open(folder + "mem")
+	defer func() { table.Close(); memory.Close() }()
+	page := uint64(os.Getpagesize())
+	raw, entries, words := make([]byte, pagesAtOnce*page), make([]uint64, pagesAtOnce), make([]uint64, pagesAtOnce*page/wordSize)
+	read := func(file *os.File, into []uint64, offset uint64) []uint64 {
+		size, _ := file.ReadAt(raw[:len(into)*wordSize], int64(offset))
+		for i := range size / wordSize {
+			into[i] = binary.NativeEndian.Uint64(raw[i*wordSize:])
+		}
+		return into[:size/wordSize]
+	}
+	for _, area := range writtenAreas(folder) {
+		start, end := area[0], area[1]
+		for at := start; at < end; at += (pagesAtOnce - overlap) * page {
+			pages := read(table, entries[:min(pagesAtOnce, (end-at)/page)], at/page*wordSize)
+			for first, i := 0, 0; i <= len(pages); i++ {
+				if i < len(pages) && pages[i]&(present|swapped) != 0 && pages[i]&ofAFile == 0 {
+					continue
+				}
+				if address := at + uint64(first)*page; i > first {
+					use(address, read(memory, words[:uint64(i-first)*page/wordSize], address))
+				}
+				first = i + 1
+			}
+		}
+	}
+}
+
+// writtenAreas joins mappings that touch, since a program's variables lie in two.
+func writtenAreas(folder string) (areas [][2]uint64) {
+	const mostMapped = 64 << 30 // a larger one is mostly a reservation
+	maps, _ := os.ReadFile(folder + "smaps")
+	var start, end uint64
+	var access string
+	for line := range strings.Lines(string(maps)) {
+		if size, found := strings.CutPrefix(line, "Anonymous:"); !found {
+			if line[0] < 'A' || line[0] > 'Z' {
+				fmt.Sscanf(line, "%x-%x %s", &start, &end, &access)
+			}
+		} else if access != "rw-p" || strings.TrimSpace(size) == "0 kB" || end-start > mostMapped {
+			continue
+		} else if last := len(areas) - 1; last >= 0 && areas[last][1] == start {
+			areas[last][1] = end
+		} else {
+			areas = append(areas, [2]uint64{start, end})
+		}
+	}
+	return areas
+}
+
+// RenewTwisters is for a clone that has not run yet. outerPID gives the machine's number for a process.
+func RenewTwisters(twisters []Twister, outerPID func(int) (int, error)) error {
+	states := map[int][]byte{}
+	for _, t := range twisters {
+		i := slices.IndexFunc(twisterKinds, func(k twisterKind) bool { return k.w == t.Bits })
+		if i < 0 {
+			return fmt.Errorf("a generator has %d bits", t.Bits)
+		}
+		if k := twisterKinds[i]; len(states[t.Twin]) != k.n*wordSize {
+			state := make([]byte, k.n*wordSize)
+			rand.Read(state)
+			for word := range slices.Chunk(state, wordSize) {
+				binary.NativeEndian.PutUint64(word, binary.NativeEndian.Uint64(word)&k.mask())
+			}
+			states[t.Twin] = state
+		}
+		pid, err := outerPID(t.Process)
+		if err != nil {
+			return err
+		}
+		// Unlike /proc/PID/mem, this way waits for a page that has yet to come.
+		state := states[t.Twin]
+		size, err := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &state[0], Len: uint64(len(state))}}, []unix.RemoteIovec{{Base: uintptr(t.Address), Len: len(state)}}, 0)
+		if err != nil || size < len(state) {
+			return fmt.Errorf("only %d bytes of a generator were written: %v", size, err)
+		}
+	}
+	return nil
+}

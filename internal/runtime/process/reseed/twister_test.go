@@ -1,0 +1,40 @@
+package reseed
+
+import "testing"
+
+// twisted returns a state and its index after some rounds, by the standard's definition.
+func twisted(k twisterKind, seed uint64, rounds int) []uint64 {
+	x := make([]uint64, k.n+1)
+	x[0], x[k.n] = seed, uint64(k.n)
+	for i := 1; i < k.n; i++ {
+		x[i] = (k.f*(x[i-1]^x[i-1]>>(k.w-2)) + uint64(i)) & k.mask()
+	}
+	for step := range rounds * k.n {
+		i := step % k.n
+		y := x[i]&^lowBits | x[(i+1)%k.n]&lowBits
+		x[i] = x[(i+k.m)%k.n] ^ y>>1 ^ k.a*(y&1)
+	}
+	return x
+}
+
+// What a program has written over a dead generator must not be taken for a part of it.
+func TestTwisterIsFoundOnlyIfEachWordIsItsOwn(t *testing.T) {
+	count := func(words []uint64) int {
+		var s twisterSearch
+		s.look(1, 0, words)
+		return len(s.found)
+	}
+	for _, k := range twisterKinds {
+		for _, rounds := range []int{0, 1, 100} {
+			if whole, small := count(twisted(k, 0x12345678, rounds)), count(twisted(k, 5489, rounds)); whole != 1 || small != 0 {
+				t.Errorf("with %d bits, after %d rounds, found %d and %d", k.w, rounds, whole, small)
+			}
+			for _, i := range []int{0, 1, 2, k.m, k.n - 2, k.n - 1} {
+				x := twisted(k, 0x12345678, rounds)
+				if x[i] = 0x7654321; count(x) != 0 {
+					t.Errorf("with %d bits, after %d rounds, word %d may be another's", k.w, rounds, i)
+				}
+			}
+		}
+	}
+}
