@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	v1 "github.com/google/go-containerregistry/pkg/v1"
+
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -156,6 +158,16 @@ require('http').createServer((req, res) => {
 	host := newProvider(t, underTLS, nil).host
 	_, err := deploySource(t, "shop.js", source, build, []string{"node", "shop.js"}, func(fn *manifest.Function) { fn.AllowHosts = []string{host} })
 	if !strings.Contains(fmt.Sprint(err), "repeating_ids: [leaseId, owner]") && !strings.Contains(fmt.Sprint(err), "repeating_ids: [owner, leaseId]") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestIDIsFollowedThroughTheSourceInAnImage(t *testing.T) {
+	t.Parallel()
+	fn, bundle := unrulyImage(t, v1.Config{}, `import sys; sys.path.append("/srv"); import ids`, texts(
+		"srv/ids.py", "import uuid\nSHOWN = uuid.uuid4().hex\nSENT = uuid.uuid4().hex\nprint(SHOWN, SENT)\n", "srv/buy.py", "import ids\npost(ids.SENT)\n"))
+	fn.AllowHosts = []string{newProvider(t, underTLS, nil).host}
+	if _, _, err := warmWithWarnings(t, fn, bundle); !strings.Contains(fmt.Sprint(err), "repeating_ids: [SENT]") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -39,9 +39,9 @@ function beginsDraw(stock, frame) {
 }
 
 function note(kind, value) {
-  const all = callers().filter(({ file }) => file.startsWith('/') && !file.startsWith('/forktree/'));
-  const frames = all.filter(({ file }) => !/\/node_modules\/(uuid|nanoid)\//.test(file));
-  if (kind === 'stock' && !beginsDraw(value, all[0].frame)) return;
+  const all = callers().filter(({ file }) => !file.startsWith('/forktree/'));
+  const frames = all.filter(({ file }) => file.startsWith('/') && !/\/node_modules\/(uuid|nanoid)\//.test(file));
+  if (kind === 'stock' && !(all[0].file.includes('/nanoid/') && beginsDraw(value, all[0].frame))) return;
   if (!frames.length || !linesOf(frames[0].file)) return;
   // Most fractions are for a pause or a choice, and not worth a search of the heap.
   if (kind === 'fraction' && !/toString\((16|32|36)/.test(linesOf(frames[0].file)[frames[0].frame.getLineNumber() - 1])) return;
