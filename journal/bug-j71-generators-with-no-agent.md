@@ -17,5 +17,5 @@ The counters alone turned up in a JVM in one of two runs, so the 32 bytes before
 Such a state is bytes that differ between two starts, as a hash seed or a key is, and changing those would break the server. `TestGeneratorWithNoAgentDiffersInEachClone`, now with `rand_r`, is the expected failure.
 
 **Second reading.** Run: C with constant seeds draws what a replica does, Perl's clones repeat, and nginx and a Rust server with a `HashMap` deploy. The argument does not hold for `mt19937` and `mt19937_64`, whose state, run backwards, proves word for word
-what it is and gives its seed: a deploy now reads the parent's memory once more for those, and each clone's are filled anew unless a second start has that seed (`TestMersenneTwistersOfCPlusPlusDifferInEachClone`; the snapshot's state has the field `Twisters`).
+what it is and gives its seed: a deploy now reads the parent's memory once more for those, at 1 to 2 s a GB, and each clone's are filled anew unless a second start has that seed (`TestMersenneTwistersOfCPlusPlusDifferInEachClone`; the snapshot's state has the field `Twisters`).
 No code was written for `rand_r`, whose one word, until it is first drawn from, is like any time that a program has noted.
