@@ -12,10 +12,14 @@ program's own locks, and a request has had that lock, and no flush hook since.
 **Tests.** `TestLoopThatSendsAsItReloadsIsEmptiedOrCounted`, `TestQueueUnderALockIsEmptiedBesideCallsThatNeedNoRequest`, `TestQueueUnderALockIsStoredBesideAReload`,
 `TestWhatARequestSentAndNoRoundGetsOutIsNamed`, `TestJobsBufferUnderALockIsNamed`, and for harmless programs `TestChannelsAndLocksThatHoldNoWorkAreNotCounted`.
 
-**Cost.** By reading: an idle call that changes each time and that no trial sees, such as a heartbeat that writes the time to a database, holds a life for its grace, unless that life's catch-up made it too.
-A job that only reads under a `sync.Mutex` that requests take is counted too, and its instance is replaced and not reborn.
+**Cost.** A deploy or a refresh runs two real rounds of the loops that call with no request, other than jobs. By reading, calls that differ on every round, but did not then, hold a life for its grace.
+A job that shares a lock with requests runs as each life ends, with its calls held back; one that writes to a database there is counted, whatever it writes.
 
 **What is left.** No rule without the trial was found. "Rounds until nothing is new" never ends for a heartbeat, and "every loop gets a round" runs a daily settlement at each life's end.
 So a buffer that is no channel is still lost unseen if a job looks at it only after a call has succeeded (`TestBufferThatAJobEmptiesAfterASuccessIsEmptiedOrCounted`, an expected failure), as a reload
 does with its cache. By reading, it is also if a job's buffer is an atomic or has a lock that a hook or a library made, or if each round sends part of it in a call that looks like the idle one.
 A job's buffer is counted at best, and not sent.
+
+**Second reading.** Ran two regressions, and fixed both. A heartbeat to a database, or after another call, held each life for its grace, so a deploy now learns such calls from a clone whose calls succeed;
+an hourly token that was fetched under a lock counted as cut off, so such a job now gets a round that reaches nobody, and counts only if it tries something new (`TestChannelsAndLocksThatHoldNoWorkAreNotCounted`,
+`TestJobThatOnlySharesALockIsNeitherRunNorCounted`). By reading, a job that takes its buffer and gives up when a first call fails is then not counted; no fix for that remainder was found.

@@ -1,9 +1,17 @@
-# J111: an endless loop that a request starts holds each life (open)
+# J111: an endless loop that a request starts holds each life (open in part)
 
-**How it shows.** A request starts a goroutine that ranges over a ticker for ever. Each life waits for its whole grace, and names the loop as cut off. No data is lost.
+**How it showed.** A request starts a goroutine that ranges over a ticker for ever. Each life waited for its whole grace, and named the loop as cut off. No data is lost.
 
-**Why it stays.** No code was tried. Until its last tick, [a countdown](bug-g17-countdown.md) does what such a loop does: it ticks, and makes no call. Giving up on one before the grace is over loses
-the payment of a countdown that is one tick longer. The evidence that [J60](bug-j60-batcher-with-no-timer.md) added does not help, since a countdown gets its order when it starts, from no channel.
-Hurrying the ticks would end both soon, but would capture the payment early.
+**Cause.** Until its last tick, [a countdown](bug-g17-countdown.md) does what such a loop does: it ticks, and makes no call. Hurrying the ticks would end both soon, but would capture the payment early.
 
-**Test.** `TestIdleLoopThatARequestStartedHoldsNothingUp`, an expected failure.
+**Fix.** The ticks are hurried, and the payment is not. While an ending life has no call open, the worker moves its clocks to the next timer in place of waiting. Before the next call leaves,
+it waits until the real clocks have caught up. No host can tell the difference, and nothing is guessed. With a grace of 4 s, the end took 5 ms, and 3,994 before.
+
+**Tests.** `TestLoopThatOnlyTicksDoesNotHoldALifeForItsGrace`, which failed before, and `TestEndingLifeMakesNoCallBeforeItsTime`.
+
+**Cost.** An ending life's log lines may come early, with a time up to `grace` ahead.
+
+**What is left.** The loop still counts as cut off (`TestIdleLoopThatARequestStartedHoldsNothingUp`, an expected failure): however many ticks are tried, a countdown with one more has looked the same.
+By reading, any call still waits for its time, so a reload or a flush hook that calls beside such a loop holds the life for 80% of its grace or more.
+
+**Second reading.** The page had said that no code was tried. The fix above is the second reader's, and nobody else has tried to break it.

@@ -23,3 +23,5 @@ that follows such a question is no longer cut short, so the life serves before w
 
 **Still open.** A length that a host gives (`TestSleepForTheSecondsThatAHostGaveLasts`, an expected failure). "The sale opens in 1,200 s" and "pause for 1,200 s before you reload" lead to the same
 call, the same timer and no look at the clock, and only the second may end early.
+
+**Third reading.** The second fix was only read, and its tests run. The two programs of the proof do look alike, and nothing more was found.

@@ -16,3 +16,5 @@ The fix stays although it caused J204: both lose data, but J204 needs rounds ove
 
 **Second fix.** A loop's goroutines now inherit its name ([J204](bug-j204-loops-that-share-a-helper.md)), so a pool's connecting is traced to the loop that asked, and no statement hides another loop's.
 `TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines` now asks for all 15 rows, and `TestQueueUnderALockIsStoredBesideAReload` does so with no channel.
+
+**Third reading.** Ran pgxpool workers, a batcher, and a loop that reloads and stores one sale a round: 15 of 15 each, where the last stored 1 before. A heartbeat's statements held each life for its grace, which is fixed with [J110](bug-j110-loop-that-reloads-and-sends.md).

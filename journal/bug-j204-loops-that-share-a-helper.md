@@ -10,3 +10,5 @@ Whatever it starts inherits the name, as a profiler label; the build makes `time
 **Tests.** `TestSlowBatcherThatSharesAHelperWithAReloadIsEmptiedOrCounted`, which now asks for all 15, `TestQueueUnderALockIsStoredBesideAReload` and `TestQueueUnderALockIsEmptiedBesideCallsThatNeedNoRequest`.
 
 **Cost and limits.** By reading: a goroutine under `pprof.Do` loses the name and is known by its code, so its calls count as work. A module from plain `go build` still knows an `AfterFunc` by its code.
+
+**Second reading.** Ran batchers and worker pools for a host and a database, one of them under `pprof.Do`, and timers and labels under collections. All orders were stored, and nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestHandlerMayCollectGarbage`.
 
 **Cost.** The instance spins until the marking is over.
+
+**Second reading.** Ran collections beside twelve goroutines that select, and 1,600 timers. That hung before the fix, and now gives the right sums.

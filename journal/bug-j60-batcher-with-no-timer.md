@@ -11,7 +11,7 @@ each holder is named, and so is what lies in a channel that requests send on, bu
 **Tests.** `TestBatcherWithNoTimerIsEmptiedOrCounted`, `TestWhatARequestSentAndNoRoundGetsOutIsNamed`, and for harmless programs `TestChannelsAndLocksThatHoldNoWorkAreNotCounted`.
 
 **Cost.** A function call in each channel operation and unlock. An empty request took the worker 70 to 83 µs, and 73 to 76 before (three runs each, on a busy machine).
-A goroutine that only adds to a total of its own, or drops a value, is counted too; its instance is then replaced and not reborn, with no wait.
+A goroutine that only adds to a total of its own, or drops a value, [may be counted too](bug-j320-harmless-goroutines-counted.md); its instance is then replaced and not reborn, with no wait.
 
 **What is left.** A buffer under a lock (`TestBufferUnderALockWithNoTimerIsEmptiedOrCounted`, an expected failure). Until its 500th entry, a program that sends each 500 does exactly what one
 does that keeps the last 500 for a page of recent sales. Counting both would count every program with a cache. By reading, a value is not followed either if a `time.AfterFunc` sends it, and
@@ -26,3 +26,7 @@ what lies in a channel is not counted if requests also receive from it.
 
 It was not built. It is cheap on the small heap. On the large one it takes most of the example's 250 ms deadline, and by reading it needs the whole image on the node. Every scale-in and release
 would still lose the rest. It is worth trying for small heaps.
+
+**Second reading.** Ran some 35 checkouts before and after: nothing that was stored is now lost, and a stress of channels, selects, timers, `sync`, labels and collections found no fault in the edited runtime, but totals and the like
+counted as cut off ([J320](bug-j320-harmless-goroutines-counted.md)). An edit that found nothing in another Go's source was skipped silently, and now fails the build (`TestBuildFailsOnAGoWhoseSourceTheEditsDoNotFit`).
+Sending a trial clone the sample until a batch is full was weighed and not built: a sample's calls are real, a good sample buffers nothing, and no number of samples is enough.

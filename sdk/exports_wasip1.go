@@ -132,6 +132,9 @@ func refresh(size uint32) {
 
 //go:wasmexport forktree_survey
 func surveyLoops() {
+	if survey == nil && function.identity != "" { // its calls are not held back
+		surveyIdleRounds()
+	}
 	surveyLocks()
 	host.Respond(survey.take())
 }

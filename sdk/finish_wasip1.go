@@ -3,6 +3,7 @@ package sdk
 import (
 	"context"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,12 +36,26 @@ func finishWork(grace time.Duration, isLast bool) bool {
 	defer time.AfterFunc(grace*8/10, e.prod).Stop()
 	// Work may be waiting for a buffer to empty, and may fill it again.
 	finished = finished || e.await(haveFired(e.firstRound())) && e.runFlushHooks()
-	return finished && e.runLoops() && e.runFlushHooks() && unsettled == "" && len(timersWhere(isWork)) == 0 && holdsNothing()
+	finished = finished && e.runLoops() && e.runFlushHooks()
+	if finished && isLast && unsettled == "" && !e.loopsStayQuiet(grace) {
+		finished = e.runLoops() && e.runFlushHooks()
+	}
+	return finished && unsettled == "" && len(timersWhere(isWork)) == 0 && e.holdsNothing()
 }
 
-func holdsNothing() bool {
-	queued, holders := goruntime.Held()
-	return queued == 0 && len(holders) == 0 && len(timersWhere(isFilledJob)) == 0
+func (e *ending) holdsNothing() bool {
+	queued, holders := heldValues()
+	return queued == 0 && len(holders) == 0 && e.jobsHoldNothing()
+}
+
+// heldValues leaves out the holders that have no way to send anything, such as one that keeps a total.
+func heldValues() (queued int, holders []goruntime.Holder) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	queued, holders = goruntime.Held()
+	return queued, slices.DeleteFunc(holders, func(h goruntime.Holder) bool {
+		return !h.Forwards && roles[hostcall.PlaceOfFunction(runtime.FuncForPC(h.Entry).Name())] == hostcall.Keeper
+	})
 }
 
 // progress changes whenever a loop may have got rid of some work.
@@ -158,8 +173,7 @@ func (e *ending) runLoops() bool {
 	failures, before := host.Failures(), e.progress()
 	loops := e.firstRound()
 	for round := 1; ; round++ {
-		fired := haveFired(loops)
-		if !e.await(func() bool { return fired() && e.isFinished() }) {
+		if clear(e.news.callers); !e.awaitRound(loops) {
 			return false
 		}
 		failed, sent := host.Failures() != failures, e.progress() != before
@@ -190,6 +204,38 @@ func (e *ending) runLoops() bool {
 			}
 		}
 	}
+}
+
+func (e *ending) awaitRound(loops dueTimes) bool {
+	fired := haveFired(loops)
+	return e.await(func() bool { return fired() && e.isFinished() })
+}
+
+// loopsStayQuiet gives three later rounds to the loops whose last one made no call, since a batch may be
+// sent only at some age. It reports false once one calls. The host spends no time on waits that lead to no call.
+func (e *ending) loopsStayQuiet(grace time.Duration) bool {
+	isQuiet := func(t *goruntime.Timer) bool {
+		return isIntervalLoop(t) && !isRoutine(loopOf(t)) && !e.news.callers[loopOf(t)]
+	}
+	if len(timersWhere(isQuiet)) == 0 {
+		return true
+	}
+	defer holdTimers()()
+	before := e.progress()
+	for pause := grace / 10; deadlineIn(pause) < e.deadline-int64(grace/5); pause *= 2 {
+		goruntime.Pin()
+		clear(e.skipped)
+		timers := timersWhere(isQuiet)
+		for _, t := range timers {
+			t.Move(deadlineIn(pause))
+		}
+		loops := dueTimesOf(timers)
+		goruntime.Unpin()
+		if !e.awaitRound(loops) || e.progress() != before {
+			return false
+		}
+	}
+	return true
 }
 
 // runFlushHooks also waits for unfinished work.

@@ -5,8 +5,10 @@ import (
 	"runtime/debug"
 	"strings"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
+	"github.com/forktree/forktree/sdk/internal/host"
 )
 
 // A job gets no last round, and may be what empties a buffer. Then it takes that buffer's lock even in
@@ -77,4 +79,42 @@ func isFilledJob(t *goruntime.Timer) bool {
 		}
 	}
 	return false
+}
+
+// jobsHoldNothing is a life's last act. It gives those jobs a round that reaches nobody and prints nothing,
+// as a trial does. One that then tries only what it tried there had no buffer to empty.
+func (e *ending) jobsHoldNothing() bool {
+	if !e.isLast || len(timersWhere(isFilledJob)) == 0 {
+		return true
+	}
+	sends, writers := false, map[uint64]bool{}
+	host.Allow = func(writes bool) error {
+		goruntime.Pin()
+		defer goruntime.Unpin()
+		writers[goruntime.GoroutineID()] = writes
+		return nil
+	}
+	host.Observe = func(service hostcall.Service, payload []byte) {
+		c := describeCall(service, payload)
+		goruntime.Pin()
+		defer goruntime.Unpin()
+		if service == hostcall.ServiceDatabase {
+			sends = sends || writers[goruntime.GoroutineID()]
+		} else {
+			sends = sends || !isRoutine(c.content) && !(c.gets && isRoutine(c.address))
+		}
+	}
+	host.HoldBack = func(service hostcall.Service, payload []byte) bool {
+		session, _ := abi.ParseSessionCall(payload)
+		return service != hostcall.ServiceDatabase || session.Steps != abi.Greet
+	}
+	goruntime.Muted = true
+	clear(e.skipped)
+	fired := haveFired(beginRound(goruntime.Now(), isFilledJob))
+	if !e.await(func() bool { return sends || fired() }) || sends || len(timersWhere(isWork)) > 0 {
+		return false
+	}
+	// It may have passed its buffer to another goroutine.
+	queued, holders := heldValues()
+	return queued == 0 && len(holders) == 0
 }

@@ -198,10 +198,10 @@ func describeWork(withTimers bool) string {
 			counts["timer for "+runtime.FuncForPC(owner.Function).Name()]++
 		}
 	}
-	queued, holders := goruntime.Held()
+	queued, holders := heldValues()
 	counts["value that a request left in a channel"] = queued
 	for _, holder := range holders {
-		counts["goroutine"+startedBy(stacks(), holder)+" that keeps what a request sent it (sdk.OnFlush can send that on)"]++
+		counts["goroutine"+startedBy(stacks(), holder.Goroutine)+" that keeps what a request sent it (sdk.OnFlush can send that on)"]++
 	}
 	for _, t := range timersWhere(isFilledJob) {
 		counts["slow loop"+startedBy(stacks(), t.Owner().Goroutine)+" that shares a lock with requests and got no last round (sdk.OnFlush can send on what they left it)"]++

@@ -3,6 +3,7 @@ package hostcall
 import (
 	"encoding/binary"
 	"fmt"
+	"hash/fnv"
 	"strings"
 	"time"
 )
@@ -57,7 +58,15 @@ const (
 	Pause    Role = iota + 1 // a loop waits there within a round, as for jitter
 	Interval                 // a loop waits there between two rounds
 	Routine                  // goroutines that begin there make calls with no request to work on
+	Keeper                   // goroutines that begin there can make no call, and start no other
 )
+
+// PlaceOfFunction is the place of a function that is known by its name.
+func PlaceOfFunction(name string) Place {
+	digest := fnv.New64a()
+	digest.Write([]byte(name))
+	return Place(digest.Sum64())
+}
 
 const roleBytes = 9
 

@@ -4,10 +4,22 @@
 # Go refuses one for a toolchain in its module cache.
 set -e
 
+# change is sed, but fails the build if an expression finds nothing. Half an edit could lose data unseen.
+change() {
+	for expression; do
+		case $expression in -e | "$argument") continue ;; esac
+		if [ "$(sed -e "$expression" "$argument")" = "$(cat "$argument")" ]; then
+			echo "this release of forktree does not work with this Go's $TOOLEXEC_IMPORTPATH/${argument##*/}; upgrade forktree, or set GOTOOLCHAIN to the Go that its go.mod names" >&2
+			exit 1
+		fi
+	done
+	sed "$@"
+}
+
 # On WebAssembly, package syscall gives constants for the host name and the process id.
 # A start draws its own, so that the next one shows which seeds come from them.
 edit_syscall() {
-	sed -e 's/return "wasip1", nil$/return askProcess().host, nil/' \
+	change -e 's/return "wasip1", nil$/return askProcess().host, nil/' \
 		-e '/^func Getpid/,/^}/s/return 3$/return askProcess().id/' "$1"
 	cat <<-'END'
 		type process struct { host string; id int; asked bool }
@@ -59,12 +71,12 @@ lineage() {
 }
 
 edit_rand() {
-	sed -e 's/^._ "unsafe".*/"unsafe"/' "$1"
+	change -e 's/^._ "unsafe".*/"unsafe"/' "$1"
 	lineage
 }
 
 edit_rng() {
-	sed -e 's/^type rngSource struct {$/& heir uint64/' \
+	change -e 's/^type rngSource struct {$/& heir uint64/' \
 		-e 's/^func (rng \*rngSource) Seed(seed int64) {$/& rng.heir = heirOf(seed)/' \
 		-e 's/^func (rng \*rngSource) Uint64() uint64 {$/& if isInherited(\&rng.heir) { rng.renew() }/' "$1"
 	echo 'func (rng *rngSource) renew() {'
@@ -74,7 +86,7 @@ edit_rng() {
 }
 
 edit_pcg() {
-	sed -e 's/^type PCG struct {$/& heir uint64/' \
+	change -e 's/^type PCG struct {$/& heir uint64/' \
 		-e 's/return &PCG{seed1, seed2}$/return \&PCG{heirOf(seed1, seed2), seed1, seed2}/' \
 		-e 's/^func (p \*PCG) Seed(seed1, seed2 uint64) {$/& p.heir = heirOf(seed1, seed2)/' \
 		-e 's/^func (p \*PCG) UnmarshalBinary(.*{$/& p.heir = 0/' \
@@ -84,7 +96,7 @@ edit_pcg() {
 }
 
 edit_chacha8() {
-	sed -e 's/^type ChaCha8 struct {$/& heir uint64/' \
+	change -e 's/^type ChaCha8 struct {$/& heir uint64/' \
 		-e 's/^.c.state.Init(seed)$/&; c.heir = heirOf(seed)/' \
 		-e 's/^func (c \*ChaCha8) UnmarshalBinary(.*{$/& c.heir = 0/' \
 		-e 's/^func (c \*ChaCha8) AppendBinary(.*{$/& if isInherited(\&c.heir) { c.renew() }/' \
@@ -98,14 +110,14 @@ edit_chacha8() {
 
 # What a sync.Once from the snapshot does is start-up work that was put off.
 edit_once() {
-	sed -e 's/^import ($/& "unsafe"/' \
+	change -e 's/^import ($/& "unsafe"/' \
 		-e 's/^..defer o.done.Store(true)$/&; if watchOnce != nil { defer watchOnce(uintptr(unsafe.Pointer(o)))() }/' "$1"
 	echo 'var watchOnce func(address uintptr) (done func())'
 }
 
 # A timer does not show whether it is for a length or a time. Asking how far off a time is does, or for a Unix time.
 edit_time() {
-	sed -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
+	change -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
 		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' \
 		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { watchUnix() }/' "$1"
 	echo 'var watchUnix func()'
@@ -114,7 +126,7 @@ edit_time() {
 
 # A driver under a wrapper that hides IsValid is not told that a Conn has been closed. A ping tells it.
 edit_sql() {
-	sed -e 's/^.c.dc.releaseConn(err)$/c.dc.pingIfUntold(); &/' "$1"
+	change -e 's/^.c.dc.releaseConn(err)$/c.dc.pingIfUntold(); &/' "$1"
 	cat <<-'END'
 		func (dc *driverConn) pingIfUntold() {
 			dc.Lock()
@@ -127,11 +139,11 @@ edit_sql() {
 
 # A value that a request sends on a channel is followed until it may have left the program. The
 # goroutine that receives it holds it until it calls, sends, wakes or starts another, unlocks, or prints.
-edit_runtime2() { sed -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds bool/' "$1"; }
+edit_runtime2() { change -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds, forwards bool/' "$1"; }
 
 edit_chan() {
-	sed -e 's/^.elemsize uint16$/&; marks uint8/' \
-		-e 's/^.c.elemtype = elem$/&; if !getg().ofRequest { c.marks = lasting }/' \
+	change -e 's/^.elemsize uint16$/&; marks uint8/' \
+		-e 's/^.c.elemtype = elem$/&; if !getg().ofRequest \&\& !getg().holds { c.marks = lasting }/' \
 		-e 's/^func chansend(.*{$/& noteSend(c)/' \
 		-e 's/^func closechan(.*{$/& passOn()/' \
 		-e 's/^func chanrecv\((.*\) {$/& noteAsking(c); selected, received = receive(c, ep, block); noteReceipt(c, received); return }; func receive\1 {/' "$1"
@@ -148,7 +160,7 @@ edit_chan() {
 					queueCount++
 				}
 			}
-			gp.holds = false
+			gp.forwards, gp.holds = gp.forwards || gp.holds && c != nil && c.marks&lasting != 0, false
 		}
 		func noteAsking(c *hchan) { if c != nil && c.marks&(lasting|lends) == lasting && getg().ofRequest { c.marks |= lends } }
 		func noteReceipt(c *hchan, received bool) { if received && c.marks&carries != 0 { getg().holds = true } }
@@ -156,12 +168,12 @@ edit_chan() {
 		func passOn() { getg().holds = false }
 		var notePassedOn func()
 		var markRequest func(bool) bool
-		var heldValues func(func(uint64)) int
+		var heldValues func(func(uint64, uintptr, bool)) int
 		func init() {
 			notePassedOn = passOn
 			markRequest = func(is bool) (was bool) { gp := getg(); was, gp.ofRequest = gp.ofRequest, is; return was }
-			heldValues = func(holder func(uint64)) (queued int) {
-				forEachGRace(func(gp *g) { if gp.holds && readgstatus(gp) == _Gwaiting { holder(gp.goid) } })
+			heldValues = func(holder func(uint64, uintptr, bool)) (queued int) {
+				forEachGRace(func(gp *g) { if gp.holds && readgstatus(gp) == _Gwaiting { holder(gp.goid, gp.startpc, gp.forwards) } })
 				for _, c := range queues[:queueCount] { if c.marks&lends == 0 { queued += int(c.qcount) } }
 				return queued
 			}
@@ -170,21 +182,24 @@ edit_chan() {
 }
 
 edit_select() {
-	sed -e 's/^..if cas.c.timer != nil {$/if i < nsends { noteSend(cas.c) } else { noteAsking(cas.c) }; &/' \
+	change -e 's/^..if cas.c.timer != nil {$/if i < nsends { noteSend(cas.c) } else { noteAsking(cas.c) }; &/' \
 		-e 's/^retc:$/& if recvOK { noteReceipt(scases[casi].c, true) }/' "$1"
 }
 
 edit_proc() {
-	sed -e 's/^func goready(.*{$/& passOn()/' \
-		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, callergp.holds, newg.labels = callergp.ofRequest, false, false, firingLabels/' "$1"
+	change -e 's/^func goready(.*{$/& passOn()/' \
+		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
 passes_on() {
-	sed -e "s/^func $2(.*{\$/& passOn(); $3/" "$1"
+	change -e "s/^func $2(.*{\$/& passOn(); $3/" "$1"
 	echo '//go:linkname passOn runtime.passOn'
 	echo 'func passOn()'
 }
-edit_fs() { passes_on "$1" Write ''; }
+edit_fs() {
+	passes_on "$1" Write 'if muted { return len(b), nil }'
+	echo 'var muted bool'
+}
 edit_mutex() {
 	passes_on "$1" '(m \*Mutex) Unlock' 'if watchUnlock != nil { watchUnlock(uintptr(unsafe.Pointer(m))) }'
 	echo 'var watchUnlock func(address uintptr)'
@@ -192,7 +207,7 @@ edit_mutex() {
 
 # The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
 edit_timers() {
-	sed -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
+	change -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
 		-e 's/^func (t \*timer) init(.*{$/& t.labels = getg().labels/' \
 		-e 's/^.f(arg, seq, delay)$/firingLabels = t.labels; &; firingLabels = nil/' "$1"
 	echo 'var firingLabels unsafe.Pointer'

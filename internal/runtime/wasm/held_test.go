@@ -37,6 +37,8 @@ func TestWhatARequestSentAndNoRoundGetsOutIsNamed(t *testing.T) {
 		"":                               "3 x value that a request left in a channel",
 		"hourly reload and orders":       "3 x value that a request left in a channel",
 		"hourly reload and batch":        "1 x goroutine from main.",
+		"batch that is never full":       "1 x goroutine from main.",
+		"full batches in a first stage":  "1 x goroutine from main.",
 		"full batches in a second stage": "1 x goroutine from main.",
 	} {
 		t.Run(kind, func(t *testing.T) {
@@ -50,12 +52,67 @@ func TestWhatARequestSentAndNoRoundGetsOutIsNamed(t *testing.T) {
 func TestChannelsAndLocksThatHoldNoWorkAreNotCounted(t *testing.T) {
 	for kind, path := range map[string]string{"": "/spare", "worker": "/order", "worker that prints": "/order", "worker with a lock": "/order",
 		"worker that reports": "/order", "worker and a count with the time": "/order",
+		"worker that adds up": "/order", "worker with an unread result": "/order", "hook's heartbeat after a success": "/basket",
 		"daily": "/basket", "hourly reload into the basket": "/basket", "hourly reload and basket with a hook": "/basket"} {
 		t.Run(kind, func(t *testing.T) {
 			if _, cutOff := lifeOfBuyers(t, kind, path, 3); cutOff != "" {
 				t.Errorf("%q was cut off", cutOff)
 			}
 		})
+	}
+}
+
+func TestJobThatOnlySharesALockIsNeitherRunNorCounted(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "hourly token under the lock").clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	if cutOff, calls := stop(t, clone), u.take(); cutOff != "" || len(calls) > 0 {
+		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+	}
+}
+
+func TestTotalThatIsKeptThroughAHelperIsNotCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J320")
+	if _, cutOff := lifeOfBuyers(t, "worker that adds up through a helper", "/order", 3); cutOff != "" {
+		bug.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestBatchThatWaitsForAnAgeIsSent(t *testing.T) {
+	for kind, path := range map[string]string{"batch of some age": "/order", "basket of some age": "/basket"} {
+		if got, cutOff := lifeOfBuyers(t, kind, path, 3); len(got) != 3 || cutOff != "" {
+			t.Errorf("%s: of 3 buyers the upstream heard of %q, and %q was cut off", kind, got, cutOff)
+		}
+	}
+}
+
+func TestBufferThatWaitsForAnAgeBeyondTheGraceIsEmptiedOrCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J321")
+	if got, cutOff := lifeOfBuyers(t, "basket of a great age", "/basket", 3); len(got) != 3 && cutOff == "" {
+		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
+	}
+}
+
+func TestLoopThatOnlyTicksDoesNotHoldALifeForItsGrace(t *testing.T) {
+	s := newUpstream(t).subject(t, "")
+	clone := s.clone(t)
+	get(t, clone, "/janitor")
+	began := time.Now()
+	if stop(t, clone); time.Since(began) > s.fn.Grace*3/4 {
+		t.Errorf("it ended after %v", time.Since(began))
+	}
+}
+
+func TestEndingLifeMakesNoCallBeforeItsTime(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "")
+	for _, path := range []string{"/after", "/after-ticks"} {
+		clone, began := s.clone(t), time.Now()
+		get(t, clone, path+"?ms=1000&url="+u.URL)
+		clone.Stop()
+		if u.await(t); time.Since(began) < time.Second {
+			t.Errorf("%s: the call came after %v", path, time.Since(began))
+		}
 	}
 }
 

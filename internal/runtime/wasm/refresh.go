@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
@@ -29,6 +31,8 @@ func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *im
 	if err := w.copyImage(img); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
+	w.keepers = hostcall.ParseRoles(w.state.Loops)
+	maps.DeleteFunc(w.keepers, func(_ hostcall.Place, role hostcall.Role) bool { return role != hostcall.Keeper })
 	progress("running the refresh hook")
 	if err := w.inNewProcess(func(in *instance) error { return w.refresh(in, input) }); err != nil {
 		return snapshot.Contents{}, nil, fmt.Errorf("the refresh hook: %w", err)

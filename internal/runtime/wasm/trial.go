@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -40,6 +41,9 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	}
 	if err == nil {
 		err = preflight.CheckSamples(w.ctx, w.fn, w.startTrial, warn)
+	}
+	if err == nil {
+		w.learnIdleCalls()
 	}
 	err = secrets.RedactError(err)
 	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
@@ -87,7 +91,7 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 	}
 	if trial.TimersDue && in.state.Schedules {
 		w.sightings = in.tickOn()
-		w.state.Loops = hostcall.AppendRoles(nil, preflight.RolesOf(w.sightings))
+		w.state.Loops = hostcall.AppendRoles(hostcall.AppendRoles(nil, w.keepers), preflight.RolesOf(w.sightings))
 	}
 	return in, nil
 }
@@ -112,6 +116,28 @@ func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
 			return rounds
 		}
 	}
+}
+
+// learnIdleCalls has a clone with no request go round with calls that succeed. An ending life would
+// take those that only come after a success for work, and never be done if they differ each time.
+func (w *warmup) learnIdleCalls() {
+	calls := func(s hostcall.Sighting) bool { return s.Kind == hostcall.Called }
+	if !slices.ContainsFunc(slices.Concat(w.sightings...), calls) {
+		return
+	}
+	_ = w.inNewProcess(func(in *instance) error { // if it fails, those calls count as work
+		in.id, in.serves = w.nextTrial(), true
+		if err := in.restore(w.code, w.memory, w.state); err != nil {
+			return err
+		}
+		seen, err := in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.Survey, nil)
+		for _, s := range hostcall.ParseSightings(seen) {
+			if calls(s) {
+				w.state.Loops = hostcall.AppendRoles(w.state.Loops, map[hostcall.Place]hostcall.Role{s.Place: hostcall.Routine})
+			}
+		}
+		return err
+	})
 }
 
 func (in *instance) holdsCalls() bool { return in.trial != nil && in.trial.TimersDue }

@@ -36,6 +36,7 @@ type warmup struct {
 	trials       atomic.Int32          // clones started so far
 	reads        preflight.Reads       // of the cold start
 	sightings    [][]hostcall.Sighting // of the first trial clone, by round
+	keepers      map[hostcall.Place]hostcall.Role
 	days         preflight.Days
 	transcript   *transcript // of the start, until its seeds are judged
 	answers      *transcript // and then until its jobs are
@@ -52,6 +53,7 @@ func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []b
 		return snapshot.Contents{}, nil, err
 	}
 	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}, transcript: &transcript{}}
+	w.keepers = findKeepers(module)
 	steps := []struct {
 		name string
 		run  func(*instance) error

@@ -11,7 +11,7 @@ var markRequest func(is bool) (was bool)
 var notePassedOn func()
 
 //go:linkname heldValues runtime.heldValues
-var heldValues func(holder func(goroutine uint64)) (queued int)
+var heldValues func(holder func(goroutine uint64, entry uintptr, forwards bool)) (queued int)
 
 // MarkRequest says whether the caller, and the goroutines that it will start, work for a request.
 func MarkRequest(is bool) (was bool) { return markRequest != nil && markRequest(is) }
@@ -23,16 +23,24 @@ func PassOn() {
 	}
 }
 
+// A Holder has received a value, and then done nothing by which it could have left it.
+type Holder struct {
+	Goroutine uint64
+	Entry     uintptr // the function that it began with
+	Forwards  bool    // it has sent an earlier one on, in a channel that no request made
+}
+
 // Held finds what requests have sent on channels, and is still in the program. queued counts
-// the values in channels that no request made or receives from. The holders have received a
-// value, and then done nothing by which it could have left them.
-func Held() (queued int, holders []uint64) {
+// the values in channels that no request made or receives from.
+func Held() (queued int, holders []Holder) {
 	if heldValues == nil {
 		return 0, nil
 	}
 	Pin()
 	defer Unpin()
-	queued = heldValues(func(goroutine uint64) { holders = append(holders, goroutine) })
+	queued = heldValues(func(goroutine uint64, entry uintptr, forwards bool) {
+		holders = append(holders, Holder{goroutine, entry, forwards})
+	})
 	return queued, holders
 }
 
@@ -51,3 +59,8 @@ var WatchUnlock func(address uintptr)
 
 // IsInherited reports whether an object is from the snapshot, and so has this address in every life.
 func IsInherited(address uintptr) bool { return address < top }
+
+// Muted mirrors a variable that forktree's build adds to package syscall. While it is set, nothing is printed.
+//
+//go:linkname Muted syscall.muted
+var Muted bool

@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -25,6 +26,9 @@ const RehearsalIdentity = "rehearsal/0"
 // has ended or its deadline has passed. When ctx ends it cancels the call, and
 // returns ctx's error at once. Calls that may all stall together have the same to.
 func Call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
+	if hold := HoldBack; hold != nil && hold(service, payload) {
+		return nil, errors.New("the call was held back, since the instance is ending")
+	}
 	answer, err := call(ctx, service, to, payload)
 	if err != nil && err != context.Canceled {
 		NoteFailure()
@@ -44,6 +48,9 @@ func Announce(service Service, payload []byte) {
 
 // Observe, if set, hears of each call in its caller's goroutine.
 var Observe func(service Service, payload []byte)
+
+// HoldBack, if set, says which calls fail without being sent.
+var HoldBack func(service Service, payload []byte) bool
 
 // ObserveAnswer, if set, hears how each call ended.
 var ObserveAnswer func(service Service, payload, answer []byte)

@@ -12,6 +12,7 @@ type clock struct {
 	started time.Time
 	atStart time.Duration // the monotonic reading at started
 	skipped time.Duration // both clocks are this far ahead
+	hurried time.Duration // the part of skipped that an ending guest has yet to wait out
 
 	dateStands bool // or else only the monotonic one
 }
@@ -33,4 +34,17 @@ func (c *clock) wall() time.Duration {
 		return now
 	}
 	return now + c.skipped
+}
+
+// hurry takes the clocks to a monotonic reading at once. It is for a guest that nothing but
+// a timer can wake, and whose every call then comes after waitOut.
+func (c *clock) hurry(until time.Duration) {
+	gap := max(until-c.monotonic(), 0)
+	c.skipped, c.hurried = c.skipped+gap, c.hurried+gap
+}
+
+// waitOut holds the clocks until this machine's have caught up with them.
+func (c *clock) waitOut() {
+	time.Sleep(c.hurried)
+	c.skipped, c.hurried = c.skipped-c.hurried, 0
 }

@@ -53,6 +53,8 @@ func millis(d time.Duration) int32 { return int32(min(d.Milliseconds(), math.Max
 func (w *worker) finish() (cutOff []byte, err error) {
 	const isLast = 1
 	w.serving, w.requestOpen, w.unannounced = false, false, true
+	w.graceEnds, w.quickWaits = w.clock.monotonic()+w.setup.Grace, 0
+	defer func() { w.graceEnds, w.clock.hurried = 0, 0 }()
 	return w.callHook(finishExport, millis(w.setup.Grace), int32(isLast))
 }
 

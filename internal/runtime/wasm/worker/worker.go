@@ -80,6 +80,9 @@ type worker struct {
 	saidWorn    bool
 	unannounced bool // it is finishing, and the node has not heard that this takes time
 
+	graceEnds  time.Duration // by the guest's monotonic clock, or 0 unless its life is ending
+	quickWaits int           // that its ending has skipped
+
 	openCalls       int
 	replies         []reply // those that the guest has not had; at most openCalls
 	usedBlockingSQL bool    // in the running export

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +31,22 @@ func sendFromBasket(url string, most int) {
 	for _, buyer := range buyers {
 		call(url + "?buyers=" + buyer)
 	}
+}
+
+// sendAtAge empties the basket once it has held something for so long.
+func sendAtAge(url string, age time.Duration) {
+	var began time.Time
+	every(period, func() {
+		basket.Lock()
+		empty := len(basket.buyers) == 0
+		basket.Unlock()
+		if empty || began.IsZero() {
+			began = time.Now()
+		}
+		if time.Since(began) > age {
+			sendFromBasket(url, 100)
+		}
+	})
 }
 
 func addToBasket(buyer string) {
@@ -95,6 +112,8 @@ var basketLoops = map[string]func(url string){
 			}
 		})
 	},
+	"basket of some age":    func(url string) { sendAtAge(url, time.Second) },
+	"basket of a great age": func(url string) { sendAtAge(url, time.Hour) },
 	"hook's reload and hourly basket": func(url string) {
 		sdk.AfterClone(func() {
 			every(time.Hour, func() { call(url) })
@@ -109,6 +128,30 @@ var basketLoops = map[string]func(url string){
 
 // holders keep orders that no round gets out.
 var holders = map[string]func(url string){
+	"batch that is never full": func(url string) {
+		go func() {
+			var batch []string
+			for buyer := range orders {
+				if batch = append(batch, buyer); len(batch) == 100 {
+					call(url + "?buyers=" + strings.Join(batch, ","))
+					batch = nil
+				}
+			}
+		}()
+	},
+	"full batches in a first stage": func(url string) {
+		pairs := make(chan string)
+		go func() {
+			for {
+				pairs <- <-orders + "," + <-orders
+			}
+		}()
+		go func() {
+			for pair := range pairs {
+				call(url + "?buyers=" + pair)
+			}
+		}()
+	},
 	"hourly reload and orders": func(url string) {
 		every(time.Hour, func() { call(url); sendOrders(url) })
 	},
@@ -155,6 +198,58 @@ var holders = map[string]func(url string){
 
 // passers keep nothing that they meant to send.
 var passers = map[string]func(url string){
+	"worker that adds up": func(string) {
+		questions := make(chan chan int)
+		go func() {
+			for totals := map[string]int{}; ; {
+				select {
+				case buyer := <-orders:
+					totals[buyer]++
+				case answer := <-questions:
+					answer <- len(totals)
+				}
+			}
+		}()
+	},
+	"worker that adds up through a helper": func(string) { forEachOrder(func(string) { buffered++ }) },
+	"worker with an unread result": func(url string) {
+		forEachOrder(func(buyer string) { make(chan error, 1) <- nil; call(url + "?buyers=" + buyer) })
+	},
+	"hourly token under the lock": func(url string) {
+		every(time.Hour, func() {
+			basket.Lock()
+			defer basket.Unlock()
+			post(url + "?token")
+		})
+	},
+	"hook's heartbeat after a success": func(url string) {
+		sdk.AfterClone(func() {
+			every(time.Minute, func() {
+				if _, err := http.Head(url); err == nil {
+					post(url + "?at=" + stamp())
+				}
+			})
+		})
+	},
+	"batch of some age": func(url string) {
+		go func() {
+			var batch []string
+			var began time.Time
+			for tick := time.Tick(period); ; {
+				select {
+				case buyer := <-orders:
+					if batch = append(batch, buyer); len(batch) == 1 {
+						began = time.Now()
+					}
+				case <-tick:
+					if len(batch) > 0 && time.Since(began) > time.Second {
+						call(url + "?buyers=" + strings.Join(batch, ","))
+						batch = nil
+					}
+				}
+			}
+		}()
+	},
 	"worker":             func(url string) { forEachOrder(func(buyer string) { call(url + "?buyers=" + buyer) }) },
 	"worker that prints": func(string) { forEachOrder(func(buyer string) { fmt.Println(buyer) }) },
 	"worker with a lock": func(string) { forEachOrder(addToBasket) },

@@ -1,0 +1,15 @@
+# J321: a batch that waits for an age was lost (open in part)
+
+**How it showed.** A loop looked at its batch ten times a second, and sent it once it was a second old, as log shippers do. None of 15 orders was sent as the life ended. If the batch was under a lock, nothing was counted either.
+
+**Cause.** The last round came at once, found the batch too young, and made no call. That was taken for an empty buffer.
+
+**Fix.** A loop whose last round made no call, and that makes none when idle, gets three more, after 10, 30 and 70% of the grace. [The waits take no time](bug-j111-loop-that-a-request-starts.md) unless
+they lead to a call, so a life with nothing to send is still reborn in place.
+
+**Tests.** `TestBatchThatWaitsForAnAgeIsSent`, which failed before, and `TestLifeWhoseLoopsHoldNothingIsRebornInPlace`.
+
+**Cost.** Three more rounds of each such loop, a cache's janitor too, as each life ends. A life with such a batch waits for it, and is replaced.
+
+**What is left.** A greater age (`TestBufferThatWaitsForAnAgeBeyondTheGraceIsEmptiedOrCounted`, an expected failure). Its call could not leave in time, and its loop does what a janitor does. By reading, so too for a loop
+that sends on only every fifth round or fewer, or that also calls when idle. A batch that came through a channel is counted in these cases.
