@@ -16,6 +16,6 @@ until it has it. A site that heard of a release and was then cut off without the
 cores; the longest that [was measured](rollout.md) took 20 s. Reports to the planner have a new field, which older planners ignore.
 
 **Tests.** `TestNodeThatRefreshesOutpaceIsNamedAndThenForwards` fails without the fix. A third of `TestRandomReleaseSchedules` have releases that outpace a copy, and all check
-the limit; in another third a planner alone loses etcd. 10,000 further seeds passed, once, and another 10,000 from seed 2700001 at e3459cc. In the original case the node's buyers got newer prices 45 s after the cut had healed.
+the limit; in another third a planner alone loses etcd. 10,000 further seeds passed, once, another 10,000 from seed 2700001 at e3459cc, and 10,000 from seed 3300001 at 8b1e753. In the original case the node's buyers got newer prices 45 s after the cut had healed.
 
 **Second reading.** Run in the simulator, on 12 nodes with a 600 MB image: a publish every 3 s on fast links, or one slow site, lost no buyers. With nine nodes on 100 Mbit/s one release lost 2% of 160 s of buyers (31% at 40 Mbit/s), and a whole image every 10 or 30 s lost 43 to 46%, where the old code lost none and sold old prices. Hurrying copies from the start cured only the 2%, so the limit stays and its cost is known issue J161.
