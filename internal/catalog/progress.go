@@ -9,6 +9,21 @@ func (c *Catalog) FleetRevision() int64 {
 	return c.cache.fleet.changedAt
 }
 
+// A Progress says how far View has got, the ledger aside.
+type Progress struct {
+	Epoch     string
+	Changed   int64 // see FleetRevision
+	Reached   int64 // View shows every change up to this revision
+	Following bool  // etcd itself keeps it up to date
+}
+
+// Progress returns how far View has got.
+func (c *Catalog) Progress() Progress {
+	c.cache.mu.Lock()
+	defer c.cache.mu.Unlock()
+	return Progress{c.cache.epochs().current(), c.cache.fleet.changedAt, c.cache.fleet.revision, c.following.Load()}
+}
+
 // AwaitFleet returns once View has reached another node's FleetRevision.
 func (c *Catalog) AwaitFleet(ctx context.Context, revision int64) error {
 	for {

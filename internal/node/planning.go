@@ -8,6 +8,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/quota"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/source"
+	"hash/crc32"
 	"slices"
 )
 
@@ -16,6 +17,9 @@ func (l *loop) observe() plan.Observation {
 	l.syncImages()
 	l.clearDeleted()
 	seen := plan.Observation{StandbyBytes: l.standbyBytes(), Draining: l.drainer.reached(replacing)}
+	progress := l.catalog.Progress()
+	seen.Catalog = plan.CatalogVersion{Epoch: crc32.ChecksumIEEE([]byte(progress.Epoch)), Revision: progress.Changed}
+	seen.Reached, seen.Offline = progress.Reached, !progress.Following
 	var private int64
 	for _, f := range *l.functions.Load() {
 		status, counters := f.pool.Status(), f.front.Counters()

@@ -56,7 +56,14 @@ type Report struct {
 	Heat      *heat.Report
 	Functions []NodeReport
 	// StandbyBytes is the limit on the images that planners may have it keep idle.
-	StandbyBytes int64 `cbor:",omitempty"`
+	StandbyBytes int64          `cbor:",omitempty"`
+	Catalog      CatalogVersion `cbor:",omitzero"`
+}
+
+// A CatalogVersion says how far a node's copy of the catalog has got. Only revisions of one epoch compare.
+type CatalogVersion struct {
+	Epoch    uint32 // a hash of its name
+	Revision int64  // of the last change
 }
 
 // A NodeReport is one function's state on one node.
@@ -182,6 +189,7 @@ type SiteReport struct {
 	// Unreachable are the other sites that do not answer this one.
 	Unreachable []string `cbor:",omitempty"`
 	Functions   []SiteSummary
+	Catalog     CatalogVersion `cbor:",omitzero"` // the planner's own
 }
 
 // A SiteSummary is one function's state in one site.

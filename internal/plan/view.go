@@ -38,6 +38,9 @@ type Observation struct {
 	Functions    []Local
 	StandbyBytes int64 // as in Report
 	Draining     bool  // the node may be about to exit
+	Catalog      CatalogVersion
+	Reached      int64 // the revision up to which its catalog lacks no change
+	Offline      bool  // it has no session with etcd
 }
 
 // Distinct returns the names in order, without repeats and without self. A node

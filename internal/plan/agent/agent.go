@@ -45,6 +45,7 @@ type Agent struct {
 	functions []*plan.Function
 	holds     holds
 	witness   witness
+	lag       catalogLag
 	out       Actions
 
 	member  reporter
@@ -194,6 +195,7 @@ func (a *Agent) Tick(now time.Duration, observe func() plan.Observation) {
 	if now >= a.member.due {
 		seen := observe()
 		a.draining = seen.Draining
+		a.lag.observe(seen)
 		a.member.report(now, seen)
 		a.failOverdue(now)
 	}
@@ -225,10 +227,12 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 	site := a.fleet.SiteOf(from.node)
 	switch {
 	case !a.fleet.Has(from.node):
+	case a.lag.behind(now) && from.node != a.self && (m.Report != nil || m.SiteReport != nil):
 	case m.Report != nil && site == a.site && a.Planner() == a.self:
 		if a.planner == nil {
 			a.planner = newPlanner(a, now)
 		}
+		a.lag.hear(now, m.Report.Catalog)
 		a.learn(now, m.Report.Holds)
 		a.planner.hearReport(now, from, m.Report)
 	case m.Orders != nil:
@@ -238,6 +242,7 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 		if a.lead == nil {
 			a.lead = newLead(a, now)
 		}
+		a.lag.hear(now, m.SiteReport.Catalog)
 		a.learn(now, m.SiteReport.Holds)
 		a.lead.hearReport(now, from, site, m.SiteReport)
 	case m.Plan != nil && a.planner != nil:
@@ -259,6 +264,7 @@ func (a *Agent) Take() Actions {
 
 func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe plan.Probe) {
 	switch {
+	case !probe.Answer && (probe.For == plan.Planner || probe.For == plan.Lead) && a.lag.behind(now):
 	case !probe.Answer:
 		// A node that follows another planner would drop the asker's reports.
 		if probe.For != plan.Planner || a.Planner() == a.self || a.member.uplink.Searching() {

@@ -38,6 +38,7 @@ func (m *reporter) report(now time.Duration, seen plan.Observation) {
 	m.ran(now, period)
 	m.out.TestSpeed = append(m.out.TestSpeed, out.TestSpeed...)
 	out.Report.Beat = m.holds.beat(now, period, m.plannerStamp)
+	out.Report.Catalog = seen.Catalog
 	m.uplink.report(now, &plan.Message{Report: out.Report})
 }
 

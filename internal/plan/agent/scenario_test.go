@@ -84,6 +84,8 @@ type toyNode struct {
 	active              bool // it has traffic
 	outlook             plan.Outlook
 	memory              int64 // free, in bytes
+	catalog             plan.CatalogVersion
+	offline             bool
 
 	// A gift is set aside after pingLag, and reaches the ledger ledgerLag later.
 	pingLag, ledgerLag time.Duration
@@ -241,7 +243,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 	l.Live, l.Service = l.Ready, n.service*time.Duration(btoi(l.Ready > 0))
 	if w.now >= n.Due() {
 		n.Tick(w.now, func() plan.Observation {
-			seen := plan.Observation{Functions: []plan.Local{*l}}
+			seen := plan.Observation{Functions: []plan.Local{*l}, Catalog: n.catalog, Reached: n.catalog.Revision, Offline: n.offline}
 			if !n.staleHeat {
 				seen.Heat = &heat.Report{Room: toyRoom, FreeRoom: n.room - l.Live, Slots: 16, FreeSlots: n.slots, IdleCPU: 1, FreeMemory: n.memory}
 			}

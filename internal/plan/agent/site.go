@@ -111,7 +111,7 @@ func (p *planner) step(now time.Duration) {
 		case n != nil && now <= n.heardAt+n.Report.Next+tuning.SiteSlack:
 			live = append(live, n)
 			period = min(period, n.Report.Next)
-		case now < p.since+tuning.PlannerWarmUp:
+		case now < p.since+tuning.PlannerWarmUp && !p.lag.behind(now):
 			// Call back those that have gone over to a stand-in.
 			p.send(now, name, &plan.Message{Orders: &plan.Orders{Beat: plan.Beat{Next: tuning.SitePeriod}}})
 		}
@@ -143,9 +143,11 @@ func (p *planner) step(now time.Duration) {
 }
 
 func (p *planner) reportToLead(now, period time.Duration, nodes int, summaries []plan.SiteSummary) {
-	p.reporting.ran(now, period)
+	if p.reporting.ran(now, period); p.lag.behind(now) {
+		return // it must not speak for the site
+	}
 	p.uplink.report(now, &plan.Message{SiteReport: &plan.SiteReport{
-		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes,
+		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own,
 		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Functions: summaries,
 	}})
 }

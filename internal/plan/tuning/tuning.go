@@ -162,6 +162,8 @@ const (
 	// anything. They give up on the old one at about the same moment.
 	PlannerWarmUp = 60 * time.Millisecond
 	LeadWarmUp    = 250 * time.Millisecond
+	// CatchUpWait is how long a node without etcd goes on planning for one that has a newer catalog.
+	CatchUpWait = 5 * time.Second
 	// SpareLeads is how many sites offer a node that is unlikely to be a planner
 	// too. Those come first in the order of succession as lead.
 	SpareLeads = 5
