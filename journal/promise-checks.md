@@ -20,6 +20,11 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 7f959a7 | all 36, three at a time | 270201 | 5 to 61, median 30 | held: 320,495 requests, 333 faults, 838 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
 | f2e8121 | `runtimes`, `faults` | 270202 | 3 to 7 | held: 61,159 requests, 32 faults |
 | 9a63a66 | `runtimes`, `faults` | 270301 | not noted | held: 57,871 requests |
+| 6e7e29b | all 36, three at a time | 270401 | 42 to 110, median 65 | held: 344,849 requests, 295 faults, 844 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
+| 310732f | `faults`, `churn`, `external`, `skew`, `grey`, `grey-external` | 270411 to 270413 | 11 to 90, median 53 | **broke P33** in `grey` 270413: [J372](bug-j372-planner-that-cannot-catch-up.md). The other 17 held; in all 628,898 requests and 484 faults |
+| 310732f | `grey`, with large packets lost at a planner and then at the lead | 270421 | 9 to 78 | **broke P33** at the planner, as it was meant to |
+| 310732f with J372's fix | the same | 270421 | the same | held |
+| the same | `grey`, to try the fix on the case that showed it | 270413 | the same | held; its last harm again hit a planner |
 
 ## The quota
 
@@ -31,7 +36,7 @@ on a crowded machine it presumably waits longer for its exec. The whole run at 3
 
 ## Orders and charges
 
-P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 in the last row. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
+P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 and 270402 in the last two rows. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
 
 | Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -40,9 +45,18 @@ P70 is left to `forktree soak`, here with its defaults and seed 270102, or 27020
 | f69b9c6 | 90 s | 84 to 232 | 83% | 37,922 | 12% | 0 of 6 | **failed:** too few recovered |
 | f69b9c6 | 3 min | 26 to 97 | 53% | 372,807 | 67% | 8 of 12 | passed |
 | f2e8121 | 3 min | 2 to 63 | not noted | 455,913 | 81% | 10 of 12 | passed |
+| 310732f | 3 min | 9 to 78 | not noted | 358,039 | 64% | 8 of 12 | passed |
 
 The second to fourth were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
-So the machine was starved. Only the last began on an idle machine; why two of its rounds did not recover was not looked into.
+So the machine was starved. Only the fifth began on an idle machine; why two of its rounds did not recover was not looked into.
+
+## Has a promise become weaker?
+
+[The promises](../docs/promises.md) at 6e7e29b were compared with those at a99c5b9, and with the list. Three sentences give less than they did.
+
+- A `min` is short of the instances whose rights are on their way to named nodes, if the quota has none to spare. P40 lists no such dip. One instance must end before the other may start, so only breaking the quota or failing the request would avoid it ([J209](bug-j209-a-minimum-kept-demands-instances.md)).
+- A lone voter that restarts waits for half of the other nodes. That is [J101](bug-j101-lone-voter-wholly-old.md)'s cost in availability.
+- A dead site's automatic scale-out is reported after 25 to 29 s, and not 25. That is still within P42's 30 s.
 
 ## What it does not check
 

@@ -1,0 +1,15 @@
+# J372: a planner that could not catch up held its site to the old release
+
+**How it showed.** [The outside checker](promise-checks.md) broke P33 in `grey`, seed 270413. One node, a site's planner, lost every large packet. 30 s after a confirmed release a healthy node of its site still
+sold only the old revision, and a new function got nothing but 429 at seven healthy nodes. The same harm, aimed at a planner, showed both symptoms again at the first try.
+
+**Cause.** [A1](bug-a1-planner-without-etcd.md)'s fix has a node without etcd take the catalog from a peer. That copy is large, and never came. Reports and orders are small, so the node stayed planner, and planned from its old catalog.
+It ordered no copy of the new release, and passed on none of the rights of a function that it did not know.
+
+**Fix** (`plan/agent/behind.go`). Each report names its sender's catalog. A node without etcd that has been behind one of them for 5 s takes no more reports and answers no probe as planner or lead,
+so the others go on to the next candidate. It takes up its roles again when it has caught up. A node with etcd never gives way, nor does the one with the newest catalog.
+
+**Tests.** `TestNodeThatCannotCatchUpPlansForNoOther` fails without it, for a planner and for the lead. With it the checker held for the aimed harm and for seed 270413. In the first, the site had a new planner about 7 s after the release.
+The lead's case was never seen to fail on real nodes. Nobody else has tried to break this fix yet.
+
+**Cost.** Reports have one more field, which older versions ignore; a planner cannot tell that it is behind one of those. The harmed node itself sells the old release until it hears of the new one, like any that is cut off.
