@@ -11,3 +11,5 @@
 **Cost.** With a `concurrency` under 4, such a server's first hang-up on a long request idles a lane for the `timeout`, once in each instance. Any server hears of many hang-ups in turn, so a handler that ignores one delays the news of others.
 
 **Second reading.** Run, and the fix had caused an outage: with Node.js at the default `concurrency` of 1, one buyer's hang-up every 0.7 s idled all four instances, and 234 of 400 buyers were lost, where none was before. A server with no lane to spare is now told only once a request has run for a quarter of its `timeout`, until it has answered after a hang-up, and none is lost (`TestHangUpOnAShortRequestDoesNotCostAnOnlyLane`, seen to fail). The cost is that such a server hears of its first hang-up late, or not at all.
+
+**Third reading.** The tests of hang-ups were run and passed, and the repair was read. A server that has answered one hang-up, or timed out on one, is told at once of the next, which can still idle an only lane once in each instance.

@@ -13,3 +13,5 @@
 **Limits.** A reply still waits for the one that is being sent. Large requests that a node hands over count as one client's.
 
 **Second reading.** Run, and the fix had opened a hole: 200 addresses with one 1 MB answer each filled the link until it turned every call away, and 596 of 600 buyers were lost, where none was before. Beyond 48 MiB, whoever has lately had a large answer is again refused, and none is lost after the first seconds (`TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther`, seen to fail). Under such a flood that includes a buyer who comes back for a second large answer.
+
+**Third reading.** Only read. The marks are a fixed table of 4,096, so far more addresses than that push each other out and are again judged by what waits alone.

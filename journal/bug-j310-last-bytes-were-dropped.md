@@ -9,3 +9,5 @@
 **Test.** `TestHostThatIsCutOffStillHasItsLimit` now also checks what arrived, and failed before.
 
 **Cost.** After a long silence a permit with unsent bytes may stay away as long again, and two minutes at most.
+
+**Second reading.** The test was run and passed, and is stricter than before. The waits were only read, and no fault was found.

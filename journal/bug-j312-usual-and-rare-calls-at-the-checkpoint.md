@@ -10,4 +10,6 @@ if it has just made another, and more calls are open than its long polls, or an 
 
 **Test.** `TestServerThatEveryCheckpointFindsInItsUsualCallDeploys` and `TestReloadBesideALongPollIsNotCutByTheCheckpoint`. Both failed before.
 
-**Cost.** A further warm-up of a server that never rests takes over 20 s. Its fourth checkpoint is kept whatever it cuts, with the warning that it always got.
+**Cost.** A further warm-up of a server that never rests takes over 20 s. Its fourth checkpoint was at first kept whatever it cut.
+
+**Second reading.** Run: a reload beside a long poll that all four checkpoints cut left clones with the deploy's price, and is now refused. One that comes every 9 s is cut at the first try, with the same result for a period: see [J390](bug-j390-reload-cut-at-the-checkpoint.md).

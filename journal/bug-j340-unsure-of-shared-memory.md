@@ -11,3 +11,5 @@ Of 63 reasons that it logged in a further run, 45 were a touch of a page that `M
 which events came before it. That needs such a mapping in every checkpoint, and there was no time to build it and have it read.
 
 **Test.** `TestFuzzedSharedMemoryMatchesItsModel`, an expected failure. A wrong byte still fails it outright, and so do kills well above 40%.
+
+**Second reading.** Only read. A wrong byte and the limit of 40% fail the test as before, so the judging is no looser.

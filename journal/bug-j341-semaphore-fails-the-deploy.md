@@ -12,3 +12,5 @@ are checked as any other's. A deleted file may have 2 GB, within the limit on me
 
 **Cost and limits.** Each clone copies its deleted files. The deploy still fails, now with advice, for a deleted file that came with the image, and for a `/proc` file
 of a thread that has ended, or in an image of a process.
+
+**Second reading.** Run in a folder and in an image, with two clones each: the lost name taken by another file or by a link, its folder removed, a file made with `O_TMPFILE`, and 9 MB of other files. No clone saw another's write or CRIU's link. A folder replaced by a link to `/etc` or to the checkpoint, and links lying in wait under CRIU's names, only failed the deploy. In an image CRIU does follow such a folder at the dump, but its link stays in the server's own root.

@@ -9,3 +9,5 @@
 **Test.** `TestClonesKeepFilesWhoseNamesAreNotUTF8`.
 
 **Cost.** None for other servers. By reading, an earlier release cannot start clones of such a snapshot.
+
+**Second reading.** Only read. A path begins with a slash, so none is taken for a quoted one; no fault was found.

@@ -208,7 +208,7 @@ func (w *warmup) warnOfFloods(open map[string]int) {
 // Nor does a usual call then, which may leave no pause that is long enough.
 func (w *warmup) calledTooLate(parent *instance) bool {
 	if w.checkpoints++; !w.rested {
-		return w.checkpoints < criu.Tries && w.cutsARareCall(parent)
+		return w.cutsARareCall(parent)
 	}
 	atRest := map[string]uint64{}
 	for _, c := range w.connections {
@@ -235,9 +235,13 @@ func (w *warmup) calledTooLate(parent *instance) bool {
 }
 
 // cutsARareCall is for a parent that never rests, and so may always have a long poll open.
+// The last try refuses the server, so there it takes a call that is still open, and not one of a worker whose calls all differ.
 func (w *warmup) cutsARareCall(parent *instance) bool {
 	_, rare := w.routine.since(w.settled.Add(-restLimit))
 	cut := rare && w.sources.overdue(parent.calls.Unanswered(time.Now())) != ""
+	if w.checkpoints >= criu.Tries {
+		return cut && w.routine.rareStoodAlone(restLimit)
+	}
 	held := heldConnections(parent.cell, parent.calls.Routes())
 	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
 		if i := slices.IndexFunc(held, func(c heldConnection) bool { return c.socket == name }); i >= 0 {

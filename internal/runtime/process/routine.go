@@ -15,6 +15,7 @@ type routine struct {
 	mu          sync.Mutex
 	last        map[string]time.Time // by kind
 	usual, rare time.Time            // when the latest of each was sent
+	rareBefore  time.Time            // and the rare one before that
 }
 
 var numbers = regexp.MustCompile(`\d+`)
@@ -44,7 +45,7 @@ func (r *routine) note(target string, sent []byte) {
 	if known && time.Since(before) < longestPause {
 		r.usual = time.Now()
 	} else {
-		r.rare = time.Now()
+		r.rareBefore, r.rare = r.rare, time.Now()
 	}
 	if known || len(r.last) < mostKinds {
 		r.last[kind] = time.Now()
@@ -56,4 +57,11 @@ func (r *routine) since(then time.Time) (usual, rare bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.usual.After(then), r.rare.After(then)
+}
+
+// rareStoodAlone reports whether the latest rare call came at least a pause after the one before.
+func (r *routine) rareStoodAlone(pause time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.rare.Sub(r.rareBefore) >= pause
 }
