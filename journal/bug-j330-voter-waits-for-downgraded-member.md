@@ -9,3 +9,5 @@
 **Test.** `TestLoneVoterDoesNotWaitForAMemberThatWasDowngraded` fails without the fix.
 
 **Cost.** None. Going back to an unreleased version that has formats and no vouching, such as a99c5b9, still needs `--recover-catalog`.
+
+**Second reading.** The test was run, and the change otherwise only read. Each start of this version records its format, so a member that is upgraded again is waited for again; no fault was found.

@@ -13,3 +13,5 @@ A source's patience had come to grow with the time that chunks asked for ahead h
 **Tests.** `TestCrawlingPeerDoesNotKeepASourceIdle` and `TestSourceThatWasLongWithoutChunksTakesOverSoon` both fail without it. The script with a crawling peer is back at 2.7 s.
 
 **Cost.** None was seen. Starved modelled sites take in 1.03 images on average and 1.11 at worst, as before (60 seeds). `TestImageEntersASiteOnce` gave 1.05 to 1.08 in four runs on five busy cores.
+
+**Second reading.** The package's tests were run, and the change was otherwise only read. Both bounds only shorten waits, so at worst a chunk is fetched twice; no fault was found.

@@ -24,3 +24,6 @@ are found only under an owner's name, and in Go only in a package's variable. An
 **Second reading.** Run: Flask, Django and Express servers and one in each language, with ids that are only logged, shown or compared, a cache buster, a boundary and a secret in Java, were all refused, and an owner named `BOOT_ID` passed.
 What leaves for a host is no evidence, since the sample takes no lock, so the package `uses` now follows an id through the server's source, and Java's fields are named from class files (`TestIDThatIsOnlyLoggedOrShownIsLetThrough`, `TestIDThatIsUsedAsAnOwnerIsRefusedWhateverItsName`).
 Owners from a first request, from nanoid and in a Go variable are now refused (`TestOwnerThatTheFirstRequestMakesIsRefused`, `TestOwnerFromNanoidIsRefused`, `TestOwnerInAGoServersVariableIsRefused`); Tomcat and Rails were not run.
+
+**Third reading.** Run: some 170,000 random sources, each read as all four languages, caused no panic in `uses`, and hostile files of 250 KB took up to 3.5 s each, so the 8 MB that it reads could cost a deploy minutes of one core.
+By reading, it opens no file and follows no link, since it takes the archive's or the image's contents. Owners in Go and from nanoid were not tried.

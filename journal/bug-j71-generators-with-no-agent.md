@@ -19,3 +19,8 @@ Such a state is bytes that differ between two starts, as a hash seed or a key is
 **Second reading.** Run: C with constant seeds draws what a replica does, Perl's clones repeat, and nginx and a Rust server with a `HashMap` deploy. The argument does not hold for `mt19937` and `mt19937_64`, whose state, run backwards, proves word for word
 what it is and gives its seed: a deploy now reads the parent's memory once more for those, at 1 to 2 s a GB, and each clone's are filled anew unless a second start has that seed (`TestMersenneTwistersOfCPlusPlusDifferInEachClone`; the snapshot's state has the field `Twisters`).
 No code was written for `rand_r`, whose one word, until it is first drawn from, is like any time that a program has noted.
+
+**Third reading.** Run, and four faults of the renewal were fixed: a copy in another round parted from its original (`TestCopyOfATwisterThatLagsBehindStillFollowsIt`; the snapshot's twisters have the field `Rounds`),
+and a constant seed from a late request was renewed (`TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone`; a second start with fewer twisters now gets as many samples as the parent). An `int` in half of a dead twister's first word would have been overwritten
+(`TestHalfAWordOverADeadTwisterIsNotTakenForItsOwn`), and 8 MB of small numbers used up the search, in 25 s, and hid a real one (`TestTableOfSmallNumbersHidesNoTwister`).
+[J400](bug-j400-twister-kept-for-replay.md) remains. By reading, Python's and Ruby's states have narrower words and cannot match, and no time limit stops the search of a server that maps terabytes.

@@ -59,12 +59,30 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 	if _, err := other.sendSamples(server, 1, replicaSamples*len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil && !errors.Is(err, errManyZombies) {
 		return r, server.postMortem("sending it the sample", err)
 	}
-	if len(w.twisters) > 0 {
+	search := func() []reseed.Twister {
 		server.awaitRest(ctx, restLimit) // a state cannot be told in mid-twist
-		r.twisters = w.findTwisters(server.cell, server.cell.PIDs())
+		return w.findTwisters(server.cell, server.cell.PIDs())
+	}
+	if len(w.twisters) > 0 {
+		r.twisters = search()
 	}
 	r.calls, r.seeds, r.goValues = other.sent.all(), takeSeeds(server.cell), w.goOwners(server.cell)
+	// A later request may have made one of the parent's, from a constant.
+	if more := w.answered - other.answered; more > 0 && countSeeds(r.twisters) < countSeeds(w.twisters) {
+		if _, err := other.sendSamples(server, w.fn.Lanes(), more, w.fn.WarmupTimeout/4); err != nil && !errors.Is(err, errManyZombies) {
+			return r, server.postMortem("sending it the sample", err)
+		}
+		r.twisters = append(r.twisters, search()...)
+	}
 	return r, nil
+}
+
+func countSeeds(twisters []reseed.Twister) int {
+	seeds := map[uint64]bool{}
+	for _, t := range twisters {
+		seeds[t.Seed] = true
+	}
+	return len(seeds)
 }
 
 // unusedReplicasCalls is callsAhead for the snapshot of a second cold start that has had no sample.

@@ -47,25 +47,46 @@ func (k twisterKind) follows(x []uint64, i int) bool {
 // mayStart is a quick look at a state and its index. A twist leaves 31 bits that say the same as others.
 func (k twisterKind) mayStart(x []uint64) bool {
 	return len(x) > k.n && x[k.n] <= uint64(k.n) && x[0]&lowBits != 0 && (k.follows(x, 1) || (k.unmix(x[k.n-1]^x[k.m-1])^x[0])&lowBits == 0) &&
-		!slices.ContainsFunc(x[1:k.n], func(word uint64) bool { return word == 0 || word > k.mask() })
+		isVaried(x) && !slices.ContainsFunc(x[:k.n], func(word uint64) bool { return word == 0 || word > k.mask() })
 }
 
-// origin returns the first word that was made from the seed, or false if this is no whole state.
-func (k twisterKind) origin(state []uint64) (uint64, bool) {
+// isVaried turns away a table of small numbers, in which 31 bits often agree by chance. Random words show some 57 values.
+func isVaried(x []uint64) bool {
+	const words, least = 64, 36
+	var seen [256]bool
+	values := 0
+	for _, word := range x[:words] {
+		if high := byte(word >> 23); !seen[high] {
+			seen[high], values = true, values+1
+		}
+	}
+	return values >= least
+}
+
+// twist takes a state on to its next round.
+func (k twisterKind) twist(x []uint64) {
+	for i := range k.n {
+		y := x[i]&^lowBits | x[(i+1)%k.n]&lowBits
+		x[i] = x[(i+k.m)%k.n] ^ y>>1 ^ k.a*(y&1)
+	}
+}
+
+// origin returns the first word that was made from the seed and the rounds since, or false if this is no whole state.
+func (k twisterKind) origin(state []uint64) (uint64, int, bool) {
 	x := slices.Clone(state[:k.n])
-	for range mostRounds {
+	for rounds := range mostRounds {
 		i := 2 // the first twist loses most of the seed itself
 		for i < k.n && k.follows(x, i) {
 			i++
 		}
 		if i == k.n {
-			return x[1], true
+			return x[1], rounds, true
 		}
 		for i = k.n - 1; i >= 0; i-- {
 			x[i] = k.unmix(x[i]^x[(i+k.m)%k.n])&^lowBits | k.unmix(x[(i+k.n-1)%k.n]^x[(i+k.m-1)%k.n])&lowBits
 		}
 	}
-	return 0, false
+	return 0, 0, false
 }
 
 func (k twisterKind) isSmall(origin uint64) bool {
@@ -83,12 +104,12 @@ type Twister struct {
 	Address uint64
 	Bits    int
 	Seed    uint64 `json:"-"` // the same for the same seed
-	Twin    int    // the same for those that are in one state
+	Twin    int    // the same for those from one seed, which stay as far apart as they are
+	Rounds  int    `json:",omitempty"` // by which it is ahead of the last of those
 }
 
 type twisterSearch struct {
 	found      []Twister
-	states     []uint64 // a word of each
 	candidates int
 }
 
@@ -97,6 +118,15 @@ func FindTwisters(proc string, pids []int) []Twister {
 	var s twisterSearch
 	for _, pid := range pids {
 		eachWrittenRun(fmt.Sprintf("%s/%d/", proc, pid), func(address uint64, words []uint64) { s.look(pid, address, words) })
+	}
+	last := map[int]int{}
+	for _, t := range s.found {
+		if rounds, known := last[t.Twin]; !known || t.Rounds < rounds {
+			last[t.Twin] = t.Rounds
+		}
+	}
+	for i, t := range s.found {
+		s.found[i].Rounds -= last[t.Twin]
 	}
 	return s.found
 }
@@ -110,10 +140,10 @@ func (s *twisterSearch) look(pid int, address uint64, words []uint64) {
 			s.candidates++
 			t := Twister{Process: pid, Address: address + uint64(i)*wordSize, Bits: k.w}
 			known := slices.ContainsFunc(s.found, func(o Twister) bool { return o.Process == pid && o.Address == t.Address })
-			if origin, whole := k.origin(words[i:]); whole && !known && !k.isSmall(origin) {
-				s.states = append(s.states, words[i+1])
-				t.Seed, t.Twin = origin, slices.Index(s.states, words[i+1])
+			if origin, rounds, whole := k.origin(words[i:]); whole && !known && !k.isSmall(origin) {
+				t.Seed, t.Rounds = origin, rounds
 				s.found = append(s.found, t)
+				s.found[len(s.found)-1].Twin = slices.IndexFunc(s.found, func(o Twister) bool { return o.Seed == origin && o.Bits == k.w })
 			}
 		}
 	}
@@ -174,28 +204,37 @@ func writtenAreas(folder string) (areas [][2]uint64) {
 	return areas
 }
 
+func (k twisterKind) randomState() (x []uint64) {
+	raw := make([]byte, k.n*wordSize)
+	rand.Read(raw)
+	for word := range slices.Chunk(raw, wordSize) {
+		x = append(x, binary.NativeEndian.Uint64(word)&k.mask())
+	}
+	return x
+}
+
 // RenewTwisters is for a clone that has not run yet. outerPID gives the machine's number for a process.
 func RenewTwisters(twisters []Twister, outerPID func(int) (int, error)) error {
-	states := map[int][]byte{}
+	states := map[int][]uint64{}
 	for _, t := range twisters {
 		i := slices.IndexFunc(twisterKinds, func(k twisterKind) bool { return k.w == t.Bits })
 		if i < 0 {
 			return fmt.Errorf("a generator has %d bits", t.Bits)
 		}
-		if k := twisterKinds[i]; len(states[t.Twin]) != k.n*wordSize {
-			state := make([]byte, k.n*wordSize)
-			rand.Read(state)
-			for word := range slices.Chunk(state, wordSize) {
-				binary.NativeEndian.PutUint64(word, binary.NativeEndian.Uint64(word)&k.mask())
-			}
-			states[t.Twin] = state
+		k := twisterKinds[i]
+		if len(states[t.Twin]) != k.n {
+			states[t.Twin] = k.randomState()
 		}
+		words := slices.Clone(states[t.Twin])
+		for range min(t.Rounds, mostRounds) {
+			k.twist(words)
+		}
+		state, _ := binary.Append(nil, binary.NativeEndian, words) // their size is fixed
 		pid, err := outerPID(t.Process)
 		if err != nil {
 			return err
 		}
 		// Unlike /proc/PID/mem, this way waits for a page that has yet to come.
-		state := states[t.Twin]
 		size, err := unix.ProcessVMWritev(pid, []unix.Iovec{{Base: &state[0], Len: uint64(len(state))}}, []unix.RemoteIovec{{Base: uintptr(t.Address), Len: len(state)}}, 0)
 		if err != nil || size < len(state) {
 			return fmt.Errorf("only %d bytes of a generator were written: %v", size, err)

@@ -1,6 +1,9 @@
 package reseed
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+)
 
 // twisted returns a state and its index after some rounds, by the standard's definition.
 func twisted(k twisterKind, seed uint64, rounds int) []uint64 {
@@ -36,5 +39,29 @@ func TestTwisterIsFoundOnlyIfEachWordIsItsOwn(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestHalfAWordOverADeadTwisterIsNotTakenForItsOwn(t *testing.T) {
+	for _, rounds := range []int{0, 1, 100} {
+		var s twisterSearch
+		x := twisted(twisterKinds[0], 0x12345678, rounds)
+		x[0] |= 1 << 63
+		if s.look(1, 0, x); len(s.found) > 0 {
+			t.Errorf("after %d rounds, an int beside the first number would be overwritten", rounds)
+		}
+	}
+}
+
+// Each candidate costs thousands of rounds, and the search ends at mostCandidates.
+func TestTableOfSmallNumbersHidesNoTwister(t *testing.T) {
+	table, random := make([]uint64, 1<<20), rand.New(rand.NewPCG(1, 2))
+	for i := range table {
+		table[i] = 1 + random.Uint64N(100)
+	}
+	var s twisterSearch
+	s.look(1, 0, append(table, twisted(twisterKinds[1], 0x12345678, 1)...))
+	if len(s.found) != 1 || s.candidates > 8 {
+		t.Errorf("found %d among %d candidates", len(s.found), s.candidates)
 	}
 }

@@ -1,0 +1,61 @@
+package process_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// twisterServer takes its variables, what it does for each request, and the text that it draws.
+const twisterServer = `#include <arpa/inet.h>
+#include <csignal>
+#include <cstring>
+#include <random>
+#include <string>
+#include <unistd.h>
+%s;
+int main() {
+    signal(SIGPIPE, SIG_IGN);
+    int server = socket(AF_INET, SOCK_STREAM, 0);
+    sockaddr_in address = {AF_INET, htons(8080)};
+    bind(server, (sockaddr *)&address, sizeof address), listen(server, 16);
+    for (int client; (client = accept(server, 0, 0)); close(client)) {
+        char request[8192] = {};
+        read(client, request, sizeof request - 1);
+        %s;
+        std::string text = strstr(request, "/draw") ? %s : "";
+        dprintf(client, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %%zu\r\n\r\n%%s", text.size(), text.c_str());
+    }
+}`
+
+func deployTwisters(t *testing.T, variables, eachRequest, draw string) *subject {
+	t.Parallel()
+	testenv.Tool(t, "g++")
+	return must(deploySource(t, "server.cc", fmt.Sprintf(twisterServer, variables, eachRequest, draw), "g++ -w -o server server.cc", []string{"./server"},
+		func(fn *manifest.Function) { fn.WarmupRequests = 50 }))
+}
+
+func TestCopyOfATwisterThatLagsBehindStillFollowsIt(t *testing.T) {
+	s := deployTwisters(t, "std::mt19937 ahead(std::random_device{}()), behind = ahead; int lead = (ahead.discard(2000), 2000)", "",
+		`(behind.discard(lead), behind() == ahead()) ? "fixed same\nid " + std::to_string(ahead()) + std::to_string(ahead()) + "\n" : "parted\n"`)
+	expectDraws(t, s, drawPath)
+	if got := ask(t, s.clone(s.whole()), drawPath); !strings.HasPrefix(got, "fixed same") {
+		t.Errorf("a clone drew %q", got)
+	}
+}
+
+func TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone(t *testing.T) {
+	s := deployTwisters(t, "std::mt19937 *late; int requests", "if (++requests == 40) late = new std::mt19937(0x5eed5eed)", `"fixed " + std::to_string((*late)()) + "\n"`)
+	expectDraws(t, s, drawPath)
+}
+
+func TestCopyOfATwisterReplaysWhatStartUpDrew(t *testing.T) {
+	bug := testenv.KnownBug(t, "J400")
+	s := deployTwisters(t, "std::mt19937 live(std::random_device{}()), saved = live; auto drawn = live()", "", `std::mt19937(saved)() == drawn ? "same" : "other"`)
+	if got := ask(t, s.clone(s.whole()), drawPath); got != "same" {
+		bug.Errorf("a clone's copy drew %q", got)
+	}
+}
