@@ -25,6 +25,7 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 310732f | `grey`, with large packets lost at a planner and then at the lead | 270421 | 9 to 78 | **broke P33** at the planner, as it was meant to |
 | 310732f with J372's fix | the same | 270421 | the same | held |
 | the same | `grey`, to try the fix on the case that showed it | 270413 | the same | held; its last harm again hit a planner |
+| 17bcd9f | `faults`, `external`, `etcd` | 270431 | 22 to 43 | held: 132,566 requests, 79 faults |
 
 ## The quota
 
