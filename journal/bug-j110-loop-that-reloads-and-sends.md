@@ -23,3 +23,6 @@ A job's buffer is counted at best, and not sent.
 **Second reading.** Ran two regressions, and fixed both. A heartbeat to a database, or after another call, held each life for its grace, so a deploy now learns such calls from a clone whose calls succeed;
 an hourly token that was fetched under a lock counted as cut off, so such a job now gets a round that reaches nobody, and counts only if it tries something new (`TestChannelsAndLocksThatHoldNoWorkAreNotCounted`,
 `TestJobThatOnlySharesALockIsNeitherRunNorCounted`). By reading, a job that takes its buffer and gives up when a first call fails is then not counted; no fix for that remainder was found.
+
+**Third reading.** Ran the second fix. The deploy's real rounds lost work, which is fixed ([J380](bug-j380-deploy-drops-claimed-work.md)). The held-back round hides three jobs' buffers: one that gives up when a first call fails, one that only logs its buffer,
+and one that sends it in a `GET` like its idle ones (`TestBufferThatAJobsHeldBackRoundHidesIsEmptiedOrCounted`, an expected failure, has two). The release before lost all three unseen too; the round stays, since without it every token under a lock counts.

@@ -15,3 +15,5 @@ it waits until the real clocks have caught up. No host can tell the difference, 
 By reading, any call still waits for its time, so a reload or a flush hook that calls beside such a loop holds the life for 80% of its grace or more.
 
 **Second reading.** The page had said that no code was tried. The fix above is the second reader's, and nobody else has tried to break it.
+
+**Third reading.** Ran a poller that sleeps between two calls, and a job that sleeps before it sends, and read the clock's code: no skipped wait let a call leave early, and a rebirth sets the clock anew. Extra rounds can ([J381](bug-j381-loop-that-counts-its-ticks.md)).

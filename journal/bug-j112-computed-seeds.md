@@ -39,3 +39,5 @@ is kept, as by replicas that start on one day. If the real second start fails, t
 and a small seed that no start reached is kept (`TestRefreshThatWritesIsRunOnce`, `TestSmallSeedOfAProgramThatStartsOnlyOnceIsLeftAlone`). A deploy's second start stays, since a second replica or a restart repeats a migration too.
 
 **What is left** (`TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone`). A large seed is still renewed in those two cases, with a warning. The record cannot tell it from one that is made of a sequence's next number, and to keep that would repeat codes.
+
+**Third reading.** Only read. A refresh hook whose `GET` has an effect is still run twice if it then seeds a generator with a constant; nothing else was found.

@@ -16,3 +16,5 @@ only if it has sent an earlier value on, as a pipeline's first stage does. A cha
 a worker that fills a channel which nobody reads, and tokens that a ticker drains. J60's fix stays, since a false count is better than confirmed orders that are lost unseen.
 
 **What failed.** Excusing every goroutine that has had a last round was tried, and cleared the batcher. It was taken out, since by reading it also hides [a batch that waits for an age](bug-j321-batch-that-waits-for-an-age.md).
+
+**Second reading.** Ran a first stage that never had a full batch: its orders are lost and not counted, as in the release before. It is now an expected failure of J60 (`TestFirstStageThatWasNeverFullIsEmptiedOrCounted`); no fix was tried.

@@ -13,3 +13,5 @@ they lead to a call, so a life with nothing to send is still reborn in place.
 
 **What is left.** A greater age (`TestBufferThatWaitsForAnAgeBeyondTheGraceIsEmptiedOrCounted`, an expected failure). Its call could not leave in time, and its loop does what a janitor does. By reading, so too for a loop
 that sends on only every fifth round or fewer, or that also calls when idle. A batch that came through a channel is counted in these cases.
+
+**Second reading.** Ran a loop that counts four ticks of a minute: the extra rounds make it call early ([J381](bug-j381-loop-that-counts-its-ticks.md)).

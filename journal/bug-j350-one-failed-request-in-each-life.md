@@ -11,3 +11,5 @@ A second run repeats what the first left in memory, and a handler that queues an
 **What can be done.** A reload in `sdk.AfterClone`, or `idempotent: true`, avoids it. `stale_hosts`, which servers had already, now excuses a function's host or database whose data it does not keep. That needed the import `may_be_stale`.
 
 **Tests.** `TestRequestThatOvertakesTheFirstReloadIsAnswered`, an expected failure, and `TestCallsBesideARequestThatReloadNoCacheFailNoRequest`.
+
+**Second reading.** Only read, and nothing was found.

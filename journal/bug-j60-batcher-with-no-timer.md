@@ -30,3 +30,5 @@ would still lose the rest. It is worth trying for small heaps.
 **Second reading.** Ran some 35 checkouts before and after: nothing that was stored is now lost, and a stress of channels, selects, timers, `sync`, labels and collections found no fault in the edited runtime, but totals and the like
 counted as cut off ([J320](bug-j320-harmless-goroutines-counted.md)). An edit that found nothing in another Go's source was skipped silently, and now fails the build (`TestBuildFailsOnAGoWhoseSourceTheEditsDoNotFit`).
 Sending a trial clone the sample until a batch is full was weighed and not built: a sample's calls are real, a good sample buffers nothing, and no number of samples is enough.
+
+**Third reading.** Ran a first stage that never had a full batch, which [J320](bug-j320-harmless-goroutines-counted.md)'s fix no longer counts. It has an expected failure now, `TestFirstStageThatWasNeverFullIsEmptiedOrCounted`.

@@ -21,3 +21,5 @@ By reading, keys that are loaded on first use and then daily still need `repeati
 
 **What is left now** (`TestDailyJobThatNoTrialTellsApartIsRefused`). A job that goes on only after a new answer, a query, or a call that only a frequent loop makes; one beside an excused schedule; and one in a single minute that shares its host and method with other calls.
 In that trial host and method must do, or a reload of the weekday's shows would look like a job.
+
+**Third reading.** Ran four harmless loops that go by the date, on the release before too. All are now refused ([J382](bug-j382-frequent-loop-that-reads-the-date.md)). By reading, the two new trials let no call through but `BEGIN`.

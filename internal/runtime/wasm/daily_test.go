@@ -34,6 +34,21 @@ func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
 	}
 }
 
+func TestFrequentLoopThatReadsTheDateNeedsNoExcuse(t *testing.T) {
+	bug := testenv.KnownBug(t, "J382")
+	fn, module := newUpstream(t).function(t, "report when old by the date")
+	fn.RepeatingJobs = nil
+	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
+	switch {
+	case err == nil:
+		warm.Close()
+	case strings.Contains(err.Error(), "repeating_jobs"):
+		bug.Errorf("%v", err)
+	default:
+		t.Fatal(err)
+	}
+}
+
 func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 	r := startCallerRig(t)
 	fn := r.function("DAILY", "INSERT INTO sales VALUES ('a refund')")

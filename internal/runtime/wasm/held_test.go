@@ -136,6 +136,45 @@ func TestBufferThatAJobEmptiesAfterASuccessIsEmptiedOrCounted(t *testing.T) {
 	}
 }
 
+func TestBufferThatAJobsHeldBackRoundHidesIsEmptiedOrCounted(t *testing.T) {
+	for _, kind := range []string{"hourly basket, given up if a first call fails", "hourly basket in a heartbeat"} {
+		t.Run(kind, func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J110")
+			if got, cutOff := lifeOfBuyers(t, kind, "/basket", 3); !slices.Contains(got, "2") && cutOff == "" {
+				bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
+			}
+		})
+	}
+}
+
+func TestFirstStageThatWasNeverFullIsEmptiedOrCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	if got, cutOff := lifeOfBuyers(t, "first stage that is never full", "/order", 3); len(got) != 3 && cutOff == "" {
+		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
+	}
+}
+
+func TestLoopThatCountsItsTicksCallsNoSoonerThanItsTime(t *testing.T) {
+	bug := testenv.KnownBug(t, "J381")
+	u := newUpstream(t)
+	fn, module := u.function(t, "basket after four ticks")
+	fn.Grace = 8 * time.Second // the call waits for 70% of it
+	clone := newSubject(t, fn, module).clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	if stop(t, clone); len(u.takeBuyers()) > 0 {
+		bug.Errorf("a call that was four minutes away was made as the life ended")
+	}
+}
+
+func TestDeployFinishesWhatItsRoundsOfALoopTookOn(t *testing.T) {
+	u := newUpstream(t)
+	u.subject(t, "claims that a hook completes")
+	calls := strings.Join(u.take(), " ")
+	if claims := strings.Count(calls, "/claim"); claims == 0 || claims != strings.Count(calls, "/done") {
+		t.Errorf("the deploy's calls were %s", calls)
+	}
+}
+
 func TestSleepUntilAMarginBeforeAMomentLasts(t *testing.T) {
 	if opensEarly(t, "sleep with a margin") {
 		t.Error("the sale opened as the life began")

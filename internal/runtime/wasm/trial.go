@@ -136,6 +136,9 @@ func (w *warmup) learnIdleCalls() {
 				w.state.Loops = hostcall.AppendRoles(w.state.Loops, map[hostcall.Place]hostcall.Role{s.Place: hostcall.Routine})
 			}
 		}
+		// The rounds were real and may have taken work on, so the clone ends as any life does.
+		in.Stop()
+		<-in.gone
 		return err
 	})
 }

@@ -123,6 +123,15 @@ var dailies = map[string]func(url string){
 			}
 		}()
 	},
+	"report when old by the date": func(url string) {
+		last := time.Now().Unix()
+		every(time.Minute, func() {
+			if now := time.Now().Unix(); now-last > 300 {
+				last = now
+				post(url)
+			}
+		})
+	},
 	"report when old": func(url string) {
 		last := time.Now()
 		every(time.Minute, func() {

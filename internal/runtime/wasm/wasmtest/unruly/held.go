@@ -49,6 +49,13 @@ func sendAtAge(url string, age time.Duration) {
 	})
 }
 
+func emptyBasket() (buyers []string) {
+	basket.Lock()
+	defer basket.Unlock()
+	buyers, basket.buyers = basket.buyers, nil
+	return buyers
+}
+
 func addToBasket(buyer string) {
 	basket.Lock()
 	defer basket.Unlock()
@@ -114,6 +121,42 @@ var basketLoops = map[string]func(url string){
 	},
 	"basket of some age":    func(url string) { sendAtAge(url, time.Second) },
 	"basket of a great age": func(url string) { sendAtAge(url, time.Hour) },
+	"hourly basket, given up if a first call fails": func(url string) {
+		every(time.Hour, func() {
+			buyers := emptyBasket()
+			if _, err := http.Head(url); err == nil && len(buyers) > 0 {
+				call(url + "?buyers=" + strings.Join(buyers, ","))
+			}
+		})
+	},
+	"hourly basket in a heartbeat": func(url string) {
+		every(time.Hour, func() { call(url + "?buyers=" + strings.Join(append(emptyBasket(), stamp()), ",")) })
+	},
+	"basket after four ticks": func(url string) {
+		ticks := 0
+		every(time.Minute, func() {
+			basket.Lock()
+			empty := len(basket.buyers) == 0
+			basket.Unlock()
+			if !empty {
+				if ticks++; ticks == 4 {
+					sendFromBasket(url, 100)
+				}
+			}
+		})
+	},
+	"claims that a hook completes": func(url string) {
+		every(time.Minute, func() {
+			if _, err := http.Post(url+"/claim", "", nil); err == nil {
+				addToBasket("")
+			}
+		})
+		sdk.OnFlush(func(context.Context) {
+			for range emptyBasket() {
+				post(url + "/done")
+			}
+		})
+	},
 	"hook's reload and hourly basket": func(url string) {
 		sdk.AfterClone(func() {
 			every(time.Hour, func() { call(url) })
@@ -136,6 +179,23 @@ var holders = map[string]func(url string){
 					call(url + "?buyers=" + strings.Join(batch, ","))
 					batch = nil
 				}
+			}
+		}()
+	},
+	"first stage that is never full": func(url string) {
+		full := make(chan []string)
+		go func() {
+			var batch []string
+			for buyer := range orders {
+				if batch = append(batch, buyer); len(batch) == 100 {
+					full <- batch
+					batch = nil
+				}
+			}
+		}()
+		go func() {
+			for batch := range full {
+				call(url + "?buyers=" + strings.Join(batch, ","))
 			}
 		}()
 	},
