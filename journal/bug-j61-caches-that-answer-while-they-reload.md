@@ -29,3 +29,6 @@ Its price is that a cache that a `POST` fills on first use is not checked after 
 **Tried for what is left.** Two changes were written and run, and neither was kept. Holding the answer until the handler's goroutines end cured the expected failure, but a receipt sent after 1 s then delayed every answer by 1 s, and a stored sale got 502.
 Matching URLs without their query caught `?t=2` after `?t=1`, but failed a request that fetched `?show=2` after `?show=1` just the same. A reload that no request waits for is now logged if it brings news.
 Work that the request had left for later keeps the old data, though the request fails or is run again (`TestWorkThatAFailedRequestLeftHasNoOldData`). Refusing its calls was not tried: it may be a worker that later requests rely on.
+
+**Third reading.** Any answer with `"access_token"` in it passed for a token, so a cache of settings with a map's key gave the deploy's price, and that was paid (run; the case `cache of settings` failed first).
+A token must now have `token_type` or `expires_in` too, or nothing else. By reading, data beside such a whole token still passes. `stale_hosts` was only read.

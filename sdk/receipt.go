@@ -10,10 +10,11 @@ import (
 // acknowledgements are the letters of answers that only say that a call has arrived.
 var acknowledgements = []string{"", "ok", "success", "accepted", "oktrue", "successtrue", "statusok", "statussuccess", "statusaccepted"}
 
-// isToken reports whether an answer is OAuth's.
+// isToken reports whether an answer is OAuth's. Settings may have a token among their data.
 func isToken(body []byte) bool {
 	const mostBytes = 16 << 10
-	return len(body) <= mostBytes && bytes.Contains(body, []byte(`"access_token"`))
+	has := func(text string) bool { return bytes.Contains(body, []byte(text)) }
+	return len(body) <= mostBytes && has(`"access_token"`) && (has(`"token_type"`) || has(`"expires_in"`) || !has(","))
 }
 
 // isReceipt reports whether the answer to a POST has no data.

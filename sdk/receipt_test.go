@@ -12,3 +12,14 @@ func TestReceiptsAreToldFromData(t *testing.T) {
 		}
 	}
 }
+
+func TestTokensAreToldFromSettings(t *testing.T) {
+	for body, want := range map[string]bool{
+		`{"access_token":"a"}`: true, `{"access_token":"a","token_type":"Bearer"}`: true, `{"access_token":"a","expires_in":60}`: true,
+		`{"access_token":"a","price":1}`: false, `{"expires_in":60}`: false,
+	} {
+		if isToken([]byte(body)) != want {
+			t.Errorf("%q is a token: %v", body, !want)
+		}
+	}
+}

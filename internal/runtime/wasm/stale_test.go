@@ -28,6 +28,10 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 			fmt.Fprintf(w, `{"access_token":"%d"}`, time.Now().UnixNano())
 			return
 		}
+		if r.URL.Path == "/settings" {
+			fmt.Fprintf(w, `{"map":{"access_token":"public"},"price":%d}`, price.Load())
+			return
+		}
 		if price.Load() == 0 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 		}
@@ -39,7 +43,7 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 }
 
 func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
-	for _, kind := range []string{"cache", "cache by POST", "cache behind a token", "cache on first use"} {
+	for _, kind := range []string{"cache", "cache by POST", "cache behind a token", "cache of settings", "cache on first use"} {
 		t.Run(kind, func(t *testing.T) {
 			s, price, paid := cachedPrice(t, kind)
 			if got := get(t, s.clone(t), "/quote?reload=1"); got != "100" {

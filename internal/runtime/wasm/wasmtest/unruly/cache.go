@@ -27,6 +27,12 @@ func fillCache(kind string) {
 	case "cache behind a token":
 		loadPrice = func() string { post(os.Getenv("URL") + "/token"); return read(os.Getenv("URL")) }
 		price = loadPrice()
+	case "cache of settings":
+		loadPrice = func() string {
+			_, rest, _ := strings.Cut(read(os.Getenv("URL")+"/settings"), `"price":`)
+			return strings.TrimSuffix(rest, "}")
+		}
+		price = loadPrice()
 	case "cache on first use":
 		inSample = func() { price = loadPrice() }
 	}
