@@ -2,10 +2,15 @@
 
 **Seen.** Servers that slept until a time of day two and a half hours away deployed, if they counted the sleep in whole minutes or hours, and one of three with jitter did. Every clone that starts after that time runs the job.
 
-**Cause.** [J311](bug-j311-clean-up-every-few-hours.md) takes a timer for a period if it ends as much later as a second start was. So do these, since the starts are under a minute apart. Only the second sleep differs, and no trial clone gets to its end.
+**Cause.** [J311](bug-j311-clean-up-every-few-hours.md) takes a timer for a period if it ends as much later as a second start was. So do these, since the starts are under a minute apart. Only the second sleep differs, and no trial clone got to its end.
 
-**Why that fix stays.** Without it these are refused, but so is every harmless write with a period of 70 minutes to 12 hours, which earlier releases deployed. They deployed these jobs too.
+**Fixed but for a remainder, by refusal.** One more trial clone wakes as the first sleep ends, with the date of that moment, and its HTTP calls seem to succeed. Then it skips time (`criu/skip.go`): the vDSO adds to every clock,
+and the node ends each wait that would have ended. The write must come again within 12 hours, and not within 65 minutes, as a retry would.
+The bisection and the second start stay. Reads need them, and they refuse an exact sleep until midnight however it retries.
 
-**Not tried,** for lack of time: moving a trial clone's clock a second time, after the call, to see whether the next comes within 12 hours.
+**Test.** `TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused`, in seconds, minutes and hours, and with retries. `TestSecondSleepTellsACleanUpFromADailyJob` has Go, Node.js and Java, each both ways,
+and `TestCleanUpThatWaitsInOtherWaysDeploys` periods of 75 minutes and 12 hours.
 
-**Test.** `TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused`, an expected failure. Its server is the one that `TestSleepUntilMidnightIsRefused` had before J311.
+**Cost.** A trial clone of some seconds for each such write. By reading, a harmless one now needs `repeating_jobs` if its loop dies or soon retries without its real answer, if it uses a timer of the kernel's, or on arm64.
+
+**Still open** (`TestDailyJobThatRetriesAfterHoursIsRefused`). A job that finds its call failed, and tries again hours later, does just what a period does until a call has succeeded. A trial clone's must not.

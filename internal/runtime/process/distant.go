@@ -10,13 +10,19 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 const (
 	// soonAhead passes an hourly timer, and its jitter.
 	soonAhead = 70 * time.Minute
+	// retryTime passes a retry after an hour, and no period that is over soonAhead.
+	retryTime = 65 * time.Minute
 	// A write with a longer period than longestPeriod is a daily job's, and every time of day comes within longestDay.
 	longestPeriod, longestDay = 12*time.Hour + 10*time.Minute, 25 * time.Hour
 )
@@ -32,6 +38,7 @@ func (d distantCall) isLike(c preflight.Call) bool { return !c.Idle && kindOf(c)
 // judgeDistantJobs refuses a job that is hours away, as after a sleep until midnight. A replica would run it once
 // a day, and each clone that is made after its time runs it at once. A second start tells it from a clean-up every
 // few hours: that one's timer ends as much later as the start was, and a sleep until midnight at the same moment.
+// That sleep may be rounded or have jitter, so a write must also be seen to come again.
 func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
 	view.wallClock = true
 	callsAt := func(of *warmup, t *template, moment time.Time) []preflight.Call {
@@ -76,6 +83,11 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 			}
 		}
 	}
+	for _, d := range distant {
+		if effectOf(d.Call) == egress.Write && !w.comesAgain(ctx, t, d, view) {
+			return cmp.Or(context.Cause(ctx), w.dailyJobError(d.To))
+		}
+	}
 	// A period ends three margins later at least. A trial clone is watched for far less than one.
 	margin := time.Since(w.settled) / 3
 	var refusal error
@@ -91,6 +103,37 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 		}
 	})
 	return cmp.Or(err, context.Cause(ctx), refusal)
+}
+
+// comesAgain reports whether a call's second sleep is a period too. The trial clone wakes as the first one ends,
+// by its date as well, and then skips time. A call that comes again within the hour is taken for a retry.
+func (w *warmup) comesAgain(ctx context.Context, t *template, d distantCall, view outlook) (again bool) {
+	view.ahead, view.working = time.Until(d.by), w.connections
+	view.then = func(in *instance, held *transcript) {
+		count := func() int {
+			return len(slices.DeleteFunc(held.all(), func(c preflight.Call) bool { return !d.isLike(c) }))
+		}
+		callsAfter := func(length time.Duration) bool {
+			before := count()
+			skipTime(in.cell, criu.Skip{Length: length, Date: view.ahead})
+			in.awaitRest(ctx, restLimit)
+			poll.Sleep(ctx, watchTime)
+			return count() > before
+		}
+		// The further skips end the delays that come before a call.
+		again = !callsAfter(retryTime) && (callsAfter(longestPeriod) || callsAfter(longestPeriod+time.Minute) || callsAfter(longestPeriod+2*time.Minute))
+	}
+	w.callsAhead(ctx, t, view)
+	return again
+}
+
+func skipTime(cell *jail.Cell, skip criu.Skip) {
+	for _, pid := range cell.PIDs() {
+		if skip.InVDSO = 0; reseed.IsGo(cell.Path(fmt.Sprint("/proc/", pid, "/exe"))) {
+			skip.InVDSO = skip.Date
+		}
+		_ = skip.Apply(cell, pid) // it may just have ended, and one whose time stands makes no call
+	}
 }
 
 func (w *warmup) dailyJobError(host string) error {

@@ -227,6 +227,8 @@ type outlook struct {
 	wallClock bool             // that is ahead too
 	working   []heldConnection // those of the parent's that are not dead
 	lateLimit time.Duration    // bounds the watch for late calls
+	// Unless then is nil, each HTTP call seems to succeed, and then gets the clone once it has been watched.
+	then func(in *instance, held *transcript)
 }
 
 // takeSeeds must come before the server's /tmp is looked at, or packed. It removes all the agents' notes.

@@ -340,15 +340,3 @@ func TestGoServersOwnDailyLoopIsRefused(t *testing.T) {
 		},
 	})
 }
-
-// Such a sleep ends later after a later start, as a period does. So does one that counts whole minutes or hours, and by chance one with jitter.
-func TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J391")
-	if _, _, err := deployShop(t, newProvider(t, inTheClear, nil), `moment = time.time() + 7200
-def loop():
-    while True: time.sleep((moment - time.time()) % 86400); fetch("/mail", "all")
-threading.Thread(target=loop, daemon=True).start()`); err == nil {
-		bug.Errorf("the deploy passed, and every clone that is two hours old sends the mail")
-	}
-}

@@ -41,6 +41,8 @@ const (
 	manyCalls = 15
 	// trialSteps is how many times warmup_timeout all trials may take. They may start the server twice more.
 	trialSteps = 4
+
+	seemingSuccess = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}"
 )
 
 // tryClones shows that the snapshot works, and that its clones will behave as
@@ -259,6 +261,9 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 			_, _ = io.Copy(io.Discard, heard)
 			call.Bytes = heard.bytes
 			held.add(call)
+			if view.then != nil && egress.Subject(call.Bytes) != "" {
+				_, _ = io.WriteString(conn, seemingSuccess) // the client may have left
+			}
 		}
 	}
 	mayCall := len(w.fn.AllowHosts) > 0
@@ -298,6 +303,9 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 			if !poll.Sleep(ctx, min(lateTime, time.Until(until))) || in.cell.Naps() == naps || calls.Load() > before {
 				break
 			}
+		}
+		if view.then != nil {
+			view.then(in, held)
 		}
 		stopped.Store(true)
 		in.Stop()

@@ -17,17 +17,21 @@ import (
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 )
 
+const movesClocks = runtime.GOARCH == "amd64"
+
 // MoveDate has the vDSO's clock_gettime show a later date in one stopped process of a trial clone.
 // It is for programs that do not ask the C library, and does nothing except on x86-64.
 func MoveDate(cell *jail.Cell, inner int, ahead time.Duration) error {
-	if runtime.GOARCH != "amd64" {
-		return nil
-	}
-	entry, spare, err := vdsoPlaces()
-	if err != nil {
+	pid, err := cell.OuterPID(inner)
+	if err != nil || !movesClocks {
 		return err
 	}
-	pid, err := cell.OuterPID(inner)
+	return moveClocks(pid, ahead, 0, trace)
+}
+
+// moveClocks adds date to the wall clock, and all to that and every other.
+func moveClocks(pid int, date, all time.Duration, stop func(int, func(*tracee) error) error) error {
+	entry, spare, err := vdsoPlaces()
 	if err != nil {
 		return err
 	}
@@ -36,8 +40,8 @@ func MoveDate(cell *jail.Cell, inner int, ahead time.Duration) error {
 		return err
 	}
 	const jump, jumpBytes = 0xe9, 5
-	return trace(pid, func(*tracee) error {
-		_, err := unix.PtracePokeText(pid, uintptr(start+spare), clockAhead(ahead))
+	return stop(pid, func(*tracee) error {
+		_, err := unix.PtracePokeText(pid, uintptr(start+spare), clockAhead(date, all))
 		if err == nil {
 			_, err = unix.PtracePokeText(pid, uintptr(start+entry), binary.LittleEndian.AppendUint32([]byte{jump}, uint32(spare-entry-jumpBytes)))
 		}
@@ -46,14 +50,16 @@ func MoveDate(cell *jail.Cell, inner int, ahead time.Duration) error {
 }
 
 // clockAhead returns the code of a clock_gettime.
-func clockAhead(ahead time.Duration) []byte {
+func clockAhead(date, all time.Duration) []byte {
+	add := func(length time.Duration) []byte { // addq $seconds, (%rsi)
+		return binary.LittleEndian.AppendUint32([]byte{0x48, 0x81, 0x06}, uint32(length/time.Second))
+	}
 	return slices.Concat([]byte{
 		0xb8, 228, 0, 0, 0, // mov $SYS_clock_gettime, %eax
 		0x0f, 0x05, // syscall
 		0x85, 0xff, // test %edi, %edi, which is 0 for CLOCK_REALTIME
-		0x75, 7, // jnz to the ret
-		0x48, 0x81, 0x06, // addq $seconds, (%rsi)
-	}, binary.LittleEndian.AppendUint32(nil, uint32(ahead/time.Second)), []byte{
+		0x75, 7, // jnz to the second addition
+	}, add(date), add(all), []byte{
 		0xc3, // ret
 	})
 }

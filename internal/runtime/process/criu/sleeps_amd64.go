@@ -2,11 +2,13 @@ package criu
 
 import "golang.org/x/sys/unix"
 
+// These are the kernel's own results of a call that it will restart.
+const errRestartSys, errRestartNoHand, errRestartBlock unix.Errno = 512, 514, 516
+
 // sleep ends a sleep that is overdue, and starts any other anew for its remainder. It interrupts
 // that at once, so that the kernel keeps the deadline, and leaves the thread to restart the call.
 // Its own arguments thus stay as they were.
 func (t *tracee) sleep(s Sleep) error {
-	const errRestartBlock = unix.Errno(516)
 	own := &t.registers
 	if own.Rip != s.Resumes {
 		return nil // it has a signal to handle, so EINTR is right
@@ -33,4 +35,20 @@ func (t *tracee) sleep(s Sleep) error {
 		return err
 	}
 	return nil
+}
+
+// keepCall has a wait begin anew as the call that it was, which restart_syscall would hide from the next skip.
+func (t *tracee) keepCall() {
+	if own := &t.registers; unix.Errno(-own.Rax) == errRestartBlock {
+		own.Rax += uint64(errRestartBlock - errRestartNoHand)
+	}
+}
+
+// endWait has a call return, unless it had ended before the thread was stopped.
+func (t *tracee) endWait(call uint64, result unix.Errno) {
+	const noRestart = ^uint64(0)
+	own := &t.registers
+	if failure := unix.Errno(-own.Rax); own.Orig_rax == call && (failure == unix.EINTR || failure >= errRestartSys && failure <= errRestartBlock) {
+		own.Orig_rax, own.Rax = noRestart, -uint64(result)
+	}
 }
