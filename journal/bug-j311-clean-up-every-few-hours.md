@@ -13,4 +13,4 @@ A write passes if it is seen to have a period, of 12 hours at most as in Go func
 
 **Not tried.** A second start whose date is 12 hours off would need no bisection. But its calls are real, and one that deletes what has expired would delete too much.
 
-**Second reading.** Run: sleeps until midnight that count whole minutes or hours passed for periods, and so did one of three with up to 45 s of jitter. So does the tests' earlier midnight, which was counted from each start and had been refused. That is [J391](bug-j391-daily-job-passes-for-a-period.md).
+**Second reading.** Run: sleeps until midnight that count whole minutes or hours passed for periods, and so did one of three with up to 45 s of jitter. So does the tests' earlier midnight, which was counted from each start and had been refused. That is [J391](bug-j391-daily-job-passes-for-a-period.md), since fixed but for a remainder.

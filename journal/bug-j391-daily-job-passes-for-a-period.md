@@ -8,7 +8,7 @@
 and the node ends each wait that would have ended. The write must come again within 12 hours, and not within 65 minutes, as a retry would.
 The bisection and the second start stay. Reads need them, and they refuse an exact sleep until midnight however it retries.
 
-**Test.** `TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused`, in seconds, minutes and hours, and with retries. `TestSecondSleepTellsACleanUpFromADailyJob` has Go, Node.js and Java, each both ways,
+**Test.** `TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused`, in seconds, minutes and hours, and with retries, all of which deploy without the fix. `TestSecondSleepTellsACleanUpFromADailyJob` has Go, Node.js and Java, each both ways,
 and `TestCleanUpThatWaitsInOtherWaysDeploys` periods of 75 minutes and 12 hours.
 
 **Cost.** A trial clone of some seconds for each such write. By reading, a harmless one now needs `repeating_jobs` if its loop dies or soon retries without its real answer, if it uses a timer of the kernel's, or on arm64.
