@@ -148,27 +148,78 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J3](bug-j3-batch-loses-its-lock.md): a lock in a batch that was given to the pool reported success, and held nothing
 - [J4](bug-j4-example-script-deletes-folder.md): the box office's script deleted a folder that it had not made
 - [J5](bug-j5-soak-passed-without-recovering.md): a soak that hardly recovered exited with 0
+- [J6](bug-j6-closed-conn-of-a-wrapped-driver.md): under a wrapper of the driver, a closed Conn kept its session
+- [J7](bug-j7-a-node-that-only-buyers-reach.md): a node that only its buyers reach is fenced while it sells (open)
+- [J8](bug-j8-seed-from-the-process-id.md): a generator seeded with the process id repeated in every life
 - [J9](bug-j9-warning-changed-by-chance.md): the warning of ids made of the time changed by chance
 - [J50](bug-j50-clones-have-nodes-groups.md): clones of a folder had their node's groups
 - [J51](bug-j51-guard-brings-bytes-back.md): a guard region on shared memory brought old bytes back
+- [J60](bug-j60-batcher-with-no-timer.md): a batcher with no timer lost its rest unseen (open in part)
+- [J61](bug-j61-caches-that-answer-while-they-reload.md): more caches that answer while they reload gave the deploy's data (open in part)
+- [J62](bug-j62-daily-job-on-a-ticker.md): a daily job on a ticker ran again in every life (open in part)
+- [J70](bug-j70-ids-from-start-up.md): clones share an id from start-up that only buyers' requests use (open)
+- [J71](bug-j71-generators-with-no-agent.md): generators with no agent repeat in clones (open)
 - [J80](bug-j80-call-cut-by-the-checkpoint.md): a checkpoint could cut a call, if the server kept a dead connection
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
 - [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
-- [J270](bug-j270-status-succeeds-beside-laggards.md): `status` succeeded beside a lagging node or a frozen voter
-- [J271](bug-j271-move-sets-off-a-crash.md): a move of copies could set off a test's crash
+- [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue (open in part)
+- [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life (open in part)
 - [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
-- [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asks for no remainder ends early in a clone (open)
+- [J120](bug-j120-bare-sleep-ends-early.md): a sleep that asked for no remainder ended early in a clone
 - [J121](bug-j121-evicted-page-lost.md): an unmap that fails lost pages that the kernel had evicted
 - [J122](bug-j122-port-of-an-abandoned-call.md): a call that got the port of an abandoned one never connected
 - [J130](bug-j130-criu-counted-as-an-instance.md): CRIU could be counted as a second instance
-- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if its site and its witness both die (open)
+- [J140](bug-j140-job-that-begins-with-a-read.md): every clone finished a job that began with a read (open)
+- [J141](bug-j141-connection-beside-a-pool.md): a bare connection beside a checking pool passed the deploy (open)
+- [J142](bug-j142-daily-job-of-a-server.md): a Go server's daily loop, or a sleep until midnight, ran again in every clone (open)
+- [J150](bug-j150-host-that-is-cut-off.md): places were given away while a host that was cut off still counted them
+- [J151](bug-j151-older-snapshots.md): an older snapshot keeps some of its release's faults (open)
+- [J160](bug-j160-scale-out-dies-with-its-witness.md): an automatic scale-out has no result if all who knew of it die (open)
 - [J161](bug-j161-slow-releases-refuse-buyers.md): a fleet that cannot copy a release in time refuses buyers (open)
 - [J170](bug-j170-half-an-answer-to-a-post.md): half of Jetty's answer to a POST looked whole
 - [J180](bug-j180-demand-keeps-a-named-nodes-rights.md): demand kept the rights that a named node needed
-- [J190](bug-j190-daemon-after-many-orphans.md): a daemon that starts after many orphans is missing in clones (open)
+- [J190](bug-j190-daemon-after-many-orphans.md): a daemon that started after many orphans was missing in clones
 - [J191](bug-j191-sleep-until-a-time-cut-short.md): a sleep until a sale's opening ends as a life begins (open in part)
-- [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops (open in part)
+- [J192](bug-j192-statements-of-later-loops.md): a reload's statements hid those of other loops
 - [J193](bug-j193-body-that-ends-in-a-request.md): a body that ended in `GET /path` was run as a request
 - [J194](bug-j194-server-that-states-no-lengths.md): a server that never states a length got 502 for a body with `HTTP/` in it
+- [J200](bug-j200-half-an-answer-after-one-with-no-length.md): half an answer passed once another had had no length (open)
+- [J201](bug-j201-body-that-ends-in-a-bare-target.md): a body that ended in `GET` and a word with no slash was run as a request
+- [J202](bug-j202-call-on-a-held-connection.md): the checkpoint cut a call on a connection that the server already held
+- [J203](bug-j203-inode-numbers-as-floats.md): an image's inode numbers were equal as floats
+- [J204](bug-j204-loops-that-share-a-helper.md): a batcher that shared a helper with a reload got no last round
+- [J205](bug-j205-hang-ups-passed-concurrency-once.md): hang-ups could pass a server's concurrency once in each instance
+- [J206](bug-j206-handshakes-of-a-large-fleet.md): a large fleet's handshakes pushed each other out
+- [J207](bug-j207-lock-released-by-closing-the-pool.md): a start-up that released its lock by closing its pool was refused
+- [J208](bug-j208-health-checks-took-the-processor.md): one address's health checks took a starved node's processor
+- [J209](bug-j209-a-minimum-kept-demands-instances.md): under load, a minimum kept the rights that a named node needed
+- [J210](bug-j210-collection-in-a-handler-hangs.md): runtime.GC in a handler never returned
+- [J230](bug-j230-large-answers-behind-a-bots.md): one client slowed everybody's large answers on a link
+- [J231](bug-j231-ready-for-one-function-only.md): `/readyz` passed on a node that could serve one function and not another
+- [J250](bug-j250-refused-deploy-repeats-a-job.md): a deploy that was then refused did the parent's job three times
+- [J260](bug-j260-child-of-a-dying-node.md): could a child that is forked as its node dies act on zeros?
+- [J261](bug-j261-clone-spoils-siblings-image.md): a cloned server could spoil its siblings' image
+- [J262](bug-j262-roots-view-of-the-kernel.md): a clone got root's view of `kallsyms` and `pagemap`
+- [J263](bug-j263-descriptors-unchecked.md): nothing checked a clone's descriptors and mappings
+- [J264](bug-j264-machines-user-of-the-same-number.md): a machine's user with an image's number reads its secrets (open)
+- [J265](bug-j265-fuzzer-shared-nothing.md): the memory fuzzer's clones shared no memory
+- [J270](bug-j270-status-succeeds-beside-laggards.md): `status` succeeded beside a lagging node or a frozen voter
+- [J271](bug-j271-move-sets-off-a-crash.md): a move of copies could set off a test's crash
+- [J280](bug-j280-image-enters-a-starved-site-twice.md): much of an image entered a starved site twice
+- [J281](bug-j281-clones-of-a-part-of-an-image.md): orphans kept starting clones of a part of an image
+- [J282](bug-j282-checker-missed-code-on-other-memory.md): the checker missed one snapshot's code on another's memory
+- [J283](bug-j283-fault-tests-lacked-standby.md): the fault tests ran without the shipped standby
+- [J310](bug-j310-last-bytes-were-dropped.md): what a server sent just before a close was lost in a short cut
+- [J311](bug-j311-clean-up-every-few-hours.md): a clean-up or a token's renewal every few hours was refused
+- [J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md): a busy poll was refused, and a reload beside a long poll was cut
+- [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off (open in part)
+- [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost (open in part)
+- [J330](bug-j330-voter-waits-for-downgraded-member.md): a lone voter waited for a member that had gone back to an older version
+- [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory (open)
+- [J341](bug-j341-semaphore-fails-the-deploy.md): a named semaphore, or a large temporary file, failed the deploy
+- [J342](bug-j342-name-that-is-not-utf8.md): a file whose name is not UTF-8 failed the deploy
+- [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life (open)
+- [J370](bug-j370-copy-held-up-by-a-slow-parent.md): a crawling peer, or one gap in a source's supply, held a copy up
+- [J371](bug-j371-standby-did-the-fault-tests-work.md): standby did the work that some fault tests were to show
