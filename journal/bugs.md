@@ -223,3 +223,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J350](bug-j350-one-failed-request-in-each-life.md): a cache that answers while it reloads fails one request in each life (open)
 - [J370](bug-j370-copy-held-up-by-a-slow-parent.md): a crawling peer, or one gap in a source's supply, held a copy up
 - [J371](bug-j371-standby-did-the-fault-tests-work.md): standby did the work that some fault tests were to show
+- [J372](bug-j372-planner-that-cannot-catch-up.md): a planner that could not catch up held its site to the old release
+- [J380](bug-j380-deploy-drops-claimed-work.md): a deploy dropped work that a loop had claimed
+- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks calls early as a life ends (open)
+- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date is refused as a daily job (open)
+- [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price (open)
+- [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours (open)
+- [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (open)
