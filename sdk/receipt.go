@@ -14,7 +14,16 @@ var acknowledgements = []string{"", "ok", "success", "accepted", "oktrue", "succ
 func isToken(body []byte) bool {
 	const mostBytes = 16 << 10
 	has := func(text string) bool { return bytes.Contains(body, []byte(text)) }
-	return len(body) <= mostBytes && has(`"access_token"`) && (has(`"token_type"`) || has(`"expires_in"`) || !has(","))
+	return len(body) <= mostBytes && has(`"access_token"`) && (has(`"token_type"`) || has(`"expires_in"`) || !has(",") || hasOnlyTokenFields(body))
+}
+
+func hasOnlyTokenFields(body []byte) bool {
+	count := func(text string) int { return bytes.Count(body, []byte(text)) }
+	fields := 0
+	for _, name := range []string{"access_token", "refresh_token", "id_token", "scope", "expires", "expires_at"} {
+		fields += count(`"` + name + `":`)
+	}
+	return fields > 0 && fields == count(`":`)
 }
 
 // isReceipt reports whether the answer to a POST has no data.
