@@ -10,7 +10,7 @@ import (
 // A node without etcd follows the catalog through its peers. Where that fails too, while the
 // planning's small messages still pass, it would hold all who follow it to old releases.
 // So it plans for no other node while it is behind one, and they go on to the next candidate.
-// Whoever has the newest catalog is behind nobody, so somebody always plans.
+// Whoever has the newest catalog is behind nobody, and a node that is behind still plans for itself.
 
 // catalogLag compares the node's catalog with those of the nodes that report to it.
 type catalogLag struct {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // plansForOthers reports whether another node follows this one, as planner or as lead.
@@ -64,5 +65,24 @@ func TestNodeThatCannotCatchUpPlansForNoOther(t *testing.T) {
 				expect(3*time.Second, true)
 			})
 		}
+	}
+}
+
+// Etcd is down, and the one node that saw its last change dies before another has copied that.
+func TestNodesPlanTogetherAgainOnceTheNewerCatalogIsGone(t *testing.T) {
+	bug := testenv.KnownBug(t, "J420")
+	w := newToyFleet(t, &datadriven.TestData{CmdArgs: []datadriven.CmdArg{
+		{Key: "sites", Vals: []string{"3"}}, {Key: "holders", Vals: []string{"a1"}}, {Key: "quota", Vals: []string{"8"}},
+	}})
+	for _, n := range w.nodes {
+		n.catalog.Revision, n.offline = 10, true
+	}
+	w.run(3 * time.Second)
+	w.node("a2").catalog.Revision++
+	w.run(2 * time.Second)
+	w.node("a2").dead = true
+	w.run(time.Minute)
+	if first, second := w.node("a0").Planner(), w.node("a1").Planner(); first != second {
+		bug.Errorf("two nodes with the same catalog follow %s and %s", first, second)
 	}
 }
