@@ -10,6 +10,9 @@ It ordered no copy of the new release, and passed on none of the rights of a fun
 so the others go on to the next candidate. It takes up its roles again when it has caught up. A node with etcd never gives way, nor does the one with the newest catalog.
 
 **Tests.** `TestNodeThatCannotCatchUpPlansForNoOther` fails without it, for a planner and for the lead. With it the checker held for the aimed harm and for seed 270413. In the first, the site had a new planner about 7 s after the release.
-The lead's case was never seen to fail on real nodes. Nobody else has tried to break this fix yet.
+The lead's case was never seen to fail on real nodes.
 
 **Cost.** Reports have one more field, which older versions ignore; a planner cannot tell that it is behind one of those. The harmed node itself sells the old release until it hears of the new one, like any that is cut off.
+
+**Second reading.** Run in the toy fleet, with no etcd and a command each second: a planner 2 or 4 s behind never gave way, nor one among nodes that name no catalog, as older ones do, and the other nodes always had a planner and a lead.
+One whose copies take 8 s gave way and came back for each, 14 changes in a minute, while its site kept at least 5 of 7 instances. A catalog that nobody can copy splits planners off until etcd is back: [J420](bug-j420-behind-a-catalog-that-is-gone.md).

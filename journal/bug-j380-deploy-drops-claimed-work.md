@@ -9,3 +9,5 @@
 **Test.** `TestDeployFinishesWhatItsRoundsOfALoopTookOn`, which failed before. The loop that sleeps was run by hand.
 
 **Cost.** A deploy or a refresh runs such a loop's last rounds and the flush hooks once more, which may take up to `grace`. The loop that sleeps ran six rounds in all, and two in the release before.
+
+**Second reading.** The test was run and passed. The change was otherwise only read: each wait for the clone's end is bounded by `grace`, and no fault was found.

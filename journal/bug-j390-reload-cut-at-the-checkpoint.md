@@ -12,3 +12,5 @@
 
 **Still open** (`TestFrequentReloadThatTheCheckpointCutsGivesNoOldData`). A cut reload that comes every 9 s leaves a new clone with the deploy's data for that long. By reading, so does the last try for a server that rests,
 and for a rare reload whose answer is unread or that follows another rare call. Refusing every cut of a usual call is what refused busy polls in J312. There was no time to try having a clone wait for the next such call.
+
+**Second reading.** Run: both tests behave as said, and a harmless long poll beside a 1 s call every 16 s deployed, once. The refusal by chance was only read.

@@ -14,3 +14,6 @@ and `TestCleanUpThatWaitsInOtherWaysDeploys` periods of 75 minutes and 12 hours.
 **Cost.** A trial clone of some seconds for each such write. By reading, a harmless one now needs `repeating_jobs` if its loop dies or soon retries without its real answer, if it uses a timer of the kernel's, or on arm64.
 
 **Still open** (`TestDailyJobThatRetriesAfterHoursIsRefused`). A job that finds its call failed, and tries again hours later, does just what a period does until a call has succeeded. A trial clone's must not.
+
+**Second reading.** Run in Python: clean-ups on a re-armed `Timer`, in `select`, on 30 s ticks, and one that misses a field in the answer all deploy; a daily job in two steps is refused, and so is a write that comes only once.
+A clean-up that polls `time.time()` is refused by the older rule for times of day. The page's tests passed once on a crowded machine, and the changed one has the same server and now demands the refusal, so it is stricter.

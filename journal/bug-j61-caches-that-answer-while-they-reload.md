@@ -32,3 +32,6 @@ Work that the request had left for later keeps the old data, though the request 
 
 **Third reading.** Any answer with `"access_token"` in it passed for a token, so a cache of settings with a map's key gave the deploy's price, and that was paid (run; the case `cache of settings` failed first).
 A token must now have `token_type` or `expires_in` too, or nothing else. By reading, data beside such a whole token still passes. `stale_hosts` was only read.
+
+**Fourth reading.** Run, and that rule had broken harmless logins: behind `{"access_token":…,"refresh_token":…}` a new life's first request failed, though no price had changed.
+An answer that has only a token's usual fields is a token again (`TestTokensAreToldFromSettings`, seen to fail). By reading, one with other fields and neither `token_type` nor `expires_in` still counts as data, as in J350.

@@ -24,3 +24,5 @@ No code was written for `rand_r`, whose one word, until it is first drawn from, 
 and a constant seed from a late request was renewed (`TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone`; a second start with fewer twisters now gets as many samples as the parent). An `int` in half of a dead twister's first word would have been overwritten
 (`TestHalfAWordOverADeadTwisterIsNotTakenForItsOwn`), and 8 MB of small numbers used up the search, in 25 s, and hid a real one (`TestTableOfSmallNumbersHidesNoTwister`).
 [J400](bug-j400-twister-kept-for-replay.md) remains. By reading, Python's and Ruby's states have narrower words and cannot match, and no time limit stops the search of a server that maps terabytes.
+
+**Fourth reading.** Run: 10,000 twisters of both widths, from random seeds and up to five rounds on, were all found with their right round, and the renewal's twist matched the standard's. The three tests with C++ servers behave as said; the rest was only read.
