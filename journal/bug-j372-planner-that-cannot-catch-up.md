@@ -16,3 +16,6 @@ The lead's case was never seen to fail on real nodes.
 
 **Second reading.** Run in the toy fleet, with no etcd and a command each second: a planner 2 or 4 s behind never gave way, nor one among nodes that name no catalog, as older ones do, and the other nodes always had a planner and a lead.
 One whose copies take 8 s gave way and came back for each, 14 changes in a minute, while its site kept at least 5 of 7 instances. A catalog that nobody can copy splits planners off until etcd is back: [J420](bug-j420-behind-a-catalog-that-is-gone.md).
+
+**Release schedules.** Of 10,000 from seed 4200001 at deb17dd, 9,999 passed. Seed 4208772 fails every time, with an old snapshot still running at the check. Its trace shows a fault of the schedule: an early publish ends only at 77.9 s,
+2 s before that check, and the late node runs it by 85 s. The test was left as it is. The model lets that publish replace later ones; whether real nodes would was not looked at. The simulator names no catalog in its reports, so these runs never reach this fix.
