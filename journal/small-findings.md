@@ -58,3 +58,9 @@ Beginning an epoch and forgetting receipts each take effect in one transaction, 
 
 **Second reading.** The arguments above were only read, and no fault was found in them. The three about a restart and fencing each rest on two histories that look alike, and hold for as long as a disk may be old and no clock is trusted.
 That a deploy's processes are no instances is a definition: a host that they call still sees them, beside a full quota.
+
+## Tests that have failed on a crowded machine
+
+At 73d7a81 `TestFullDisksStopDeploysButNotSales` and `TestSalesAndScaleOutGoOnWhileEtcdIsDown` each had 1 to 3% of their requests refused as overloaded, just as other builds and checks began on the machine.
+The two clusters share nothing, and both lost touch with their planners in the same four seconds. So the machine is taken to have starved them, which was not reproduced. Neither test was changed.
+Six others that failed so at 1cf09d3 passed when run again at a load of 30, and their causes remain unshown.
