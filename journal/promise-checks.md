@@ -26,6 +26,11 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 310732f with J372's fix | the same | 270421 | the same | held |
 | the same | `grey`, to try the fix on the case that showed it | 270413 | the same | held; its last harm again hit a planner |
 | 17bcd9f | `faults`, `external`, `etcd` | 270431 | 22 to 43 | held: 132,566 requests, 79 faults |
+| deb17dd | `faults`, `churn`, `external`, `skew`, `grey`, `grey-external` | 270511 to 270513 | 18 to 220, median 99 | all 18 held: 606,404 requests, 388 faults, 1,779 commands; all finished, and the judge noticed all 342 spoilt records |
+| deb17dd | all 36, four at a time | 270501 | 31 to 220, median 98 | held: 348,965 requests, 261 faults, 795 commands; all finished, and the judge noticed all 389 spoilt records |
+| 114d6fb | `faults`, `runtimes`, `servers` | 270521 | 23 to 33 | held: 52,720 requests, 39 faults |
+
+The two runs at deb17dd overlapped each other and a run of the 133 reproductions of reviewed bugs, at the same commit. Each of those found the right behaviour at its first try.
 
 ## The quota
 
