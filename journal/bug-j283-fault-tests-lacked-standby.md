@@ -16,3 +16,5 @@ The load average was about 30, where it had been 150 to 270. None of them was ch
 `make demo` was also run from a clean clone as a user with no privileges and an empty module cache, on three busy cores. It ended well, with no checkout lost by forks.
 
 **Second reading.** The tests that need an image to travel were read, and three were run with changes. Two had become vacuous and one could fail by chance: [J371](bug-j371-standby-did-the-fault-tests-work.md). Eight run without standby again.
+
+**Both ways.** A later review could not confirm that the other tests still meet a copy under way. `TestWithImagesOnDemand` now runs 23 of them a second time, without standby, as 1cf09d3 ran them.

@@ -101,7 +101,7 @@ func TestPromisesHoldWhenClocksJump(t *testing.T) {
 	cluster := fleet(2, 2)
 	clocks := giveClocks(t, &cluster)
 	t.Parallel()
-	tr := trial.Start(t, trial.Config{Config: cluster, Standby: true, WrongClocks: true, Functions: []trial.Function{{Name: checkout, Quota: quota}}})
+	tr := trial.Start(t, trial.Config{Config: cluster, Standby: standby(t), WrongClocks: true, Functions: []trial.Function{{Name: checkout, Quota: quota}}})
 	tr.Deploy(checkout)
 	buyers := tr.Offer(checkout, 50)
 

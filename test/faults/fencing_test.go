@@ -22,7 +22,7 @@ const fencedQuota, fencedService = 12, 100 * time.Millisecond
 // withFencing returns a cluster in which every node runs its share of the quota.
 func withFencing(t *testing.T, cluster local.Config) *trial.Trial {
 	t.Parallel()
-	tr := trial.Start(t, trial.Config{Config: cluster, Standby: true, Fencing: true, Functions: []trial.Function{
+	tr := trial.Start(t, trial.Config{Config: cluster, Standby: standby(t), Fencing: true, Functions: []trial.Function{
 		{Name: checkout, Quota: fencedQuota, Service: fencedService, Deadline: time.Second},
 	}})
 	tr.Deploy(checkout)

@@ -36,7 +36,7 @@ func withoutStandby(cluster local.Config) local.Config {
 func start(t *testing.T, cluster local.Config, functions ...trial.Function) *trial.Trial {
 	t.Helper()
 	t.Parallel()
-	return trial.Start(t, trial.Config{Config: cluster, Standby: true, Functions: functions})
+	return trial.Start(t, trial.Config{Config: cluster, Standby: standby(t), Functions: functions})
 }
 
 // saturated returns a cluster with a full quota and twice the load that this

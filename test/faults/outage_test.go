@@ -187,7 +187,7 @@ func TestFullDisksStopDeploysButNotSales(t *testing.T) {
 	if t.Parallel(); !testenv.Isolated(t) {
 		return
 	}
-	tr := trial.Start(t, trial.Config{Config: fleet(2, 2), Standby: true, Functions: []trial.Function{{Name: checkout, Quota: 16}}})
+	tr := trial.Start(t, trial.Config{Config: fleet(2, 2), Standby: standby(t), Functions: []trial.Function{{Name: checkout, Quota: 16}}})
 	restart := tr.Kill(tr.Names()...)
 	for _, n := range tr.Nodes {
 		if err := syscall.Mount("tmpfs", n.Dir(), "tmpfs", 0, "size=256m,mode=700"); err != nil {
