@@ -1,9 +1,19 @@
-# J382: a frequent loop that reads the date is refused as a daily job (open)
+# J382: a frequent loop that reads the date was refused as a daily job (open in part)
 
-**How it shows.** Loops that report when `Unix()` has grown by 300, in every fifth minute, in one minute of the hour, or before noon are refused. The release before deployed all four. The refusal gives the line that excuses them.
+**How it showed.** Loops that report when `Unix()` has grown by 300, in every fifth minute, in one minute of the hour, or before noon were refused. The release before deployed all four.
 
-**Cause.** [J62](bug-j62-daily-job-on-a-ticker.md)'s check compares with a trial whose date stands, in which such a loop never calls.
+**Cause.** [J62](bug-j62-daily-job-on-a-ticker.md)'s check compares with a trial whose date stands, in which such a loop never calls. To excuse what comes often in one day would also excuse a daily job
+that tries again, since a trial's calls fail.
 
-**Why it stays.** There was no time, and no code was tried. Excusing a call that comes often in one day would also excuse a daily job that tries again, since a trial's calls fail. J62's fix stays, since a job that runs in every life is worse.
+**Fix.** A daily job's time cannot be just after each of two starts that are half a day apart. So before a refusal, a trial clone goes through 250 minutes with its date moving, and another does so from a start
+that is rehearsed 12 hours earlier. A call that comes in both halves of both is a frequent loop's. The rehearsal is earlier and not later, or a job whose next time start-up has read would be overdue in it.
 
-**Test.** `TestFrequentLoopThatReadsTheDateNeedsNoExcuse`, an expected failure.
+On the way: a rehearsal for seeds used up the recorded answers, so that a program with a seed had none for J62's trials. It now gets a copy (the case `daily reload and post, and a seed`).
+
+**Tests.** `TestFrequentLoopThatReadsTheDateNeedsNoExcuse`, which was an expected failure and has four loops now, and `TestDailyJobThatTriesAgainIsNoFrequentLoop`, whose jobs are ten minutes away.
+
+**Cost.** Only for a deploy that would have been refused: 250 more rounds, and if those agree a rehearsal and 250 more, up to three times. The tests' deploys take about half a second longer.
+
+**What is left** (`TestLoopThatCallsOnlyInOpeningHoursNeedsNoExcuse`, an expected failure). A loop that pauses for over two hours is refused if it is deployed in its pause, or if the rehearsal fails.
+While calls fail, a loop that reports all through opening hours makes the very calls of a job that is tried in those hours until it works. Only a real call would tell, and would run the job.
+J62's fix stays, since a refusal that names its remedy is better than a job that runs in every life.

@@ -19,6 +19,9 @@ import (
 // HalfADay is how far those timers move.
 const HalfADay = 12 * time.Hour
 
+// A Spell is a stretch in which a frequent loop calls at least once. Two of them are well short of HalfADay.
+const Spell = 125 * time.Minute
+
 // A CallSet counts the calls of each kind. The zero value is empty.
 type CallSet struct {
 	mu     sync.Mutex
@@ -78,6 +81,8 @@ type Days struct {
 	Years   CallSet // as its clocks moved by years
 	Hours   CallSet // as its date stood, within HalfADay
 
+	Spells []*CallSet // as both clocks moved, in each Spell that was tried
+
 	Rounds int // of Years
 }
 
@@ -88,7 +93,9 @@ func (d *Days) Jobs(fn manifest.Function) (names []string) {
 	defer d.Years.mu.Unlock()
 	for key, kind := range d.Years.kinds {
 		name := spelling(fn, Call{To: kind.to, Database: kind.database})
-		if !d.StartUp.explains(key, kind, d.Rounds) && !d.Hours.explains(key, kind, d.Rounds) && !slices.Contains(fn.RepeatingJobs, name) {
+		lacks := func(s *CallSet) bool { return !s.explains(key, kind, d.Rounds) }
+		isFrequent := len(d.Spells) > 0 && !slices.ContainsFunc(d.Spells, lacks)
+		if lacks(&d.StartUp) && lacks(&d.Hours) && !isFrequent && !slices.Contains(fn.RepeatingJobs, name) {
 			names = appendNew(names, name)
 		}
 	}

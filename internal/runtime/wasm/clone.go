@@ -74,7 +74,7 @@ func (in *instance) beginLife() error {
 	order := wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard, Trace: in.traced && in.lives == 1}
 	in.tracedBase.Store(0)
 	if in.holdsCalls() {
-		order.Skip, order.DateStands = cmp.Or(in.stillStep, trialSkip), in.stillStep != 0
+		order.Skip, order.DateStands = cmp.Or(in.pace.step, trialSkip), in.pace.dateStands
 	}
 	encoded, err := json.Marshal(order)
 	if err != nil {

@@ -1,10 +1,12 @@
 package wasm
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -12,11 +14,19 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
+// A pace is how a trial clone's clocks move. The zero value moves both by over a year in each round.
+type pace struct {
+	step       time.Duration // before its first round
+	dateStands bool
+	dateShift  time.Duration
+}
+
 // checkDailyJobs judges the calls of three trials. In the first, which is over, they all failed. The second gets
 // start-up's answers, and so shows what follows a reload. The third goes through each minute of a day too.
 func (w *warmup) checkDailyJobs() error {
+	defer func() { w.answers = nil }()
 	answers, unexcused := w.answers, w.fn
-	w.answers, unexcused.RepeatingJobs, w.days.Rounds = nil, nil, len(w.sightings)
+	unexcused.RepeatingJobs, w.days.Rounds = nil, len(w.sightings)
 	switch {
 	case w.module == nil: // a refresh has no start-up to compare with, and the jobs of its deploy
 		return nil
@@ -25,6 +35,11 @@ func (w *warmup) checkDailyJobs() error {
 	case preflight.CheckSchedules(unexcused, w.sightings) != nil: // the calls may be those of a schedule that is excused
 		return nil
 	}
+	defer func() {
+		if w.rehearsal != nil {
+			w.rehearsal.memory.Close()
+		}
+	}()
 	const step = 10 * time.Minute
 	if err := w.compareWithHalfADay(nil, step, w.days.Rounds); err != nil || !w.mayHaveJobs() {
 		return err
@@ -52,7 +67,7 @@ func (w *warmup) mayHaveJobs() bool {
 
 // tryWith puts a new trial's calls in the place of the last one's. However it ends, those until then count.
 func (w *warmup) tryWith(answers *transcript, goRound func(*instance)) {
-	w.days.Years, w.days.Hours = preflight.CallSet{}, preflight.CallSet{}
+	w.days.Years, w.days.Hours, w.days.Spells = preflight.CallSet{}, preflight.CallSet{}, nil
 	_ = w.inNewProcess(func(in *instance) error {
 		w.makeQuietTrial(in, answers)
 		in.trial = &preflight.Trial{TimersDue: true, Observe: w.days.Years.Add}
@@ -72,7 +87,7 @@ func (w *warmup) compareWithHalfADay(answers *transcript, step time.Duration, ro
 	}
 	err := w.inNewProcess(func(in *instance) error {
 		w.makeQuietTrial(in, answers)
-		in.stillStep = step
+		in.pace = pace{step: step, dateStands: true}
 		in.trial = &preflight.Trial{TimersDue: true, Observe: w.days.Hours.Add}
 		err := in.restore(w.code, w.memory, w.state)
 		began, left := time.Now(), preflight.HalfADay-2*step // a ticker of just that period stays out
@@ -89,7 +104,53 @@ func (w *warmup) compareWithHalfADay(answers *transcript, step time.Duration, ro
 	if err != nil { // it may well have died of a call that was held back, and then shows nothing
 		return context.Cause(w.ctx)
 	}
+	return w.checkFrequentLoops(answers)
+}
+
+// checkFrequentLoops excuses the loops that need the date to move, but call all day long. A daily job that tries again
+// after a trial's failures looks the same from its time on. But that time cannot be just after each of two starts that are half a day apart.
+func (w *warmup) checkFrequentLoops(answers *transcript) error {
+	refusal := w.days.Check(w.fn)
+	if refusal == nil {
+		return nil
+	}
+	if w.goThroughTwoSpells(w, 0, answers) != nil || w.days.Check(w.fn) != nil {
+		return cmp.Or(context.Cause(w.ctx), w.days.Check(w.fn), refusal)
+	}
+	// The other start is earlier, or a job would be overdue in it by the recorded answers.
+	const shift = -preflight.HalfADay
+	var err error
+	if w.rehearsal == nil {
+		w.rehearsal, err = w.startAgain(func(other *warmup, in *instance) error {
+			in.pace.dateShift = shift
+			return other.coldStart(in)
+		}, w.answers.rehearsal(math.MaxInt))
+	}
+	if err != nil || w.goThroughTwoSpells(w.rehearsal, shift, answers) != nil {
+		return cmp.Or(context.Cause(w.ctx), refusal)
+	}
 	return w.days.Check(w.fn)
+}
+
+// goThroughTwoSpells has a clone of a start go round each minute, with both its clocks moving.
+func (w *warmup) goThroughTwoSpells(from *warmup, shift time.Duration, answers *transcript) error {
+	const patience = 10 * time.Second
+	spells := []*preflight.CallSet{{}, {}}
+	w.days.Spells = append(w.days.Spells, spells...)
+	var passed atomic.Int64
+	return w.inNewProcess(func(in *instance) error {
+		w.makeQuietTrial(in, answers)
+		in.pace = pace{step: time.Minute, dateShift: shift}
+		in.trial = &preflight.Trial{TimersDue: true, Observe: func(call preflight.Call) { spells[passed.Load()/int64(preflight.Spell)].Add(call) }}
+		err := in.restore(from.code, from.memory, from.state)
+		for step, began := time.Minute, time.Now(); err == nil && passed.Load()+int64(step) < 2*int64(preflight.Spell); {
+			passed.Add(int64(step))
+			if err = in.skip(step); time.Since(began) > patience {
+				step = preflight.Spell / 4
+			}
+		}
+		return err
+	})
 }
 
 // makeQuietTrial keeps what so many rounds print out of the logs.

@@ -12,7 +12,7 @@ import (
 
 func TestDailyJobOnATickerIsRefused(t *testing.T) {
 	for _, kind := range []string{"new day", "new day beside a reload", "daily", "daily post", "daily read and post", "daily sleep", "daily from a hook",
-		"daily reload and post", "in one minute"} {
+		"daily reload and post", "daily reload and post, and a seed", "in one minute"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs = nil
@@ -35,9 +35,30 @@ func TestLoopThatIsNoDailyJobNeedsNoExcuse(t *testing.T) {
 }
 
 func TestFrequentLoopThatReadsTheDateNeedsNoExcuse(t *testing.T) {
+	for _, kind := range []string{"report when old by the date", "report in each fifth minute", "report in one minute of the hour", "report in each new hour"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.RepeatingJobs = nil
+			newSubject(t, fn, module)
+		})
+	}
+}
+
+func TestDailyJobThatTriesAgainIsNoFrequentLoop(t *testing.T) {
+	for _, kind := range []string{"daily post that is tried again", "daily post that is tried again each hour, beside a report",
+		"post at a given time that is tried again"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.RepeatingJobs, fn.Env["AT"] = nil, time.Now().Add(10*time.Minute).Format(time.RFC3339)
+			wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("repeating_jobs: [%q]", fn.AllowHosts[0]))
+		})
+	}
+}
+
+func TestLoopThatCallsOnlyInOpeningHoursNeedsNoExcuse(t *testing.T) {
 	bug := testenv.KnownBug(t, "J382")
-	fn, module := newUpstream(t).function(t, "report when old by the date")
-	fn.RepeatingJobs = nil
+	fn, module := newUpstream(t).function(t, "report in opening hours")
+	fn.RepeatingJobs, fn.Env["AT"] = nil, time.Now().Add(5*time.Hour).Format(time.RFC3339)
 	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
 	switch {
 	case err == nil:

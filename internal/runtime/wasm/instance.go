@@ -42,9 +42,9 @@ type instance struct {
 	trial    *preflight.Trial // nil unless a deploy watches its calls
 	state    wire.State       // of its snapshot; set before its first order
 
-	transcript *transcript   // nil unless this is a start that leads to a capture
-	answers    *transcript   // nil unless a trial clone's held calls get these
-	stillStep  time.Duration // if not 0, a trial clone's date stands, and its timers first move by this
+	transcript *transcript // nil unless this is a start that leads to a capture
+	answers    *transcript // nil unless a trial clone's held calls get these
+	pace       pace        // of a trial clone's clocks
 
 	life       atomic.Pointer[life]
 	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life
@@ -246,6 +246,7 @@ func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.S
 		StaleHosts:       in.fn.StaleHosts,
 		Idempotent:       in.fn.Idempotent,
 		Rehearsal:        in.transcript.isRehearsal(),
+		DateShift:        in.pace.dateShift,
 		State:            state,
 	})
 	if err == nil {

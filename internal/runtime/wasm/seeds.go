@@ -139,6 +139,13 @@ func (t *transcript) hasWritten() bool {
 	return t.wrote
 }
 
+// rehearsal returns the transcript for one that ends when it has so many seeds. It uses up a copy of the calls.
+func (t *transcript) rehearsal(wanted int) *transcript {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return &transcript{first: &transcript{calls: slices.Clone(t.calls)}, wanted: wanted}
+}
+
 func (t *transcript) isRehearsal() bool { return t != nil && t.first != nil }
 
 var errRehearsed = errors.New("the rehearsal is over")
@@ -156,7 +163,7 @@ func (w *warmup) keepCommonSeeds(again start, warn func(string)) {
 	if len(seeds) == 0 {
 		return
 	}
-	rehearsed, _ := w.seedsOf(again, &transcript{first: first, wanted: len(seeds)}) // however it ends, the seeds until then count
+	rehearsed, _ := w.seedsOf(again, first.rehearsal(len(seeds))) // however it ends, the seeds until then count
 	var kept []uint32
 	var unsure seedList
 	for i, s := range seeds {
@@ -200,8 +207,13 @@ func (l seedList) has(digest uint32) bool {
 
 // seedsOf runs a start whose memory is thrown away.
 func (w *warmup) seedsOf(again start, t *transcript) (seedList, error) {
-	other := &warmup{runtime: w.runtime, ctx: w.ctx, fn: w.fn, module: w.module, code: w.code, state: wire.State{Release: w.state.Release}, transcript: t}
-	err := other.inNewProcess(func(in *instance) error { return again(other, in) })
+	other, err := w.startAgain(again, t)
 	other.memory.Close()
 	return t.allSeeds(), err
+}
+
+// startAgain leaves it to the caller to close the memory, whatever the error.
+func (w *warmup) startAgain(again start, t *transcript) (*warmup, error) {
+	other := &warmup{runtime: w.runtime, ctx: w.ctx, fn: w.fn, module: w.module, code: w.code, state: wire.State{Release: w.state.Release}, transcript: t}
+	return other, other.inNewProcess(func(in *instance) error { return again(other, in) })
 }

@@ -40,6 +40,7 @@ type warmup struct {
 	days         preflight.Days
 	transcript   *transcript // of the start, until its seeds are judged
 	answers      *transcript // and then until its jobs are
+	rehearsal    *warmup     // nil until they need one
 }
 
 func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {

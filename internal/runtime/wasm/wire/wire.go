@@ -107,7 +107,8 @@ type Setup struct {
 	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
 	StaleHosts       []string      // whose data a life may keep from start-up
 	Idempotent       bool          // a request may be run again
-	Rehearsal        bool          // the start only shows its seeds, with its clocks far ahead
+	Rehearsal        bool          // the start's calls reach nobody. Unless it has a DateShift, its clocks are far ahead
+	DateShift        time.Duration // is added to the time of day, for a rehearsal and its trial clones
 	State            State         // zero before a cold start
 }
 

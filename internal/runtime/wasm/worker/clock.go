@@ -14,11 +14,12 @@ type clock struct {
 	skipped time.Duration // both clocks are this far ahead
 	hurried time.Duration // the part of skipped that an ending guest has yet to wait out
 
-	dateStands bool // or else only the monotonic one
+	dateStands bool          // or else only the monotonic one
+	dateShift  time.Duration // is added to the time of day alone
 }
 
-func resumeClock(snapshot wire.State) *clock {
-	c := &clock{started: time.Now(), atStart: time.Second} // Go takes a reading of 0 for a broken clock
+func resumeClock(snapshot wire.State, dateShift time.Duration) *clock {
+	c := &clock{started: time.Now(), atStart: time.Second, dateShift: dateShift} // Go takes a reading of 0 for a broken clock
 	if snapshot.Wall != 0 {
 		// The snapshot's age counts, so that what the guest cached can expire.
 		c.atStart = snapshot.Monotonic + max(c.wall()-snapshot.Wall, 0)
@@ -29,7 +30,7 @@ func resumeClock(snapshot wire.State) *clock {
 func (c *clock) monotonic() time.Duration { return c.atStart + time.Since(c.started) + c.skipped }
 
 func (c *clock) wall() time.Duration {
-	now := time.Duration(time.Now().UnixNano())
+	now := time.Duration(time.Now().UnixNano()) + c.dateShift
 	if c.dateStands {
 		return now
 	}

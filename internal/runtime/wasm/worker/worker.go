@@ -173,7 +173,7 @@ func (w *worker) load(setup []byte) error {
 	if err := w.refuseOtherWASI(); err != nil {
 		return err
 	}
-	if w.clock = resumeClock(w.setup.State); w.setup.Rehearsal {
+	if w.clock = resumeClock(w.setup.State, w.setup.DateShift); w.setup.Rehearsal && w.setup.DateShift == 0 {
 		w.clock.skipped = rehearsalSkip
 	}
 	return sandbox.Seal()

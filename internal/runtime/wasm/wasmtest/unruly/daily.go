@@ -3,6 +3,7 @@ package main
 import (
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/forktree/forktree/sdk"
@@ -26,6 +27,34 @@ func inOneMinute(work func()) {
 	every(time.Minute, func() {
 		if time.Now().Format(layout) == at {
 			work()
+		}
+	})
+}
+
+// whenever looks at the clock each minute.
+func whenever(url string, isTime func(time.Time) bool) {
+	every(time.Minute, func() {
+		if isTime(time.Now()) {
+			post(url)
+		}
+	})
+}
+
+// firstTime returns the last time up to now that had the time of day of $AT.
+func firstTime(now time.Time) time.Time {
+	const day = 24 * time.Hour
+	at, _ := time.Parse(time.RFC3339, os.Getenv("AT"))
+	return at.Add((now.Sub(at) + day).Truncate(day) - day)
+}
+
+// retryDaily posts each day from the time of day of $AT, until that works.
+func retryDaily(url string, pause time.Duration) {
+	done := firstTime(time.Now())
+	every(pause, func() {
+		if due := firstTime(time.Now()); due.After(done) {
+			if _, err := http.Post(url, "", nil); err == nil {
+				done = due
+			}
 		}
 	})
 }
@@ -131,6 +160,39 @@ var dailies = map[string]func(url string){
 				post(url)
 			}
 		})
+	},
+	"report in each fifth minute": func(url string) { whenever(url, func(now time.Time) bool { return now.Minute()%5 == 0 }) },
+	"report in one minute of the hour": func(url string) {
+		call(url + "/prices")
+		seedWith("the encore")
+		whenever(url, func(now time.Time) bool { return now.Minute() == 17 })
+	},
+	"report in each new hour": func(url string) {
+		hour := time.Now().Hour()
+		whenever(url, func(now time.Time) (isNew bool) { isNew, hour = now.Hour() != hour, now.Hour(); return isNew })
+	},
+	"report in opening hours": func(url string) {
+		whenever(url, func(now time.Time) bool { return now.Sub(firstTime(now)) < 8*time.Hour })
+	},
+	"daily post that is tried again": func(url string) { retryDaily(url, time.Minute) },
+	"daily post that is tried again each hour, beside a report": func(url string) {
+		retryDaily(url+"/settle", time.Hour)
+		whenever(url+"/report", func(now time.Time) bool { return now.Minute()%5 == 0 })
+	},
+	"post at a given time that is tried again": func(url string) {
+		at, _ := time.Parse(time.RFC3339, os.Getenv("AT"))
+		every(time.Minute, func() {
+			if time.Now().After(at) {
+				if _, err := http.Post(url, "", nil); err == nil {
+					at = at.Add(24 * time.Hour)
+				}
+			}
+		})
+	},
+	"daily reload and post, and a seed": func(url string) {
+		call(url + "/prices")
+		seedWith("the encore")
+		every(24*time.Hour, func() { postAfter(url+"/prices", url) })
 	},
 	"report when old": func(url string) {
 		last := time.Now()
