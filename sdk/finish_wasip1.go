@@ -19,6 +19,9 @@ type ending struct {
 
 	skipped map[hostcall.Place]bool // the pauses that this round has cut short
 	news    *news
+
+	timed  map[hostcall.Place]bool // the loops that have looked at the clock
+	denied map[hostcall.Place]bool // those that were denied a later round
 }
 
 // finishWork waits for unfinished work and empties the function's buffers. It
@@ -30,6 +33,7 @@ func finishWork(grace time.Duration, isLast bool) bool {
 	goruntime.Unpin()
 	if isLast {
 		host.Observe, host.ObserveAnswer = e.news.noteCall, e.news.noteAnswer
+		e.watchClock()
 	}
 	// Each step waits for the whole program, so one stuck call would keep every buffer full.
 	defer time.AfterFunc(grace/10, e.prod).Stop()
@@ -45,7 +49,7 @@ func finishWork(grace time.Duration, isLast bool) bool {
 
 func (e *ending) holdsNothing() bool {
 	queued, holders := heldValues()
-	return queued == 0 && len(holders) == 0 && e.jobsHoldNothing()
+	return queued == 0 && len(holders) == 0 && e.jobsHoldNothing() && e.countersHoldNothing()
 }
 
 // heldValues leaves out the holders that have no way to send anything, such as one that keeps a total.
@@ -209,33 +213,6 @@ func (e *ending) runLoops() bool {
 func (e *ending) awaitRound(loops dueTimes) bool {
 	fired := haveFired(loops)
 	return e.await(func() bool { return fired() && e.isFinished() })
-}
-
-// loopsStayQuiet gives three later rounds to the loops whose last one made no call, since a batch may be
-// sent only at some age. It reports false once one calls. The host spends no time on waits that lead to no call.
-func (e *ending) loopsStayQuiet(grace time.Duration) bool {
-	isQuiet := func(t *goruntime.Timer) bool {
-		return isIntervalLoop(t) && !isRoutine(loopOf(t)) && !e.news.callers[loopOf(t)]
-	}
-	if len(timersWhere(isQuiet)) == 0 {
-		return true
-	}
-	defer holdTimers()()
-	before := e.progress()
-	for pause := grace / 10; deadlineIn(pause) < e.deadline-int64(grace/5); pause *= 2 {
-		goruntime.Pin()
-		clear(e.skipped)
-		timers := timersWhere(isQuiet)
-		for _, t := range timers {
-			t.Move(deadlineIn(pause))
-		}
-		loops := dueTimesOf(timers)
-		goruntime.Unpin()
-		if !e.awaitRound(loops) || e.progress() != before {
-			return false
-		}
-	}
-	return true
 }
 
 // runFlushHooks also waits for unfinished work.

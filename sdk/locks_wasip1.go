@@ -84,9 +84,11 @@ func isFilledJob(t *goruntime.Timer) bool {
 // jobsHoldNothing is a life's last act. It gives those jobs a round that reaches nobody and prints nothing,
 // as a trial does. One that then tries only what it tried there had no buffer to empty.
 func (e *ending) jobsHoldNothing() bool {
-	if !e.isLast || len(timersWhere(isFilledJob)) == 0 {
-		return true
-	}
+	return !e.isLast || len(timersWhere(isFilledJob)) == 0 || e.triesNothingNew(1, isFilledJob)
+}
+
+// triesNothingNew runs such rounds of the wanted loops. No call leaves the life after it.
+func (e *ending) triesNothingNew(rounds int, wanted func(*goruntime.Timer) bool) bool {
 	sends, writers := false, map[uint64]bool{}
 	host.Allow = func(writes bool) error {
 		goruntime.Pin()
@@ -109,10 +111,12 @@ func (e *ending) jobsHoldNothing() bool {
 		return service != hostcall.ServiceDatabase || session.Steps != abi.Greet
 	}
 	goruntime.Muted = true
-	clear(e.skipped)
-	fired := haveFired(beginRound(goruntime.Now(), isFilledJob))
-	if !e.await(func() bool { return sends || fired() }) || sends || len(timersWhere(isWork)) > 0 {
-		return false
+	for range rounds {
+		clear(e.skipped)
+		fired := haveFired(beginRound(goruntime.Now(), wanted))
+		if !e.await(func() bool { return sends || fired() }) || sends || len(timersWhere(isWork)) > 0 {
+			return false
+		}
 	}
 	// It may have passed its buffer to another goroutine.
 	queued, holders := heldValues()

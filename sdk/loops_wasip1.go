@@ -28,11 +28,11 @@ func isInterval(t *goruntime.Timer) bool { return t.Repeats() || roleOf(t) == ho
 // loop calls with no request to work on, or it is no loop. A life's end does not bring that forward.
 func isJob(t *goruntime.Timer) bool {
 	const slow = 30 * time.Minute
-	delay := t.Period()
-	if !t.Repeats() {
-		delay = background.delays[loopOf(t)]
-	}
-	return delay > slow && background.places[t.Owner()] != nil && (roleOf(t) != hostcall.Interval || isRoutine(loopOf(t)))
+	return intervalOf(t) > slow && background.places[t.Owner()] != nil && (roleOf(t) != hostcall.Interval || isRoutine(loopOf(t)))
+}
+
+func intervalOf(t *goruntime.Timer) time.Duration {
+	return cmp.Or(t.Period(), background.delays[loopOf(t)])
 }
 
 func isRoutine(place hostcall.Place) bool { return roles[place] == hostcall.Routine }

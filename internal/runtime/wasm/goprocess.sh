@@ -116,13 +116,22 @@ edit_once() {
 }
 
 # A timer does not show whether it is for a length or a time. Asking how far off a time is does, or for a Unix time.
+# A loop that never looks at the clock may count its ticks.
 edit_time() {
+	looks='& if watchClock != nil { watchClock() }'
 	change -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
 		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' \
-		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { watchUnix() }/' "$1"
+		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { watchUnix() }/' \
+		-e "s/^func Now() Time {\$/$looks; return unwatchedNow() }; func unwatchedNow() Time {/" -e "s/^func Since(.*{\$/$looks/" \
+		-e "s/^func (t Time) After(.*{\$/$looks/" -e "s/^func (t Time) Before(.*{\$/$looks/" -e "s/^func (t Time) Compare(.*{\$/$looks/" \
+		-e "s/^func (t Time) IsZero(.*{\$/$looks/" -e "s/^func (t Time) UnixNano(.*{\$/$looks/" "$1"
+	echo 'var watchClock func()'
 	echo 'var watchUnix func()'
 	echo 'var watchSpan func(end Time, span Duration)'
 }
+
+# The scheduler stamps a tick, and not the program.
+edit_sleep() { change -e 's/<- Now()/<- unwatchedNow()/' "$1"; }
 
 # A driver under a wrapper that hides IsValid is not told that a Conn has been closed. A ping tells it.
 edit_sql() {
@@ -224,7 +233,7 @@ case $TOOLEXEC_IMPORTPATH in database/sql | runtime | internal/sync | syscall | 
 		esac
 		case $TOOLEXEC_IMPORTPATH/$file in
 		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
-			database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+			database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/${argument##*/}:1"

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -155,14 +156,44 @@ func TestFirstStageThatWasNeverFullIsEmptiedOrCounted(t *testing.T) {
 }
 
 func TestLoopThatCountsItsTicksCallsNoSoonerThanItsTime(t *testing.T) {
-	bug := testenv.KnownBug(t, "J381")
 	u := newUpstream(t)
 	fn, module := u.function(t, "basket after four ticks")
 	fn.Grace = 8 * time.Second // the call waits for 70% of it
 	clone := newSubject(t, fn, module).clone(t)
 	get(t, clone, "/basket?buyer=ann")
-	if stop(t, clone); len(u.takeBuyers()) > 0 {
-		bug.Errorf("a call that was four minutes away was made as the life ended")
+	if cutOff := stop(t, clone); len(u.takeBuyers()) > 0 {
+		t.Errorf("a call that was four minutes away was made as the life ended")
+	} else if !strings.Contains(cutOff, "some ticks after the grace") {
+		t.Errorf("%q was cut off", cutOff)
+	}
+}
+
+func TestLaterRoundsSendWhatIsDueWithinTheGrace(t *testing.T) {
+	for _, kind := range []string{"basket after four quick ticks", "basket of some age, seldom looked at"} {
+		t.Run(kind, func(t *testing.T) {
+			u := newUpstream(t)
+			fn, module := u.function(t, kind)
+			fn.Grace = 5 * time.Second
+			clone := newSubject(t, fn, module).clone(t)
+			get(t, clone, "/basket?buyer=ann")
+			if cutOff, got := stop(t, clone), u.takeBuyers(); len(got) != 1 || cutOff != "" {
+				t.Errorf("the upstream heard of %q, and %q was cut off", got, cutOff)
+			}
+		})
+	}
+}
+
+func TestLifeWhoseCountingLoopsHoldNothingIsRebornInPlace(t *testing.T) {
+	clone := newUpstream(t).subject(t, "loops of three paces").clone(t)
+	if wearOut(t, clone); poll.Closed(clone.Retiring()) {
+		t.Errorf("it asked to be replaced, and says that %q is cut off", stop(t, clone))
+	}
+}
+
+func TestLastRoundOfALoopThatCountsItsTicksCallsNoSoonerThanItsTime(t *testing.T) {
+	bug := testenv.KnownBug(t, "J381")
+	if got, _ := lifeOfBuyers(t, "basket after a tick", "/basket", 1); len(got) > 0 {
+		bug.Errorf("a call that was a minute away was made as the life ended")
 	}
 }
 

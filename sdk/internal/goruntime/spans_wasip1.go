@@ -15,3 +15,8 @@ var WatchSpan func(end time.Time, span time.Duration)
 //
 //go:linkname WatchUnix time.watchUnix
 var WatchUnix func()
+
+// WatchClock is the same for time.Now and Since, and for Time.After, Before, Compare, IsZero and UnixNano.
+//
+//go:linkname WatchClock time.watchClock
+var WatchClock func()

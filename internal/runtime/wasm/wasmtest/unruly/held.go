@@ -49,6 +49,24 @@ func sendAtAge(url string, age time.Duration) {
 	})
 }
 
+// sendAfterTicks empties the basket on so many ticks after it was filled.
+func sendAfterTicks(url string, ticks int, period time.Duration) {
+	every(period, func() {
+		if !basketIsEmpty() {
+			log.Print("ticks left: ", ticks)
+			if ticks--; ticks == 0 {
+				sendFromBasket(url, 100)
+			}
+		}
+	})
+}
+
+func basketIsEmpty() bool {
+	basket.Lock()
+	defer basket.Unlock()
+	return len(basket.buyers) == 0
+}
+
 func emptyBasket() (buyers []string) {
 	basket.Lock()
 	defer basket.Unlock()
@@ -132,18 +150,23 @@ var basketLoops = map[string]func(url string){
 	"hourly basket in a heartbeat": func(url string) {
 		every(time.Hour, func() { call(url + "?buyers=" + strings.Join(append(emptyBasket(), stamp()), ",")) })
 	},
-	"basket after four ticks": func(url string) {
-		ticks := 0
+	"basket after a tick":           func(url string) { sendAfterTicks(url, 1, time.Minute) },
+	"basket after four ticks":       func(url string) { sendAfterTicks(url, 4, time.Minute) },
+	"basket after four quick ticks": func(url string) { sendAfterTicks(url, 4, time.Second) },
+	"basket of some age, seldom looked at": func(url string) {
+		var began time.Time
 		every(time.Minute, func() {
-			basket.Lock()
-			empty := len(basket.buyers) == 0
-			basket.Unlock()
-			if !empty {
-				if ticks++; ticks == 4 {
-					sendFromBasket(url, 100)
-				}
+			if basketIsEmpty() || began.IsZero() {
+				began = time.Now()
+			} else if time.Now().After(began.Add(time.Second)) {
+				sendFromBasket(url, 100)
 			}
 		})
+	},
+	"loops of three paces": func(url string) {
+		for _, pace := range []time.Duration{period, 5 * time.Second, time.Minute} {
+			sendAfterTicks(url, 4, pace)
+		}
 	},
 	"claims that a hook completes": func(url string) {
 		every(time.Minute, func() {
