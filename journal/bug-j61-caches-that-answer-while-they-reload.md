@@ -35,3 +35,6 @@ A token must now have `token_type` or `expires_in` too, or nothing else. By read
 
 **Fourth reading.** Run, and that rule had broken harmless logins: behind `{"access_token":…,"refresh_token":…}` a new life's first request failed, though no price had changed.
 An answer that has only a token's usual fields is a token again (`TestTokensAreToldFromSettings`, seen to fail). By reading, one with other fields and neither `token_type` nor `expires_in` still counts as data, as in J350.
+
+**Fifth reading.** Ran that rule on more answers, and broke it three ways. A list of valid keys, `[{"access_token":…,"scope":…},…]`, passed for a token, so a cache of them was never out of date. So did settings with a space before one colon.
+And a token with a space before each colon, as Jackson prints it, counted as data. A list is now data, and spaces are left out (four more cases in `TestTokensAreToldFromSettings`, seen to fail). By reading, a lone token that the function checks buyers against still passes.

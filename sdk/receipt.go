@@ -10,11 +10,15 @@ import (
 // acknowledgements are the letters of answers that only say that a call has arrived.
 var acknowledgements = []string{"", "ok", "success", "accepted", "oktrue", "successtrue", "statusok", "statussuccess", "statusaccepted"}
 
-// isToken reports whether an answer is OAuth's. Settings may have a token among their data.
+// isToken reports whether an answer is OAuth's. Settings may have a token among their data, and a list is of those that are valid.
 func isToken(body []byte) bool {
 	const mostBytes = 16 << 10
 	has := func(text string) bool { return bytes.Contains(body, []byte(text)) }
-	return len(body) <= mostBytes && has(`"access_token"`) && (has(`"token_type"`) || has(`"expires_in"`) || !has(",") || hasOnlyTokenFields(body))
+	if len(body) > mostBytes || !has(`"access_token"`) {
+		return false
+	}
+	body = bytes.Join(bytes.Fields(body), nil)
+	return body[0] != '[' && (has(`"token_type"`) || has(`"expires_in"`) || !has(",") || hasOnlyTokenFields(body))
 }
 
 func hasOnlyTokenFields(body []byte) bool {
