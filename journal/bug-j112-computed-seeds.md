@@ -41,3 +41,10 @@ and a small seed that no start reached is kept (`TestRefreshThatWritesIsRunOnce`
 **What is left** (`TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone`). A large seed is still renewed in those two cases, with a warning. The record cannot tell it from one that is made of a sequence's next number, and to keep that would repeat codes.
 
 **Third reading.** Only read. A refresh hook whose `GET` has an effect is still run twice if it then seeds a generator with a constant; nothing else was found.
+
+**Third fix.** Where no second start reaches a large seed, the start is rehearsed once more, with other data in every answer: each word of an HTTP body or header, and each column of a row. A seed that still comes up is made of none of them, and is kept with no warning.
+`TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone` was an expected failure; `TestRefreshThatWritesIsRunOnce` and `TestSeedAfterAQueryOfAProgramThatStartsOnlyOnceIsKeptUnlessItIsTheResult` have the other ways there.
+With the answers left as they were, `TestSeedFromAnAnswerToAProgramThatStartsOnlyOnceIsRenewed` and the latter failed, as they should. It costs one more rehearsal in those cases. By reading, a seed that is made only of an answer's length, status, keys or number of rows is now kept.
+
+**What is left now** (`TestSeedFromAConstantAnswerToAProgramThatStartsOnlyOnceIsLeftAlone`, an expected failure). A seed that is made of an answer is renewed, with the warning: the one answer that can be had may be a constant or a sequence's next number, and the program is the same.
+By reading, so is any seed of a program that gives up on the altered data, or that comes after rows which arrived in pieces. G1's fix stays, since repeated ticket codes are worse.

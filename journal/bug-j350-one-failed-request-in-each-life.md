@@ -4,7 +4,7 @@
 
 **Cause.** That is how G11's fix keeps the deploy's price from them. The reload starts only inside a request, which may have read the cache by then.
 
-**Why it stays.** This was argued, and no code was tried. A life could be right only by running the reload before it serves, or the request twice.
+**Why it stays.** A life could be right only by running the reload before it serves, or the request twice.
 That shop's sample never reaches the cache, so a deploy does not see the reload. Nor could one be started apart from its handler, whose lock or flag it may release.
 A second run repeats what the first left in memory, and a handler that queues an order under a lock cannot be told from one that only reads.
 
@@ -13,3 +13,7 @@ A second run repeats what the first left in memory, and a handler that queues an
 **Tests.** `TestRequestThatOvertakesTheFirstReloadIsAnswered`, an expected failure, and `TestCallsBesideARequestThatReloadNoCacheFailNoRequest`.
 
 **Second reading.** Only read, and nothing was found.
+
+**Tried.** The narrowest second run was written and run: only for a `GET` whose first run had made no call. It answered the expected failure's request, and sold one order twice in a handler that queues it under a lock
+(`TestOrderThatIsQueuedBesideTheFirstReloadIsSoldOnce`, which stays). That handler and one that reads its cache under a lock both take a lock, start the same read and make no call, so the change was dropped.
+G11's fix stays: a 502 that says why is better than the deploy's price, which one buyer in ten got with no sign.

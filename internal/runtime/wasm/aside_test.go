@@ -27,6 +27,8 @@ func (b *backOffice) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"access_token":"%d"}`, b.serial.Add(1))
 	case path == "/count", path == "/stock":
 		fmt.Fprint(w, b.serial.Add(1))
+	case path == "/show":
+		fmt.Fprint(w, "the encore")
 	case path == "/sell":
 		fmt.Fprint(w, b.sold.Add(1))
 	case path == "/ok" && b.metricsAreDown.Load(), path == "/once" && b.registered.Add(1) > 1:
@@ -97,6 +99,15 @@ func TestRequestThatOvertakesTheFirstReloadIsAnswered(t *testing.T) {
 	}
 }
 
+func TestOrderThatIsQueuedBesideTheFirstReloadIsSoldOnce(t *testing.T) {
+	s, office := newUpstream(t).deployAside(t, "order under a lock beside a reload", false)
+	clone := s.clone(t)
+	_, _ = wasmtest.Get(clone, "/aside") // it may fail
+	if stop(t, clone); office.sold.Load() != 1 {
+		t.Errorf("one request sold %d", office.sold.Load())
+	}
+}
+
 func wantSeatsOfASmallSeed(t *testing.T, got []string) {
 	t.Helper()
 	if want := fmt.Sprint(rand.NewPCG(42, 1).Uint64()); !slices.Equal(got, []string{want, want}) {
@@ -110,18 +121,52 @@ func TestSmallSeedOfAProgramThatStartsOnlyOnceIsLeftAlone(t *testing.T) {
 	wantSeatsOfASmallSeed(t, u.seatsOf(t, s))
 }
 
-func TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone(t *testing.T) {
-	bug := testenv.KnownBug(t, "J112")
+func seatsBeside(t *testing.T, kind string) []string {
 	u := newUpstream(t)
-	s, _ := u.deployAside(t, "large seed after a registration", false)
-	if got := u.seatsOf(t, s); got[0] != got[1] {
+	s, _ := u.deployAside(t, kind, false)
+	return u.seatsOf(t, s)
+}
+
+func TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone(t *testing.T) {
+	for _, kind := range []string{"large seed after a registration", "large seed after a login"} {
+		t.Run(kind, func(t *testing.T) { wantSeatsOf(t, "the encore", seatsBeside(t, kind)) })
+	}
+}
+
+func TestSeedFromAnAnswerToAProgramThatStartsOnlyOnceIsRenewed(t *testing.T) {
+	for _, kind := range []string{"seed from a serial number", "seed from a token", "seed from a header"} {
+		t.Run(kind, func(t *testing.T) { wantOtherSeats(t, seatsBeside(t, kind)) })
+	}
+}
+
+func TestSeedFromAConstantAnswerToAProgramThatStartsOnlyOnceIsLeftAlone(t *testing.T) {
+	bug := testenv.KnownBug(t, "J112")
+	if got := seatsBeside(t, "seed from a constant answer"); got[0] != got[1] {
 		bug.Errorf("clones drew %s", got)
 	}
 }
 
-func TestRefreshThatWritesIsRunOnce(t *testing.T) {
+func TestSeedAfterAQueryOfAProgramThatStartsOnlyOnceIsKeptUnlessItIsTheResult(t *testing.T) {
+	r := startCallerRig(t)
+	for seed, kept := range map[string]bool{"constant": true, "result": false} {
+		clone, err := r.deploy(t, r.function("SEED", seed))
+		var drawn [2]string
+		for i := 0; i < len(drawn) && err == nil; i++ {
+			var instance runtime.Instance
+			if instance, err = clone(); err == nil {
+				drawn[i] = get(t, instance, "/draw")
+			}
+		}
+		if err != nil || (drawn[0] == drawn[1]) != kept {
+			t.Errorf("%s: clones drew %s, and the error is %v", seed, drawn, err)
+		}
+	}
+}
+
+// seatsAfterARefresh also checks that the hook's write is made once.
+func seatsAfterARefresh(t *testing.T, kind string) []string {
 	u := newUpstream(t)
-	s, office := u.deployAside(t, "seed after a refresh's write", false)
+	s, office := u.deployAside(t, kind, false)
 	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, func(string) {})
 	if err != nil {
 		t.Fatal(err)
@@ -130,5 +175,10 @@ func TestRefreshThatWritesIsRunOnce(t *testing.T) {
 	if n := office.sold.Load(); n != 1 {
 		t.Errorf("the hook's write was made %d times", n)
 	}
-	wantSeatsOfASmallSeed(t, u.seatsOf(t, subject{s.fn, imagetest.New(t, contents)}))
+	return u.seatsOf(t, subject{s.fn, imagetest.New(t, contents)})
+}
+
+func TestRefreshThatWritesIsRunOnce(t *testing.T) {
+	wantSeatsOfASmallSeed(t, seatsAfterARefresh(t, "seed after a refresh's write"))
+	wantSeatsOf(t, "the encore", seatsAfterARefresh(t, "large seed after a refresh's write"))
 }

@@ -3,7 +3,7 @@
 // START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
 // steps with "|" between them: URLs to get, each perhaps with a header's name and
 // value after spaces, or else statements. SHOP is the URL of a price, and makes it the shop in shop.go.
-// BATCHES and LOCKED make it one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn.
+// BATCHES and LOCKED make it one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn, and SEED newLottery.
 package main
 
 import (
@@ -80,6 +80,8 @@ func init() {
 		sdk.Handle(newCache(os.Getenv("CACHE")))
 	} else if os.Getenv("BATCHES") != "" {
 		sdk.Handle(newBatchingShop())
+	} else if seed := os.Getenv("SEED"); seed != "" {
+		sdk.Handle(newLottery(seed))
 	} else if os.Getenv("LOCKED") != "" {
 		sdk.Handle(newLockedShop())
 	} else {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"context"
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -43,8 +45,37 @@ var asides = map[string]aside{
 			both.Wait()
 		},
 	},
+	"order under a lock beside a reload": {
+		func(url string) {
+			call(url + "/stock")
+			sdk.OnFlush(func(context.Context) {
+				for range emptyBasket() {
+					post(url + "/sell")
+				}
+			})
+		},
+		func(url string) { addToBasket("ann"); go call(url + "/stock") },
+	},
 	"seed after a registration":       {start: func(url string) { register(url); seatMap = rand.NewPCG(42, 1) }},
 	"large seed after a registration": {start: func(url string) { register(url); seedWith("the encore") }},
+	"large seed after a login": {start: func(url string) {
+		register(url)
+		if !strings.HasPrefix(read(url+"/token"), `{"access_token":"`) {
+			panic("there is no token")
+		}
+		seedWith("the encore")
+	}},
+	"seed from a constant answer": {start: func(url string) { register(url); seedWith(read(url + "/show")) }},
+	"seed from a serial number":   {start: func(url string) { register(url); seedWith(read(url + "/count")) }},
+	"seed from a token":           {start: func(url string) { register(url); seedWith(read(url + "/token")) }},
+	"seed from a header": {start: func(url string) {
+		register(url)
+		response, _ := http.Head(url)
+		seedWith(response.Header.Get("Date"))
+	}},
+	"large seed after a refresh's write": {start: func(url string) {
+		sdk.OnRefresh(func([]byte) error { post(url + "/sell"); seedWith("the encore"); return nil })
+	}},
 	"seed after a refresh's write": {start: func(url string) {
 		sdk.OnRefresh(func([]byte) error { post(url + "/sell"); seatMap = rand.NewPCG(42, 1); return nil })
 	}},

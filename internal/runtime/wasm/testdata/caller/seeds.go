@@ -1,0 +1,27 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+)
+
+// newLottery can start only once. Then it takes a number, and its generator's seed is a "constant" or that "result".
+func newLottery(seed string) http.Handler {
+	if _, err := db.Exec("CREATE TABLE lottery_" + seed + " ()"); err != nil {
+		panic(err)
+	}
+	var number uint64
+	if err := db.QueryRow("SELECT nextval('tries') + $1", 1<<40).Scan(&number); err != nil {
+		panic(err)
+	}
+	if seed == "constant" {
+		number = 20270105
+	}
+	generator := rand.NewPCG(number, 1)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/draw" {
+			fmt.Fprint(w, generator.Uint64())
+		}
+	})
+}
