@@ -154,7 +154,7 @@ func (c *catchUp) noteUnix() { c.appoint(0, goruntime.Never) }
 
 func (c *catchUp) appoint(from, to int64) {
 	const mostAppointments = 256
-	caller, _, _, _ := runtime.Caller(3)
+	caller, _, _, _ := runtime.Caller(4)
 	name := runtime.FuncForPC(caller).Name()
 	for _, prefix := range []string{"time.", "context.", "net/http.", sdkPath} {
 		if strings.HasPrefix(name, prefix) {

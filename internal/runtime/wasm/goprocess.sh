@@ -118,16 +118,24 @@ edit_once() {
 # A timer does not show whether it is for a length or a time. Asking how far off a time is does, or for a Unix time.
 # A loop that never looks at the clock may count its ticks.
 edit_time() {
-	looks='& if watchClock != nil { watchClock() }'
-	change -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { watchSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
-		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { watchSpan(t, d) }; return d }; func until(t Time) Duration {/' \
-		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { watchUnix() }/' \
+	looks='& if watchClock != nil { tellOfClock() }'
+	change -e 's/^func (t Time) Sub(u Time) Duration {$/& d := t.sub(u); if watchSpan != nil { tellOfSpan(t, d) }; return d }; func (t Time) sub(u Time) Duration {/' \
+		-e 's/^func Until(t Time) Duration {$/& d := until(t); if watchSpan != nil { tellOfSpan(t, d) }; return d }; func until(t Time) Duration {/' \
+		-e 's/^func (t Time) Unix\(Milli\)\{0,1\}() int64 {$/& if watchUnix != nil { tellOfUnix() }/' \
 		-e "s/^func Now() Time {\$/$looks; return unwatchedNow() }; func unwatchedNow() Time {/" -e "s/^func Since(.*{\$/$looks/" \
 		-e "s/^func (t Time) After(.*{\$/$looks/" -e "s/^func (t Time) Before(.*{\$/$looks/" -e "s/^func (t Time) Compare(.*{\$/$looks/" \
 		-e "s/^func (t Time) IsZero(.*{\$/$looks/" -e "s/^func (t Time) UnixNano(.*{\$/$looks/" "$1"
-	echo 'var watchClock func()'
-	echo 'var watchUnix func()'
-	echo 'var watchSpan func(end Time, span Duration)'
+	# The calls through these pointers keep to functions of their own, which findKeepers knows.
+	cat <<-'END'
+		var watchClock, watchUnix func()
+		var watchSpan func(end Time, span Duration)
+		//go:noinline
+		func tellOfClock() { watchClock() }
+		//go:noinline
+		func tellOfUnix() { watchUnix() }
+		//go:noinline
+		func tellOfSpan(end Time, span Duration) { watchSpan(end, span) }
+	END
 }
 
 # The scheduler stamps a tick, and not the program.

@@ -72,6 +72,14 @@ func TestJobThatOnlySharesALockIsNeitherRunNorCounted(t *testing.T) {
 	}
 }
 
+func TestTotalThatLooksAtTheClockIsNotCounted(t *testing.T) {
+	for _, kind := range []string{"worker that notes the time", "worker that adds up times"} {
+		if _, cutOff := lifeOfBuyers(t, kind, "/order", 3); cutOff != "" {
+			t.Errorf("%s: %q was cut off", kind, cutOff)
+		}
+	}
+}
+
 func TestTotalThatIsKeptThroughAHelperIsNotCounted(t *testing.T) {
 	bug := testenv.KnownBug(t, "J320")
 	if _, cutOff := lifeOfBuyers(t, "worker that adds up through a helper", "/order", 3); cutOff != "" {

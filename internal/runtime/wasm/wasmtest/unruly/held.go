@@ -294,6 +294,22 @@ var passers = map[string]func(url string){
 			}
 		}()
 	},
+	"worker that notes the time": func(string) {
+		go func() {
+			seen := map[string]time.Time{}
+			for buyer := range orders {
+				seen[buyer] = time.Now()
+			}
+		}()
+	},
+	"worker that adds up times": func(string) {
+		go func() {
+			began, waits := time.Now(), map[int64]time.Duration{}
+			for range orders {
+				waits[time.Now().Unix()] += time.Since(began)
+			}
+		}()
+	},
 	"worker that adds up through a helper": func(string) { forEachOrder(func(string) { buffered++ }) },
 	"worker with an unread result": func(url string) {
 		forEachOrder(func(buyer string) { make(chan error, 1) <- nil; call(url + "?buyers=" + buyer) })
