@@ -17,3 +17,6 @@ By reading, any call still waits for its time, so a reload or a flush hook that 
 **Second reading.** The page had said that no code was tried. The fix above is the second reader's, and nobody else has tried to break it.
 
 **Third reading.** Ran a poller that sleeps between two calls, and a job that sleeps before it sends, and read the clock's code: no skipped wait let a call leave early, and a rebirth sets the clock anew. Extra rounds can ([J381](bug-j381-loop-that-counts-its-ticks.md)).
+
+**Why the rest stays.** No more code was tried. A janitor that drops old entries and a loop that moves old holds to another loop's queue both tick, look at the clock and take a lock, so to excuse the one would lose the other's work unseen.
+G17's fix stays, since a false count and a late end are better than a payment that is never captured.

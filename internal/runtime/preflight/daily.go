@@ -19,7 +19,7 @@ import (
 // HalfADay is how far those timers move.
 const HalfADay = 12 * time.Hour
 
-// A Spell is a stretch in which a frequent loop calls at least once. Two of them are well short of HalfADay.
+// A Spell is a stretch in which a frequent loop calls at least once. Two of them are well short of the hours between two starts.
 const Spell = 125 * time.Minute
 
 // A CallSet counts the calls of each kind. The zero value is empty.

@@ -108,7 +108,7 @@ func (w *warmup) compareWithHalfADay(answers *transcript, step time.Duration, ro
 }
 
 // checkFrequentLoops excuses the loops that need the date to move, but call all day long. A daily job that tries again
-// after a trial's failures looks the same from its time on. But that time cannot be just after each of two starts that are half a day apart.
+// after a trial's failures looks the same from its time on. But that time cannot be just after each of two starts that are hours apart.
 func (w *warmup) checkFrequentLoops(answers *transcript) error {
 	refusal := w.days.Check(w.fn)
 	if refusal == nil {
@@ -117,8 +117,8 @@ func (w *warmup) checkFrequentLoops(answers *transcript) error {
 	if w.goThroughTwoSpells(w, 0, answers) != nil || w.days.Check(w.fn) != nil {
 		return cmp.Or(context.Cause(w.ctx), w.days.Check(w.fn), refusal)
 	}
-	// The other start is earlier, or a job would be overdue in it by the recorded answers.
-	const shift = -preflight.HalfADay
+	// The other start is earlier, or a job would be overdue in it by the recorded answers. A job that runs twice a day has no time that fits both.
+	const shift = -9 * time.Hour
 	var err error
 	if w.rehearsal == nil {
 		w.rehearsal, err = w.startAgain(func(other *warmup, in *instance) error {
