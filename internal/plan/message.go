@@ -190,6 +190,8 @@ type SiteReport struct {
 	Unreachable []string `cbor:",omitempty"`
 	Functions   []SiteSummary
 	Catalog     CatalogVersion `cbor:",omitzero"` // the planner's own
+	// Behind says that the planner cannot catch up with a newer one.
+	Behind bool `cbor:",omitempty"`
 }
 
 // A SiteSummary is one function's state in one site.
@@ -271,10 +273,11 @@ type SitePlan struct {
 
 // A Probe asks whether a node is there, or is its answer.
 type Probe struct {
-	For    Role
-	SentAt time.Duration // on the asker's clock
-	Answer bool
-	Timed  bool // the connection was open already, so the round trip counts
+	For     Role
+	SentAt  time.Duration // on the asker's clock
+	Answer  bool
+	Timed   bool           // the connection was open already, so the round trip counts
+	Catalog CatalogVersion `cbor:",omitzero"` // the asker's, if it seeks a planner or a lead
 }
 
 // A Role is what a probe is looking for.

@@ -227,12 +227,12 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 	site := a.fleet.SiteOf(from.node)
 	switch {
 	case !a.fleet.Has(from.node):
-	case a.lag.behind(now) && from.node != a.self && (m.Report != nil || m.SiteReport != nil):
+	case m.Report != nil && !a.admits(now, from, m.Report.Catalog):
+	case m.SiteReport != nil && !a.admits(now, from, m.SiteReport.Catalog):
 	case m.Report != nil && site == a.site && a.Planner() == a.self:
 		if a.planner == nil {
 			a.planner = newPlanner(a, now)
 		}
-		a.lag.hear(now, m.Report.Catalog)
 		a.learn(now, m.Report.Holds)
 		a.planner.hearReport(now, from, m.Report)
 	case m.Orders != nil:
@@ -242,7 +242,6 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 		if a.lead == nil {
 			a.lead = newLead(a, now)
 		}
-		a.lag.hear(now, m.SiteReport.Catalog)
 		a.learn(now, m.SiteReport.Holds)
 		a.lead.hearReport(now, from, site, m.SiteReport)
 	case m.Plan != nil && a.planner != nil:
@@ -255,6 +254,10 @@ func (a *Agent) receive(now time.Duration, from sender, m *plan.Message) {
 	}
 }
 
+func (a *Agent) admits(now time.Duration, from sender, theirs plan.CatalogVersion) bool {
+	return from.node == a.self || a.lag.admit(now, theirs)
+}
+
 // Take returns the actions gathered since the last call.
 func (a *Agent) Take() Actions {
 	out := a.out
@@ -264,7 +267,7 @@ func (a *Agent) Take() Actions {
 
 func (a *Agent) hearProbe(now time.Duration, from sender, site string, probe plan.Probe) {
 	switch {
-	case !probe.Answer && (probe.For == plan.Planner || probe.For == plan.Lead) && a.lag.behind(now):
+	case !probe.Answer && (probe.For == plan.Planner || probe.For == plan.Lead) && !a.admits(now, from, probe.Catalog):
 	case !probe.Answer:
 		// A node that follows another planner would drop the asker's reports.
 		if probe.For != plan.Planner || a.Planner() == a.self || a.member.uplink.Searching() {

@@ -126,11 +126,11 @@ func adviceOnly(plans []plan.SitePlan) []plan.SitePlan {
 	return advice
 }
 
-// chooseSites picks one planner to speak for each site: the one that is on
-// time, and among those the one that the most nodes follow.
+// chooseSites picks one planner to speak for each site: one that is not behind, among
+// those one that is on time, and among those the one that the most nodes follow.
 func (l *lead) chooseSites(now time.Duration) {
 	standing := func(p *plannerState) int {
-		return p.Report.Nodes * (1 + 1000*btoi(now < p.heardAt+p.Report.Next+tuning.SiteSlack))
+		return btoi(!p.Report.Behind)<<30 + p.Report.Nodes*(1+1000*btoi(now < p.heardAt+p.Report.Next+tuning.SiteSlack))
 	}
 	var sites []*fleet.Site
 	var speaker *plannerState

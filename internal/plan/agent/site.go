@@ -143,11 +143,9 @@ func (p *planner) step(now time.Duration) {
 }
 
 func (p *planner) reportToLead(now, period time.Duration, nodes int, summaries []plan.SiteSummary) {
-	if p.reporting.ran(now, period); p.lag.behind(now) {
-		return // it must not speak for the site
-	}
+	p.reporting.ran(now, period)
 	p.uplink.report(now, &plan.Message{SiteReport: &plan.SiteReport{
-		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own,
+		Beat: p.holds.beat(now, period, p.leadStamp), Nodes: nodes, Catalog: p.lag.own, Behind: p.lag.behind(now),
 		RoundTrips: p.distances.news(now), Unreachable: p.distances.unreachable, Functions: summaries,
 	}})
 }

@@ -59,7 +59,7 @@ func (u *uplink) advance(now time.Duration) (changed bool) {
 }
 
 func (u *uplink) probe(now time.Duration, node string, via ...string) {
-	u.agent.send(now, node, &plan.Message{Probe: &plan.Probe{For: u.role}}, via...)
+	u.agent.send(now, node, &plan.Message{Probe: &plan.Probe{For: u.role, Catalog: u.agent.lag.own}}, via...)
 }
 
 func (u *uplink) probeThrough(now time.Duration, index int, node string) (sent bool) {
