@@ -39,6 +39,7 @@ type function struct {
 type snapshot struct {
 	imageSize
 	id       string
+	version  int
 	fn       *function
 	storedOn []string
 
@@ -50,7 +51,7 @@ func (f *function) newSnapshot() *snapshot {
 	w := f.world
 	f.versions++
 	s := &snapshot{
-		imageSize: w.Costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), fn: f,
+		imageSize: w.Costs.sizeOf(f.Function), id: fmt.Sprint(f.Name, "-", f.versions), version: f.versions, fn: f,
 		intoSite: make([]float64, len(w.sites)), outOfNode: make([]float64, len(w.machines)),
 	}
 	w.snapshots = append(w.snapshots, s)
@@ -69,6 +70,7 @@ func (f *function) setRecord(s *snapshot, storedOn ...*machine) {
 	}
 	announced := f.world.Policy.Announced(f.world.Scenario, slices.Index(f.world.functions, f))
 	f.record.Min, f.record.Staged = announced, announced
+	f.world.ledger.revision++
 	f.world.notifyAll()
 }
 
@@ -92,7 +94,9 @@ func (w *world) copyTime(s *snapshot) time.Duration {
 }
 
 // publish deploys the function with new data. Storing is a delay here, and uses
-// no link: the real path has tests of its own.
+// no link: the real path has tests of its own. As in Catalog.PublishSince, it is refused
+// once a later one has been published. The catalog refuses it after an earlier one that ended
+// meanwhile too; here it goes on, so that releases can come as fast as a scenario asks.
 func (w *world) publish(f *function) {
 	n, began := w.firstRunning(), w.now-w.zero
 	failed := func(why string) { w.note("the publish of %s at %v failed: %s", f.Name, began, why) }
@@ -108,7 +112,16 @@ func (w *world) publish(f *function) {
 			return
 		}
 		n.stored, second.stored = append(n.stored, s), append(second.stored, s)
-		n.transact(func() { f.setRecord(s, n.machine, second) }, func() {
+		overtaken := false
+		n.transact(func() {
+			if overtaken = f.published.version > s.version; !overtaken {
+				f.setRecord(s, n.machine, second)
+			}
+		}, func() {
+			if overtaken {
+				failed("a later one had overtaken it")
+				return
+			}
 			w.note("the publish of %s at %v ended at %.1f s, on %s and %s", f.Name, began, (w.now - w.zero).Seconds(), n.name, second.name)
 			w.stageAll()
 		})

@@ -29,6 +29,7 @@ type ledger struct {
 	leaderLife int
 	ledUntil   time.Duration // when the leader last had a quorum
 	busyUntil  time.Duration
+	revision   int64 // of the last change to a function's record
 	parcelIDs  int
 	requests   []*scaleRequest
 }

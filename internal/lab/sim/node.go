@@ -47,6 +47,7 @@ type node struct {
 	deployments      []*deployment // in the scenario's order
 	watches          []*watch
 	knownRequests    int // of the ledger's
+	catalogRevision  int64
 	syncing          bool
 	freeRoom         int
 	blankAt          []time.Duration // when each waiting process is ready
@@ -183,6 +184,7 @@ func (n *node) syncCatalog() {
 			n.agent.Stir(n.age())
 		}
 	}
+	n.catalogRevision = n.ledger.revision
 	n.agent.SetFleet(n.fleet)
 	n.agent.SetFunctions(planned)
 	n.syncImages()
@@ -250,6 +252,7 @@ func (d *deployment) paceImage() {
 func (n *node) observe() plan.Observation {
 	n.syncImages()
 	seen := plan.Observation{Functions: make([]plan.Local, len(n.deployments)), StandbyBytes: n.standbyBytes(), Draining: n.phase >= replacing}
+	seen.Catalog.Revision, seen.Reached, seen.Offline = n.catalogRevision, n.catalogRevision, !n.reachesLedger(n.machine)
 	for i, d := range n.deployments {
 		serving := d.source.snapshot != nil
 		d.use.Observe(n.age(), len(d.instances) > 0, d.fn.record.Idle)

@@ -92,7 +92,7 @@ func TestRandomReleaseSchedules(t *testing.T) {
 		"a revision that made way":     retiredFor("no memory for its image"),
 		"a revision that went overdue": retiredFor("replaced too long ago"),
 	}
-	trySchedules(t, wanted, func(seed uint64, met map[string]bool) {
+	try := func(seed uint64, met map[string]bool) {
 		since, overdue := map[spell]time.Duration{}, ""
 		var cutOff *machine
 		watch := func(w *world) bool {
@@ -124,7 +124,39 @@ func TestRandomReleaseSchedules(t *testing.T) {
 			}
 			return found
 		})
-	})
+	}
+	trySchedules(t, wanted, try)
+	try(4208772, map[string]bool{}) // two publishes wait for the ledger while ten later ones end
+}
+
+// A planner, or the lead, hears of a release neither from the ledger nor from a peer. Its
+// small messages still pass. All other nodes must come to run that release.
+func TestFleetTakesAReleaseThatItsPlannerCannotHearOf(t *testing.T) {
+	for _, sites := range []string{"[4]", "[3, 3]", "[3, 2, 2]"} {
+		for stale := range 4 {
+			w := sale{sites: sites, quota: 32, start: "instances: 16, where: spread", calm: 300, peak: 300}.world(t)
+			if err := w.play(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			f, deaf := w.functions[0], w.machines[stale]
+			w.scale(&scaleRequest{fn: f, instances: 16}, forGood)
+			w.advance(w.now + 5*time.Second)
+			deaf.lacksLedger = true
+			next := f.newSnapshot()
+			homes := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == deaf })[:2]
+			for _, m := range homes {
+				m.stored = append(m.stored, next)
+			}
+			f.setRecord(next, homes...)
+			w.advance(w.now + takeover.Limit/2)
+			for n := range w.nodes {
+				old := func(in *instance) bool { return in.snapshot != next }
+				if n.machine != deaf && slices.ContainsFunc(n.deployments[0].instances, old) {
+					t.Errorf("in %s with %s behind, %s still runs the old release", sites, deaf.name, n.name)
+				}
+			}
+		}
+	}
 }
 
 // A copy takes longer than the gap between two releases.
