@@ -164,6 +164,8 @@ type Outlook struct {
 	// Awaiting says that other rights went out of reach so lately that they may
 	// well come back, or that a node which is Checking may yet add to FleetRoom.
 	Awaiting bool `cbor:",omitempty"`
+	// NoSpare says that the minimum's instances use every right, so none can go to a node that the hold names.
+	NoSpare bool `cbor:",omitempty"`
 	// NoCopy says that none of those nodes has an image to fork or to send.
 	NoCopy bool `cbor:",omitempty"`
 	// Unservable says that for some time they have had no instance, and have

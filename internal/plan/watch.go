@@ -28,7 +28,7 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 	wanted := w.Hold.Instances
 	if o.HoldOrder >= w.Hold.Order {
 		w.outlook = o
-		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) {
+		if o.FleetReady < min(o.FleetHeld, o.FleetRoom) && !o.NoSpare {
 			w.fullSince = 0
 		} else if w.fullSince == 0 {
 			w.fullSince = now
@@ -53,6 +53,8 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		end.Failure = fmt.Sprintf("the reachable nodes have room for only %d instances", o.FleetRoom)
 	case full && o.FleetHeld < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("%d of the quota's %d rights are stranded on unreachable nodes; bring those back, or remove them", w.Quota-o.FleetHeld, w.Quota)
+	case full && o.NoSpare:
+		end.Failure = "the function's `min` uses every right within reach on other nodes; raise the quota, or name no nodes"
 	case now < w.Deadline:
 		return end, false
 	case !seen:

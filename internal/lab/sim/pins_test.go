@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,7 +61,8 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 	}
 	pins := request.hold(w.now).Pinned(func(string) bool { return true })
 	request.done = func(_ int, failure string) {
-		if failure != "" {
+		// With no right to spare an instance would have to end before its successor starts.
+		if failure != "" && (most > least || !strings.Contains(failure, "`min`")) {
 			describe("the request failed: %s", failure)
 		}
 		for _, m := range named {
@@ -72,7 +74,7 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 	w.scale(request, forGood)
 	until := w.now + 30*time.Second
 	w.every(5*time.Millisecond, nil, func() bool {
-		if most >= least+asked && ready() < least && w.now < until { // with fewer rights, one may have to move
+		if ready() < least && w.now < until {
 			describe("only %d were ready meanwhile", ready())
 		}
 		return w.now < until
@@ -90,5 +92,72 @@ func pinAndKill(t *testing.T, r *rand.Rand) (flaw string) {
 	if w.advance(w.now + 20*time.Second); ready() < min(least, left) {
 		describe("after %s died only %d are ready, with %d rights left", victim.name, ready(), left)
 	}
+	return flaw
+}
+
+// Buyers keep every instance busy, and the quota has few rights beyond the minimum. A
+// second request then names other nodes.
+func TestMinimumHoldsWhileNamedNodesTakeOverUnderLoad(t *testing.T) {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seeds/10; seed++ {
+		workers.Go(func() error {
+			if flaw := pinUnderLoad(t, rand.New(rand.NewPCG(seed, 3))); flaw != "" {
+				t.Errorf("seed %d: %s", seed, flaw)
+			}
+			return nil
+		})
+	}
+	workers.Wait()
+}
+
+func pinUnderLoad(t *testing.T, r *rand.Rand) (flaw string) {
+	least, sites := 2+r.IntN(15), pick(r, "[5]", "[3, 3]", "[3, 1, 2]", "[2, 2, 2, 2]")
+	most := least + 1 + r.IntN(3)
+	rate := most * pick(r, 10, 60, 150)
+	w := sale{sites: sites, quota: most, start: "instances: 0, where: spread", calm: rate, peak: rate}.world(t)
+	describe := func(format string, args ...any) {
+		if flaw == "" {
+			flaw = fmt.Sprintf("in %s with min %d, quota %d and %d a second, at %v: ", sites, least, most, rate, w.now-w.zero) + fmt.Sprintf(format, args...)
+		}
+	}
+	asked, ended := 0, 0
+	w.every(5*time.Millisecond, nil, func() bool {
+		if w.now <= w.zero {
+			return true
+		}
+		f, ready := w.functions[0], 0
+		if f.record.Min == 0 {
+			f.record.Min = least
+			w.notifyAll()
+		}
+		for n := range w.nodes {
+			ready += n.deployments[0].ready
+		}
+		if asked > 0 && ready < least {
+			describe("only %d were ready", ready)
+		}
+		if asked == ended && asked < 2 && ready >= least && w.now > w.zero+2*time.Second {
+			request := &scaleRequest{fn: f, instances: 1 + r.IntN(min(8, most))}
+			for _, i := range r.Perm(len(w.machines))[:min(request.instances, 1+r.IntN(3))] {
+				request.nodes = append(request.nodes, w.machines[i].name)
+			}
+			request.done = func(_ int, failure string) {
+				if ended++; failure != "" {
+					describe("the request for %d on %v failed: %s", request.instances, request.nodes, failure)
+				}
+			}
+			asked++
+			w.scale(request, forGood)
+		}
+		return true
+	})
+	if err := w.play(t.Context()); err != nil {
+		return err.Error()
+	}
+	if !w.await(t.Context(), time.Minute, func() bool { return ended == 2 }) {
+		describe("only %d requests ended", ended)
+	}
+	w.advance(w.now + 5*time.Second)
 	return flaw
 }

@@ -93,14 +93,21 @@ func (c *census) divideStaged() {
 
 // planKeeps shares the floor out between the sites. It counts only on instances
 // whose nodes know of the hold, since any others may be ended at any moment.
+// Named nodes keep their instances unasked, so beside them only the minimum is shared out.
 func (c *census) planKeeps(hold plan.Hold) {
-	total := c.fn.Floor(hold)
+	total, named := c.fn.Floor(hold), len(hold.Nodes) > 0
+	if named {
+		total = min(c.fn.Min, c.fn.Quota)
+	}
 	if total == 0 || c.Doubtful || c.outlook.Unconfirmed > 0 {
 		return
 	}
 	stocks := make([]share.Stock, len(c.counted))
 	for i, s := range c.counted {
 		stocks[i] = share.Stock{Planned: s.plan.Outlook.Floor, Lasting: s.Lasting, Kept: s.Kept}
+		if named {
+			stocks[i].Planned = s.Pins.Running + s.plan.Unpinned
+		}
 	}
 	for i, keep := range share.Keep(total, stocks) {
 		c.counted[i].plan.Keep = &keep

@@ -11,18 +11,18 @@ import (
 // dividePins is divideFloor for a hold that names nodes. Each site gets what its named
 // nodes have room for. Whatever part of the function's minimum they do not run goes
 // anywhere: where instances run, then where rights lie, then by room. It yields only
-// the rights that a named node could use at once.
+// the rights that a named node could use at once, and none that its ready instances use.
 func (c *census) dividePins(pins map[string]int) {
 	bySite := map[string]int{}
 	for node, count := range pins {
 		bySite[c.Fleet.SiteOf(node)] += count
 	}
-	running, startable := 0, 0
+	running, startable, unnamed := 0, 0, 0
 	for _, s := range c.counted {
 		s.plan.Outlook.Floor = max(0, bySite[s.name]-s.Pins.Unplaced)
-		running, startable = running+s.Pins.Running, startable+s.Pins.Startable
+		running, startable, unnamed = running+s.Pins.Running, startable+s.Pins.Startable, unnamed+s.unnamed()
 	}
-	rest := min(min(c.fn.Min, c.fn.Quota)-running, c.outlook.FleetHeld-startable)
+	rest := min(min(c.fn.Min, c.fn.Quota)-running, max(unnamed, c.outlook.FleetHeld-startable))
 	if rest <= 0 {
 		return
 	}
@@ -32,6 +32,7 @@ func (c *census) dividePins(pins map[string]int) {
 	})
 	claims := make([]share.Claim, len(sites))
 	for _, tier := range []func(*counted) int{
+		(*counted).unnamed,
 		func(s *counted) int { return s.Live - s.Pins.Running },
 		func(s *counted) int { return s.Limit - s.Pins.Startable },
 		func(s *counted) int { return s.Room },
@@ -43,9 +44,32 @@ func (c *census) dividePins(pins map[string]int) {
 			sites[i].plan.Unpinned = count
 		}
 	}
+	spare := max(0, c.outlook.FleetHeld-running-rest)
+	admitPins(sites, spare)
 	for _, s := range sites {
+		s.plan.Outlook.NoSpare = spare == 0 && unnamed >= rest
 		if s.plan.Outlook.Floor += s.plan.Unpinned; s.plan.Unpinned > 0 {
 			s.plan.Prepare = int(tuning.FloorHeadroom * float64(s.plan.Outlook.Floor))
 		}
+	}
+}
+
+// unnamed is the site's lasting instances that the hold does not name.
+func (s *counted) unnamed() int { return max(0, s.Lasting-s.Pins.Running) }
+
+// admitPins leaves in the floors only as many waiting named instances as the minimum can spare
+// rights for, first where those lie. Each that becomes ready counts for the minimum, and so
+// frees a right for the next.
+func admitPins(sites []*counted, spare int) {
+	waiting := func(s *counted) int { return max(0, s.Pins.Startable-s.Pins.Running) }
+	claims := make([]share.Claim, len(sites))
+	for i, s := range sites {
+		claims[i].Cap = min(waiting(s), max(0, s.Rights-s.Pins.Running-s.plan.Unpinned))
+	}
+	for i, count := range share.Divide(spare, claims) {
+		claims[i] = share.Claim{Floor: count, Cap: waiting(sites[i])}
+	}
+	for i, count := range share.Divide(spare, claims) {
+		sites[i].plan.Outlook.Floor -= waiting(sites[i]) - count
 	}
 }

@@ -100,6 +100,7 @@ func (c *census) surplus() int {
 
 func (c *census) account(s *counted) quota.Account {
 	a := quota.Account{Name: s.name, Held: s.Rights, Used: s.Live, Useful: s.Useful, Room: s.Room}
+	a.First = s.Pins.Running + s.plan.Unpinned // a minimum comes before named nodes that cannot start yet
 	a.Needed = min(s.Room, max(s.plan.Outlook.Floor, s.staged))
 	if c.policy.Automatic() && (s.Useful > 0 || c.imports[s.name] != nil) {
 		a.Needed = min(s.Room, max(a.Needed, s.Want, int(math.Ceil(s.load/tuning.Utilization))))

@@ -85,11 +85,14 @@ func (s *survey) assignInstances() {
 // slow, cannot tell what the fleet can spare.
 func (s *survey) assignKeeps() {
 	advised := s.plan.Keep != nil && s.plan.Outlook.HoldOrder >= s.hold.Order
-	if s.pins != nil && (advised || s.fn.Min == 0) {
-		s.keepPins()
+	switch {
+	case s.pins != nil && s.fn.Min == 0:
+		s.keepPins(0)
 		return
-	}
-	if !advised {
+	case !advised:
+		return
+	case s.pins != nil:
+		s.keepPins(*s.plan.Keep)
 		return
 	}
 	stocks := make([]share.Stock, len(s.members))

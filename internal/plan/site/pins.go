@@ -39,7 +39,7 @@ func (s *survey) startable(n *surveyed) int {
 // keepPins is assignKeeps for a hold that names nodes. Beside the named instances, the
 // site keeps its part of the minimum, in ready ones as far as it can. Those that only
 // demand calls for are not kept, or their rights could never go to a named node.
-func (s *survey) keepPins() {
+func (s *survey) keepPins(minimum int) {
 	claims := make([]share.Claim, len(s.members))
 	for _, tier := range []func(*surveyed) int{
 		func(n *surveyed) int { return min(n.target, n.lasting()) },
@@ -52,8 +52,12 @@ func (s *survey) keepPins() {
 			claims[i].Floor = count
 		}
 	}
+	stocks := make([]share.Stock, len(s.members))
 	for i, n := range s.members {
-		n.keep = new(s.pins[n.Name] + claims[i].Floor)
+		stocks[i] = share.Stock{Planned: min(s.pins[n.Name], n.lasting()) + claims[i].Floor, Lasting: n.lasting(), Kept: n.kept()}
+	}
+	for i, keep := range share.Keep(minimum, stocks) {
+		s.members[i].keep = new(max(keep, s.pins[s.members[i].Name]))
 	}
 }
 
