@@ -13,4 +13,7 @@ others (`plan/agent/witness.go`). `TestAutomaticScaleOutHasAResultThoughItsWitne
 cluster's only site. A write to etcd at the start of every spike would only change the set to a site and two voters. No buyer's answer depends on the report.
 `TestAutomaticScaleOutHasAResultThoughAllWhoKnewOfItDie` is the expected failure.
 
+**A record on disk** was thought through, and not built. A node that comes back later cannot report within the 30 s. Nor can it tell whether a successor or a witness has reported, since events are in memory, so a planner
+that merely restarted would report as failed what its successor had ended as ready. A witness in every site would cost a message between each pair of sites at the start of a spike, and still leave a cluster's only site.
+
 **Second reading.** Ran 270 drawn kills, pauses and cuts on toy fleets of six sites, and no scale-out was left with no result. One more cost was found: a witness whose site is cut off for the whole wait reports a failure beside the true result, as one could before, and now any of three may. It cannot tell that cut from the death of all the others, and its report says that it heard of no result.

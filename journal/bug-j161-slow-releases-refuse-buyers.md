@@ -14,3 +14,6 @@ revision after a `rollback` had withdrawn it, which is a wrong answer in place o
 **Test.** `TestFleetKeepsSellingThoughReleasesOutpaceItsCopies`, an expected failure.
 
 **Second reading.** Only read. The proof covers only a copy that takes longer than the gap between releases plus 40 s. Below that, finishing the copy in hand is untried, not impossible: it would have to be given up after a `rollback`, and kept after an ordinary release.
+
+**What that could gain.** An image is current when its copy begins, so with a release every *g* seconds it may be sold until *g* + 40 s after that. The next is whole two copies after it. A node therefore sells without a gap only if a copy takes at most *g*/2 + 20 s.
+In the test that is 25 s, and 447 MB at 100 Mbit/s take 36 s, so no order of copies would pass it. Copies of between *g* and *g*/2 + 20 s remain untried.

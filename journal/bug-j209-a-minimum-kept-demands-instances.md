@@ -6,7 +6,7 @@
 
 **Fix.** Beside the named instances a site keeps only its part of the minimum, and recalls only from above each node's keep (`plan/site/pins.go`). Sites with no named node now take the same path, and their special case is gone.
 
-**Cost.** As [without load](bug-d5-named-nodes-cancel-the-minimum.md), the minimum dips while a right moves, if the quota has none to spare.
+**Cost.** As [without load](bug-d5-named-nodes-cancel-the-minimum.md), the minimum dipped while a right moved, if the quota had none to spare, until [J540](bug-j540-named-nodes-take-a-minimums-instances.md).
 
 **Tests.** `TestNamedNodeGetsRightsThatAMinimumUsesElsewhere` failed in both runs before the fix. `TestMinimumHoldsWhateverNodesARequestNames` no longer excuses a failed request at a tight quota; 300 seeds of it passed.
 

@@ -230,4 +230,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price (open)
 - [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours (open)
 - [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (open)
-- [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stays behind a catalog that nobody can give it (open)
+- [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody can give it
+- [J540](bug-j540-named-nodes-take-a-minimums-instances.md): a request that named nodes took a function under its `min`

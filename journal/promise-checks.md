@@ -60,7 +60,7 @@ So the machine was starved. Only the fifth began on an idle machine; why two of 
 
 [The promises](../docs/promises.md) at 6e7e29b were compared with those at a99c5b9, and with the list. Three sentences give less than they did.
 
-- A `min` is short of the instances whose rights are on their way to named nodes, if the quota has none to spare. P40 lists no such dip. One instance must end before the other may start, so only breaking the quota or failing the request would avoid it ([J209](bug-j209-a-minimum-kept-demands-instances.md)).
+- A `min` is short of the instances whose rights are on their way to named nodes, if the quota has none to spare. P40 lists no such dip. One instance must end before the other may start, so only breaking the quota or failing the request would avoid it. The request now fails, and the sentence is gone ([J540](bug-j540-named-nodes-take-a-minimums-instances.md)).
 - A lone voter that restarts waits for half of the other nodes. That is [J101](bug-j101-lone-voter-wholly-old.md)'s cost in availability.
 - A dead site's automatic scale-out is reported after 25 to 29 s, and not 25. That is still within P42's 30 s.
 

@@ -42,6 +42,10 @@ can reach them (`TestDeploysTrialsTakeNoRightAndServeNoBuyer`). No process that 
 Counting them would not work. A first deploy has no rights yet, a server's checks need its parent and a clone at once even at a quota of one, and at a full quota each refresh would have to end
 an instance that serves buyers or a hold. What they can cost is bounded otherwise: a node runs one warm-up at a time, with the manifest's limits.
 
+**Is that a weaker promise?** The brief bounds instances. P43 says "processes", and its note faults the documents for not mentioning these, where the same note rules on the other exceptions. What was asked is that we say whether they count, and that none serves a buyer.
+Read as every process, P43 could not be kept together with the others. Take a function whose `min` and quota are 1, and a deploy of code that cannot start. P61 needs a process of that code to be tried. P40 and P6 forbid ending the one instance for a deploy that
+releases nothing. So there are two processes, and one instance. What follows for an operator is that a node needs memory for a warm-up beside its instances, and that a warm-up's calls reach other hosts beside theirs.
+
 ## A kill at each step
 
 | While a node | Test |

@@ -19,7 +19,10 @@ newest request replaces earlier ones, so a total of 0 lets go. However short
 the hold, it lasts until the request has ended.
 
 The command ends within 30 s, even if the node that took the request dies, and
-fails if the total was not reached. Above the quota it fills the quota.`,
+fails if the total was not reached. Above the quota it fills the quota.
+
+Instances of the function's min move to the nodes of --nodes only through a
+spare right, so the request fails if min uses the whole quota elsewhere.`,
 		Example: `  forktree scale checkout 12
   forktree scale checkout 12 --mode lazy --hold 1h
   forktree scale checkout 2 --nodes s0-n1,s1-n1`,
