@@ -18,4 +18,10 @@ The lead's case was never seen to fail on real nodes.
 One whose copies take 8 s gave way and came back for each, 14 changes in a minute, while its site kept at least 5 of 7 instances. A catalog that nobody can copy splits planners off until etcd is back: [J420](bug-j420-behind-a-catalog-that-is-gone.md).
 
 **Release schedules.** Of 10,000 from seed 4200001 at deb17dd, 9,999 passed. Seed 4208772 fails every time, with an old snapshot still running at the check. Its trace shows a fault of the schedule: an early publish ends only at 77.9 s,
-2 s before that check, and the late node runs it by 85 s. The test was left as it is. The model lets that publish replace later ones; whether real nodes would was not looked at. The simulator names no catalog in its reports, so these runs never reach this fix.
+2 s before that check, and the late node runs it by 85 s. The test was left as it is. The model lets that publish replace later ones; whether real nodes would was not looked at. The simulator named no catalog in its reports, so these runs never reached this fix.
+
+**That seed was the model's fault.** Two publishes, begun at 6.8 and 7.5 s on the node that lacked the ledger, were committed at 74 s over ten later ones. A real deploy carries the revision at which it was given, and
+`Catalog.apply` refuses it once another has changed the release (`TestLateCommandUndoesNothing`). The model now refuses a publish that a later one has overtaken. It still accepts one that only an earlier one has
+overtaken, which the catalog would refuse, since that would thin out the releases. The schedules and the checks are unchanged, and CI runs that seed too.
+
+Simulated nodes now name their catalog, and `TestFleetTakesAReleaseThatItsPlannerCannotHearOf` fails without this fix. With that, J420's fix and J540's, the same 10,000 from seed 4200001 were run once, and all passed.
