@@ -246,6 +246,11 @@ func TestGeneratorsOfCAndPerlDifferInEachClone(t *testing.T) {
 	}
 	const lendsATable = `libc.initstate.restype = ctypes.c_void_p; table = ctypes.create_string_buffer(128)
 libc.setstate(ctypes.c_void_p(libc.initstate(%s, table, 128)))`
+	const heldStates = `words = [ctypes.c_uint(seed) for seed in (now, 0x5eed5eed, now)]; timed, constant, reused = map(ctypes.byref, words)
+wide = (ctypes.c_ushort * 3)(now, now >> 16, 7)
+`
+	const drawsFromHeld = `rand_r=(libc.rand_r(timed), libc.rand_r(timed)), nrand48=(libc.nrand48(wide), libc.nrand48(wide)), fixed=libc.rand_r(constant), ` +
+		`fixedAgain=(setattr(words[2], "value", now), libc.rand_r(reused), libc.rand_r(reused))`
 	inParallel(t, map[string]func(*testing.T){
 		"C, from the time":            inC("libc.srand(now); libc.srand48(now); libc.rand()", "rand=(libc.rand(), libc.rand()), lrand48=(libc.lrand48(), libc.lrand48())"),
 		"C, from a constant":          inC("libc.srand(now); libc.srandom(0x5eed5eed); libc.srand48(7)", "fixed=libc.rand(), fixed48=libc.lrand48()"),
@@ -253,6 +258,7 @@ libc.setstate(ctypes.c_void_p(libc.initstate(%s, table, 128)))`
 		"C, seeded often":             inC("for n in range(100): libc.srandom(now + n)", "random=(libc.random(), libc.random())"),
 		"C, after a constant's table": inC("libc.srandom(now); "+fmt.Sprintf(lendsATable, "1"), "random=(libc.random(), libc.random())"),
 		"C, after the time's table":   inC("libc.srandom(7); "+fmt.Sprintf(lendsATable, "now"), "fixed=libc.random()"),
+		"C, with its own state":       inC(heldStates+"libc.rand_r(timed), libc.nrand48(wide), libc.rand_r(constant), libc.rand_r(reused)", drawsFromHeld),
 		"Perl, unseeded":              inPerl("", "rand"),
 		"Perl, from the time":         inPerl("srand(time ^ $$)", "rand"),
 		"Perl, from a constant":       inPerl("srand 0x5eed5eed", "fixed"),

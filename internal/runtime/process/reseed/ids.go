@@ -17,8 +17,8 @@ import (
 
 // An id that a server makes once, as it starts, cannot be renewed: it is an ordinary string
 // by then. But the agents of Node.js, Python, Java and Ruby see it made. In a parent they note each
-// site, which is a stack of the program's own code, the first two times that it makes an id. In a
-// trial clone they say, on a signal, which of those ids the program can still reach.
+// site, which is a stack of the program's own code or begins in a library for locks, the first two times
+// that it makes an id. In a trial clone they say, on a signal, which of those ids the program can still reach.
 
 const (
 	// WatchIDs is the note that has a parent's agents do so.

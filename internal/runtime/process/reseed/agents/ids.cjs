@@ -5,6 +5,8 @@ const { appendFileSync, readFileSync, statSync, writeFileSync } = require('fs');
 
 const MOST_FRAMES = 4;
 const LARGEST_SOURCE = 256 << 10; // bytes; a larger file is a bundle, with libraries in it
+// A library for locks is told by the names of its package and file.
+const LOCKS = /(?<![a-z])(red|sher)?(locks?|leases?|mutex|semaphores?|leader|election)(?![a-z])/i;
 const looks = { id: 1000, fraction: 1000, host: 100, stock: 1000 }; // each costs a stack trace
 const sources = new Map(); // the lines of each file, or null if it is not the program's own
 const made = new Map(); // by site: a count, and the id's start in numbers, in which no search finds it
@@ -17,6 +19,10 @@ function linesOf(file) {
     }
   }
   return sources.get(file);
+}
+
+function isAboutLocks(file) {
+  return file.includes('/node_modules/') && LOCKS.test(file.split('/node_modules/').pop()) && statSync(file).size <= LARGEST_SOURCE;
 }
 
 function callers() {
@@ -42,11 +48,12 @@ function note(kind, value) {
   const all = callers().filter(({ file }) => !file.startsWith('/forktree/'));
   const frames = all.filter(({ file }) => file.startsWith('/') && !/\/node_modules\/(uuid|nanoid)\//.test(file));
   if (kind === 'stock' && !(all[0].file.includes('/nanoid/') && beginsDraw(value, all[0].frame))) return;
-  if (!frames.length || !linesOf(frames[0].file)) return;
+  if (!frames.length) return;
+  if (!linesOf(frames[0].file) && !(kind === 'id' && isAboutLocks(frames[0].file))) return;
   // Most fractions are for a pause or a choice, and not worth a search of the heap.
   if (kind === 'fraction' && !/toString\((16|32|36)/.test(linesOf(frames[0].file)[frames[0].frame.getLineNumber() - 1])) return;
-  const site = frames.filter(({ file }) => linesOf(file)).slice(0, MOST_FRAMES).map(({ frame, file }) => {
-    const before = (linesOf(file)[frame.getLineNumber() - 1] || '').slice(0, frame.getColumnNumber() - 1).slice(-200);
+  const site = frames.filter(({ file }, i) => i === 0 || linesOf(file)).slice(0, MOST_FRAMES).map(({ frame, file }) => {
+    const before = ((linesOf(file) || readFileSync(file, 'utf8').split('\n'))[frame.getLineNumber() - 1] || '').slice(0, frame.getColumnNumber() - 1).slice(-200);
     return `${file}:${frame.getLineNumber()} ${before}`.replace(/\s+/g, ' ').trim();
   }).join('\t');
   const start = kind === 'fraction' ? value : [...(typeof value === 'string' ? Buffer.from(value.slice(0, 8), 'hex') : value.subarray(0, 6))];

@@ -3,6 +3,8 @@
 module Forktree
   module IDs
     LIBRARY = %r{\A<|\A/forktree/|/gems/|/lib/ruby/|/vendor/}.freeze
+    # A gem for locks is told by its name and its file's.
+    LOCKS = %r{/gems/(?!.*/gems/).*(?<![a-z])(red|sher)?(locks?|leases?|mutex|semaphores?|leader|election)(?![a-z])}.freeze
     @looks = 1000 # each costs a stack trace
     @made = {}    # by process and site: a count, and the id's start in numbers, in which no search finds it
 
@@ -10,9 +12,9 @@ module Forktree
       return unless Forktree.main? && @looks > 0 && (@looks = File.exist?(WARMUP) ? @looks - 1 : 0) > 0
 
       frames = caller_locations(2).map { |frame| [frame.absolute_path || frame.path || '<', frame.lineno] }
-      return if id.size < 8 || frames[0][0].match?(LIBRARY)
+      return if id.size < 8 || (frames[0][0].match?(LIBRARY) && !frames[0][0].match?(LOCKS))
 
-      site = frames.reject { |file, _| file.match?(LIBRARY) }.uniq.first(4).map { |file, line| describe(file, line) }.join("\t")
+      site = (frames.first(1) + frames.reject { |file, _| file.match?(LIBRARY) }).uniq.first(4).map { |file, line| describe(file, line) }.join("\t")
       made = @made[[Process.pid, site]] ||= [0, id.bytes.first(8)]
       File.write('/tmp/.forktree-ids', "#{Process.pid}\tid\t#{site}\n", mode: 'a') if (made[0] += 1) <= 2
     rescue StandardError # no note is worth the program's call

@@ -42,25 +42,32 @@ static volatile char *volatile seen; // for each generator; reads as zero in a n
 
 static int in_parent(void) { return access(WARMUP, F_OK) == 0; }
 
+static uint64_t hash(uint64_t seed) { return seed * 0x9e3779b97f4a7c15 >> 2 | 1; }
+
+static int write_note(uint64_t name)
+{
+	long fd = syscall(SYS_openat, AT_FDCWD, SEEDS, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666);
+	if (fd < 0)
+		return 0;
+	char line[20];
+	syscall(SYS_write, fd, line, (long)snprintf(line, sizeof line, "%lx\n", name));
+	syscall(SYS_close, fd);
+	return 1;
+}
+
 static uint64_t note(uint64_t seed)
 {
 	static volatile uint64_t noted[MOST_NOTES];
 	static volatile int count, cloned;
 	if (seed < SMALL_SEED || cloned || (cloned = !in_parent()))
 		return STAYS;
-	uint64_t name = seed * 0x9e3779b97f4a7c15 >> 2 | 1;
+	uint64_t name = hash(seed);
 	for (int i = 0; i < MOST_NOTES; i++)
 		if (noted[i] == name)
 			return name;
 	int place = count; // threads that race only note a seed twice
 	count = place + (place < MOST_NOTES);
-	long fd = place < MOST_NOTES ? syscall(SYS_openat, AT_FDCWD, SEEDS, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666) : -1;
-	if (fd < 0)
-		return ALWAYS;
-	char line[20];
-	syscall(SYS_write, fd, line, (long)snprintf(line, sizeof line, "%lx\n", name));
-	syscall(SYS_close, fd);
-	return noted[place] = name;
+	return place < MOST_NOTES && write_note(name) ? noted[place] = name : ALWAYS;
 }
 
 static void seeded(enum generator g, uint64_t seed)
@@ -164,3 +171,72 @@ char *setstate(char *table)
 	}
 	return former;
 }
+
+// rand_r and the like have no call that seeds them, so a state's seed is what it holds at its first draw in a parent.
+// It is renewed only if it still holds what the last draw left. One that the program writes to itself is left alone.
+static struct held {
+	void *volatile state;
+	volatile uint64_t name, left;
+} held[MOST_NOTES];
+static volatile char *volatile held_seen; // as seen, for each of those
+
+#ifdef __aarch64__
+__attribute__((target("no-outline-atomics"))) // which are in a library
+#endif
+static int claim(struct held *h, void *state) { return __sync_bool_compare_and_swap(&h->state, NULL, state); }
+
+static uint64_t value_of(const void *state, size_t size) { return size == sizeof(unsigned) ? *(const unsigned *)state : joined(state); }
+
+static struct held *first_draw(struct held *h, void *state, uint64_t seed)
+{
+	static volatile int cloned;
+	if (cloned || (cloned = !in_parent()))
+		return NULL;
+	if (!held_seen)
+		held_seen = wiped_page();
+	while (h < held + MOST_NOTES && !claim(h, state))
+		h++;
+	if (h == held + MOST_NOTES)
+		return NULL;
+	h->name = seed >= SMALL_SEED && write_note(hash(seed)) ? hash(seed) : STAYS;
+	return h;
+}
+
+// Returns the state's entry, which must be told what the draw leaves, or NULL.
+static struct held *renew_held(void *state, size_t size)
+{
+	struct held *h = held;
+	while (h < held + MOST_NOTES && h->state && h->state != state)
+		h++;
+	if (h == held + MOST_NOTES)
+		return NULL;
+	int before = errno;
+	if (h->state != state) {
+		h = first_draw(h, state, value_of(state, size));
+	} else if (h->left != value_of(state, size)) {
+		h->name = STAYS;
+	} else if (h->name != STAYS && !held_seen[h - held]) {
+		if (in_parent()) {
+			held_seen[h - held] = 1;
+		} else {
+			if (is_renewed(h->name) && getentropy(state, size) != 0)
+				abort();
+			h->name = STAYS;
+		}
+	}
+	errno = before;
+	return h;
+}
+
+#define DRAW_HELD(name, size) ({ \
+	struct held *h = renew_held(state, size); \
+	__auto_type drawn = NEXT(name)(state); \
+	if (h) \
+		h->left = value_of(state, size); \
+	drawn; \
+})
+
+int rand_r(unsigned *state) { return DRAW_HELD(rand_r, sizeof *state); }
+double erand48(unsigned short state[3]) { return DRAW_HELD(erand48, 3 * sizeof *state); }
+long nrand48(unsigned short state[3]) { return DRAW_HELD(nrand48, 3 * sizeof *state); }
+long jrand48(unsigned short state[3]) { return DRAW_HELD(jrand48, 3 * sizeof *state); }

@@ -13,6 +13,7 @@ WATCHED, NOTES, KEPT = "/dev/forktree/ids", "/tmp/.forktree-ids", "/tmp/.forktre
 MOST_LOOKS, MOST_FRAMES = 1000, 4
 STANDARD = os.path.dirname(os.__file__) + "/"
 MAKERS = tuple(STANDARD + name for name in ("uuid.py", "secrets.py", "random.py"))
+LOCKS = r"(?<![a-z])(red|sher)?(locks?|leases?|mutex|semaphores?|leader|election)(?![a-z])"
 
 looks, counts, installed = MOST_LOOKS, {}, {}
 made = {}  # each id's first bytes by its site, as a list of numbers, in which no search finds them
@@ -36,6 +37,13 @@ def is_own(file):
     return not any(file.startswith(folder) and file[len(folder):].split("/")[0] in packages_in(folder) for folder in folders)
 
 
+def is_about_locks(file):
+    """Tells a library for locks by the names of its package and module."""
+    import re
+
+    return not file.startswith("<") and re.search(LOCKS, file.rpartition("-packages/")[2].lower()) is not None
+
+
 def describe(frame):
     import linecache
 
@@ -51,11 +59,11 @@ def note(kind, value, frame):
     looks = looks - 1 if os.path.exists(WATCHED) else 0
     while frame and frame.f_code.co_filename in MAKERS:
         frame = frame.f_back
-    if not (looks and frame and is_own(frame.f_code.co_filename)):
+    if not (looks and frame and (is_own(frame.f_code.co_filename) or kind == "id" and is_about_locks(frame.f_code.co_filename))):
         return
     frames = []
     while frame and len(frames) < MOST_FRAMES:
-        if is_own(frame.f_code.co_filename):
+        if not frames or is_own(frame.f_code.co_filename):
             frames.append(describe(frame))
         frame = frame.f_back
     site = "\t".join(frames)

@@ -22,6 +22,8 @@ import java.util.UUID;
 final class IDs {
     static final File WATCHED = new File("/dev/forktree/ids");
     private static final int MOST_FRAMES = 4;
+    /** A library for locks is told by a word in the name of its package or class. */
+    private static final String LOCKS = ".*([.](red|shed)?(locks?|leases?|leader|election)[.]|(Lock|Lease|Mutex|Semaphore|Leader|Election)s?(?![a-z])).*";
 
     /** Each costs a stack trace. */
     private static volatile int looks = 1000;
@@ -46,8 +48,9 @@ final class IDs {
         findOwnPackage(stack);
         final int caller = 4; // after note, both methods made, and randomUUID
         List<String> frames = new ArrayList<>();
-        for (int i = caller; looks > 0 && i < stack.length && isOwn(stack[caller]) && frames.size() < MOST_FRAMES; i++) {
-            if (isOwn(stack[i])) {
+        boolean counts = looks > 0 && caller < stack.length && (isOwn(stack[caller]) || stack[caller].getClassName().matches(LOCKS));
+        for (int i = caller; counts && i < stack.length && frames.size() < MOST_FRAMES; i++) {
+            if (i == caller || isOwn(stack[i])) {
                 frames.add(stack[i].getClassName() + ":" + stack[i].getLineNumber() + Assignments.at(stack[i]));
             }
         }
