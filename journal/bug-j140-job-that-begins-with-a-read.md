@@ -14,7 +14,10 @@ A number or id in a read that stands in one of those is compared with a second s
 **What failed.** A further trial clone whose reads reached their hosts, and whose writes were held back, was written and run. It refused this job, whatever had taken it. It was taken out again on reading:
 with a queue that hands out jobs on `GET`, that clone would take a real job and never finish it, at every deploy. That is [F1](bug-f1-trial-clones-were-killed.md), and worse.
 
-**Still open** (`TestJobThatLooksLikeAReloadIsRefused`). A job that a `GET` took shows the node the same calls as a reload with a cursor, until its read is really answered. Under TLS a refund and a reload
+**Still open** (`TestJobThatLooksLikeAReloadIsRefused`). A job that a `GET` took shows the node the same calls as a reload with a cursor, until its read is really answered, if it goes no further on an empty answer. Under TLS a refund and a reload
 of one length show the same for ever, and one must be refused and the other not. The line that offers `stale_hosts` now says that no timer may finish a job there.
 
 **Second reading.** The rule was only read, and no sound way to tell the rest apart was seen. Ordinary servers on node-postgres, ioredis, redis-py, psycopg2, SQLAlchemy and pgx were run, and it refused none.
+
+**Narrowed.** After a `GET` with a number in its query that the parent never sent, a further trial clone gets `200` and `{}`, and no call reaches a host. A write that carries that number is compared with a second start
+(`TestJobThatAReadTookIsToldByItsWrite`, whose refund was the expected failure's). That costs such a server a trial clone. The expected failure now looks at the answer first. Only the real one would take it further, and a real `GET` may take a job.

@@ -11,9 +11,14 @@ And a write that the parent never made, and that a clone 70 minutes ahead does n
 
 **Cost.** One more trial clone for a server whose timers write. A clean-up every few hours needed the key, until [J311](bug-j311-clean-up-every-few-hours.md). A call that a token's expiry causes is now seen in Go too. The date is moved on x86-64 only.
 
-**Still open** (`TestSleepUntilAMidnightThatIsNearIsRefused`). A job whose time is within the 70 minutes looks like an hourly heartbeat, and one whose first call start-up makes too, or that cannot be read, like a reload.
-
 **What failed.** The comparison of two starts was run on timers from two minutes on. It refused a midnight that was half an hour away, and also a clean-up at the top of each hour, which at 23:30 does just the same
 until its first call has succeeded. It also cost every server with an hourly write some 25 s and another start. So it is kept for timers beyond 70 minutes.
 
 **Second reading.** Run: a Go server with a token that expires, a metrics pusher and an hourly clean-up deploys with its date moved, but writes every 2 or 6 hours were newly refused (J311). That fix also refuses a distant job that begins with a read. The tests' midnight was counted from each start, as no real one is, and is now one moment for all.
+
+**Narrowed, by refusal.** A trial clone that skips time ([J391](bug-j391-daily-job-passes-for-a-period.md)) tells a near midnight from the top of each hour: only a write that comes again after more than 12 hours is compared with a second start (`TestSleepUntilAMidnightThatIsNearIsRefused`).
+And trial clones can be given the parent's own answers to plain HTTP calls (`answers.go`), which shows the write behind a login (`TestDailyJobThatLogsInAsStartUpDidIsRefused`). Both tests have harmless servers too.
+A server whose timers write within 70 minutes pays a trial clone of 3 to 8 s, and one whose timers repeat a plain HTTP call of the parent's one of about 2 s, and up to three more if a write follows. One with a daily write of either kind pays some 25 s and a second start.
+
+**Still open** (`TestDailyJobThatTLSHidesIsRefused`). Under TLS a job and a reload of one length look the same, and one must be refused and the other not. A near job that retries, or begins with a read, looks like a heartbeat or a reload, and a rounded sleep like one from start-up.
+One within three minutes ends before the trials do. The parent's answers in SQL and Redis are not replayed; that was not tried.

@@ -10,7 +10,13 @@
 
 **Cost.** A server that never rests, and whose number of open calls varies, can be refused by chance if each of four tries also comes within 5 s of a rare call.
 
-**Still open** (`TestFrequentReloadThatTheCheckpointCutsGivesNoOldData`). A cut reload that comes every 9 s leaves a new clone with the deploy's data for that long. By reading, so does the last try for a server that rests,
-and for a rare reload whose answer is unread or that follows another rare call. Refusing every cut of a usual call is what refused busy polls in J312. There was no time to try having a clone wait for the next such call.
-
 **Second reading.** Run: both tests behave as said, and a harmless long poll beside a 1 s call every 16 s deployed, once. The refusal by chance was only read.
+
+**A clone now waits for the cut call** (`cut.go`). At the checkpoint the node notes each readable call that is open or has an unread answer, if it had succeeded before and may load data. At the last try a trial clone shows what a connection that is
+still silent was about to send. A clone serves only once it has made those calls again. One that the first trial clone does not make in 20 s is refused if it is a read of start-up's or the last try's, and otherwise no clone waits for it. The snapshot's state has the field `Cut`, which earlier nodes ignore.
+`TestFrequentReloadThatTheCheckpointCutsGivesNoOldData` is now a plain test, and `TestReloadThatEveryCheckpointFindsConnectingGivesNoOldData` failed until silent connections were looked at.
+
+That costs only a snapshot with such a cut: each clone, and three at the deploy, wait up to a period. The deploy warns, and `stale_hosts` lifts it. A long poll that had been answered before counts too, so such a server's clones now always pay the 5 s of an open one; one that happened to rest before it polled again took 0.15 s.
+
+**Still open** (`TestCutReloadBesideALikeCallGivesNoOldData`). Another loop's call to the same path ends the wait. From outside `?of=another` or another number looks like the cut call's next cursor, and comparing those would refuse or hold up every poll that has one.
+By reading, a call under TLS is not waited for, though a deploy asks for a hook or `stale_hosts` there, and neither is a reload that is cut as it logs in to its database.

@@ -13,7 +13,13 @@ and `TestCleanUpThatWaitsInOtherWaysDeploys` periods of 75 minutes and 12 hours.
 
 **Cost.** A trial clone of some seconds for each such write. By reading, a harmless one now needs `repeating_jobs` if its loop dies or soon retries without its real answer, if it uses a timer of the kernel's, or on arm64.
 
-**Still open** (`TestDailyJobThatRetriesAfterHoursIsRefused`). A job that finds its call failed, and tries again hours later, does just what a period does until a call has succeeded. A trial clone's must not.
+**Narrowed.** No timer waits longer for its first turn than for the next, so a write that comes again sooner than it first came is now taken for a retry too. The case `with slow retries` shows that. It costs a second of one trial clone,
+and by reading a clean-up whose first delay is longer than its period, and over 70 minutes, now needs the key.
+
+**Still open** (`TestDailyJobThatRetriesAfterHoursIsRefused`), and no fix is possible. A job that sleeps two hours, and then tries every two hours until its host says that it has worked, makes the same calls at the same times as a clean-up every two hours,
+until a write has really succeeded. A trial clone's must not. A second start with its date moved by hours would show a rounded sleep, but its calls are real, and would carry that date.
+
+**Why J311's fix stays.** The old bug was worse: it refused every server with a clean-up every few hours, and those are common. This one needs a retry that waits for hours, and no less than the time to the job.
 
 **Second reading.** Run in Python: clean-ups on a re-armed `Timer`, in `select`, on 30 s ticks, and one that misses a field in the answer all deploy; a daily job in two steps is refused, and so is a write that comes only once.
 A clean-up that polls `time.time()` is refused by the older rule for times of day. The page's tests passed once on a crowded machine, and the changed one has the same server and now demands the refusal, so it is stricter.

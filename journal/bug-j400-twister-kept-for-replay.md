@@ -2,9 +2,12 @@
 
 **Showed.** A C++ server seeded an `mt19937` from `random_device`, kept a copy, and drew. In a clone the copy no longer gave that number. Before [J71](bug-j71-generators-with-no-agent.md)'s renewal it did.
 
-**Cause.** Every twister whose seed a second start lacks is filled anew. By reading, that includes one that a timer seeds with a constant later than the second start lives.
+**Cause.** Every twister whose seed a second start lacks is filled anew. That included one that a timer seeded with a constant later than the second start lived.
 
-**Why it stays.** `saved = live` leaves the same memory as the dead temporary of `live = std::mt19937(seed)`, whose server must be renewed. Leaving both alone would bring back ids that repeat in every clone, which is worse and more common.
-Renewing only the one that is further on would part a copy that follows its original. Copies do now keep their distance. There was no time for a warning, or for the timer.
+**Fixed in part.** A second start with fewer seeds than the parent now lives as long as that did, up to half of `warmup_timeout`, which only such a server's deploy pays for (`TestTwisterThatALateTimerSeedsWithAConstantIsLeftAlone`).
+And a deploy warns of a copy that has drawn less than its original. A dead temporary can set that off too.
 
-**Test.** `TestCopyOfATwisterReplaysWhatStartUpDrew` is the expected failure.
+**No fix is possible for the rest.** `TestCopyOfATwisterReplaysWhatStartUpDrew`, the expected failure, and `TestCopyOfATwisterThatDrawsIDsDiffersInEachClone` have the same variables and the same start-up. They differ only in what a buyer's
+request does with the copy: one needs its next number to be the same in all clones, and the other to differ. A refusal would turn away the second, and every `std::bind(distribution, generator)` and `live = std::mt19937(seed)`.
+
+**Why the renewal stays.** The old bug was worse: without it every `mt19937` gave all clones the same ids, and a copy that is kept for a replay is rare.

@@ -7,7 +7,7 @@
 **Fix, by refusal.** In a parent that may call hosts, the agents of Node.js, Python, Java and Ruby note where the program's own code makes an id. One that was made once, before the server was ready, is looked for
 in the last trial clone, among the objects that can still be reached. If it is there after the hook, the deploy is refused with its line and name. A server with no `allow_hosts` is not looked at.
 
-Comparing the memory of two cold starts was not written. They differ in every address, key and piece of garbage, so whether a deploy passed would depend on what the allocator had overwritten.
+Comparing the memory of two cold starts does not work; see below. They differ in every address, key and piece of garbage.
 The agents know both that a value is random and that it is kept, and need no second start.
 
 **Tests.** `TestOwnerThatOnlyBuyersRequestsUseDiffersInEachClone`, and `TestIDThatStartUpMakesAndKeepsIsRefusedByItsName`. In that, each language also has a server that must pass, with ids for a call of start-up, for rows and for requests.
@@ -18,7 +18,7 @@ A case of `TestDeployRefusesWhatClonesWouldGetWrong` was refused for a login's t
 **Cost.** An id that labels an instance for another host needs a line in the manifest: under TLS nothing tells that from an owner. Names decide two things, and are a guess: a secret or a version is let through, and the host's name counts only for an owner or a worker.
 A parent takes up to some 2,000 stack traces. Only where there is such an id, `ready` is asked a few times more and a trial clone searches its heap.
 
-**Still open.** Ids that libraries make: most that keep one use it for traces or sessions, and refusing those would turn away ordinary servers. There was no time for PHP and Perl, or for several that one loop makes. Those of Go, of nanoid and of a first request
+**Still open.** Ids that libraries make, unless they are named for locks: most that keep one use it for traces or sessions, and refusing those would turn away ordinary servers. The same goes for several that one loop makes, which look like those of rows. Those of Go, of nanoid and of a first request
 are found only under an owner's name, and in Go only in a package's variable. An id that only goes into answers is let through, also as the prefix of a counter that the sample does not show. `TestOwnerThatALibraryMakesDiffersInEachClone` is the expected failure.
 
 **Second reading.** Run: Flask, Django and Express servers and one in each language, with ids that are only logged, shown or compared, a cache buster, a boundary and a secret in Java, were all refused, and an owner named `BOOT_ID` passed.
@@ -27,3 +27,9 @@ Owners from a first request, from nanoid and in a Go variable are now refused (`
 
 **Third reading.** Run: some 170,000 random sources, each read as all four languages, caused no panic in `uses`, and hostile files of 250 KB took up to 3.5 s each, so the 8 MB that it reads could cost a deploy minutes of one core.
 By reading, it opens no file and follows no link, since it takes the archive's or the image's contents. Owners in Go and from nanoid were not tried.
+
+**Libraries, Perl, PHP and Go's fields.** The four agents now also note an id that a library makes, if its package, file or class is named for locks (`TestOwnerThatALibraryForLocksMakesIsRefused`, which has harmless servers too; its libraries are imitations).
+For Perl and PHP a deploy reads the top level of the script that a lasting process runs (`TestOwnerAtTheTopOfAPerlOrPHPScriptIsRefused`). Both go by names, and so are guesses; `repeating_ids` excuses each.
+
+For all else, a comparison of two starts' memory was written and run: UUIDs that differ, and to which some word points. It found an owner in a Go program's field, in PHP and in Perl. In all three it also found the dead request id of a harmless start-up,
+in Go after two collections, so it was not kept. A library's kept id that is a trace's or a session's in one server, and a lock's owner in another, differs only in what a buyer's request sends. The expected failure now has a library with another name.

@@ -13,12 +13,11 @@ The counters alone turned up in a JVM in one of two runs, so the 32 bytes before
 
 **Cost.** A server one of whose processes seeds those generators, as nginx does, is now started twice by its deploy. Perl's `rand` is a call of a subroutine. A server whose Rust library drew only for a pause or a login needs `shared_generators`.
 
-**Still open.** Generators whose state the program holds itself: `rand_r`, C++'s other engines, an `mt19937` from a `seed_seq`, from libc++ or after a million draws, a static C library's, Rust's other crates and rand from 0.10 on, NumPy's other ones, and private copies of libraries.
+**Still open.** Generators whose state the program holds itself: a `rand_r` that the parent never drew from, C++'s other engines, an `mt19937` from a `seed_seq`, from libc++ or after a million draws, a static C library's, Rust's other crates and rand from 0.10 on, NumPy's other ones, and private copies of libraries.
 Such a state is bytes that differ between two starts, as a hash seed or a key is, and changing those would break the server. `TestGeneratorWithNoAgentDiffersInEachClone`, now with `rand_r`, is the expected failure.
 
 **Second reading.** Run: C with constant seeds draws what a replica does, Perl's clones repeat, and nginx and a Rust server with a `HashMap` deploy. The argument does not hold for `mt19937` and `mt19937_64`, whose state, run backwards, proves word for word
 what it is and gives its seed: a deploy now reads the parent's memory once more for those, at 1 to 2 s a GB, and each clone's are filled anew unless a second start has that seed (`TestMersenneTwistersOfCPlusPlusDifferInEachClone`; the snapshot's state has the field `Twisters`).
-No code was written for `rand_r`, whose one word, until it is first drawn from, is like any time that a program has noted.
 
 **Third reading.** Run, and four faults of the renewal were fixed: a copy in another round parted from its original (`TestCopyOfATwisterThatLagsBehindStillFollowsIt`; the snapshot's twisters have the field `Rounds`),
 and a constant seed from a late request was renewed (`TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone`; a second start with fewer twisters now gets as many samples as the parent). An `int` in half of a dead twister's first word would have been overwritten
@@ -26,3 +25,9 @@ and a constant seed from a late request was renewed (`TestTwisterThatALateReques
 [J400](bug-j400-twister-kept-for-replay.md) remains. By reading, Python's and Ruby's states have narrower words and cannot match, and no time limit stops the search of a server that maps terabytes.
 
 **Fourth reading.** Run: 10,000 twisters of both widths, from random seeds and up to five rounds on, were all found with their right round, and the renewal's twist matched the standard's. The three tests with C++ servers behave as said; the rest was only read.
+
+**`rand_r` and `erand48`.** The preloaded library now stands before these too, and before `nrand48` and `jrand48`. It takes what a state holds at its first draw in a parent for its seed, for the first 32 states of a process, and renews it in a clone
+if a second start lacks that seed and the program has not written to it since (the case `C, with its own state`). Such a server is started twice by its deploy. arm64 was built and not run.
+
+No fix is possible for one word that the parent never drew from, or whose draws are compiled in, as `default_random_engine`'s are. A word that holds the time of start-up is the same whether buyers' requests draw ids from it, and it must differ in
+each clone, or they show it or shuffle by a copy of it, and it must stay. States with more structure, such as a static C library's or a `seed_seq`'s twister, might each be found as the twisters are; none was tried.

@@ -35,7 +35,7 @@ func (w *warmup) weigh(clone *instance) error {
 	}
 	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, w.concurrency
 	w.sources.allow(clone.polls)
-	p.Sources, p.Seeds, p.Twisters = w.sources, w.seeds, w.twisters
+	p.Sources, p.Seeds, p.Twisters, p.Cut = w.sources, w.seeds, w.twisters, w.cuts.kinds
 	w.state, err = json.Marshal(p)
 	return err
 }

@@ -90,6 +90,9 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
 	err := in.afterClone(ctx, supervised)
 	if err == nil {
+		err = in.awaitCutReloads(ctx, t.cut)
+	}
+	if err == nil {
 		err = in.catchUp(ctx)
 	}
 	if err == nil && b.caughtUp != nil {

@@ -25,20 +25,30 @@ const (
 	retryTime = 65 * time.Minute
 	// A write with a longer period than longestPeriod is a daily job's, and every time of day comes within longestDay.
 	longestPeriod, longestDay = 12*time.Hour + 10*time.Minute, 25 * time.Hour
+	// leastAhead outlasts the trials that find when a timer ends.
+	leastAhead = 3 * time.Minute
 )
 
 // A distantCall is one whose timer ends between two moments.
 type distantCall struct {
 	preflight.Call
 	after, by time.Time
+	strict    bool // it is refused unless its timer is seen to be a period; others only if it is seen to be a time of day
 }
 
 func (d distantCall) isLike(c preflight.Call) bool { return !c.Idle && kindOf(c) == kindOf(d.Call) }
 
+// isAgain also tells one statement from another, which isLike does not.
+func (d distantCall) isAgain(c preflight.Call) bool {
+	return d.isLike(c) && (egress.Subject(c.Bytes) != "" || bytes.Equal(numbers.ReplaceAll(c.Bytes, nil), numbers.ReplaceAll(d.Bytes, nil)))
+}
+
 // judgeDistantJobs refuses a job that is hours away, as after a sleep until midnight. A replica would run it once
 // a day, and each clone that is made after its time runs it at once. A second start tells it from a clean-up every
 // few hours: that one's timer ends as much later as the start was, and a sleep until midnight at the same moment.
-// That sleep may be rounded or have jitter, so a write must also be seen to come again.
+// That sleep may be rounded or have jitter, so a write must also be seen to come again. A nearer write is mostly
+// a heartbeat, so it is compared only if it is seen to come again after more than 12 hours. So is each one
+// that is made only in a view with answers.
 func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
 	view.wallClock = true
 	callsAt := func(of *warmup, t *template, moment time.Time) []preflight.Call {
@@ -46,10 +56,10 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 		return of.callsAhead(ctx, t, view)
 	}
 	soon := sync.OnceValue(func() []preflight.Call { return callsAt(w, t, time.Now().Add(soonAhead)) })
-	var distant []distantCall
+	var distant, near, today []distantCall
 	for _, call := range slices.Concat(withEffect(due, egress.Write), withEffect(due, egress.Read)) {
-		d, writes := distantCall{call, time.Now().Add(soonAhead), time.Now().Add(longestDay)}, effectOf(call) == egress.Write
-		if writes {
+		d, writes := distantCall{Call: call, after: time.Now().Add(soonAhead), by: time.Now().Add(longestDay)}, effectOf(call) == egress.Write
+		if d.strict = writes && view.answers == nil; d.strict {
 			d.by = time.Now().Add(longestPeriod)
 		}
 		// Every start of a replica makes such a call too.
@@ -57,13 +67,25 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 			return d.isLike(c) && (egress.Subject(c.Bytes) != "" || bytes.Contains(call.Bytes, c.Bytes))
 		})
 		if call.Idle || call.Later && !writes || atStartUp || w.hosts[call.To].Unread || outbound.Lists(w.fn.RepeatingJobs, call.To) ||
-			slices.ContainsFunc(distant, func(other distantCall) bool { return d.isLike(other.Call) }) || slices.ContainsFunc(soon(), d.isLike) {
+			slices.ContainsFunc(slices.Concat(distant, near, today), func(other distantCall) bool { return d.isLike(other.Call) }) {
 			continue
 		}
-		if slices.ContainsFunc(callsAt(w, t, d.by), d.isLike) {
+		if slices.ContainsFunc(soon(), d.isLike) {
+			if writes {
+				near = append(near, distantCall{Call: call, by: d.after})
+			}
+		} else if by := time.Now().Add(longestPeriod); writes && !d.strict && slices.ContainsFunc(callsAt(w, t, by), d.isLike) {
+			today = append(today, distantCall{Call: call, after: d.after, by: by})
+		} else if slices.ContainsFunc(callsAt(w, t, d.by), d.isLike) {
 			distant = append(distant, d)
-		} else if writes {
+		} else if d.strict {
 			return w.dailyJobError(call.To)
+		}
+	}
+	distant = append(distant, w.withLongSecondSleep(ctx, t, today, longestPeriod, view)...)
+	for _, d := range w.withLongSecondSleep(ctx, t, near, soonAhead, view) {
+		if d.after = time.Now().Add(leastAhead); !slices.ContainsFunc(callsAt(w, t, d.after), d.isLike) {
+			distant = append(distant, d)
 		}
 	}
 	if len(distant) == 0 {
@@ -84,7 +106,7 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 		}
 	}
 	for _, d := range distant {
-		if effectOf(d.Call) == egress.Write && !w.comesAgain(ctx, t, d, view) {
+		if d.strict && !w.comesAgain(ctx, t, d, view) {
 			return cmp.Or(context.Cause(ctx), w.dailyJobError(d.To))
 		}
 	}
@@ -94,9 +116,8 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 	err := w.withUnusedReplica(ctx, func(other *warmup, t *template) {
 		for _, d := range distant {
 			callsBy := func(moment time.Time) bool { return slices.ContainsFunc(callsAt(other, t, moment), d.isLike) }
-			// Where jitter leaves it in doubt, a write is refused and a read is not.
-			noLater, writes := callsBy(d.by.Add(margin)), effectOf(d.Call) == egress.Write
-			if writes && (noLater || !callsBy(d.by.Add(time.Since(w.began)+margin))) || !writes && noLater && !callsBy(d.after.Add(-margin)) {
+			noLater := callsBy(d.by.Add(margin))
+			if d.strict && (noLater || !callsBy(d.by.Add(time.Since(w.began)+margin))) || !d.strict && noLater && !callsBy(d.after.Add(-margin)) {
 				refusal = w.dailyJobError(d.To)
 				return
 			}
@@ -105,26 +126,72 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 	return cmp.Or(err, context.Cause(ctx), refusal)
 }
 
-// comesAgain reports whether a call's second sleep is a period too. The trial clone wakes as the first one ends,
-// by its date as well, and then skips time. A call that comes again within the hour is taken for a retry.
+// writesBehindKnownCalls returns those that a further clone's timers make only once they have the parent's answers, as to a login.
+func (w *warmup) writesBehindKnownCalls(due []preflight.Call, writes func() []preflight.Call) []preflight.Call {
+	if !slices.ContainsFunc(due, func(c preflight.Call) bool {
+		_, recorded := w.answers.to(c.To, egress.Subject(c.Bytes))
+		return recorded && !c.Idle
+	}) {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(writes()), func(c preflight.Call) bool {
+		return slices.ContainsFunc(due, distantCall{Call: c}.isLike)
+	})
+}
+
+// comesAgain reports whether a call's second sleep is a period too. A call that comes again within the hour is taken
+// for a retry, and so is one that comes sooner than it first did: no timer waits longer for its first turn than for the next.
 func (w *warmup) comesAgain(ctx context.Context, t *template, d distantCall, view outlook) (again bool) {
-	view.ahead, view.working = time.Until(d.by), w.connections
-	view.then = func(in *instance, held *transcript) {
-		count := func() int {
-			return len(slices.DeleteFunc(held.all(), func(c preflight.Call) bool { return !d.isLike(c) }))
+	const leeway = 5 * time.Minute
+	first := max(d.after.Sub(w.settled)-leeway, retryTime+time.Minute)
+	w.skipFrom(ctx, t, d.by, view, func(callsAfter func(time.Duration) []preflight.Call) {
+		comesAfter := func(length time.Duration) bool { return slices.ContainsFunc(callsAfter(length), d.isLike) }
+		// The further skips end the delays that come before a call.
+		again = !comesAfter(retryTime) && !slices.ContainsFunc(callsAfter(first), d.isAgain) &&
+			(comesAfter(longestPeriod) || comesAfter(longestPeriod+time.Minute) || comesAfter(longestPeriod+2*time.Minute))
+	})
+	return again
+}
+
+// withLongSecondSleep returns those of the calls that come again, and only after more than longestPeriod. All are due within ahead.
+func (w *warmup) withLongSecondSleep(ctx context.Context, t *template, due []distantCall, ahead time.Duration, view outlook) (found []distantCall) {
+	if len(due) == 0 {
+		return nil
+	}
+	view.lateLimit = 0 // the skips end those delays
+	w.skipFrom(ctx, t, time.Now().Add(ahead), view, func(callsAfter func(time.Duration) []preflight.Call) {
+		// The further skips end the delays that come before a call.
+		for _, length := range []time.Duration{longestPeriod, longestPeriod + time.Minute, farAhead, farAhead + time.Minute} {
+			if len(due) == 0 {
+				return
+			}
+			calls := callsAfter(length)
+			due = slices.DeleteFunc(due, func(d distantCall) bool {
+				comes := slices.ContainsFunc(calls, d.isLike)
+				if comes && length >= farAhead {
+					found = append(found, d)
+				}
+				return comes
+			})
 		}
-		callsAfter := func(length time.Duration) bool {
-			before := count()
+	})
+	return found
+}
+
+// skipFrom has a trial clone wake at a moment, by its date as well. use can then have it skip to ever greater lengths
+// of time from there, and is given the calls that follow each.
+func (w *warmup) skipFrom(ctx context.Context, t *template, moment time.Time, view outlook, use func(callsAfter func(time.Duration) []preflight.Call)) {
+	view.ahead, view.working, view.answers = time.Until(moment), w.connections, cmp.Or(view.answers, &answerBook{})
+	view.then = func(in *instance, held *transcript) {
+		use(func(length time.Duration) []preflight.Call {
+			before := len(held.all())
 			skipTime(in.cell, criu.Skip{Length: length, Date: view.ahead})
 			in.awaitRest(ctx, restLimit)
 			poll.Sleep(ctx, watchTime)
-			return count() > before
-		}
-		// The further skips end the delays that come before a call.
-		again = !callsAfter(retryTime) && (callsAfter(longestPeriod) || callsAfter(longestPeriod+time.Minute) || callsAfter(longestPeriod+2*time.Minute))
+			return held.all()[before:]
+		})
 	}
 	w.callsAhead(ctx, t, view)
-	return again
 }
 
 func skipTime(cell *jail.Cell, skip criu.Skip) {
@@ -137,6 +204,6 @@ func skipTime(cell *jail.Cell, skip criu.Skip) {
 }
 
 func (w *warmup) dailyJobError(host string) error {
-	return fmt.Errorf("a timer that is over an hour away had a trial clone call %s, as a daily job does. The call was held back.\n"+
+	return fmt.Errorf("a timer that is minutes or hours away had a trial clone call %s, as a daily job does. The call was held back.\n"+
 		"Every clone that is made after the job's time would run it again. Schedule it in the after_clone hook, or in a program of its own.\n%s", host, preflight.RepeatingJobsAdvice(w.fn, host))
 }

@@ -36,6 +36,7 @@ func TestDailyJobWhoseFirstSleepLooksLikeAPeriodIsRefused(t *testing.T) {
 		"in minutes with jitter": refused("(left() // 60 + 1) * 60 + os.urandom(1)[0] / 100", mail),
 		"in hours":               refused("(left() // 3600 + 1) * 3600", mail),
 		"with retries":           refused("left()", "until_it_works(600)"),
+		"with slow retries":      refused("left()", "until_it_works(5400)"),
 	})
 }
 
@@ -56,6 +57,7 @@ loop = lambda: asyncio.run(purge())`),
 	})
 }
 
+// Until its call has really succeeded, this job does just what a clean-up every two hours does.
 func TestDailyJobThatRetriesAfterHoursIsRefused(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J391")

@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -35,6 +36,7 @@ type platform struct {
 	Seeds    []string         `json:",omitempty"` // those whose generators clones renew
 	Twisters []reseed.Twister `json:",omitempty"` // likewise
 	Sources  sources          `json:",omitempty"`
+	Cut      []egress.Kind    `json:",omitempty"` // the reloads that a clone must make again
 
 	// See runtime.Fit.
 	CopyBytes   int64

@@ -66,17 +66,51 @@ func (w *warmup) possibleOwners(parent *instance, startUp []reseed.ID) []reseed.
 
 func (w *warmup) ownSource() *uses.Program {
 	var program uses.Program
+	w.eachOwnFile(program.Add)
+	return &program
+}
+
+func (w *warmup) eachOwnFile(use func(name string, size int64, contents io.Reader)) {
 	if c := w.container; c != nil {
-		c.index.Tree(c.contents, nil).EachFile(func(name string, contents *io.SectionReader) { program.Add(name, contents.Size(), contents) })
-		return &program
+		c.index.Tree(c.contents, nil).EachFile(func(name string, contents *io.SectionReader) { use(name, contents.Size(), contents) })
+		return
 	}
 	for files := tar.NewReader(bytes.NewReader(w.artifact)); ; {
 		header, err := files.Next()
 		if err != nil { // it has been unpacked, so that is its end
-			return &program
+			return
 		}
-		program.Add(path.Join("/", appPath, header.Name), header.Size, files)
+		use(path.Join("/", appPath, header.Name), header.Size, files)
 	}
+}
+
+// judgeScriptOwners refuses what reseed.ScriptOwners finds in the scripts that a trial clone's processes run.
+func (w *warmup) judgeScriptOwners(cell *jail.Cell) error {
+	const mostBytes = 1 << 20
+	scripts := map[string]bool{}
+	for _, pid := range cell.PIDs() {
+		folder := cell.Path(fmt.Sprint("/proc/", pid))
+		arguments, _ := os.ReadFile(folder + "/cmdline") // it may just have ended
+		if script := reseed.ScriptOf(strings.Split(string(arguments), "\x00")); script != "" {
+			scripts[path.Join("/", script)] = true
+		}
+	}
+	if len(scripts) == 0 || len(w.fn.AllowHosts) == 0 {
+		return nil
+	}
+	var lines, names []string
+	w.eachOwnFile(func(file string, _ int64, contents io.Reader) {
+		for script := range scripts {
+			if !strings.HasSuffix(path.Join("/", file), script) {
+				continue
+			}
+			source, _ := io.ReadAll(io.LimitReader(contents, mostBytes)) // what cannot be read has no owner
+			for _, name := range slices.DeleteFunc(reseed.ScriptOwners(string(source)), w.isExcused) {
+				lines, names = append(lines, fmt.Sprintf("the server makes an id as it starts (%s, in %s), and every clone has the same.", name, file)), append(names, name)
+			}
+		}
+	})
+	return w.refuseOwners(lines, names)
 }
 
 // goOwners returns what the variables of reseed.GoOwners hold, by their names. It leaves out those that are excused.

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -128,11 +130,96 @@ func TestIDThatStartUpMakesAndKeepsIsRefusedByItsName(t *testing.T) {
 	inParallel(t, cases)
 }
 
+// libraryID has a module of a library make an id as it is loaded, which buyers' requests then send.
+func libraryID(module string) string {
+	return `exec(compile("import uuid; owner = str(uuid.uuid4())", "/app/site-packages/` + module + `", "exec"))
+route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`
+}
+
+// Each library's client makes an id. The server keeps one of them, and drops one, as after a migration under a lock.
+var serversWithLibraries = map[string]struct{ file, source, build, command string }{
+	"Node.js": {"shop.js", `const { Client } = require('./node_modules/%[1]s');
+(() => new Client())();
+global.kept = %[2]v && new Client();
+require('http').createServer((_, answer) => answer.end()).listen(8080);`,
+		`mkdir -p node_modules/%[1]s; echo 'exports.Client = class { constructor() { this.identifier = require("crypto").randomUUID(); } };' >node_modules/%[1]s/index.js`, "node shop.js"},
+	"Ruby": {"shop.rb", `require 'socket'
+require './gems/%[1]s/client'
+Thread.new { Client.new; nil }.join
+KEPT = %[2]v && Client.new
+Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
+  nil until client.gets.to_s.strip.empty?
+  client.write "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n" rescue nil
+  client.close
+end`, `mkdir -p gems/%[1]s; printf 'require "securerandom"; class Client; def initialize\n@identifier = SecureRandom.uuid\nend end' >gems/%[1]s/client.rb`, "ruby shop.rb"},
+	"Java": {"Shop.java", `public class Shop {
+    static Object kept;
+    public static void main(String[] args) throws Exception {
+        new org.%[1]s.Client();
+        kept = %[2]v ? new org.%[1]s.Client() : null;
+        var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress("127.0.0.1", 8080), 0);
+        server.createContext("/", exchange -> { exchange.sendResponseHeaders(200, -1); exchange.close(); });
+        server.start();
+    }
+}`, `echo 'package org.%[1]s; public class Client { Object identifier = java.util.UUID.randomUUID(); }' >Client.java; javac -d . Client.java Shop.java`, "java -Xmx32m Shop"},
+}
+
+func TestOwnerThatALibraryForLocksMakesIsRefused(t *testing.T) {
+	cases := map[string]func(*testing.T){
+		"Python": func(t *testing.T) {
+			expectRefusal(t, "repeating_ids: [locks.py]", newProvider(t, inTheClear, nil), libraryID("locks.py"))
+		},
+		"Python, excused": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), libraryID("locks.py"), func(fn *manifest.Function) { fn.RepeatingIDs = []string{"locks.py"} })
+		},
+		"Python, another library": func(t *testing.T) { mustDeployShop(t, newProvider(t, inTheClear, nil), libraryID("release/blocks.py")) },
+	}
+	for language, server := range serversWithLibraries {
+		deploy := func(t *testing.T, library string, kept bool) string {
+			command, host := strings.Fields(server.command), newProvider(t, underTLS, nil).host
+			testenv.Tool(t, command[0])
+			_, err := deploySource(t, server.file, fmt.Sprintf(server.source, library, kept), fmt.Sprintf(server.build, library), command, func(fn *manifest.Function) {
+				fn.AllowHosts, fn.WarmupTimeout = []string{host}, max(fn.WarmupTimeout, 2*time.Minute)
+			})
+			return fmt.Sprint(err)
+		}
+		cases[language] = func(t *testing.T) {
+			if got := deploy(t, "redlock", true); !strings.Contains(got, "repeating_ids: [identifier]") {
+				t.Errorf("got %s", got)
+			}
+		}
+		cases[language+", dropped or another library's"] = func(t *testing.T) {
+			if got := deploy(t, "redlock", false) + deploy(t, "clock", true); got != "<nil><nil>" {
+				t.Errorf("got %s", got)
+			}
+		}
+	}
+	inParallel(t, cases)
+}
+
+func TestOwnerAtTheTopOfAPerlOrPHPScriptIsRefused(t *testing.T) {
+	refused := func(program, file, source string) func(*testing.T) {
+		return func(t *testing.T) {
+			testenv.Tool(t, program)
+			host := newProvider(t, underTLS, nil).host
+			for want, excused := range map[string][]string{"repeating_ids: [owner]": nil, "<nil>": {"owner"}} {
+				_, err := deploySource(t, file, source, "", []string{program, file}, func(fn *manifest.Function) { fn.AllowHosts, fn.RepeatingIDs = []string{host}, excused })
+				if !strings.Contains(fmt.Sprint(err), want) {
+					t.Errorf("got %v, want %s", err, want)
+				}
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"Perl": refused("perl", "shop.pl", fmt.Sprintf(drawingPerl, `my $owner = "shop-$$-" . int rand 1e9; sub buy { take($owner) }`, "rand")),
+		"PHP":  refused("php", "shop.php", strings.Replace(drawingPHP, "mt_rand();", "$owner = uniqid(); $buy = fn() => take($owner);", 1)),
+	})
+}
+
 func TestOwnerThatALibraryMakesDiffersInEachClone(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J70")
-	s, _, err := deployShop(t, newProvider(t, inTheClear, nil), `exec(compile("import uuid; owner = str(uuid.uuid4())", "/app/site-packages/locks.py", "exec"))
-route("/buy", lambda _: fetch("/lock", "owner=" + owner) and None)`)
+	s, _, err := deployShop(t, newProvider(t, inTheClear, nil), libraryID("store/client.py"))
 	if owner := python("answer = owner"); err == nil && ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
 		bug.Errorf("the deploy passed, and two clones take locks under one id")
 	}

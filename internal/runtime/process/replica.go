@@ -1,16 +1,19 @@
 package process
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/outbound"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -74,6 +77,10 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 		}
 		r.twisters = append(r.twisters, search()...)
 	}
+	// So may a timer, at any time until the checkpoint.
+	if countSeeds(r.twisters) < countSeeds(w.twisters) && poll.Sleep(ctx, min(w.frozen.Sub(w.began)+time.Second-time.Since(other.began), w.fn.WarmupTimeout/2)) {
+		r.twisters = append(r.twisters, search()...)
+	}
 	return r, nil
 }
 
@@ -134,9 +141,16 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 	// Only a job's first call is seen, since that fails. It may be a read of what the real ending then wrote to, or of what the parent had taken.
 	reads := withEffect(due, egress.Read)
 	jobs := slices.Concat(preflight.SharingValues(reads, withEffect(w.lastSent.all(), egress.Write)), w.readsOfNewItems(due), withEffect(due, egress.Write))
+	answered := view
+	answered.answers = w.answers
+	furtherWrites := sync.OnceValue(func() []preflight.Call { return withEffect(w.callsAhead(ctx, t, answered), egress.Write) })
+	after, compared := w.writesAfterReads(reads, furtherWrites), view
+	if jobs = append(jobs, after...); len(after) > 0 {
+		compared = answered
+	}
 	err := preflight.CheckLeftovers(w.fn, jobs, preflight.Lookups{Reads: reads, Taken: w.taken.all()},
-		func() ([]preflight.Call, error) { return w.unusedReplicasCalls(ctx, view) },
-		func() []preflight.Call { return w.callsAhead(ctx, t, view) })
+		func() ([]preflight.Call, error) { return w.unusedReplicasCalls(ctx, compared) },
+		func() []preflight.Call { return w.callsAhead(ctx, t, compared) })
 	if err != nil {
 		return err
 	}
@@ -152,8 +166,27 @@ func (w *warmup) judgeRepeats(ctx context.Context, t *template, due []preflight.
 	if err := w.judgeSchedules(ctx, t, due, view); err != nil {
 		return err
 	}
-	return w.judgeDistantJobs(ctx, t, due, view)
+	if err := w.judgeDistantJobs(ctx, t, due, view); err != nil {
+		return err
+	}
+	return w.judgeDistantJobs(ctx, t, w.writesBehindKnownCalls(due, furtherWrites), answered)
 }
+
+// writesAfterReads returns those of a clone whose HTTP calls are answered that carry a value from a read which
+// the parent never made. A job's do, and not those that follow a reload with a cursor.
+func (w *warmup) writesAfterReads(reads []preflight.Call, writes func() []preflight.Call) []preflight.Call {
+	sent := w.sent.all()
+	reads = slices.DeleteFunc(slices.Clone(reads), func(read preflight.Call) bool {
+		line, _, _ := bytes.Cut(read.Bytes, []byte("\n"))
+		return egress.Subject(line) == "" || !numericQuery.Match(line) || slices.ContainsFunc(sent, func(c preflight.Call) bool { return bytes.HasPrefix(c.Bytes, line) })
+	})
+	if len(reads) == 0 {
+		return nil
+	}
+	return preflight.SharingValues(writes(), reads)
+}
+
+var numericQuery = regexp.MustCompile(`\?\S*\d`)
 
 // itemPath matches a request for a path of which a part is a number or an id, and no version such as v2.
 var itemPath = regexp.MustCompile(`/(\d+|[\w-]*\d[\w-]{6,}|[\w-]{6,}\d[\w-]*)(/|$)`)
@@ -227,7 +260,8 @@ type outlook struct {
 	wallClock bool             // that is ahead too
 	working   []heldConnection // those of the parent's that are not dead
 	lateLimit time.Duration    // bounds the watch for late calls
-	// Unless then is nil, each HTTP call seems to succeed, and then gets the clone once it has been watched.
+	answers   *answerBook      // unless it is nil, each plain HTTP call is answered from it
+	// Unless it is nil, then gets the clone once that has been watched.
 	then func(in *instance, held *transcript)
 }
 
@@ -257,6 +291,10 @@ func (w *warmup) renewSeeds(t *template, second func() (replica, error)) error {
 	w.twisters = slices.DeleteFunc(w.twisters, func(own reseed.Twister) bool {
 		return slices.ContainsFunc(r.twisters, func(other reseed.Twister) bool { return other.Seed == own.Seed })
 	})
+	if reseed.HasCopyThatLags(w.twisters) {
+		w.warn("the server has a copy of an mt19937 that has drawn less than its original. Each clone's are seeded anew, so the copy does not replay " +
+			"what was drawn before the snapshot. If it is kept for that, keep the seed instead, and make a generator from that for each use")
+	}
 	t.seeds, t.twisters = w.seeds, w.twisters
 	return nil
 }

@@ -214,13 +214,34 @@ every(3600, lambda: fetch(f"/changes?access_token={token}&after={cursor}&since={
 	})
 }
 
+func TestJobThatAReadTookIsToldByItsWrite(t *testing.T) {
+	deploy := func(t *testing.T, work string) error {
+		var taken atomic.Int64
+		queue := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, taken.Add(1)) })
+		_, _, err := deployShop(t, queue, strings.Replace(oneJob, `, "one"`, "", 1)+"later(lambda: "+work+")", func(fn *manifest.Function) { fn.StaleHosts = fn.AllowHosts })
+		return err
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"a refund": func(t *testing.T) {
+			if err := deploy(t, `(fetch("/order?id=" + job), fetch("/refund/" + job, "now"))`); !strings.Contains(fmt.Sprint(err), "left over from the parent") {
+				t.Errorf("got %v", err)
+			}
+		},
+		"a reload with a cursor, and a heartbeat": func(t *testing.T) {
+			if err := deploy(t, `(fetch("/changes?after=" + job), fetch("/beat", "alive"))`); err != nil {
+				t.Error(err)
+			}
+		},
+	})
+}
+
 func TestJobThatLooksLikeAReloadIsRefused(t *testing.T) {
 	deploy := func(start func(*httptest.Server), code string) func(*testing.T) {
 		return func(t *testing.T) {
 			bug := testenv.KnownBug(t, "J140")
 			var taken atomic.Int64
 			queue := newProvider(t, start, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, taken.Add(1)) })
-			code += `later(lambda: (fetch("/order?id=" + job), fetch("/refund/" + job, "now")))`
+			code += `later(lambda: fetch("/order?id=" + job).isdigit() and fetch("/refund/" + job, "now"))`
 			if _, _, err := deployShop(t, queue, code, func(fn *manifest.Function) { fn.StaleHosts = fn.AllowHosts }); err == nil {
 				bug.Errorf("the deploy passed, and every clone that is ten minutes old sends the parent's refund")
 			}
@@ -272,10 +293,57 @@ every(3600, lambda: fetch("/beat", "now")); every(86400, lambda: fetch("/rates")
 }
 
 func TestSleepUntilAMidnightThatIsNearIsRefused(t *testing.T) {
+	testenv.Need(t, runtime.GOARCH == "amd64", "x86-64")
+	deploys := func(code string) func(*testing.T) {
+		return func(t *testing.T) { mustDeployShop(t, newProvider(t, inTheClear, nil), code) }
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"in half an hour": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(30*time.Minute)+"schedule()")
+		},
+		"but not a clean-up at the top of each hour": func(t *testing.T) {
+			deploys(strings.Replace(nightly(30*time.Minute), "86400", "3600", 1) + "schedule()")(t)
+		},
+		"nor a report half an hour after each start, and then daily": deploys(`def loop():
+    time.sleep(1800)
+    while True: fetch("/usage", "all"); time.sleep(86400)
+threading.Thread(target=loop, daemon=True).start()`),
+	})
+}
+
+// logsIn has a job first log in as start-up did, and need the real answer.
+const logsIn = `login = lambda: fetch("/token", "shop").split("token=")[1]; login(); job = lambda: fetch("/mail", login())
+`
+
+func newLoginProvider(t *testing.T, start func(*httptest.Server)) *provider {
+	return newProvider(t, start, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "token=open") })
+}
+
+func TestDailyJobThatLogsInAsStartUpDidIsRefused(t *testing.T) {
+	inParallel(t, map[string]func(*testing.T){
+		"at a time of day": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newLoginProvider(t, inTheClear), nightly(2*time.Hour)+logsIn+"schedule()")
+		},
+		"but not a frequent one that reports its failures": func(t *testing.T) {
+			mustDeployShop(t, newLoginProvider(t, inTheClear), logsIn+`def work():
+    try: job()
+    except OSError: fetch("/errors", "failed")
+every(300, work)`)
+		},
+		"nor a day after each start": func(t *testing.T) {
+			mailer := newLoginProvider(t, inTheClear)
+			if mustDeployShop(t, mailer, logsIn+"every(86400, job)"); len(mailer.heard("/mail")) > 0 {
+				t.Error("a trial clone's call reached its host")
+			}
+		},
+	})
+}
+
+func TestDailyJobThatTLSHidesIsRefused(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J142")
-	if _, _, err := deployShop(t, newProvider(t, inTheClear, nil), nightly(30*time.Minute)+"schedule()"); err == nil {
-		bug.Errorf("the deploy passed, and every clone that is half an hour old sends the mail")
+	if _, _, err := deployShop(t, newLoginProvider(t, underTLS), nightly(2*time.Hour)+logsIn+"schedule()", func(fn *manifest.Function) { fn.StaleHosts = fn.AllowHosts }); err == nil {
+		bug.Errorf("the deploy passed, and every clone that is two hours old sends the mail")
 	}
 }
 

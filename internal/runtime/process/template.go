@@ -12,6 +12,7 @@ import (
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
@@ -41,6 +42,7 @@ type template struct {
 	seeds      []string         // whose generators clones renew
 	twisters   []reseed.Twister // likewise
 	sources    sources
+	cut        []egress.Kind // the reloads that a clone must make again
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -65,7 +67,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				return nil, err
 			}
 			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
-			t.sources, t.seeds, t.twisters = t.platform.Sources, t.platform.Seeds, t.platform.Twisters
+			t.sources, t.seeds, t.twisters, t.cut = t.platform.Sources, t.platform.Seeds, t.platform.Twisters, t.platform.Cut
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

@@ -41,8 +41,6 @@ const (
 	manyCalls = 15
 	// trialSteps is how many times warmup_timeout all trials may take. They may start the server twice more.
 	trialSteps = 4
-
-	seemingSuccess = "HTTP/1.1 200 OK\r\nContent-Type: application/json\r\nContent-Length: 2\r\nConnection: close\r\n\r\n{}"
 )
 
 // tryClones shows that the snapshot works, and that its clones will behave as
@@ -61,6 +59,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return err
 	}
 	w.progress(preflight.Step(w.fn))
+	w.findCuts(ctx, t)
 	due, err := w.tryHeldBack(ctx, t)
 	if err != nil {
 		return err
@@ -121,6 +120,9 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return err
 	}
 	if err := w.judgeGoOwners(clone, sent, replica); err != nil {
+		return err
+	}
+	if err := w.judgeScriptOwners(clone.cell); err != nil {
 		return err
 	}
 	return w.judgeOwners(ctx, clone, sent)
@@ -230,7 +232,14 @@ func (w *warmup) startTrial(ctx context.Context, t *template, b birth) (*instanc
 			in.cell.Kill(err)
 		}
 	}
-	return in, in.start(ctx, t, b)
+	if err := in.start(ctx, t, b); err != nil {
+		return in, err
+	}
+	err := w.judgeCutReloads(t, in)
+	if err != nil {
+		in.letFinish()
+	}
+	return in, err
 }
 
 // startAhead returns a clone whose timers have come due, once it has been watched.
@@ -261,8 +270,9 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 			_, _ = io.Copy(io.Discard, heard)
 			call.Bytes = heard.bytes
 			held.add(call)
-			if view.then != nil && egress.Subject(call.Bytes) != "" {
-				_, _ = io.WriteString(conn, seemingSuccess) // the client may have left
+			if subject := egress.Subject(call.Bytes); view.answers != nil && subject != "" {
+				answer, _ := view.answers.to(target, subject)
+				_, _ = conn.Write(answer) // the client may have left
 			}
 		}
 	}

@@ -31,11 +31,11 @@ int main() {
     }
 }`
 
-func deployTwisters(t *testing.T, variables, eachRequest, draw string) *subject {
+func deployTwisters(t *testing.T, variables, eachRequest, draw string, changes ...func(*manifest.Function)) *subject {
 	t.Parallel()
 	testenv.Tool(t, "g++")
 	return must(deploySource(t, "server.cc", fmt.Sprintf(twisterServer, variables, eachRequest, draw), "g++ -w -o server server.cc", []string{"./server"},
-		func(fn *manifest.Function) { fn.WarmupRequests = 50 }))
+		append(changes, func(fn *manifest.Function) { fn.WarmupRequests = 50 })...))
 }
 
 func TestCopyOfATwisterThatLagsBehindStillFollowsIt(t *testing.T) {
@@ -52,9 +52,24 @@ func TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone(t *testing.T) {
 	expectDraws(t, s, drawPath)
 }
 
+func TestTwisterThatALateTimerSeedsWithAConstantIsLeftAlone(t *testing.T) {
+	// The hook holds the parent until the timer has run, and a second start gets no hook.
+	s := deployTwisters(t, `#include <thread>
+std::mt19937 *volatile late; std::thread timer([] { sleep(3); late = new std::mt19937(0x5eed5eed); })`,
+		`while (strstr(request, "/hook") && !late) usleep(1000)`, `"fixed " + std::to_string((*late)()) + "\n"`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/hook" })
+	expectDraws(t, s, drawPath)
+}
+
+// This server's memory is the same whether its copy is for ids, or for a replay.
+const copiedTwister = "std::mt19937 live(std::random_device{}()), saved = live; auto drawn = live()"
+
+func TestCopyOfATwisterThatDrawsIDsDiffersInEachClone(t *testing.T) {
+	expectDraws(t, deployTwisters(t, copiedTwister, "", `"id " + std::to_string(saved()) + "\n"`), drawPath)
+}
+
 func TestCopyOfATwisterReplaysWhatStartUpDrew(t *testing.T) {
 	bug := testenv.KnownBug(t, "J400")
-	s := deployTwisters(t, "std::mt19937 live(std::random_device{}()), saved = live; auto drawn = live()", "", `std::mt19937(saved)() == drawn ? "same" : "other"`)
+	s := deployTwisters(t, copiedTwister, "", `std::mt19937(saved)() == drawn ? "same" : "other"`)
 	if got := ask(t, s.clone(s.whole()), drawPath); got != "same" {
 		bug.Errorf("a clone's copy drew %q", got)
 	}

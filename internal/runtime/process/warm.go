@@ -70,6 +70,7 @@ type warmup struct {
 
 	checkpoints    int       // that have been taken
 	began, settled time.Time // when the parent was started, and when it was last seen at rest, or given up on
+	frozen         time.Time // when its checkpoint was taken
 	routine        *routine
 	rested         bool                   // the parent was at rest at its checkpoint
 	connections    []heldConnection       // that it held then
@@ -87,8 +88,10 @@ type warmup struct {
 	open           map[string]int    // connections that it had after its warm-up, by host
 	sent           *transcript       // by the parent
 	taken          *transcript       // the answers to those of its calls that had effects
+	answers        *answerBook       // to its plain HTTP calls
 	lastSent       transcript        // by the clone that ended in its place
 	startUp        []preflight.Call  // the part of that from before it was ready
+	cuts           cuts
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -173,7 +176,7 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 		return err
 	}
 	defer parent.letFinish()
-	w.startUp = w.sent.all()
+	w.startUp, w.cuts = w.sent.all(), cuts{startUp: parent.calls.Succeeded()}
 	ids, files := w.startUpIDs(parent), writtenFiles(parent.cell)
 	if err = w.exercise(ctx, parent); err == nil {
 		err = w.settle(ctx, parent)
@@ -200,11 +203,13 @@ func (w *warmup) capture(ctx context.Context, artifact []byte) error {
 	if err != nil {
 		return err
 	}
+	w.frozen = time.Now()
 	checkpoint.Sleeps = w.sleepers.Shorten(checkpoint.Sleeps)
 	parent.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
 	if w.calledTooLate(parent) {
 		return errCalledTooLate
 	}
+	w.noteCuts(parent)
 	w.held, err = parent.cell.HeldFiles(ctx)
 	if err := cmp.Or(err, checkDevices(w.held)); err != nil {
 		return err
@@ -320,10 +325,10 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	for _, value := range w.secrets {
 		parent.output.Hide(value)
 	}
-	w.sent, w.taken = &transcript{}, &transcript{}
+	w.sent, w.taken, w.answers = &transcript{}, &transcript{}, &answerBook{answers: map[string][]byte{}}
 	w.began, w.routine = time.Now(), &routine{}
 	keep, note := w.sent.tap().Copy, w.routine.note
-	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy}
+	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy, Answer: w.answers.record}
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}

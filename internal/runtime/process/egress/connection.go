@@ -32,6 +32,7 @@ type connection struct {
 
 	mu         sync.Mutex // guards the rest
 	dialogue   dialogue
+	latest     string // the subject of the last call to end
 	tls        bool
 	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
 	since      time.Time // when the server opened it, or last spoke while its calls were followed
@@ -69,7 +70,9 @@ func (c *connection) follow(f func(*dialogue)) {
 	}
 }
 
+// report needs the lock.
 func (c *connection) report(subject, failure string) {
+	c.latest = subject
 	c.outcomes.note(call{c.target, subject}, failure)
 }
 

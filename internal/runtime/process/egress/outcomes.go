@@ -13,9 +13,10 @@ const maxFailures = 256
 type outcomes struct {
 	over atomic.Bool // nothing more is followed
 
-	mu     sync.Mutex
-	failed map[call]string
-	hosts  map[string]Host
+	mu        sync.Mutex
+	failed    map[call]string
+	succeeded map[Kind]bool
+	hosts     map[string]Host
 }
 
 type call struct{ target, subject string }
@@ -28,7 +29,9 @@ func (o *outcomes) note(c call, failure string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if failure == "" {
-		delete(o.failed, c)
+		if delete(o.failed, c); len(o.succeeded) < maxKinds {
+			o.succeeded[c.kind()] = true
+		}
 	} else if len(o.failed) < maxFailures {
 		o.failed[c] = failure
 	}

@@ -11,6 +11,8 @@ import (
 const (
 	// postgresLogin is the subject of the first exchange, and of an error that answers nothing.
 	postgresLogin = "a login"
+	// postgresStatement begins the subject of one whose text is known.
+	postgresStatement = "the statement "
 	// maxStatementBytes is how much is read of a message, and maxPrepared how many names are kept.
 	maxStatementBytes, maxPrepared = 4096, 1024
 )
@@ -120,7 +122,7 @@ func noteStatement(text []byte, holds map[HoldKind]int) string {
 			holds[Listen] = 0
 		}
 	}
-	return "the statement " + string(appendBounded(nil, postgresValue.ReplaceAll(text, nil)))
+	return postgresStatement + string(appendBounded(nil, postgresValue.ReplaceAll(text, nil)))
 }
 
 func (p *postgresDialogue) received(data []byte, report reporter) {

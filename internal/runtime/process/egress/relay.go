@@ -75,6 +75,8 @@ type Tap struct {
 	Copy func(target string, sent []byte)
 	// Taken is shown the answers to calls with effects, which may hand over work.
 	Taken func(target string, answer []byte)
+	// Answer is told of each plain HTTP request. What it returns, if anything, is shown the answer.
+	Answer func(target, subject string) func(piece []byte)
 	// StandIn is given each connection in place of its host, which is never dialled.
 	// It must return once the connection is closed.
 	StandIn func(target string, conn net.Conn)
@@ -83,14 +85,21 @@ type Tap struct {
 // watch returns what is called with each piece of one connection, in either direction.
 func (t Tap) watch(target string) (sent, received func([]byte)) {
 	var takes atomic.Bool
+	var show atomic.Pointer[func([]byte)]
 	return func(data []byte) {
 			if t.Copy != nil {
 				t.Copy(target, data)
+			}
+			if t.Answer != nil && Subject(data) != "" {
+				show.Store(new(t.Answer(target, Subject(data))))
 			}
 			if t.Taken != nil && !postgresBind.Match(data) { // which runs the statement before it
 				takes.Store(EffectOf(data) == Write || postgresClaim.Match(data))
 			}
 		}, func(data []byte) {
+			if f := show.Load(); f != nil && *f != nil {
+				(*f)(data)
+			}
 			if takes.Load() {
 				t.Taken(target, data)
 			}
@@ -133,7 +142,7 @@ type ends struct{ from, to netip.AddrPort }
 // NewSession returns one that lasts until ctx ends. So does what it has opened before an error.
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
-	s.outcomes.failed, s.outcomes.hosts = map[call]string{}, map[string]Host{}
+	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
 	s.afterDrain(func() { s.each((*connection).close) })
 	return s, s.open()
 }

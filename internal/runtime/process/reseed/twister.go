@@ -106,6 +106,17 @@ type Twister struct {
 	Seed    uint64 `json:"-"` // the same for the same seed
 	Twin    int    // the same for those from one seed, which stay as far apart as they are
 	Rounds  int    `json:",omitempty"` // by which it is ahead of the last of those
+	index   uint64 // of its next number in that round
+}
+
+// HasCopyThatLags reports whether two from one seed have drawn different amounts. The one behind
+// may be kept to replay what the other drew, or to draw ids, or be a dead temporary.
+func HasCopyThatLags(twisters []Twister) bool {
+	return slices.ContainsFunc(twisters, func(a Twister) bool {
+		return slices.ContainsFunc(twisters, func(b Twister) bool {
+			return a.Process == b.Process && a.Twin == b.Twin && (a.Rounds != b.Rounds || a.index != b.index)
+		})
+	})
 }
 
 type twisterSearch struct {
@@ -138,7 +149,7 @@ func (s *twisterSearch) look(pid int, address uint64, words []uint64) {
 				continue
 			}
 			s.candidates++
-			t := Twister{Process: pid, Address: address + uint64(i)*wordSize, Bits: k.w}
+			t := Twister{Process: pid, Address: address + uint64(i)*wordSize, Bits: k.w, index: words[i+k.n]}
 			known := slices.ContainsFunc(s.found, func(o Twister) bool { return o.Process == pid && o.Address == t.Address })
 			if origin, rounds, whole := k.origin(words[i:]); whole && !known && !k.isSmall(origin) {
 				t.Seed, t.Rounds = origin, rounds

@@ -53,6 +53,17 @@ func TestHalfAWordOverADeadTwisterIsNotTakenForItsOwn(t *testing.T) {
 	}
 }
 
+func TestCopyThatLagsIsToldFromOneThatKeepsUp(t *testing.T) {
+	k := twisterKinds[0]
+	for rounds, want := range map[int]bool{0: true, 1: false} {
+		var s twisterSearch
+		s.look(1, 0, append(twisted(k, 0x12345678, rounds), twisted(k, 0x12345678, 1)...))
+		if len(s.found) != 2 || HasCopyThatLags(s.found) != want {
+			t.Errorf("after %d rounds and 1, found %v", rounds, s.found)
+		}
+	}
+}
+
 // Each candidate costs thousands of rounds, and the search ends at mostCandidates.
 func TestTableOfSmallNumbersHidesNoTwister(t *testing.T) {
 	table, random := make([]uint64, 1<<20), rand.New(rand.NewPCG(1, 2))
