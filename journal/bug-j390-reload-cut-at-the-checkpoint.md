@@ -19,4 +19,4 @@ still silent was about to send. A clone serves only once it has made those calls
 That costs only a snapshot with such a cut: each clone, and three at the deploy, wait up to a period. The deploy warns, and `stale_hosts` lifts it. A long poll that had been answered before counts too, so such a server's clones now always pay the 5 s of an open one; one that happened to rest before it polled again took 0.15 s.
 
 **Still open** (`TestCutReloadBesideALikeCallGivesNoOldData`). Another loop's call to the same path ends the wait. From outside `?of=another` or another number looks like the cut call's next cursor, and comparing those would refuse or hold up every poll that has one.
-By reading, a call under TLS is not waited for, though a deploy asks for a hook or `stale_hosts` there, and neither is a reload that is cut as it logs in to its database.
+By reading, a call under TLS is not waited for, though a deploy asks for a hook or `stale_hosts` there, and neither is a reload that is cut as it logs in to its database, or that the last try finds before its host has accepted the connection.

@@ -242,6 +242,7 @@ func (w *warmup) cutsARareCall(parent *instance) bool {
 	if w.checkpoints >= criu.Tries {
 		return cut && w.routine.rareStoodAlone(restLimit)
 	}
+	cut = cut || parent.calls.Connecting() // nothing shows what for
 	held := heldConnections(parent.cell, parent.calls.Routes())
 	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
 		if i := slices.IndexFunc(held, func(c heldConnection) bool { return c.socket == name }); i >= 0 {

@@ -30,7 +30,8 @@ def reload():
     while True:
         late = due.wait(%v) and os.path.exists(os.environ["FORKTREE_WARMUP"]); due.clear()
         try:
-            conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.request("GET", "/price?slow" if late else "/price")
+            conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect()
+            conn.request("GET", "/price?slow" if late and os.path.exists(os.environ["FORKTREE_WARMUP"]) else "/price")
             cut = cut or late and os.path.exists(os.environ["FORKTREE_WARMUP"])
             price = conn.getresponse().read().decode()
         except Exception: pass

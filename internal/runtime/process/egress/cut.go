@@ -77,6 +77,12 @@ func (s *Session) Waiting() (kinds []Kind) {
 	return kinds
 }
 
+// Connecting reports whether the server waits for a connection to open.
+func (s *Session) Connecting() (waits bool) {
+	s.each(func(c *connection) { waits = waits || c.inside.Load() == nil })
+	return waits
+}
+
 // LastAnswered returns the kind of the latest call that was answered on each connection from those ports of the server's.
 func (s *Session) LastAnswered(ports []int) (kinds []Kind) {
 	s.mu.Lock()
