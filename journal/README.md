@@ -87,6 +87,7 @@ Read these first, in this order.
 - [bugs](bugs.md): a page for each that a review found, and for those that came to light in fixing them
 - [cost-of-fixes](cost-of-fixes.md): what fixing them cost in speed
 - [promise-checks](promise-checks.md): every run of an outside checker
+- [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
 - [checker](checker.md): judging the promises without trusting the nodes
 - [faults](faults.md): the fault tests, and the bugs that they found
 - [simulator](simulator.md): what it models, and how far it is off

@@ -30,10 +30,10 @@ func deadlineIn(d time.Duration) int64 { return goruntime.Now() + int64(d) }
 func run(hooks ...func()) {
 	done := false
 	go func() {
+		defer func() { done = true }() // a trial goes on if a hook exits
 		for _, hook := range hooks {
 			hook()
 		}
-		done = true
 	}()
 	host.RunUntil(goruntime.Never, func() bool { return done })
 }
@@ -134,6 +134,8 @@ func refresh(size uint32) {
 func surveyLoops() {
 	if survey == nil && function.identity != "" { // its calls are not held back
 		surveyIdleRounds()
+	} else {
+		goruntime.OutlivesExits = true
 	}
 	surveyLocks()
 	host.Respond(survey.take())

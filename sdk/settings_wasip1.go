@@ -12,20 +12,25 @@ import (
 // the connections, would pass over. Such a setting is often a guard.
 func checkSettings(t *http.Transport, r *http.Request) error {
 	if c := t.TLSClientConfig; r.URL.Scheme == "https" && c != nil &&
-		(c.RootCAs != nil || c.Certificates != nil || c.GetClientCertificate != nil || c.VerifyConnection != nil || c.VerifyPeerCertificate != nil) {
+		(c.RootCAs != nil || c.Certificates != nil || c.GetClientCertificate != nil || c.VerifyConnection != nil || c.VerifyPeerCertificate != nil ||
+			c.ServerName != "" && c.ServerName != r.URL.Hostname()) {
 		return errors.New("the node makes a function's TLS connections, and cannot use the certificates or checks in TLSClientConfig")
 	}
-	if t.DialContext != nil && !dialsPlainly(t) || t.Dial != nil || r.URL.Scheme == "https" && (t.DialTLSContext != nil || t.DialTLS != nil) {
-		return errors.New("the node makes a function's connections, and cannot use the dialer in http.DefaultTransport; to limit where calls go, use allow_hosts in the manifest")
+	if hasOwnDialer(t) || r.URL.Scheme == "https" && (t.DialTLSContext != nil || t.DialTLS != nil) {
+		return errors.New("the node makes a function's connections, and cannot use the dialer in an http.Transport; to limit where calls go, use allow_hosts in the manifest")
 	}
 	if t.Proxy == nil {
 		return nil
 	}
 	proxy, err := t.Proxy(r)
 	if err == nil && proxy != nil {
-		err = errors.New("the node makes a function's connections, and cannot use the proxy from http.DefaultTransport or the environment")
+		err = errors.New("the node makes a function's connections, and cannot use the proxy from an http.Transport or the environment")
 	}
 	return err
+}
+
+func hasOwnDialer(t *http.Transport) bool {
+	return t.DialContext != nil && !dialsPlainly(t) || t.Dial != nil
 }
 
 // dialsPlainly reports whether DialContext is that of a net.Dialer which sets only times.

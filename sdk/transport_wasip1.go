@@ -27,7 +27,17 @@ func newTransport() http.RoundTripper {
 	t.TLSNextProto = map[string]func(string, *tls.Conn) http.RoundTripper{} // HTTP/2 would claim "https"
 	t.RegisterProtocol("http", nodeTransport{t})
 	t.RegisterProtocol("https", nodeTransport{t})
+	goruntime.CarrierOf = carrierOf
 	return t
+}
+
+// carrierOf has the node carry any other transport's calls too. A dialer of the program's
+// own is left to run, since it may lead to a listener inside the program.
+func carrierOf(t *http.Transport) http.RoundTripper {
+	if hasOwnDialer(t) {
+		return nil
+	}
+	return nodeTransport{t}
 }
 
 type nodeTransport struct{ settings *http.Transport }

@@ -28,10 +28,11 @@ type backgroundTimers struct {
 
 var background = backgroundTimers{map[goruntime.Owner][]hostcall.Place{}, map[hostcall.Place]time.Duration{}, map[*goruntime.Timer]bool{}}
 
-// endlessLoops are those that libraries start on first use, or for each cache.
+// endlessLoops are those that libraries start on first use, or for each cache or job.
 var endlessLoops = []string{
 	"github.com/hashicorp/golang-lru/v2/expirable.", "github.com/patrickmn/go-cache.",
 	"github.com/rcrowley/go-metrics.(*meterArbiter).", "go.uber.org/zap/zapcore.(*BufferedWriteSyncer).",
+	"github.com/go-co-op/gocron/v2.(*scheduler).selectExecJobsOutForRescheduling.",
 }
 
 func isEndless(t *goruntime.Timer) bool {
@@ -44,6 +45,9 @@ func (b backgroundTimers) has(t *goruntime.Timer) bool {
 	owner := t.Owner()
 	if places := b.places[owner]; places != nil {
 		return slices.Contains(places, placeOf(t))
+	}
+	if owner.Goroutine == 0 && roleOf(t) == hostcall.Interval && (t.Family() != 0 || isEndless(t)) {
+		return true // a loop of time.AfterFunc, whose first round had another function
 	}
 	return b.timers[t] || owner.Repeats && (goruntime.StartedOnce(owner.Goroutine) || isEndless(t))
 }

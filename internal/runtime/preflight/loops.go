@@ -120,3 +120,21 @@ func CheckSchedules(fn manifest.Function, rounds [][]hostcall.Sighting) error {
 		manifestLine("repeating_jobs", fn.RepeatingJobs, names),
 	}, "\n"))
 }
+
+// CheckUnseenLoops refuses a Go program whose trial clones never came to rest, if it has a scheduler or something to call.
+func CheckUnseenLoops(fn manifest.Function, table []byte) error {
+	names := SchedulersIn(table)
+	if len(names) == 0 {
+		names = slices.Concat(fn.AllowHosts, fn.Databases)
+	}
+	if names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(fn.RepeatingJobs, name) }); len(names) == 0 {
+		return nil
+	}
+	return errors.New(strings.Join([]string{
+		"with a day gone by and its calls held back, it crashed or never came to rest. So a daily job could not be seen, which every clone would run again.",
+		"Have a loop pause after a call that failed. Use a time.Ticker in place of a scheduler that runs every round that it has missed, as gocron's version 1 does, or a clone of an old snapshot cannot start. " +
+			"Make a ready-made module with `forktree build`.",
+		"If it has no such scheduler, and no job that must run only once, put this line in " + manifest.FileName + ":",
+		manifestLine("repeating_jobs", fn.RepeatingJobs, names),
+	}, "\n"))
+}

@@ -155,7 +155,7 @@ func (w *warmup) goThroughTwoSpells(from *warmup, shift time.Duration, answers *
 
 // makeQuietTrial keeps what so many rounds print out of the logs.
 func (w *warmup) makeQuietTrial(in *instance, answers *transcript) {
-	in.id, in.serves, in.answers = w.nextTrial(), true, answers
+	in.id, in.serves, in.answers, in.pace = w.nextTrial(), true, answers, w.pace
 	in.output.Mute()
 }
 

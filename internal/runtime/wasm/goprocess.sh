@@ -154,6 +154,12 @@ edit_sql() {
 	END
 }
 
+# Many libraries make an http.Transport of their own, which has no socket to dial.
+edit_transport() {
+	change -e 's/^.\/\/ Transport request context\.$/if carrierOf != nil { if carrier := carrierOf(t); carrier != nil { return carrier.RoundTrip(origReq) } }/' "$1"
+	echo 'var carrierOf func(*Transport) RoundTripper'
+}
+
 # A value that a request sends on a channel is followed until it may have left the program. The
 # goroutine that receives it holds it until it calls, sends, wakes or starts another, unlocks, or prints.
 edit_runtime2() { change -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds, forwards bool/' "$1"; }
@@ -205,7 +211,14 @@ edit_select() {
 
 edit_proc() {
 	change -e 's/^func goready(.*{$/& passOn()/' \
+		-e 's/^func os_beforeExit(.*{$/& if outlivesExits { Goexit() }/' \
 		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
+}
+
+# A trial's calls fail, and a loop that gives up then must not take the others with it. edit_proc does the same for os.Exit.
+edit_panic() {
+	change -e 's/^.preprintpanics(&p)$/if outlivesExits { goexit1() }; &/' "$1"
+	echo 'var outlivesExits bool'
 }
 
 passes_on() {
@@ -232,7 +245,7 @@ edit_timers() {
 	echo 'func init() { timerLabels = func(t *timer) *unsafe.Pointer { return &t.labels } }'
 }
 
-case $TOOLEXEC_IMPORTPATH in database/sql | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
+case $TOOLEXEC_IMPORTPATH in database/sql | net/http | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
@@ -240,8 +253,8 @@ case $TOOLEXEC_IMPORTPATH in database/sql | runtime | internal/sync | syscall | 
 		runtime/time.go) file=timers ;;
 		esac
 		case $TOOLEXEC_IMPORTPATH/$file in
-		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
-			database/sql/sql.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
+			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/${argument##*/}:1"

@@ -34,7 +34,7 @@ func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
 	}
 	err := preflight.CheckBackground(w.ctx, w.fn, w.startTrial, warn)
 	if err == nil {
-		err = preflight.CheckSchedules(w.fn, w.sightings)
+		err = w.checkSchedules()
 	}
 	if err == nil {
 		err = w.checkDailyJobs()
@@ -86,14 +86,45 @@ func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime
 	}
 	in.serves, in.trial = true, &trial
 	// One whose calls are held back may fail for just that reason.
-	if err := in.restore(w.code, w.memory, w.state); err != nil && (!trial.TimersDue || ctx.Err() != nil) {
+	if err = in.restore(w.code, w.memory, w.state); err != nil && (!trial.TimersDue || ctx.Err() != nil) {
 		return nil, in.postMortem(err)
 	}
 	if trial.TimersDue && in.state.Schedules {
-		w.sightings = in.tickOn()
+		if w.sightings = in.tickOn(); !w.hasSeenLoops() {
+			w.tickOnGently(&trial, errors.Is(err, runtime.ErrTimeout))
+		}
 		w.state.Loops = hostcall.AppendRoles(hostcall.AppendRoles(nil, w.keepers), preflight.RolesOf(w.sightings))
 	}
 	return in, nil
+}
+
+func (w *warmup) hasSeenLoops() bool { return len(w.sightings) >= preflight.LeastSightings }
+
+// tickOnGently is for a program that did not get through its first trial, which would hide all its loops.
+// One that insists on a reload gets start-up's answers. One that steps through each round that it
+// has missed, as gocron does, misses days and not a year.
+func (w *warmup) tickOnGently(trial *preflight.Trial, wasSlow bool) {
+	if wasSlow {
+		w.pace.step = 24 * time.Hour
+	}
+	_ = w.inNewProcess(func(in *instance) error {
+		w.makeQuietTrial(in, w.answers)
+		in.trial = trial
+		err := in.restore(w.code, w.memory, w.state)
+		if err == nil {
+			w.sightings = in.tickOn()
+		}
+		return err
+	})
+}
+
+// checkSchedules takes loops that no trial has shown to have a schedule. A refresh has those of its deploy.
+func (w *warmup) checkSchedules() error {
+	if !w.state.Schedules || w.module == nil || w.hasSeenLoops() {
+		return preflight.CheckSchedules(w.fn, w.sightings)
+	}
+	table, _ := initialMemory(w.module) // it has been compiled
+	return cmp.Or(context.Cause(w.ctx), preflight.CheckUnseenLoops(w.fn, table))
 }
 
 // tickOn makes a trial clone's timers due again and again, to find the calls that a

@@ -24,14 +24,36 @@ func TestDiallingASocketSaysWhatToUse(t *testing.T) {
 		"/dial?network=tcp&address=" + address:         "sdk/postgres",
 		"/dial?network=tcp&address=redis.example:6379": "runtime: process",
 		"/dial?network=udp&address=127.0.0.1:8125":     "has no sockets",
-		"/transport?url=" + server.URL:                 "http.DefaultTransport",
-		"/transport?url=https://localhost":             "http.DefaultTransport",
+		"/transport?kind=dials&url=" + server.URL:      "http.DefaultTransport",
+		"/transport?kind=dials&url=https://localhost":  "http.DefaultTransport",
 		// A call through the node fails as it would anywhere.
 		"/head?url=http://127.0.0.1:1": `true Head "http://127.0.0.1:1": dial tcp 127.0.0.1:1: connect: connection refused`,
 		"/head?url=" + server.URL:      "false <nil>\n7",
 	} {
 		if got := get(t, clone, uri); !strings.Contains(got, says) {
 			t.Errorf("%s: got %q, want %q", uri, got, says)
+		}
+	}
+}
+
+func TestTransportOfALibrarysOwnCallsThroughTheNode(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "sold") }))
+	defer server.Close()
+	address, s := server.Listener.Addr().String(), unruly(t)
+	s.fn.AllowHosts = []string{address}
+	clone := s.clone(t)
+	for query, says := range map[string]string{
+		"bare&url=" + server.URL:         "sold<nil>",
+		"copied&url=" + server.URL:       "sold<nil>",
+		"pooled&url=" + server.URL:       "sold<nil>",
+		"pooled&url=https://" + address:  "TLS handshake",
+		"pooled&url=http://127.0.0.1:1":  "allow_hosts",
+		"proxied&url=" + server.URL:      "cannot use the proxy",
+		"pinned&url=https://" + address:  "TLSClientConfig",
+		"renamed&url=https://" + address: "TLSClientConfig",
+	} {
+		if got := get(t, clone, "/transport?kind="+query); !strings.Contains(got, says) {
+			t.Errorf("%s: got %q, want %q", query, got, says)
 		}
 	}
 }

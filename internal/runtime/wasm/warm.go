@@ -38,6 +38,7 @@ type warmup struct {
 	sightings    [][]hostcall.Sighting // of the first trial clone, by round
 	keepers      map[hostcall.Place]hostcall.Role
 	days         preflight.Days
+	pace         pace        // of the trials that have none of their own
 	transcript   *transcript // of the start, until its seeds are judged
 	answers      *transcript // and then until its jobs are
 	rehearsal    *warmup     // nil until they need one

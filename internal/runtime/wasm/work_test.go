@@ -154,7 +154,7 @@ func TestWorkThatIsCutOffIsInTheFunctionsLog(t *testing.T) {
 }
 
 func TestBackgroundLoopsCatchUpAndGoOnAndAreNotWaitedFor(t *testing.T) {
-	for _, kind := range []string{"ticker", "sleep", "select", "function", "jitter", "after-clone"} {
+	for _, kind := range []string{"ticker", "sleep", "select", "function", "function after a delay", "jitter", "after-clone"} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			s := u.subject(t, kind)

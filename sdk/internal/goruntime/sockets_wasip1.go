@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"os"
 	"syscall"
 	_ "unsafe" // for go:linkname
@@ -40,3 +41,9 @@ func ExplainSockets(advice string) {
 
 //go:linkname dialHook net.testHookDialTCP
 var dialHook func(ctx context.Context, network string, local, remote *net.TCPAddr) (*net.TCPConn, error)
+
+// CarrierOf returns what sends a transport's requests in its place, or nil if it is to dial.
+// It mirrors a variable that forktree's build adds to package http.
+//
+//go:linkname CarrierOf net/http.carrierOf
+var CarrierOf func(*http.Transport) http.RoundTripper

@@ -182,8 +182,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 		fmt.Fprint(w, err)
 	case "transport":
-		_, err := (&http.Client{Transport: &http.Transport{}}).Get(r.FormValue("url"))
-		fmt.Fprint(w, err)
+		response, err := (&http.Client{Transport: transports[r.FormValue("kind")]}).Get(r.FormValue("url"))
+		fmt.Fprint(w, textOf(response, err), err)
 	case "blab":
 		if secret, err := sdk.Secret("key"); err == nil {
 			http.Error(w, strings.Repeat(".", number("after"))+secret, http.StatusInternalServerError)

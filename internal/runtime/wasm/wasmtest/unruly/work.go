@@ -174,6 +174,10 @@ func startBackground(kind, url string) {
 		var again func()
 		again = func() { reload(); time.AfterFunc(period, again) }
 		time.AfterFunc(period, again)
+	case "function after a delay":
+		var again func()
+		again = func() { reload(); time.AfterFunc(period, again) }
+		time.AfterFunc(period, func() { again() })
 	case "jitter":
 		forever(tick(time.Second), func() { time.Sleep(period); reload() })
 	case "after-clone":

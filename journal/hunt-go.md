@@ -1,0 +1,1 @@
+# A hunt among Go checkouts
