@@ -17,7 +17,7 @@ a worker that fills a channel which nobody reads, and tokens that a ticker drain
 
 **What failed.** Excusing every goroutine that has had a last round was tried, and cleared the batcher. It was taken out, since by reading it also hides [a batch that waits for an age](bug-j321-batch-that-waits-for-an-age.md).
 
-**Second reading.** Ran a first stage that never had a full batch: its orders are lost and not counted, as in the release before. It is now an expected failure of J60 (`TestFirstStageThatWasNeverFullIsEmptiedOrCounted`); no fix was tried.
+**Second reading.** Ran a first stage that never had a full batch: its orders are lost and not counted, as in the release before. That is J60.
 
 **Second fix.** A total that also looked at the clock was counted, since the build's own hooks in package `time` are calls through a pointer. [J381](bug-j381-loop-that-counts-its-ticks.md)'s fix had just added one to `time.Now`.
 They now keep to functions of their own, which the search passes over (`TestTotalThatLooksAtTheClockIsNotCounted`, both of whose cases failed before).

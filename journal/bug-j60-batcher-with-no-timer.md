@@ -13,22 +13,30 @@ each holder is named, and so is what lies in a channel that requests send on, bu
 **Cost.** A function call in each channel operation and unlock. An empty request took the worker 70 to 83 µs, and 73 to 76 before (three runs each, on a busy machine).
 A goroutine that only adds to a total of its own, or drops a value, [may be counted too](bug-j320-harmless-goroutines-counted.md); its instance is then replaced and not reborn, with no wait.
 
-**What is left.** A buffer under a lock (`TestBufferUnderALockWithNoTimerIsEmptiedOrCounted`, an expected failure). Until its 500th entry, a program that sends each 500 does exactly what one
-does that keeps the last 500 for a page of recent sales. Counting both would count every program with a cache. By reading, a value is not followed either if a `time.AfterFunc` sends it, and
-what lies in a channel is not counted if requests also receive from it.
-
-**Collecting garbage in place of a rebirth** would make this loss rarer, and was measured: the checkout example, one worker on a busy machine, six collections each, a life's worth of requests apart.
-
-| Heap | A life's requests | Rebirth | Collection, processor time | Private memory, reborn | Collected |
-|---|---|---|---|---|---|
-| 20 MB | about 15,000 | 1 to 11 ms | 10 to 14 ms | 45 MB at most | 45 MB |
-| 600 MB | about 6,000 | 1 to 2 ms | 236 ms, then 158 to 174 | 41 MB at most | 64 MB |
-
-It was not built. It is cheap on the small heap. On the large one it takes most of the example's 250 ms deadline, and by reading it needs the whole image on the node. Every scale-in and release
-would still lose the rest. It is worth trying for small heaps.
-
 **Second reading.** Ran some 35 checkouts before and after: nothing that was stored is now lost, and a stress of channels, selects, timers, `sync`, labels and collections found no fault in the edited runtime, but totals and the like
 counted as cut off ([J320](bug-j320-harmless-goroutines-counted.md)). An edit that found nothing in another Go's source was skipped silently, and now fails the build (`TestBuildFailsOnAGoWhoseSourceTheEditsDoNotFit`).
 Sending a trial clone the sample until a batch is full was weighed and not built: a sample's calls are real, a good sample buffers nothing, and no number of samples is enough.
 
-**Third reading.** Ran a first stage that never had a full batch, which [J320](bug-j320-harmless-goroutines-counted.md)'s fix no longer counts. It has an expected failure now, `TestFirstStageThatWasNeverFullIsEmptiedOrCounted`.
+**Third reading.** Ran a first stage that never had a full batch, which [J320](bug-j320-harmless-goroutines-counted.md)'s fix no longer counts.
+
+**Second fix: no rebirth.** Until its 500th entry, a program that sends each 500 does exactly what one does that keeps the last 500 for a page, so no count can be right for both. But a server
+loses such a buffer only when it is stopped, and a clone lost it every few thousand requests. Now a life in which the program has a goroutine, a timer, a lock or a filled channel turns Go's collector on
+and goes on (`sdk/collect_wasip1.go`). A stop still loses the rest. So does SIGTERM to the same source as a server, which the last visit of `TestFunctionDoesWhatTheServerDoes` runs.
+The other tests are in `collect_test.go`; they replace the expected failures that ended a life with a stop.
+
+Two things made a collection copy the shared heap. Go's newer collector keeps its marks among the objects, so a 64 MB heap wore its life out at once; the build now turns that off. And the snapshot's plugs
+would be freed, so they are kept. Keeping whole free pages too failed `TestCollectorDoesNotStall`.
+
+**Its cost.** The checkout with a ticker and no service time, 30,000 requests to one worker, one run each on a busy machine. The first figure is the same program with no ticker, which is reborn as before.
+
+| Heap | All requests | 99.9th percentile | Most private memory |
+|---|---|---|---|
+| 20 MB | 3.8 s, 3.5 s | 1.2 ms, 3.2 ms | 45 MB, 21 MB |
+| 200 MB | 3.4 s, 3.4 s | 0.7 ms, 4.5 ms | 38 MB, 28 MB |
+| 600 MB | 2.7 s, 8.3 s | 2.6 ms, 20 ms | 44 MB, 34 MB |
+
+By reading, a lazy clone that collects fetches every page with pointers, and a snapshot is larger by 8 bytes for each plug.
+
+**What is left.** A life still ends when it passes `dirty_budget_mb` with live data (`TestBufferOutlastsARequestThatTakesTheWholeBudget`, an expected failure), or with one request's garbage before its collector is on.
+The log then says what to raise. That bound is what a node has set aside; past it the node may kill the instance, which loses more. A heap of over 16 budgets, or with over one in pointers, is not collected, since each quarter
+budget of garbage would cost a reading of all of it. By reading, a buffer that only handlers touch, with atomics or under a lock of Go's own library, is not noticed, and a request past its `timeout` ends the life too.

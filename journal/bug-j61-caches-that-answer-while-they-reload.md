@@ -28,7 +28,7 @@ Its price is that a cache that a `POST` fills on first use is not checked after 
 
 **Tried for what is left.** Two changes were written and run, and neither was kept. Holding the answer until the handler's goroutines end cured the expected failure, but a receipt sent after 1 s then delayed every answer by 1 s, and a stored sale got 502.
 Matching URLs without their query caught `?t=2` after `?t=1`, but failed a request that fetched `?show=2` after `?show=1` just the same. A reload that no request waits for is now logged if it brings news.
-Work that the request had left for later keeps the old data, though the request fails or is run again (`TestWorkThatAFailedRequestLeftHasNoOldData`). Refusing its calls was not tried: it may be a worker that later requests rely on.
+Work that the request had left for later keeps the old data, though the request fails or is run again (`TestWorkThatAFailedRequestLeftHasNoOldData`).
 
 **Third reading.** Any answer with `"access_token"` in it passed for a token, so a cache of settings with a map's key gave the deploy's price, and that was paid (run; the case `cache of settings` failed first).
 A token must now have `token_type` or `expires_in` too, or nothing else. By reading, data beside such a whole token still passes. `stale_hosts` was only read.
@@ -38,3 +38,10 @@ An answer that has only a token's usual fields is a token again (`TestTokensAreT
 
 **Fifth reading.** Ran that rule on more answers, and broke it three ways. A list of valid keys, `[{"access_token":…,"scope":…},…]`, passed for a token, so a cache of them was never out of date. So did settings with a space before one colon.
 And a token with a space before each colon, as Jackson prints it, counted as data. A list is now data, and spaces are left out (four more cases in `TestTokensAreToldFromSettings`, seen to fail). By reading, a lone token that the function checks buyers against still passes.
+
+**Narrowed.** A life that has reloaded such a cache, or has a lock, [is no longer reborn for its garbage](bug-j60-batcher-with-no-timer.md), so the old data shows once in an instance and not every few thousand requests
+(`TestReloadedCacheOutlastsTheGarbage`, seen to fail). By reading, that is what a replica gives that has been idle since the deploy, though not one that has just started.
+
+**The last idea** was written and run: refuse the writes of the goroutines and timers that a failed run started, until they take a lock or a request's value, so that a shared worker goes on.
+It cured `TestWorkThatAFailedRequestLeftHasNoOldData`. But the old price was still paid through a worker's channel and by a timer that took a lock, and a correct program, which sends its latest value from one timer behind an atomic flag,
+then sent nothing. It was not kept, and no other fix is known.

@@ -19,7 +19,15 @@ Answering a trial from start-up's recorded answers would show more, and was not 
 They cost about half a second, at most some 15 s, for a function with a timer and a host, and seven more harmless loops, among them daily key reloads, still deploy.
 By reading, keys that are loaded on first use and then daily still need `repeating_jobs`, since that call looks like a job's question of what is due.
 
-**What is left now** (`TestDailyJobThatNoTrialTellsApartIsRefused`). A job that goes on only after a new answer, a query, or a call that only a frequent loop makes; one beside an excused schedule; and one in a single minute that shares its host and method with other calls.
+**What that left.** A job that goes on only after a new answer, a query, or a call that only a frequent loop makes; one beside an excused schedule; and one in a single minute that shares its host and method with other calls.
 In that trial host and method must do, or a reload of the weekday's shows would look like a job.
 
 **Third reading.** Ran four harmless loops that go by the date, on the release before too. All are now refused ([J382](bug-j382-frequent-loop-that-reads-the-date.md)). By reading, the two new trials let no call through but `BEGIN`.
+
+**Second fix.** No trial can show what follows tomorrow's answer, so the life itself now judges. In a catch-up, a loop whose rounds are over 12 hours apart may write only as start-up did; any other write fails and is logged,
+unless `repeating_jobs` lists it. A new replica would not have run the job either (`TestDailyJobThatNoTrialShowedIsNotRunByANewLife` and `TestDailyStatementAfterAQueryIsNotRunByANewLife`, seen to fail;
+five harmless loops in `TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs`). That needed the import `may_repeat`. By reading, it also fails a daily reload's first report to a host that start-up never wrote to.
+And a life with a loop [is no longer reborn for its garbage](bug-j60-batcher-with-no-timer.md), so any overdue job runs once in an instance (`TestOverdueJobRunsOnceInAnInstanceAmidGarbage`). For a job in one minute of the day, that is as often as on a replica.
+
+**What is left** (`TestDailyJobThatWritesAsStartUpDidIsNotRunByANewLife`). A job that asks as start-up did, and then posts where start-up did, makes the very calls of a reload that fetches by `POST` what has changed.
+One must be stopped and the other must not. So too a loop that ticks each minute, watches the date and posts what is due, beside an outbox under the day's name. By reading, a write by `GET`, `SELECT` or a batch passes as well.

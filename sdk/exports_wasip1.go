@@ -65,7 +65,11 @@ func restOrFail(after string) {
 }
 
 //go:wasmexport forktree_serve
-func serve() { host.Serve(&requests) }
+func serve() {
+	for !host.Serve(&requests, func() bool { return requests.cancel == nil && garbage.isDue() }) {
+		garbage.decide()
+	}
+}
 
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
@@ -75,6 +79,9 @@ func finish(graceMillis, isLast uint32) {
 		if requests.beganAlone {
 			return
 		}
+	}
+	if goruntime.EndCollecting(); isLast == hostcall.WornOut {
+		garbage.warnOfWear()
 	}
 	grace = time.Duration(graceMillis) * time.Millisecond
 	if finished := finishWork(grace, isLast != 0); !finished && isLast != 0 {
@@ -95,6 +102,7 @@ func beforeSnapshot() {
 	restOrFail("the sample request")
 	nameLoops()
 	background.addPresent()
+	garbage.mayKeepWork() // so that no life has to look
 	clockOffset = readClockOffset()
 	goruntime.EmptyPools() // again, since other goroutines have run
 	goruntime.PlugHoles()
@@ -144,6 +152,9 @@ func surveyLoops() {
 //go:wasmexport forktree_loops
 func learnLoops(size uint32) { roles = hostcall.ParseRoles(host.Take(nil, size)) }
 
+//go:wasmexport forktree_budget
+func learnBudget(kilobytes uint32) { garbage.budget = uintptr(kilobytes) << 10 }
+
 //go:wasmexport forktree_clone
 func afterClone(size uint32) {
 	goruntime.Reseed(true)
@@ -164,8 +175,11 @@ func afterClone(size uint32) {
 		release()
 	}
 	c := beginCatchUp()
+	jobs.beginCatchUp()
 	goruntime.Unpin()
-	if c.run(); survey == nil {
+	c.run()
+	if jobs.endCatchUp(); survey == nil {
+		garbage.begin()
 		watchLocks()
 	}
 }

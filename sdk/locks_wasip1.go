@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"runtime"
-	"runtime/debug"
 	"strings"
 
 	"github.com/forktree/forktree/internal/abi"
@@ -19,16 +18,12 @@ func lockPlace(address uintptr) hostcall.Place { return hostcall.Place(address) 
 
 // surveyLocks has a trial note which locks each loop takes in the program's own code.
 func surveyLocks() {
-	module := "main"
-	if build, known := debug.ReadBuildInfo(); known {
-		module = build.Main.Path
-	}
 	goruntime.WatchUnlock = func(address uintptr) {
 		loop := hostcall.Place(goruntime.Family())
 		if loop == 0 || !goruntime.IsInherited(address) {
 			return
 		}
-		if name := unlocker(); strings.HasPrefix(name, "main.") || strings.HasPrefix(name, module+"/") && !strings.HasPrefix(name, sdkPath) {
+		if name := unlocker(); strings.HasPrefix(name, "main.") || strings.HasPrefix(name, mainModule+"/") && !strings.HasPrefix(name, sdkPath) {
 			goruntime.Pin()
 			defer goruntime.Unpin()
 			noteDetail(lockPlace(address))
@@ -55,14 +50,15 @@ var filled = map[uintptr]bool{}
 
 // watchLocks is for a life that has caught up.
 func watchLocks() {
-	if len(timersWhere(isJob)) == 0 {
-		return
-	}
+	hasJobs := len(timersWhere(isJob)) > 0
 	goruntime.WatchUnlock = func(address uintptr) {
 		goruntime.Pin()
 		defer goruntime.Unpin()
+		if garbage.isNewLock(address) && isProgram(unlocker()) {
+			garbage.keepsWork = true
+		}
 		switch {
-		case !isRoutine(lockPlace(address)):
+		case !hasJobs || !isRoutine(lockPlace(address)):
 		case goruntime.OfRequest():
 			filled[address] = true
 		case flushing.Load() > 0:

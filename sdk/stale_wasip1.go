@@ -75,6 +75,7 @@ func (s *startUpReads) watch(read host.Read) host.Watcher {
 		if !isReload || before.isToken {
 			return
 		}
+		garbage.keepsWork = true // a rebirth would bring the old data back
 		if isLate && r.Outcome == host.Data && r.Digest != before.digest {
 			go log.Printf("forktree: a goroutine has reloaded from %s, so earlier answers of this life may have used data from the time of the deploy; reload it in sdk.AfterClone too", read.From)
 		}

@@ -75,6 +75,11 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if method == "" {
 		method = http.MethodGet
 	}
+	if method != http.MethodGet && method != http.MethodHead {
+		if err := host.MayWrite(r.URL.Host, method); err != nil {
+			return nil, callError(err.Error())
+		}
+	}
 	trace := httptrace.ContextClientTrace(ctx)
 	if trace != nil && ctx.Err() == nil {
 		traceSending(trace)

@@ -39,6 +39,11 @@ func (w *watchedRead) follow(answer []byte) {
 
 // beginQuery comes before a lone statement. Whatever else a socket sends is taken to write.
 func (s *socket) beginQuery(query pgx.TraceQueryStartData) {
+	if verb := sqltext.Change(query.SQL); verb != "" {
+		if err := host.MayWrite(s.database, verb); err != nil {
+			s.fail(err)
+		}
+	}
 	var watched *watchedRead
 	harmless := sqltext.Begins(query.SQL)
 	if sqltext.Reads(query.SQL) {

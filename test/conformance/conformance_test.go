@@ -129,7 +129,9 @@ var visits = []visit{
 	answerTo("/setting?name=control", "200 failed"),
 	answerTo("/trace", "200 true true true"),
 
-	// This comes last, since it stops the shop.
+	answerTo("/keep", "200 confirmed"),
+
+	// This stops the shop.
 	{"work after the answer", func(s *shop) (results []any) {
 		orders := 0
 		for _, upheaval := range []func(){func() {}, s.scaleIn, s.release, s.drain} {
@@ -147,6 +149,7 @@ var visits = []visit{
 		audit = slices.DeleteFunc(audit, func(line string) bool { return line == "started" })
 		return append(results, once(audit), starts == 1 || s.cluster != nil && starts == 2) // one for each deploy
 	}, strings.Repeat("map[200 confirmed:14] ", 4) + "70 once 70 once 70 once true"},
+	{"buffers that nothing flushes are lost by a stop", func(s *shop) []any { return []any{len(s.upstream.take("/kept", 0))} }, "0"},
 }
 
 func differs(got, want string) error {

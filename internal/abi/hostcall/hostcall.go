@@ -32,3 +32,6 @@ const (
 
 // CatchUpLimit is how long a new life may take to run its overdue timers and come to rest.
 const CatchUpLimit = 5 * time.Second
+
+// WornOut is the second argument of forktree_finish for a life that ends because it has used up its memory.
+const WornOut = 2

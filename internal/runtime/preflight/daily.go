@@ -112,7 +112,7 @@ func (d *Days) Check(fn manifest.Function) error {
 	names = names[:min(len(names), mostNamed)]
 	return errors.New(strings.Join([]string{
 		fmt.Sprintf("a background job calls %s when the date or the time of day has changed, or only after %.0f hours or more.", strings.Join(names, " and "), HalfADay.Hours()),
-		"A clone starts from the snapshot, and does so every few thousand requests. From the job's first time on, each such start would run it. " +
+		"A clone starts from the snapshot, and may do so every few thousand requests. From the job's first time on, each such start would run it. " +
 			"Run a daily job in a program of its own. If it only reloads, make the same call in an init function too.",
 		"If the job may run at any time and any number of times, put this line in " + manifest.FileName + ":",
 		manifestLine("repeating_jobs", fn.RepeatingJobs, names),

@@ -114,7 +114,7 @@ func CheckSchedules(fn manifest.Function, rounds [][]hostcall.Sighting) error {
 	names = names[:min(len(names), mostNamed)]
 	return errors.New(strings.Join([]string{
 		fmt.Sprintf("%s runs jobs by the time of day.", strings.Join(names, " and ")),
-		"A clone starts from the snapshot, and does so every few thousand requests. From a job's first time on, each such start would run it, whatever the time then is. " +
+		"A clone starts from the snapshot, and may do so every few thousand requests. From a job's first time on, each such start would run it, whatever the time then is. " +
 			"Work out opening hours and the like from time.Now in the handler, reload with a time.Ticker, and run a daily job in a program of its own.",
 		"If the jobs may run at any time, in any order and any number of times, put this line in " + manifest.FileName + ":",
 		manifestLine("repeating_jobs", fn.RepeatingJobs, names),

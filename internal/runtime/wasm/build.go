@@ -53,7 +53,9 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 		"-gcflags=net/http="+mark, "-gcflags=syscall="+mark, "-gcflags=sync="+mark, "-gcflags=time="+mark, "-gcflags=math/rand/...="+mark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
-	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0")
+	// Go's newer collector keeps its marks among the objects, so that a clone which ran it would copy the shared heap.
+	experiments := strings.TrimPrefix(os.Getenv("GOEXPERIMENT")+",nogreenteagc", ",")
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOEXPERIMENT="+experiments)
 	output, err := cmd.CombinedOutput()
 	if errors.Is(err, exec.ErrNotFound) {
 		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)

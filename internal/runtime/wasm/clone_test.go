@@ -40,13 +40,13 @@ func TestRequestAndResponseCrossIntact(t *testing.T) {
 	}
 }
 
-// wearOut makes garbage until the clone has been reborn.
+// wearOut takes memory until the clone has been reborn.
 func wearOut(t *testing.T, clone runtime.Instance) {
 	t.Helper()
 	identity := func() string { return strings.Fields(get(t, clone, "/life"))[0] }
 	before := identity()
 	eventually(t, "the clone is reborn", func() bool {
-		get(t, clone, "/garbage?kb=4096")
+		get(t, clone, "/hoard?kb=4096")
 		return identity() != before
 	})
 }

@@ -82,18 +82,3 @@ func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 		t.Errorf("a daily reload is refused: %v", err)
 	}
 }
-
-func TestDailyJobThatNoTrialTellsApartIsRefused(t *testing.T) {
-	bug := testenv.KnownBug(t, "J62")
-	for _, kind := range []string{"daily post if any are due", "in one minute beside a heartbeat"} {
-		fn, module := newUpstream(t).function(t, kind)
-		fn.RepeatingJobs = nil
-		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
-		if err == nil {
-			warm.Close()
-			bug.Errorf("%s: a job that many lives would run was deployed", kind)
-		} else if !strings.Contains(err.Error(), "repeating_jobs") {
-			t.Fatal(err)
-		}
-	}
-}

@@ -95,13 +95,6 @@ func TestBatchThatWaitsForAnAgeIsSent(t *testing.T) {
 	}
 }
 
-func TestBufferThatWaitsForAnAgeBeyondTheGraceIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J321")
-	if got, cutOff := lifeOfBuyers(t, "basket of a great age", "/basket", 3); len(got) != 3 && cutOff == "" {
-		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
-	}
-}
-
 func TestLoopThatOnlyTicksDoesNotHoldALifeForItsGrace(t *testing.T) {
 	s := newUpstream(t).subject(t, "")
 	clone := s.clone(t)
@@ -125,41 +118,9 @@ func TestEndingLifeMakesNoCallBeforeItsTime(t *testing.T) {
 	}
 }
 
-func TestBufferUnderALockWithNoTimerIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
-	if got, cutOff := lifeOfBuyers(t, "full baskets", "/order", 3); len(got) != 3 && cutOff == "" {
-		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
-	}
-}
-
 func TestJobsBufferUnderALockIsNamed(t *testing.T) {
 	if _, cutOff := lifeOfBuyers(t, "hourly reload and basket", "/basket", 3); !strings.Contains(cutOff, "1 x slow loop from main.") {
 		t.Errorf("%q was cut off", cutOff)
-	}
-}
-
-func TestBufferThatAJobEmptiesAfterASuccessIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J110")
-	if got, cutOff := lifeOfBuyers(t, "hourly reload, and basket if that worked", "/basket", 3); len(got) != 3 && cutOff == "" {
-		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
-	}
-}
-
-func TestBufferThatAJobsHeldBackRoundHidesIsEmptiedOrCounted(t *testing.T) {
-	for _, kind := range []string{"hourly basket, given up if a first call fails", "hourly basket in a heartbeat"} {
-		t.Run(kind, func(t *testing.T) {
-			bug := testenv.KnownBug(t, "J110")
-			if got, cutOff := lifeOfBuyers(t, kind, "/basket", 3); !slices.Contains(got, "2") && cutOff == "" {
-				bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
-			}
-		})
-	}
-}
-
-func TestFirstStageThatWasNeverFullIsEmptiedOrCounted(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
-	if got, cutOff := lifeOfBuyers(t, "first stage that is never full", "/order", 3); len(got) != 3 && cutOff == "" {
-		bug.Errorf("of 3 buyers the upstream heard of %q, and nothing was cut off", got)
 	}
 }
 

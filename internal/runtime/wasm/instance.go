@@ -244,6 +244,7 @@ func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.S
 		Grace:            in.fn.Grace,
 		RestLimit:        in.fn.WarmupTimeout / 4,
 		StaleHosts:       in.fn.StaleHosts,
+		RepeatingJobs:    in.fn.RepeatingJobs,
 		Idempotent:       in.fn.Idempotent,
 		Rehearsal:        in.transcript.isRehearsal(),
 		DateShift:        in.pace.dateShift,

@@ -85,7 +85,8 @@ func stop(t *testing.T, instance runtime.Instance) (cutOff string) {
 	return instance.CutOff()
 }
 
-const wear = "/garbage?kb=100000"
+// wear ends a life, also one that collects its garbage.
+const wear = "/hoard?kb=100000"
 
 func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
 	u := newUpstream(t)

@@ -57,9 +57,6 @@ func OfRequest() bool {
 //go:linkname WatchUnlock internal/sync.watchUnlock
 var WatchUnlock func(address uintptr)
 
-// IsInherited reports whether an object is from the snapshot, and so has this address in every life.
-func IsInherited(address uintptr) bool { return address < top }
-
 // Muted mirrors a variable that forktree's build adds to package syscall. While it is set, nothing is printed.
 //
 //go:linkname Muted syscall.muted

@@ -20,7 +20,7 @@ func WatchOnces() {
 	watchOnce = func(address uintptr) func() {
 		Pin()
 		defer Unpin()
-		if address > top || len(spans) == mostSpans {
+		if !IsInherited(address) || len(spans) == mostSpans {
 			return func() {}
 		}
 		s := new(span)

@@ -42,6 +42,13 @@ func mayBeStale(name string) bool
 // MayBeStale reports whether the manifest lets a life keep what start-up read from a host or a database.
 func MayBeStale(name string) bool { return mayBeStale(name) }
 
+//go:wasmimport forktree may_repeat
+//go:noescape
+func mayRepeat(name string) bool
+
+// MayRepeat reports whether the manifest lets every life run a job that calls a host or a database.
+func MayRepeat(name string) bool { return mayRepeat(name) }
+
 // Take reads what the host has announced, into buffer if it fits.
 func Take(buffer []byte, size uint32) []byte {
 	buffer = slices.Grow(buffer[:0], int(size))[:size]
@@ -87,10 +94,12 @@ var event struct {
 	call, size uint32
 }
 
-// Serve passes requests to s until the host wants the export to return.
-func Serve(s Server) {
+// Serve passes requests to s until the host wants the export to return, and then reports
+// true, or until pause, which is called while pinned.
+func Serve(s Server, pause func() bool) bool {
 	server, mustReturn = s, false
-	RunUntil(goruntime.Never, func() bool { return mustReturn })
+	RunUntil(goruntime.Never, func() bool { return mustReturn || pause() })
+	return mustReturn
 }
 
 // RunUntil runs all other goroutines until done, which is called while pinned.

@@ -41,3 +41,6 @@ var Expect = func() (answered func()) { return func() {} }
 
 // Allow may hold a call back or refuse it, in its caller's goroutine. It comes before Announce.
 var Allow = func(writes bool) error { return nil }
+
+// MayWrite may refuse a call or a statement that changes something, by its host or database and its method or first word.
+var MayWrite = func(to, verb string) error { return nil }

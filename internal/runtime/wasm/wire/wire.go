@@ -106,6 +106,7 @@ type Setup struct {
 	Grace            time.Duration
 	RestLimit        time.Duration // how long a guest that is to be captured may take to come to rest
 	StaleHosts       []string      // whose data a life may keep from start-up
+	RepeatingJobs    []string      // where a daily job may write in every life
 	Idempotent       bool          // a request may be run again
 	Rehearsal        bool          // the start's calls reach nobody. Unless it has a DateShift, its clocks are far ahead
 	DateShift        time.Duration // is added to the time of day, for a rehearsal and its trial clones

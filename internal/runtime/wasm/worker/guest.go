@@ -29,6 +29,7 @@ const (
 	finishExport = "forktree_finish"
 	surveyExport = "forktree_survey"
 	loopsExport  = "forktree_loops"
+	budgetExport = "forktree_budget"
 )
 
 const (
@@ -51,6 +52,7 @@ type guest struct {
 	serve    *wasmtime.Func
 	view     []byte // the memory, at the size it had when last asked
 	wornSize int64  // the size of memory that ends a life; 0 unless this is a clone
+	retired  bool   // it has asked for its life to end
 
 	// faults is the userfaultfd of a lazy or traced clone. It must outlive the mapping:
 	// once no process holds it, missing pages read as zeros.

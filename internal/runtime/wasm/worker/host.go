@@ -64,7 +64,8 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "cancel", "i", w.cancelCall),
 		w.define(hostModule, "retire", "", w.retire),
 		w.define(hostModule, "idempotent", ":i", func([]uint64) (int32, error) { return truth(w.setup.Idempotent), nil }),
-		w.define(hostModule, "may_be_stale", "ii:i", w.mayBeStale),
+		w.define(hostModule, "may_be_stale", "ii:i", w.isListed(&w.setup.StaleHosts)),
+		w.define(hostModule, "may_repeat", "ii:i", w.isListed(&w.setup.RepeatingJobs)),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
 		w.define(hostModule, "go_constant", "ii:i", w.isConstant),
 		w.define(hostModule, "go_seed", "i:i", w.noteSeed),
@@ -76,11 +77,13 @@ func (w *worker) defineHost() error {
 	)
 }
 
-// mayBeStale takes a database, or a host as a URL has it.
-func (w *worker) mayBeStale(args []uint64) (int32, error) {
-	name, err := w.guest.bytes(args[0], args[1])
-	bare := func(host string) string { return strings.TrimSuffix(strings.TrimSuffix(host, ":80"), ":443") }
-	return truth(slices.ContainsFunc(w.setup.StaleHosts, func(host string) bool { return strings.EqualFold(bare(host), bare(string(name))) })), err
+// isListed returns an import that takes a database, or a host as a URL has it.
+func (w *worker) isListed(list *[]string) hostFunc {
+	return func(args []uint64) (int32, error) {
+		name, err := w.guest.bytes(args[0], args[1])
+		bare := func(host string) string { return strings.TrimSuffix(strings.TrimSuffix(host, ":80"), ":443") }
+		return truth(slices.ContainsFunc(*list, func(host string) bool { return strings.EqualFold(bare(host), bare(string(name))) })), err
+	}
 }
 
 func (w *worker) take(args []uint64) (int32, error) {

@@ -51,7 +51,10 @@ func millis(d time.Duration) int32 { return int32(min(d.Milliseconds(), math.Max
 
 // finish gives the guest its grace to end its work, and reports what was left.
 func (w *worker) finish() (cutOff []byte, err error) {
-	const isLast = 1
+	isLast := 1
+	if w.isOutOfRoom() {
+		isLast = hostcall.WornOut
+	}
 	w.serving, w.requestOpen, w.unannounced = false, false, true
 	w.graceEnds, w.quickWaits = w.clock.monotonic()+w.setup.Grace, 0
 	defer func() { w.graceEnds, w.clock.hurried = 0, 0 }()
@@ -140,6 +143,10 @@ func (w *worker) restore(order []byte) (base []byte, err error) {
 	w.serving, w.unannounced, w.saidWorn = false, false, false
 	before := w.meter.beforeBirth()
 	if err := w.tellOfLoops(); err != nil {
+		return nil, err
+	}
+	room := min(w.setup.DirtyBudgetBytes, (w.setup.MemoryLimitBytes-state.MemoryBytes)/2)
+	if _, err := w.callHook(budgetExport, int32(room>>10)); err != nil {
 		return nil, err
 	}
 	w.input = []byte(life.Identity)

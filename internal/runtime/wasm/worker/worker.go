@@ -208,14 +208,16 @@ func (w *worker) answer() error {
 
 // isWorn reports whether the life should end. Memory that is taken and never written to
 // is not on the meter, and yet counts against the limit.
-func (w *worker) isWorn() bool {
+func (w *worker) isWorn() bool { return w.guest.retired || w.isOutOfRoom() }
+
+func (w *worker) isOutOfRoom() bool {
 	g := w.guest
 	return w.meter.overBudget() || g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
 }
 
 // retire is an import, with which a clone counts as worn from now on.
 func (w *worker) retire([]uint64) (int32, error) {
-	w.guest.wornSize = min(w.guest.wornSize, 1)
+	w.guest.retired = w.guest.wornSize > 0
 	return 0, nil
 }
 

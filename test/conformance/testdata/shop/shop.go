@@ -23,6 +23,7 @@ var (
 func newShop(database *sql.DB) http.Handler {
 	db = database
 	startBackground()
+	startKeeping()
 	mux.HandleFunc("/{$}", func(http.ResponseWriter, *http.Request) {})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Life", life())

@@ -65,6 +65,12 @@ func postAfter(first, url string) {
 	}
 }
 
+func postIfDue(url string) {
+	if read(url+"/due") != "" {
+		post(url)
+	}
+}
+
 // dailies are further kinds of background work, with and without a daily job.
 var dailies = map[string]func(url string){
 	"new day beside a reload": func(url string) {
@@ -78,17 +84,49 @@ var dailies = map[string]func(url string){
 		every(24*time.Hour, func() { postAfter(url+"/prices", url) })
 	},
 	"in one minute": func(url string) { inOneMinute(func() { post(url) }) },
-	"in one minute beside a heartbeat": func(url string) {
-		every(time.Minute, func() { post(url + "/alive") })
-		inOneMinute(func() { post(url + "/settle") })
-	},
 	"daily post if any are due": func(url string) {
 		call(url + "/due")
-		every(24*time.Hour, func() {
-			if read(url+"/due") != "" {
-				post(url)
+		every(24*time.Hour, func() { postIfDue(url) })
+	},
+	"daily sleep and post if any are due": func(url string) {
+		call(url + "/due")
+		go func() {
+			for {
+				time.Sleep(24 * time.Hour)
+				postIfDue(url)
 			}
-		})
+		}()
+	},
+	"daily post if any are due, after a login": func(url string) {
+		call(url + "/due")
+		post(url + "/login")
+		every(24*time.Hour, func() { postIfDue(url) })
+	},
+	"hourly post if any are due": func(url string) {
+		call(url + "/due")
+		every(time.Hour, func() { postIfDue(url) })
+	},
+	"daily reload if it has changed": func(url string) {
+		call(url + "/due")
+		post(url)
+		every(24*time.Hour, func() { postIfDue(url) })
+	},
+	"hook's daily reload if it has changed": func(url string) {
+		call(url + "/due")
+		sdk.AfterClone(func() { post(url + "/first") })
+		every(24*time.Hour, func() { postIfDue(url) })
+	},
+	"outbox in a daily loop": func(url string) {
+		call(url + "/due")
+		go func() {
+			for daily, often := time.Tick(24*time.Hour), time.Tick(time.Minute); ; {
+				select {
+				case <-daily:
+				case <-often:
+					postIfDue(url)
+				}
+			}
+		}()
 	},
 	"reload of the weekday's shows": func(url string) {
 		every(time.Minute, func() { call(url + "/shows/" + time.Now().Weekday().String()) })

@@ -7,6 +7,7 @@ import (
 	"log"
 	"maps"
 	"net/http"
+	"os"
 	"runtime"
 	"strconv"
 	"strings"
@@ -80,6 +81,13 @@ func addToBasket(buyer string) {
 	basket.buyers = append(basket.buyers, buyer)
 }
 
+// fillBasket sends each hundred buyers.
+func fillBasket(url, buyer string) {
+	if addToBasket(buyer); len(basket.buyers) == 100 {
+		call(url + "?buyers=" + strings.Join(emptyBasket(), ","))
+	}
+}
+
 func stamp() string { return strconv.FormatInt(time.Now().UnixNano(), 10) }
 
 //go:noinline
@@ -103,6 +111,7 @@ func init() {
 		addToBasket(r.FormValue("buyer"))
 		log.Print("sold")
 	}
+	tasks["basket-of-100"] = func(r *http.Request, _ time.Duration) { fillBasket(os.Getenv("URL"), r.FormValue("buyer")) }
 	tasks["collect-now"] = func(*http.Request, time.Duration) { runtime.GC() }
 	tasks["spare"] = func(*http.Request, time.Duration) {
 		select {
@@ -270,17 +279,14 @@ var holders = map[string]func(url string){
 			}
 		})
 	},
-	"full baskets": func(url string) {
-		forEachOrder(func(buyer string) {
-			if addToBasket(buyer); len(basket.buyers) == 2 {
-				sendFromBasket(url, 2)
-			}
-		})
-	},
+	"full baskets": func(url string) { forEachOrder(func(buyer string) { fillBasket(url, buyer) }) },
 }
 
 // passers keep nothing that they meant to send.
 var passers = map[string]func(url string){
+	"wasteful reload": func(url string) {
+		every(period, func() { garbage = make([]byte, 2<<20); fill(garbage); call(url) })
+	},
 	"worker that adds up": func(string) {
 		questions := make(chan chan int)
 		go func() {

@@ -5,7 +5,7 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /generators, /quote, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
-// /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
+// /hoard?kb=N, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
@@ -131,6 +131,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	case "process":
 		host, _ := os.Hostname()
 		fmt.Fprintln(w, host, os.Getpid())
+	case "in-basket":
+		fmt.Fprint(w, len(basket.buyers))
 	case "pool":
 		fmt.Fprint(w, pool.Get())
 	case "memory":
@@ -143,6 +145,9 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		for range number("kb") {
 			garbage = append(make([]byte, 0, 1<<10), byte(len(garbage)))
 		}
+	case "hoard":
+		kept = append(kept, make([]byte, number("kb")<<10))
+		fill(kept[len(kept)-1])
 	case "crumbs":
 		for range 8192 {
 			garbage = append(make([]byte, 0, 64), 1)

@@ -1,0 +1,127 @@
+package wasm_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+func lifeOf(t *testing.T, clone runtime.Instance) string {
+	t.Helper()
+	return strings.Fields(get(t, clone, "/life"))[0]
+}
+
+// sellAmidGarbage has each buyer followed by 2 MB of garbage.
+func sellAmidGarbage(t *testing.T, clone runtime.Instance, path string, buyers int) {
+	t.Helper()
+	for buyer := range buyers {
+		get(t, clone, fmt.Sprint(path, "?buyer=", buyer))
+		get(t, clone, "/garbage?kb=2048")
+	}
+}
+
+func TestBatchThatFillsSlowlyOutlastsTheGarbage(t *testing.T) {
+	for kind, path := range map[string]string{"full baskets": "/order", "first stage that is never full": "/order", "": "/basket-of-100"} {
+		t.Run(kind, func(t *testing.T) {
+			u := newUpstream(t)
+			clone := u.subject(t, kind).clone(t)
+			sellAmidGarbage(t, clone, path, 100)
+			if cutOff, got := stop(t, clone), u.takeBuyers(); len(got) != 100 || cutOff != "" {
+				t.Errorf("of 100 buyers the upstream heard of %d, and %q was cut off", len(got), cutOff)
+			}
+		})
+	}
+}
+
+func TestBufferThatNoLastRoundEmptiesOutlastsTheGarbage(t *testing.T) {
+	for _, kind := range []string{"basket of a great age", "hourly reload, and basket if that worked",
+		"hourly basket, given up if a first call fails", "hourly basket in a heartbeat"} {
+		t.Run(kind, func(t *testing.T) {
+			clone := newUpstream(t).subject(t, kind).clone(t)
+			sellAmidGarbage(t, clone, "/basket", 60)
+			if got := get(t, clone, "/in-basket"); got != "60" {
+				t.Errorf("of 60 buyers %s are waiting to be sent", got)
+			}
+		})
+	}
+}
+
+func TestLifeOutlastsTheGarbageOfItsLoops(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "wasteful reload").clone(t)
+	first := lifeOf(t, clone)
+	u.take()
+	rounds := 0
+	eventually(t, "it has made three budgets of garbage", func() bool { rounds += len(u.take()); return rounds > 60 })
+	if last := lifeOf(t, clone); last != first {
+		t.Errorf("life %s became %s", first, last)
+	}
+}
+
+func TestLifeWithALoopOutlastsTheGarbageOfOneRequest(t *testing.T) {
+	clone := newUpstream(t).subject(t, "basket of a great age").clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	if get(t, clone, "/garbage?kb=100000"); get(t, clone, "/in-basket") != "1" {
+		t.Error("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestReloadedCacheOutlastsTheGarbage(t *testing.T) {
+	s, price, _ := cachedPrice(t, "cache")
+	price.Store(200)
+	clone := s.clone(t)
+	get(t, clone, "/quote?reload=later")
+	eventually(t, "it has reloaded", func() bool { response, _ := wasmtest.Get(clone, "/quote"); return string(response.Body) == "200" })
+	if sellAmidGarbage(t, clone, "/", 60); get(t, clone, "/quote") != "200" {
+		t.Error("the deploy's price came back")
+	}
+}
+
+func TestCollectionLeavesTheHolesOfTheOldHeapAlone(t *testing.T) {
+	fn, module := newUpstream(t).function(t, "slow ticker")
+	fn.Env["START"] = "holes"
+	clone := newSubject(t, fn, module).clone(t)
+	first := lifeOf(t, clone)
+	for range 300 {
+		get(t, clone, "/crumbs")
+	}
+	if last := lifeOf(t, clone); last != first {
+		t.Errorf("life %s became %s", first, last)
+	}
+}
+
+func TestBufferOutlastsARequestThatTakesTheWholeBudget(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	clone := unruly(t).clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	if get(t, clone, wear); get(t, clone, "/in-basket") != "1" {
+		bug.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestLifeThatMayHoldWorkSaysThatItRanOutOfMemory(t *testing.T) {
+	var lines atomic.Int32
+	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
+		if strings.Contains(line, "raise dirty_budget_mb") {
+			lines.Add(1)
+		}
+	}}})
+	defer r.Close()
+	clone, err := r.Clone(t.Context(), unruly(t).spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, uri := range []string{wear, "/basket", wear, "/basket"} { // only the second life both holds something and is worn
+		get(t, clone, uri)
+	}
+	stop(t, clone)
+	if eventually(t, "it is logged", func() bool { return lines.Load() > 0 }); lines.Load() != 1 {
+		t.Errorf("it was logged %d times", lines.Load())
+	}
+}

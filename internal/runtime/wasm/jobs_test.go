@@ -1,0 +1,112 @@
+package wasm_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/image/imagetest"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/snapshot"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+func aDayLater(t *testing.T, fn manifest.Function, contents snapshot.Contents) subject {
+	var state wire.State
+	if err := json.Unmarshal(contents.State, &state); err != nil {
+		t.Fatal(err)
+	}
+	state.Wall -= 25 * time.Hour
+	contents.State, _ = json.Marshal(state)
+	return subject{fn, imagetest.New(t, contents)}
+}
+
+// postsOfALife counts those to the root, in a life that begins a day after a deploy at which nothing was due.
+func postsOfALife(t *testing.T, kind string, excused bool) int32 {
+	var isDue atomic.Bool
+	var posts atomic.Int32
+	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isDue.Load() && r.URL.Path == "/due" {
+			fmt.Fprint(w, "a refund")
+		} else if isDue.Load() && r.URL.Path == "/" {
+			posts.Add(1)
+		}
+	}))}
+	t.Cleanup(u.Close)
+	fn, module := u.function(t, kind)
+	if fn.Grace = 4 * time.Second; !excused {
+		fn.RepeatingJobs = nil
+	}
+	s := aDayLater(t, fn, wasmtest.Warm(t, fn, module))
+	isDue.Store(true)
+	get(t, s.clone(t), "/")
+	return posts.Load()
+}
+
+func TestDailyJobThatNoTrialShowedIsNotRunByANewLife(t *testing.T) {
+	for _, kind := range []string{"daily post if any are due", "daily sleep and post if any are due"} {
+		if posts := postsOfALife(t, kind, false); posts != 0 {
+			t.Errorf("%s: it ran %d times, and a new replica would wait for a day", kind, posts)
+		}
+	}
+}
+
+func TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs(t *testing.T) {
+	for kind, excused := range map[string]bool{"daily post if any are due": true, "hourly post if any are due": false, "outbox in a daily loop": false,
+		"daily reload if it has changed": false, "hook's daily reload if it has changed": false} {
+		if postsOfALife(t, kind, excused) == 0 {
+			t.Errorf("%s: its call was not made", kind)
+		}
+	}
+}
+
+func TestDailyJobThatWritesAsStartUpDidIsNotRunByANewLife(t *testing.T) {
+	bug := testenv.KnownBug(t, "J62")
+	if posts := postsOfALife(t, "daily post if any are due, after a login", false); posts != 0 {
+		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
+	}
+}
+
+func TestDailyStatementAfterAQueryIsNotRunByANewLife(t *testing.T) {
+	r := startCallerRig(t)
+	must := func(_ any, err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	fn := r.function("DAILY_IF_SOLD", "INSERT INTO sales VALUES ('a refund')")
+	fn.RepeatingJobs = nil
+	contents, closer, err := r.runtime.Warm(t.Context(), fn, r.module, nil)
+	must(nil, err)
+	defer closer.Close()
+	s := aDayLater(t, fn, contents)
+	must(r.server.Exec(t.Context(), "INSERT INTO sales VALUES ('ann')"))
+	for want, excused := range [][]string{nil, {"orders"}} {
+		s.fn.RepeatingJobs = excused
+		clone, err := r.runtime.Clone(t.Context(), s.spec())
+		must(nil, err)
+		defer end(clone)
+		if got := get(t, clone, "/many?n=1"); got != "<nil>" {
+			t.Errorf("a query then gave %s", got)
+		}
+		var refunds int
+		if must(nil, r.server.QueryRow(t.Context(), "SELECT count(*) - 1 FROM sales").Scan(&refunds)); refunds != want {
+			t.Errorf("with repeating_jobs: %v there were %d refunds", excused, refunds)
+		}
+	}
+}
+
+// A replica that is running at that time runs it once too.
+func TestOverdueJobRunsOnceInAnInstanceAmidGarbage(t *testing.T) {
+	u := newUpstream(t)
+	sellAmidGarbage(t, u.aged(t, "hourly post", 2*time.Hour).clone(t), "/", 60)
+	if calls := u.take(); len(calls) != 1 {
+		t.Errorf("it ran %d times", len(calls))
+	}
+}

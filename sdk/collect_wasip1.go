@@ -1,0 +1,103 @@
+package sdk
+
+import (
+	"log"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/forktree/forktree/sdk/internal/goruntime"
+)
+
+// No rule tells a buffer from a cache, or knows what would make a program send it. So a life that may
+// have either is not left to wear out. It collects its garbage as a server does, and lasts as long.
+
+// A collector decides that, once the life has made some garbage.
+type collector struct {
+	budget   uintptr // of the life's own memory; 0 if its node has not said
+	nextLook uintptr // the size of memory at which to decide again, or 0
+
+	locks     map[uintptr]bool // those of the snapshot that have been seen
+	keepsWork bool
+}
+
+var garbage collector
+
+// begin is for a life that has caught up.
+func (c *collector) begin() {
+	if c.budget == 0 {
+		return
+	}
+	c.nextLook, c.locks = goruntime.MemoryBytes()+c.budget/8, map[uintptr]bool{}
+	// Its first request may make a whole budget of garbage. But a collection must not begin
+	// at once, while the life may still be fetching its pages.
+	if c.keepsWork && goruntime.BytesSinceCollection() < uint64(c.budget/8) {
+		c.decide()
+	}
+}
+
+// isNewLock reports whether it matters who has unlocked a mutex. The caller is pinned.
+func (c *collector) isNewLock(address uintptr) bool {
+	const mostLocks = 4096
+	if c.keepsWork || c.locks == nil || !goruntime.IsInherited(address) || c.locks[address] {
+		return false
+	}
+	c.locks[address], c.keepsWork = true, len(c.locks) == mostLocks
+	return true
+}
+
+// isDue needs a caller that is pinned.
+func (c *collector) isDue() bool { return c.nextLook != 0 && goruntime.MemoryBytes() >= c.nextLook }
+
+// decide is for a time when no request is open.
+func (c *collector) decide() {
+	if !c.mayKeepWork() {
+		c.nextLook = goruntime.MemoryBytes() + c.budget/8
+		return
+	}
+	// A collection reads every pointer, and writes a little for each part of the heap.
+	const mostHeapPerBudget = 16
+	c.nextLook = 0
+	if all, pointers := goruntime.HeapBytes(); pointers <= uint64(c.budget) && all <= mostHeapPerBudget*uint64(c.budget) {
+		goruntime.CollectEvery(uint64(c.budget / 4))
+	}
+}
+
+// mayKeepWork reports whether the program has a goroutine or a timer, or has had a lock or a channel filled.
+func (c *collector) mayKeepWork() bool {
+	queued, _ := goruntime.Held()
+	c.keepsWork = c.keepsWork || queued > 0 || hasGoroutine() ||
+		len(timersWhere(func(t *goruntime.Timer) bool { return isProgram(nameOf(t)) })) > 0
+	return c.keepsWork
+}
+
+// warnOfWear is for a life that ends because it has no memory left.
+func (c *collector) warnOfWear() {
+	if c.mayKeepWork() {
+		log.Print("forktree: this life has used up its memory and ends as in a restart, which forgets what the program keeps only in memory; " +
+			"if that is often, raise dirty_budget_mb and memory_limit_mb")
+	}
+}
+
+func hasGoroutine() bool {
+	var records [64]runtime.StackRecord
+	count, complete := runtime.GoroutineProfile(records[:])
+	return !complete || slices.ContainsFunc(records[:count], func(r runtime.StackRecord) bool {
+		return slices.ContainsFunc(r.Stack(), func(address uintptr) bool { return isProgram(runtime.FuncForPC(address - 1).Name()) })
+	})
+}
+
+var mainModule = func() string {
+	if build, known := debug.ReadBuildInfo(); known {
+		return build.Main.Path
+	}
+	return "main"
+}()
+
+// isProgram reports whether a function is the program's or a library's, and not Go's or the SDK's.
+func isProgram(function string) bool {
+	root, _, hasPath := strings.Cut(function, "/")
+	return !strings.HasPrefix(function, sdkPath) &&
+		(strings.HasPrefix(function, "main.") || strings.HasPrefix(function, mainModule+"/") || hasPath && strings.Contains(root, "."))
+}
