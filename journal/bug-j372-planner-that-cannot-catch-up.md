@@ -25,3 +25,4 @@ One whose copies take 8 s gave way and came back for each, 14 changes in a minut
 overtaken, which the catalog would refuse, since that would thin out the releases. The schedules and the checks are unchanged, and CI runs that seed too.
 
 Simulated nodes now name their catalog, and `TestFleetTakesAReleaseThatItsPlannerCannotHearOf` fails without this fix. With that, J420's fix and J540's, the same 10,000 from seed 4200001 were run once, and all passed.
+So did 1,000 fault schedules from seed 5400001, and the checker held in `grey`, seed 270413.
