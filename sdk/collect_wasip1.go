@@ -20,6 +20,7 @@ type collector struct {
 
 	locks     map[uintptr]bool // those of the snapshot that have been seen
 	keepsWork bool
+	isOn      bool
 }
 
 var garbage collector
@@ -52,6 +53,11 @@ func (c *collector) isDue() bool { return c.nextLook != 0 && goruntime.MemoryByt
 
 // decide is for a time when no request is open.
 func (c *collector) decide() {
+	if c.isOn { // it has fallen behind, since it takes its share by the clock of a machine that may be crowded
+		runtime.GC()
+		c.nextLook = goruntime.MemoryBytes() + c.budget/32
+		return
+	}
 	if !c.mayKeepWork() {
 		c.nextLook = goruntime.MemoryBytes() + c.budget/8
 		return
@@ -61,6 +67,9 @@ func (c *collector) decide() {
 	c.nextLook = 0
 	if all, pointers := goruntime.HeapBytes(); pointers <= uint64(c.budget) && all <= mostHeapPerBudget*uint64(c.budget) {
 		goruntime.CollectEvery(uint64(c.budget / 4))
+		if c.isOn = true; all <= uint64(c.budget) { // or else catching up would hold requests for long
+			c.nextLook = goruntime.MemoryBytes() + c.budget*3/8
+		}
 	}
 }
 

@@ -65,9 +65,11 @@ func TestLifeOutlastsTheGarbageOfItsLoops(t *testing.T) {
 }
 
 func TestLifeWithALoopOutlastsTheGarbageOfOneRequest(t *testing.T) {
-	clone := newUpstream(t).subject(t, "basket of a great age").clone(t)
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.DirtyBudgetBytes = 96 << 20
+	clone := s.clone(t)
 	get(t, clone, "/basket?buyer=ann")
-	if get(t, clone, "/garbage?kb=100000"); get(t, clone, "/in-basket") != "1" {
+	if get(t, clone, "/paced-garbage?kb=200000"); get(t, clone, "/in-basket") != "1" {
 		t.Error("the buyer is no longer waiting to be sent")
 	}
 }
@@ -85,7 +87,7 @@ func TestReloadedCacheOutlastsTheGarbage(t *testing.T) {
 
 func TestCollectionLeavesTheHolesOfTheOldHeapAlone(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "slow ticker")
-	fn.Env["START"] = "holes"
+	fn.Env["START"], fn.MemoryLimitBytes, fn.DirtyBudgetBytes = "holes", 512<<20, 56<<20 // the holes lie in 64 MB
 	clone := newSubject(t, fn, module).clone(t)
 	first := lifeOf(t, clone)
 	for range 300 {

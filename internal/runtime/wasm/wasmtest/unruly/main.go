@@ -5,7 +5,7 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /generators, /quote, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
-// /hoard?kb=N, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
+// /paced-garbage?kb=N, /hoard?kb=N, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
@@ -144,6 +144,12 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	case "garbage":
 		for range number("kb") {
 			garbage = append(make([]byte, 0, 1<<10), byte(len(garbage)))
+		}
+	case "paced-garbage": // as from a handler that makes calls
+		for range number("kb") / 256 {
+			garbage = make([]byte, 256<<10)
+			fill(garbage)
+			time.Sleep(time.Millisecond)
 		}
 	case "hoard":
 		kept = append(kept, make([]byte, number("kb")<<10))
