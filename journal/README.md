@@ -85,6 +85,7 @@ Read these first, in this order.
 ## How we know
 
 - [bugs](bugs.md): a page for each that a review found, and for those that came to light in fixing them
+- [hunt-servers-java-ruby](hunt-servers-java-ruby.md): servers in Java, Ruby, PHP, Perl and Go, as replicas and as clones
 - [cost-of-fixes](cost-of-fixes.md): what fixing them cost in speed
 - [promise-checks](promise-checks.md): every run of an outside checker
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways

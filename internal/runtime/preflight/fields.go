@@ -80,7 +80,7 @@ func (e exchange) words() (words []word) {
 			s.http(abi.HTTPHeader(request.Header), request.Body)
 			words = append(words, s.words...)
 		}
-		streams[message], names[message] = append(streams[message], call.Bytes...), call.To
+		streams[message], names[message] = append(streams[message], withoutTLS(call.Bytes)...), call.To
 	}
 	for _, message := range slices.Sorted(maps.Keys(streams)) {
 		s := scanner{message: message}
@@ -246,4 +246,20 @@ func (s *scanner) markup(body []byte) {
 			s.named(attribute.Key, attribute.Val)
 		}
 	}
+}
+
+// tlsStart matches a record of TLS, and PostgreSQL's request for it.
+var tlsStart = regexp.MustCompile(`(?s)^([\x14-\x17]\x03[\x01-\x03]|\x00\x00\x00\x08\x04.\x16.$)`)
+
+// withoutTLS keeps of TLS only the random bytes of a hello. The rest, such as its
+// headers and ciphers, looks like an id and is rightly the same in every clone.
+func withoutTLS(sent []byte) []byte {
+	const handshake, hello, kindAt, randomAt, randomBytes = 0x16, 1, 5, 11, 32
+	switch {
+	case !tlsStart.Match(sent):
+		return sent
+	case len(sent) >= randomAt+randomBytes && sent[0] == handshake && sent[kindAt] == hello:
+		return sent[randomAt : randomAt+randomBytes]
+	}
+	return nil
 }

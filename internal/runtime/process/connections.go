@@ -101,7 +101,7 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 	}
 	for _, host := range slices.Sorted(maps.Keys(w.open)) {
 		database := w.hosts[host].Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")
-		if database && w.hosts[host].Unread && slices.Contains(w.libraries, sessionLocks) && !outbound.Lists(w.fn.CheckedConnections, host) {
+		if database && w.hosts[host].Unread && w.mayHoldLock(host) && !outbound.Lists(w.fn.CheckedConnections, host) {
 			return fmt.Errorf("the server had a connection to %s open that a deploy cannot read, as under TLS, and it has a statement that takes an advisory lock. "+
 				"No clone would have the lock, and each would act on the answer that the parent got.\nOpen that connection in the after_clone hook, "+
 				"and close the others in the before_checkpoint hook.\n%s", host, excuse(host))
@@ -175,7 +175,7 @@ func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) 
 // checksConnections reports whether the server has loaded a client for the host that always does.
 func (w *warmup) checksConnections(host string, known egress.Host) bool {
 	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
-		return slices.Contains(w.libraries, redisPy)
+		return slices.Contains(w.libraries, redisPy) || slices.Contains(w.libraries, redisRb)
 	}
 	has := func(library string) bool { return slices.Contains(w.libraries, library) }
 	if known.Protocol == egress.Postgres && has(pgxPool) {

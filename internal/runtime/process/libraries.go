@@ -13,9 +13,13 @@ import (
 
 const (
 	redisPy, hikari = "redis-py", "HikariCP"
+	redisRb         = "redis-rb"
 	pgxPool         = "a pool of pgx's"
 	// Python's agent says whether each of SQLAlchemy's pools in a process pings, and has all its connections back.
-	pingingPools, otherPools = "SQLAlchemy with pings", "SQLAlchemy without"
+	// Ruby's says whether Active Record has all of pg's back, and whether any of those has been asked for a lock.
+	pingingPools, otherPools = "pools that check", "pools that may not"
+	lockless, locking        = "no lock was asked for", "a lock was asked for"
+	onlyRuby                 = "no client but Ruby"
 	sessionLocks             = "a session's locks"
 	listening, subscribing   = "LISTEN", "SUBSCRIBE"
 )
@@ -28,6 +32,7 @@ var libraryTraces = [][2]string{
 	{"/apscheduler/schedulers/base.py", "APScheduler"}, {"/node-cron/src/", "node-cron"}, {"/node-cron/dist/", "node-cron"},
 	{"/redis/connection.py", redisPy}, {"com/zaxxer/hikari/pool/HikariPool", hikari},
 	{"forktree\x00pools\x00+", pingingPools}, {"forktree\x00pools\x00-", otherPools},
+	{"forktree\x00locks\x00+", lockless}, {"forktree\x00locks\x00-", locking}, {"/lib/redis/client.rb", redisRb},
 	{"_advisory_lock(", sessionLocks}, {"_ADVISORY_LOCK(", sessionLocks}, {"_advisory_lock_shared(", sessionLocks},
 	// These are a statement, and what is left in buffers of a command or its reply.
 	{"LISTEN ", listening}, {"C\x00\x00\x00\x0bLISTEN\x00", listening}, {"subscribe\r\n$", subscribing}, {"SUBSCRIBE\r\n$", subscribing},
@@ -55,6 +60,9 @@ func loadedLibraries(memory io.ReaderAt) (names []string, err error) {
 // compiledIn does the same for the server's programs, whose constants are not in its memory.
 func compiledIn(server reseed.Server) (names []string) {
 	const mostPrograms = 16 // each costs a reading of its file
+	if runsOnlyRuby(server) {
+		names = append(names, onlyRuby)
+	}
 	var seen []os.FileInfo
 	for _, pid := range slices.Sorted(slices.Values(server.PIDs)) {
 		path := fmt.Sprintf("%s/%d/exe", server.Proc, pid)

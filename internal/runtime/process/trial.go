@@ -3,6 +3,7 @@ package process
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -82,7 +83,9 @@ func (w *warmup) tryClones(ctx context.Context) error {
 			trial.Observe(preflight.Call{To: target, Bytes: data})
 		}}})
 	}, w.warn)
-	if err != nil {
+	if errors.Is(err, preflight.ErrNeverReady) {
+		return w.adviseOnConnections(err)
+	} else if err != nil {
 		return err
 	}
 	if w.fn.AfterClone != "" {
@@ -114,7 +117,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		err = w.weigh(clone)
 	}
 	if err != nil {
-		return clone.postMortem("trying a clone", err)
+		return w.adviseOnConnections(clone.postMortem("trying a clone", err))
 	}
 	if err := w.judgeConnections(clone, due, dead, hook); err != nil {
 		return err
@@ -284,7 +287,7 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 	in := w.runtime.newInstance("warm-up", w.fn)
 	err := in.restore(ctx, t, birth{
 		memory: w, files: jail.Files{Memory: w.memory}, tap: egress.Tap{StandIn: standIn}, ahead: view.ahead, dateAhead: dateAhead,
-		whileStopped: func() { reconnect(in.cell, view.working); moveGosDate(in.cell, dateAhead) },
+		whileStopped: func() { reconnect(in.cell, view.working); moveGosDate(in.cell, dateAhead); restGosPools(in.cell) },
 	})
 	if err != nil {
 		return nil, err

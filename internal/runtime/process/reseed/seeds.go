@@ -46,13 +46,17 @@ func readNotes(tmp *os.Root, name string) string {
 
 // Notes returns the files that a clone's agents look for in /dev/forktree. They treat generators with
 // those seeds as if the kernel had seeded them, and put the date ahead for whatever asks the C library for it.
-func Notes(seeds []string, ahead time.Duration) map[string]string {
+// They keep known pools from their chores if poolsRest is set.
+func Notes(seeds []string, ahead time.Duration, poolsRest bool) map[string]string {
 	notes := map[string]string{}
 	if len(seeds) > 0 {
 		notes["renewed"] = strings.Join(seeds, "\n")
 	}
 	if ahead > 0 {
 		notes["ahead"] = fmt.Sprint(int64(ahead.Seconds()))
+	}
+	if poolsRest {
+		notes["pools-rest"] = ""
 	}
 	return notes
 }

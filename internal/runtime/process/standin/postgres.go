@@ -17,7 +17,7 @@ var (
 	postgresStart = regexp.MustCompile(`(?s)^\x00\x00..(\x00\x03|\x04)`)
 	// A message's type, and the first byte of its length.
 	postgresMessage = regexp.MustCompile(`^[QPBCDSX]\x00`)
-	postgresUpkeep  = regexp.MustCompile(`(?i)^\s*(|--[^\n]*|select 1|(begin|commit|rollback|set|listen)\b[^;]*)\s*;?\s*$`)
+	postgresUpkeep  = regexp.MustCompile(`(?i)^\s*(|--[^\n]*|select 1|(begin|commit|rollback|set|listen|deallocate)\b[^;]*)\s*;?\s*$`)
 
 	postgresSettings = map[string]string{
 		"server_version": "16.0", "client_encoding": "UTF8", "server_encoding": "UTF8", "DateStyle": "ISO, MDY", "TimeZone": "UTC",

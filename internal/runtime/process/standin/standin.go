@@ -20,7 +20,9 @@ const (
 	// A client that is leaving says so in at most goodbyeBytes, and closes within
 	// goodbyeTime. Under TLS that takes two records: the protocol's own, and TLS's.
 	goodbyeBytes, goodbyeTime = 80, 250 * time.Millisecond
-	maxMessageBytes           = 64 << 10
+	// Java pads its records, and ends TLS with two. This begins one of five bytes, as PostgreSQL's and MySQL's goodbyes are.
+	javasGoodbye, javasGoodbyeBytes = "\x17\x03\x03\x00\x26", 123
+	maxMessageBytes                 = 64 << 10
 )
 
 // greeters are the ports of SMTP and MySQL, whose clients say nothing before the host has.
@@ -45,12 +47,18 @@ func Serve(conn net.Conn, target string, inherited bool, upkeep func()) (work bo
 		return servePostgres(in, conn, inherited, upkeep)
 	case redisCommand.Match(first):
 		return serveRedis(in, conn, upkeep)
+	case inherited && bytes.HasPrefix(first, []byte(javasGoodbye)):
+		return !leavesAfter(conn, in, javasGoodbyeBytes)
 	case inherited && len(first) <= goodbyeBytes && !isText(first):
-		_ = conn.SetReadDeadline(time.Now().Add(goodbyeTime)) // on a closed connection the read fails too
-		said, err := io.Copy(io.Discard, io.LimitReader(in, goodbyeBytes+1))
-		return err != nil || said > goodbyeBytes
+		return !leavesAfter(conn, in, goodbyeBytes)
 	}
 	return true
+}
+
+func leavesAfter(conn net.Conn, in io.Reader, mostBytes int64) bool {
+	_ = conn.SetReadDeadline(time.Now().Add(goodbyeTime)) // on a closed connection the read fails too
+	said, err := io.Copy(io.Discard, io.LimitReader(in, mostBytes+1))
+	return err == nil && said <= mostBytes
 }
 
 // IsQuit reports whether all that an ending client sent is one record of TLS 1.3 that has the length

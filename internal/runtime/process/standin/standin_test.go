@@ -27,7 +27,7 @@ func TestPostgresPoolsUpkeepIsNotWork(t *testing.T) {
 					t.Error(err)
 					return
 				}
-				for _, statement := range []string{"-- ping", "", "SET application_name = 'shop'", "BEGIN", "SELECT 1;", "ROLLBACK", last} {
+				for _, statement := range []string{"-- ping", "", "SET application_name = 'shop'", "BEGIN", "SELECT 1;", "ROLLBACK", "DEALLOCATE a1", last} {
 					if extended {
 						err = db.ExecParams(t.Context(), statement, nil, nil, nil, nil).Read().Err
 					} else {
@@ -47,6 +47,7 @@ func TestPostgresPoolsUpkeepIsNotWork(t *testing.T) {
 
 func TestWhatCannotBeToldApartIsWork(t *testing.T) {
 	const ping, tls = "*1\r\n$4\r\nping\r\n", "\x17\x03\x03\x00\x13nineteen odd bytes."
+	sealed := func(size byte) string { return "\x17\x03\x03\x00" + string(size) + string(make([]byte, size)) }
 	for name, c := range map[string]struct {
 		target, says           string
 		inherited, waits, work bool
@@ -59,6 +60,9 @@ func TestWhatCannotBeToldApartIsWork(t *testing.T) {
 		"a ping, and then a pop":  {says: ping + "*2\r\n$4\r\nLPOP\r\n$6\r\noutbox\r\n", waits: true, work: true},
 		"a goodbye under TLS":     {says: tls, inherited: true},
 		"a database's under TLS":  {says: tls + tls, inherited: true},
+		"Java's under TLS":        {says: sealed(38) + sealed(35) + sealed(35), inherited: true},
+		"more than that":          {says: sealed(38) + sealed(60) + sealed(35) + sealed(35), inherited: true, work: true},
+		"a question of Java's":    {says: sealed(38), inherited: true, waits: true, work: true},
 		"a question under TLS":    {says: tls, inherited: true, waits: true, work: true},
 		"a statement made before": {says: "B\x00\x00\x00\x0d\x00s\x00\x00\x00\x00\x00\x00\x00", inherited: true, work: true},
 	} {

@@ -68,7 +68,17 @@ class Random
   end
 end
 
-require '/forktree/ids.rb' if File.exist?('/dev/forktree/ids')
+%w[ids pools].each { |name| require "/forktree/#{name}.rb" } if File.exist?('/dev/forktree/ids')
+
+# Puma would take the snapshot's age for its workers' silence, and kill them all. In a clone they first get their time to check in.
+module Forktree::Puma
+  private def timeout_workers
+    return super if File.exist?(Forktree::WARMUP)
+
+    now = Process.clock_gettime(Process::CLOCK_MONOTONIC)
+    super if now - (@forktree_woke ||= now) >= @options[:worker_timeout]
+  end
+end
 
 # Rack and Rails believe X-Forwarded-For from loopback and from private addresses. The node's
 # address, jail.Peer, is neither, so they would take all clients for one.
@@ -77,6 +87,8 @@ name_of = Module.instance_method(:name)
 TracePoint.new(:end) do |event|
   defined = event.self
   case name_of.bind(defined).call
+  when 'Puma::Cluster'
+    defined.prepend Forktree::Puma
   when 'Rack::Request'
     trusts = defined.respond_to?(:ip_filter) && defined.ip_filter
     defined.ip_filter = ->(ip) { ip == peer || trusts.call(ip) } if trusts

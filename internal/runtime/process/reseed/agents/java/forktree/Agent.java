@@ -32,6 +32,7 @@ public final class Agent implements ClassFileTransformer {
             }
             if (IDs.WATCHED.exists()) {
                 Class.forName(UUID.replace('/', '.'), false, null);
+                jvm.addTransformer(new Pools(jvm));
             }
             showActive();
         } catch (Exception e) {

@@ -126,6 +126,14 @@ public final class Generators {
         }
     }
 
+    public static int leastIdle(int connections) {
+        return Pools.rest() ? 0 : connections;
+    }
+
+    public static void chore(Object task, long unused) {
+        Pools.skipChore();
+    }
+
     public static java.util.UUID made(java.util.UUID id) {
         return IDs.made(id);
     }

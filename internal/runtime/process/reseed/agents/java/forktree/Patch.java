@@ -17,7 +17,7 @@ final class Patch {
     static final String FIELD = "forktree$life";
 
     private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3;
-    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, LRETURN = 0xad, ARETURN = 0xb0, RETURN = 0xb1,
+    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, IRETURN = 0xac, LRETURN = 0xad, ARETURN = 0xb0, RETURN = 0xb1,
             GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
     /** The bytes that follow each tag in the constant pool. */
@@ -27,6 +27,7 @@ final class Patch {
     private final Map<String, Integer> edits = new HashMap<>();
     private final Map<String, String> callees = new HashMap<>();
 
+    private boolean verified;
     private ByteBuffer in;
     private String[] texts;
     private final Out pool = new Out();
@@ -47,9 +48,15 @@ final class Patch {
         return edit(method, CALL, callee);
     }
 
-    /** Passes the result, a long or an object, through a method of Generators. */
+    /** Passes the result, an int, a long or an object, through a method of Generators. */
     Patch filterResult(String method, String callee) {
         return edit(method, FILTER, callee);
+    }
+
+    /** Says that the JVM will verify the class, as it does all but its own. */
+    Patch verified() {
+        verified = true;
+        return this;
     }
 
     private Patch edit(String method, int kind, String callee) {
@@ -120,7 +127,7 @@ final class Patch {
             edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;J)V"));
             shift = edited.size();
             edited.write(code);
-        } else if (kind == FILTER ? last == LRETURN || last == ARETURN : last == RETURN) { // a jump to the return now lands on what precedes it
+        } else if (kind == FILTER ? last == IRETURN || last == LRETURN || last == ARETURN : last == RETURN) { // a jump to the return now lands on what precedes it
             if (kind == WATCH && callees.get(method) != null) {
                 shift = edited.u1(INVOKESTATIC).u2(callee(method, "()V")).u1(NOP).size();
             }
@@ -150,11 +157,26 @@ final class Patch {
             int name = u2();
             byte[] content = take(in.getInt());
             if (texts[name].equals("StackMapTable")) {
+                if (verified && shift > 0 && mayPointAtNew(content, code)) {
+                    throw new IOException(method + " has frames that cannot be shifted");
+                }
                 kept.u2(name).sized(shiftFrames(ByteBuffer.wrap(content), shift));
             }
         }
         out.u2(kept.size() > 0 ? 1 : 0).write(kept.bytes());
         return out.bytes();
+    }
+
+    /** A frame names an object that awaits its constructor by the offset of the instruction that made it. */
+    private static boolean mayPointAtNew(byte[] frames, byte[] code) {
+        final int uninitialized = 8, newObject = 0xbb;
+        for (int i = 0; i + 2 < frames.length; i++) {
+            int offset = ByteBuffer.wrap(frames).getChar(i + 1);
+            if (frames[i] == uninitialized && offset < code.length && (code[offset] & 0xff) == newObject) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Each frame's offset counts from the one before, so only the first changes. It gets the long form. */

@@ -1,0 +1,60 @@
+package process
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+)
+
+// restGosPools keeps pgxpool from filling itself in a stopped trial clone, as the agents do for Java's and Ruby's pools.
+// Under TLS that would look like a reload. Whatever borrows from the pool still makes its call.
+func restGosPools(cell *jail.Cell) {
+	const filler = "github.com/jackc/pgx/v5/pgxpool.(*Pool).checkMinConns"
+	for _, pid := range cell.PIDs() {
+		if place, found := reseed.FindGoFunction(cell.Path(fmt.Sprint("/proc/", pid, "/exe")), filler); found {
+			if err := criu.MuteGoFunction(cell, pid, place); err != nil {
+				cell.Kill(fmt.Errorf("holding back the pool of process %d: %w", pid, err))
+			}
+		}
+	}
+}
+
+// rubyOrNoClient matches Ruby, and the programs beside it that take no locks in a database.
+var rubyOrNoClient = regexp.MustCompile(`^(ruby[\d.]*|(ba|da)?sh|busybox|tini|dumb-init|nginx|thrust)$`)
+
+func runsOnlyRuby(server reseed.Server) bool {
+	return !slices.ContainsFunc(server.PIDs, func(pid int) bool {
+		program, _ := os.Readlink(fmt.Sprintf("%s/%d/exe", server.Proc, pid))
+		return !rubyOrNoClient.MatchString(path.Base(program))
+	})
+}
+
+// mayHoldLock reports whether the server has a statement for a session's lock, and may have sent it to a host.
+// Active Record has one for its migrations, so Ruby's agent watches what is sent.
+func (w *warmup) mayHoldLock(host string) bool {
+	has := func(library string) bool { return slices.Contains(w.libraries, library) }
+	watched := w.hosts[host].Protocol == egress.Postgres && has(onlyRuby) && has(lockless)
+	return has(locking) || has(sessionLocks) && !watched
+}
+
+// adviseOnConnections adds to the failure of a trial clone's sample what may well have caused it.
+func (w *warmup) adviseOnConnections(err error) error {
+	hosts := map[string]bool{}
+	for _, c := range w.connections {
+		hosts[c.route.Target()] = true
+	}
+	if err == nil || len(hosts) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w\nThe server holds connections to %s, which are dead in every clone. A request that uses one unchecked fails. "+
+		"Have its pool check each connection before it is used. Or close them in the before_checkpoint hook, or open them anew in the after_clone hook", err, strings.Join(slices.Sorted(maps.Keys(hosts)), " and "))
+}
