@@ -95,6 +95,8 @@ func (s *Server) launch(port int) error {
 		cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Credential: owner, Pdeathsig: syscall.SIGQUIT}
 		return cmd
 	}
+	runtime.LockOSThread() // Pdeathsig follows the thread, which another goroutine could otherwise take and end
+	defer runtime.UnlockOSThread()
 	if out, err := command("initdb", "-U", "lab", "--auth-local", "trust", "--auth-host", "scram-sha-256", "-E", "UTF8", "--locale", "C", "--no-sync").CombinedOutput(); err != nil {
 		return fmt.Errorf("initdb: %w: %s", err, out)
 	}
