@@ -199,7 +199,8 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 
 	err := ErrNotStored
 	if stored != nil {
-		err = d.load(ctx, img, stored)
+		err = d.readCopy(ctx, stored, func(ctx context.Context, file *watchedFile) error { return load(ctx, img, file) })
+		d.condemn(stored, err)
 	}
 	if base != nil {
 		if err != nil {
@@ -241,12 +242,7 @@ func (d *Depot) fill(ctx context.Context, e *entry, o order, stored *storedCopy,
 }
 
 // load fills an image from the stored copy, taking faults out of turn.
-func (d *Depot) load(ctx context.Context, img *image.Image, stored *storedCopy) error {
-	file, err := d.openCopy(stored)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+func load(ctx context.Context, img *image.Image, file *watchedFile) error {
 	wants := img.Wants()
 	defer wants.Close()
 	order := make(chan int, len(file.Order()))
@@ -275,9 +271,7 @@ func (d *Depot) load(ctx context.Context, img *image.Image, stored *storedCopy) 
 			return ctx.Err()
 		})
 	}
-	err = g.Wait()
-	d.condemn(stored, err)
-	return err
+	return g.Wait()
 }
 
 // download fills the rest of an image from other nodes.

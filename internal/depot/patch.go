@@ -86,11 +86,13 @@ func (d *Depot) applyPatch(ctx context.Context, patch snapshot.Manifest, holders
 
 func (d *Depot) readPatch(ctx context.Context, m snapshot.Manifest, holders []string) ([]byte, error) {
 	buffer := &patchBuffer{manifest: m, content: make([]byte, m.MemoryBytes), have: snapshot.NewBitmap(m.Chunks())}
-	if file, err := d.store.Open(m.ID()); err == nil {
-		defer file.Close()
-		for _, i := range file.Order() {
-			err = errors.Join(err, file.WithChunk(i, buffer.Add))
-		}
+	if stored := d.copyOf(m.ID()); stored != nil {
+		err := d.readCopy(ctx, stored, func(_ context.Context, file *watchedFile) (err error) {
+			for _, i := range file.Order() {
+				err = errors.Join(err, file.WithChunk(i, buffer.Add))
+			}
+			return err
+		})
 		if err != nil {
 			return nil, fmt.Errorf("reading the patch: %v", err) // not wrapped, or the base would be blamed
 		}

@@ -215,10 +215,12 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, dispensable func
 	return nil
 }
 
-func (d *Depot) hasCopy(id snapshot.ID) bool {
+func (d *Depot) hasCopy(id snapshot.ID) bool { return d.copyOf(id) != nil }
+
+func (d *Depot) copyOf(id snapshot.ID) *storedCopy {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.copies[id] != nil
+	return d.copies[id]
 }
 
 // lockCopy lets one caller at a time write or remove a snapshot's file.
@@ -286,9 +288,7 @@ func (d *Depot) Verify(id snapshot.ID) error { return d.verify(d.ctx, id) }
 
 func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
 	defer cores.Hold()()
-	d.mu.Lock()
-	c := d.copies[id]
-	d.mu.Unlock()
+	c := d.copyOf(id)
 	if c == nil {
 		return ErrNotStored
 	}
@@ -330,9 +330,13 @@ func (d *Depot) openCopy(c *storedCopy) (*snapshot.File, error) {
 // condemn stops counting and serving a copy, if err shows that it is bad or
 // gone. The file stays until a good one takes its place.
 func (d *Depot) condemn(c *storedCopy, err error) {
-	if !errors.Is(err, snapshot.ErrBadFile) && !errors.Is(err, fs.ErrNotExist) {
-		return
+	if errors.Is(err, snapshot.ErrBadFile) || errors.Is(err, fs.ErrNotExist) {
+		d.withdraw(c, "a stored copy is bad and must be rebuilt", err)
 	}
+}
+
+// withdraw stops counting and serving a copy, and reports whether it still did.
+func (d *Depot) withdraw(c *storedCopy, warning string, err error) bool {
 	d.mu.Lock()
 	current := d.copies[c.id] == c
 	if current {
@@ -340,9 +344,10 @@ func (d *Depot) condemn(c *storedCopy, err error) {
 	}
 	d.mu.Unlock()
 	if current {
-		d.config.Log.Warn("a stored copy is bad and must be rebuilt", "snapshot", c.id.Short(), "err", err)
+		d.config.Log.Warn(warning, "snapshot", c.id.Short(), "err", err)
 		d.config.Changed()
 	}
+	return current
 }
 
 func compareIDs(a, b snapshot.ID) int { return bytes.Compare(a[:], b[:]) }

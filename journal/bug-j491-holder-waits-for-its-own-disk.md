@@ -1,0 +1,15 @@
+# J491: a node waited for its own hung disk, though another held the image
+
+**How it showed.** Reads of one holder's stored copies were made to wait (fanotify), and the function was rolled back to a revision that was only on disks. The rollback failed after 30 s, and a `scale` to the quota ended one short,
+because the planner kept a place for that node's image. The other holder was sound throughout.
+
+**Cause.** A node that stores a snapshot loads it from its disk, and went to other nodes only after an error. A read that never ends is none.
+
+**Fix** (`depot/hung.go`). When reads of a stored copy or patch have waited for 5 s and none has ended, they are left behind and the image comes from other holders. The copy is not counted or served meanwhile, so its keepers make another.
+Once the reads end it is verified and counts again: it may be the only one. The time is counted in ticks, so that a frozen node does not blame its disk.
+
+**Tests.** `TestImageComesFromAnotherHolderWhenTheNodesOwnDiskHangs` and `TestOnlyCopyCountsAgainOnceItsDiskWakes` failed without it. They hang the opening of the file; reads that hang were tried on real nodes only.
+
+**Cost.** If the only reachable copy's disk stalls for over 5 s during a load, the image is given up, with any lazy clones of it, and loaded again afterwards.
+
+**Limit,** by reading. A hung copy that its own node does not load still counts as stored, like one that rots unseen.
