@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/identity"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/node"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/plan/standby"
 )
 
@@ -68,8 +71,15 @@ func (l nodeLimits) apply(config *node.Config) {
 	if config.ReserveOnly = l.reserveMB >= 0; config.ReserveOnly {
 		config.StandbyLimit = l.reserveMB << 20
 	}
-	config.Log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: l.logLevel}))
+	config.Log = slog.New(slog.NewTextHandler(nodeLog, &slog.HandlerOptions{Level: l.logLevel}))
 }
+
+// logPatience is how long a node that stops waits for its last lines to be read.
+const logPatience = 5 * time.Second
+
+var nodeLog = output.NewSpool(os.Stderr, func(lines int) {
+	slog.Warn("lines were dropped from this log while it was not being read", "lines", lines)
+})
 
 // nodeOptions holds what the flags of `node` set.
 type nodeOptions struct {
@@ -105,6 +115,9 @@ none of these flags the node starts a cluster of its own, which others can join.
 	var o nodeOptions
 	o.register(cmd.Flags())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		// A write to a log whose reader has ended then fails, where it would end the process.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+		defer nodeLog.Flush(logPatience)
 		config, err := o.resolve()
 		if err == nil && adjust != nil {
 			err = adjust(&config)

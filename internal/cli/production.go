@@ -3,7 +3,6 @@ package cli
 import (
 	"log/slog"
 	"net/netip"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -66,7 +65,7 @@ func resolveProduction(c *node.Config, logFormat string, level slog.Level) error
 		return usagef("%w", err)
 	}
 	if logFormat == "json" {
-		c.Log = slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+		c.Log = slog.New(slog.NewJSONHandler(nodeLog, &slog.HandlerOptions{Level: level}))
 	}
 	functions := map[string]string{}
 	for host, function := range c.Hosts.Functions {

@@ -1,4 +1,4 @@
-// Package output keeps the newest lines that functions have printed on a node.
+// Package output keeps the newest lines that functions have printed on a node, and spools the node's own log.
 package output
 
 import (
