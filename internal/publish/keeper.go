@@ -127,6 +127,8 @@ func (k *keeper) spread(ctx context.Context, view *catalog.View, revision catalo
 	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
 		return err
 	}
+	ctx, cancel := k.whileBothSound(ctx, revision)
+	defer cancel()
 	second, err := k.storeOnOne(ctx, revision.Snapshot, far, func(string) {})
 	if err == nil {
 		err = k.list(ctx, k.duty, revision.Stored, []string{self.Name, second})
@@ -135,6 +137,25 @@ func (k *keeper) spread(ctx context.Context, view *catalog.View, revision catalo
 		k.repaired(k.duty, second, "both copies were in one site", began)
 	}
 	return err
+}
+
+// whileBothSound returns a context that ends once a listed copy has been missing for a
+// while. A move can wait for minutes on a disk that hangs, and must not hold up a repair.
+func (k *keeper) whileBothSound(ctx context.Context, revision catalog.Revision) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	lacks := func(node string) bool {
+		hasCopy, _ := k.probe(ctx, node, k.snapshot)
+		return !hasCopy
+	}
+	go func() {
+		defer cancel()
+		for seen := time.Now(); time.Since(seen) < k.timing.lacking && poll.Sleep(ctx, k.timing.tick); {
+			if !slices.ContainsFunc(revision.Stored, lacks) {
+				seen = time.Now()
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // InOneSite reports whether the nodes share a site, though another has a node in service.

@@ -65,6 +65,7 @@ type timing struct {
 	probe       time.Duration // a probe's timeout
 	unreachable time.Duration // before a silent node's copy is made elsewhere
 	lacking     time.Duration // the same for a node that answers, but has not rebuilt its copy
+	idle        time.Duration // before a node that takes no more of a copy has the next one asked beside it
 	verify      time.Duration // between readings of a whole copy, on average
 	grace       time.Duration // before a copy that nothing refers to is collected
 	catalog     time.Duration // the wait for a quorum
@@ -75,6 +76,7 @@ var defaultTiming = timing{
 	probe:       3 * time.Second,
 	unreachable: 10 * time.Second,
 	lacking:     30 * time.Second,
+	idle:        15 * time.Second,
 	verify:      6 * time.Hour,
 	grace:       10 * time.Minute,
 	catalog:     15 * time.Second,

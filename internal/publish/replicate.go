@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -73,31 +75,104 @@ func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, trying 
 	return []string{first, second}, err
 }
 
-// storeOnOne has the first of the nodes that can do so store a copy of this node's, and names it.
+// storeOnOne has one of the nodes store a copy of this node's, and names it. It asks each
+// once the one before has failed, or has stopped taking bytes. That one's disk may hang
+// or only be slow, so it is not given up, and the first to finish counts.
 func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes []string, trying func(node string)) (string, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, open := make(chan outcome, len(nodes)), 0
 	var failures []error
-	for batch := range slices.Chunk(nodes, candidatesAtOnce) {
-		probes := make([]chan error, len(batch))
-		for i, node := range batch {
-			probes[i] = make(chan error, 1)
-			go func() { _, err := p.probe(ctx, node, m.ID()); probes[i] <- err }()
-		}
-		for i, node := range batch {
-			err := <-probes[i]
-			if err == nil {
-				trying(node)
-				err = p.storeOn(ctx, node, m)
-			}
-			if err == nil || ctx.Err() != nil {
-				return node, err
-			}
+	for node, err := range p.probeInTurn(ctx, nodes, m.ID()) {
+		if err != nil {
 			failures = append(failures, fmt.Errorf("  %s: %w", node, err))
+			continue
 		}
+		open++
+		asking.Go(func() {
+			o := outcome{node: node}
+			defer func() { outcomes <- o }()
+			defer p.survive("a copy to "+node, &o.err)
+			trying(node)
+			o.err = p.storeOn(ctx, node, m)
+		})
+		for o := range p.whileTaking(node, outcomes) {
+			if open--; o.err == nil || ctx.Err() != nil {
+				return o.node, o.err
+			}
+			failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err))
+		}
+	}
+	for range open {
+		o := <-outcomes
+		if o.err == nil {
+			return o.node, nil
+		}
+		failures = append(failures, fmt.Errorf("  %s: %w", o.node, o.err))
+	}
+	if ctx.Err() != nil {
+		return "", context.Cause(ctx)
 	}
 	if len(failures) == 0 {
 		return "", ErrOneNode
 	}
 	return "", fmt.Errorf("no second node could store the snapshot:\n%w", errors.Join(failures[:min(len(failures), 8)]...))
+}
+
+// An outcome is a node's answer when it was asked to store a copy.
+type outcome struct {
+	node string
+	err  error
+}
+
+// probeInTurn yields each node with its probe's error, until ctx ends.
+func (p *Publisher) probeInTurn(ctx context.Context, nodes []string, id snapshot.ID) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for batch := range slices.Chunk(nodes, candidatesAtOnce) {
+			probes := make([]chan error, len(batch))
+			for i, node := range batch {
+				probes[i] = make(chan error, 1)
+				go func() { _, err := p.probe(ctx, node, id); probes[i] <- err }()
+			}
+			for i, node := range batch {
+				if err := <-probes[i]; ctx.Err() != nil || !yield(node, err) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// whileTaking yields outcomes until it has yielded the node's, or the node has stopped taking
+// bytes from this one. It counts ticks, so that this node's own freeze counts as one.
+func (p *Publisher) whileTaking(node string, outcomes <-chan outcome) iter.Seq[outcome] {
+	return func(yield func(outcome) bool) {
+		ticks := time.NewTicker(p.timing.tick)
+		defer ticks.Stop()
+		for idle, before := time.Duration(0), p.sentTo(node); idle < p.timing.idle; {
+			select {
+			case o := <-outcomes:
+				if !yield(o) || o.node == node {
+					return
+				}
+			case <-ticks.C:
+				idle += p.timing.tick
+				if sent := p.sentTo(node); sent != before {
+					idle, before = 0, sent
+				}
+			}
+		}
+	}
+}
+
+// sentTo counts all snapshots, since a copy may be made from a patch, or from an image that is on its way.
+func (p *Publisher) sentTo(node string) (bytes int64) {
+	for _, byNode := range p.config.Depot.Stats().BytesSent {
+		bytes += byNode[node]
+	}
+	return bytes
 }
 
 // storeOn allows a transfer plenty of time, but only while the node answers
@@ -131,13 +206,16 @@ func (p *Publisher) probe(ctx context.Context, node string, id snapshot.ID) (has
 	if node == p.config.Name {
 		return p.HasCopy(id), nil
 	}
-	defer func() { // probes have goroutines of their own, where a panic would end the node
-		if bug := recover(); bug != nil {
-			panics.Report(p.config.Log, "a probe of "+node, bug)
-			err = fmt.Errorf("the probe failed: %v", bug)
-		}
-	}()
+	defer p.survive("a probe of "+node, &err)
 	ctx, cancel := context.WithTimeout(ctx, p.timing.probe)
 	defer cancel()
 	return p.config.Peers.HasCopy(ctx, node, id)
+}
+
+// survive is deferred on a goroutine of its own, where a panic would end the node. It turns that into an error.
+func (p *Publisher) survive(during string, err *error) {
+	if bug := recover(); bug != nil {
+		panics.Report(p.config.Log, during, bug)
+		*err = fmt.Errorf("%s failed: %v", during, bug)
+	}
 }
