@@ -34,6 +34,7 @@ func (p *Publisher) mark(fn *manifest.Function) {
 // A rotation is a function's need for a new snapshot, as one node sees it.
 type rotation struct {
 	cause string    // see rotationCause
+	began time.Time // when this node first saw that cause
 	heard time.Time // when a node that has the first turn last answered
 	due   time.Time
 	pause time.Duration
@@ -56,7 +57,7 @@ func (p *Publisher) rotate(ctx context.Context) {
 			cause := rotationCause(view, fn)
 			r := earlier[name]
 			if r == nil || r.cause != cause {
-				r = &rotation{cause: cause, heard: time.Now(), pause: p.timing.lacking}
+				r = &rotation{cause: cause, began: time.Now(), heard: time.Now(), pause: p.timing.lacking}
 			}
 			if rotations[name] = r; time.Now().After(r.due) && p.hasTurn(ctx, fn, r) {
 				p.republish(ctx, name, stale)
@@ -76,12 +77,16 @@ func rotationCause(view *catalog.View, fn catalog.Function) string {
 }
 
 // hasTurn prefers the node that took the snapshot, since a node with a newer processor
-// would make one that fits fewer. The nodes that store it step in, one after the other.
+// would make one that fits fewer. The nodes that store it step in, one after the other:
+// when those before are silent, or have had a warm-up's time each. One that answers may lack room on its disk, or etcd.
 func (p *Publisher) hasTurn(ctx context.Context, fn catalog.Function, r *rotation) bool {
 	order := append([]string{fn.Spec.Holds.Node}, fn.Stored...)
 	turn := slices.Index(order, p.config.Name)
 	if turn <= 0 {
 		return turn == 0
+	}
+	if time.Since(r.began) > time.Duration(turn)*fn.Spec.WarmupTimeout {
+		return true
 	}
 	for _, node := range order[:turn] {
 		if _, err := p.probe(ctx, node, snapshot.ID{}); err == nil {

@@ -1,9 +1,18 @@
 package publish
 
 import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // An upgrade refuses every attempt, so the pause may have grown long by its end.
@@ -24,4 +33,36 @@ func TestRotationBeginsAnewOnceTheLastOldNodeIsUpgraded(t *testing.T) {
 	if cause("b1") == rotationCause(upgraded, fn) {
 		t.Error("it waits out its pause, though no old node is left")
 	}
+}
+
+// starter is a runtime that only notes that it was asked to start a server again.
+type starter struct {
+	runtime.Runtime
+	asked *atomic.Bool
+}
+
+func (s starter) Refresh(context.Context, manifest.Function, *image.Image, []byte, func(string)) (snapshot.Contents, io.Closer, error) {
+	s.asked.Store(true)
+	return snapshot.Contents{}, nil, errors.New("it only notes")
+}
+
+func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
+	t.Parallel()
+	f := newPatientFleet(t, "b1", "a1")
+	first, second := f["a1"], f["b1"]
+	must(t, first.config.Catalog.PutSecret(t.Context(), catalog.Command{}, "db", []byte("sealed")))
+	fn := manifest.New("shop")
+	fn.WarmupTimeout, fn.Holds = 100*time.Millisecond, &manifest.HeldSecrets{Node: "a1", SetAt: map[string]time.Time{"db": {}}}
+	_, err := first.publish(t.Context(), fn, first.save(t), catalog.Rollout{}, func(string, int64, int64) {})
+	must(t, err)
+
+	var asked atomic.Bool
+	second.config.Runtime = starter{asked: &asked}
+	second.run(t)
+	eventually(t, func() error {
+		if !asked.Load() {
+			return errors.New("the other node that stores the snapshot has not stepped in")
+		}
+		return nil
+	})
 }
