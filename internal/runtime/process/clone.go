@@ -175,7 +175,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 		pages.Close()
 		return err
 	}
-	b.files.Anchor = pages.Anchor()
+	in.secrets, b.files.Anchor = t.secrets, pages.Anchor()
 	if err := in.open(t.jail, b.files, egress.Config{Tap: b.tap, Names: t.names}, func() { pages.Close(); leave() }); err != nil {
 		return err
 	}

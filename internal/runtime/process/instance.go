@@ -27,6 +27,7 @@ type instance struct {
 	output  *output.Writer
 	cell    *jail.Cell
 	pages   *pager.Pager // nil unless it is a clone
+	secrets *secretFiles // nil unless it is a clone
 	pid     int
 
 	adoptsNoMore atomic.Bool // see stopAdopting
@@ -105,6 +106,13 @@ func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, er
 		return nil, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
 	}
 	defer in.finish()
+	// Whoever set a secret has been told that this node has it, maybe before its file could be written.
+	if len(in.fn.Secrets) > 0 && in.secrets != nil {
+		if err := in.secrets.rotate(in.runtime.secrets); err != nil {
+			in.Stop()
+			return nil, fmt.Errorf("%w: replacing a secret's file: %v", runtime.ErrNotStarted, err)
+		}
+	}
 	response, err := in.exchange(ctx, dst, request)
 	if err != nil && !errors.Is(err, runtime.ErrBadResponse) {
 		if errors.Is(err, runtime.ErrCrashed) && in.cell.Err() == nil {

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -27,7 +28,7 @@ const (
 type Secrets interface {
 	// Read returns a secret as it is now.
 	Read(name string) ([]byte, error)
-	// Changed returns a channel that is closed once Read may give something else.
+	// Changed returns a channel that is closed once Read may give something else. From then on it returns another.
 	Changed() <-chan struct{}
 }
 
@@ -95,6 +96,7 @@ type secretFiles struct {
 
 	mu      sync.Mutex        // guards the rest
 	current map[string][]byte // the secrets that follow rotations; nil for one that cannot be read
+	asOf    <-chan struct{}   // what Secrets.Changed gave before all were last brought up to date
 	readers map[*output.Writer]bool
 }
 
@@ -151,11 +153,19 @@ func (s *secretFiles) admit(from Secrets, names []string, out *output.Writer) (l
 	}, nil
 }
 
-// rotate brings up to date the secrets that any instance has asked for.
+// rotate brings up to date the secrets that any instance has asked for. It is cheap if nothing has changed.
 func (s *secretFiles) rotate(from Secrets) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.update(from, slices.Collect(maps.Keys(s.current)))
+	changed := from.Changed()
+	if changed == s.asOf {
+		return nil
+	}
+	err := s.update(from, slices.Collect(maps.Keys(s.current)))
+	if err == nil {
+		s.asOf = changed
+	}
+	return err
 }
 
 // update needs the lock. A secret that has been deleted loses its file.
@@ -185,10 +195,13 @@ func (s *secretFiles) update(from Secrets, names []string) error {
 func (r *processRuntime) followSecrets(files *secretFiles, lost <-chan struct{}) {
 	for {
 		changed := r.secrets.Changed()
+		var retry <-chan time.Time
 		if err := files.rotate(r.secrets); err != nil {
-			r.log.Warn("running servers keep a secret's former value", "err", err)
+			r.log.Warn("a secret's file cannot be replaced, so the servers that have it take no requests", "err", err)
+			retry = time.After(time.Second)
 		}
 		select {
+		case <-retry:
 		case <-changed:
 		case <-lost:
 			return

@@ -179,3 +179,17 @@ func TestSecretVariableArrivesByteForByte(t *testing.T) {
 	s := must(newVault(map[string]string{"key": key}).warm(t, "", func(fn *manifest.Function) { fn.SecretEnv = map[string]string{"KEY": "key"} }))
 	expect(t, s.clone(s.whole()), `answer = os.environb[b"KEY"].hex()`, fmt.Sprintf("%x", key))
 }
+
+func TestRequestSeesASecretWhoseFileWasNotReplacedInTime(t *testing.T) {
+	t.Parallel()
+	first, second := rand.Text(), rand.Text()
+	v := newVault(map[string]string{"key": first})
+	s := must(v.warm(t, `key = lambda: open("/run/secrets/key").read()`, func(fn *manifest.Function) { fn.Secrets = []string{"key"} }))
+	in := s.clone(s.whole())
+	expect(t, in, `answer = key()`, first)
+
+	v.mu.Lock() // nobody is woken, which leaves the file as a write that is late or has failed does
+	v.values["key"], v.changed = second, make(chan struct{})
+	v.mu.Unlock()
+	expect(t, in, `answer = key()`, second)
+}
