@@ -1,0 +1,23 @@
+# A hunt with new kinds of fault
+
+At 6c59824, with the [outside checker](promise-checks.md) and new scenarios: three to six nodes, each a process, under load, on five cores of a crowded machine. Most ran once or twice.
+
+| Fault | Outcome |
+|---|---|
+| Loss of power on ext4, which drops unsynced writes: all nodes just after each kind of command, again during their recovery, and single nodes | held |
+| A disk that gives errors for everything, under a running node | held |
+| A disk whose writes hang | [J490](bug-j490-hung-disk-holds-a-deploy.md) |
+| A holder whose reads hang | [J491](bug-j491-holder-waits-for-its-own-disk.md) |
+| A log that nobody reads | [J492](bug-j492-unread-log-stops-a-node.md) |
+| A secret replaced while the node that took a server's snapshot has a full disk, or no etcd | [J493](bug-j493-rotation-stuck-on-one-node.md) |
+| No free descriptors, or up to twelve, during deploys, lazy scale-outs and new secrets | [J494](bug-j494-secret-file-not-replaced.md) |
+| Drawn at random, up to three at once: TCP resets, freezes within 7% of 0.25 to 5 s, or near 10 to 30 s, crash loops, a kill or freeze during a stop, many stops at once, two nodes that swap addresses, stored copies deleted or swapped | held; not every kind came up in each run |
+| Restarts on a folder that is read-only or another node's, or has a damaged `peers.json`, checkpoint, log or database | held; a read-only one is refused |
+| Up to four operators who race with `deploy`, `snapshot`, `rollback`, `delete` and `scale` on one name | held |
+| Nodes built with `-race`, under racing commands and the random faults | no race in 75,635 requests |
+| A rolling upgrade from 1cf09d3, with commands through old and new nodes | held; a module from the old SDK is then refused, as documented |
+| 60 unusual requests and answers, against the same Node.js server run plainly | no wrong answer. Trailers, a status of 999 and an answer over the limit give errors, and `OPTIONS *` gives 404 |
+
+A node that was killed in the moment after a function's first deploy had its whole quota, and the function was down until it returned, as [the promises](../docs/promises.md#not-promised) allow.
+
+Each finding's scenario held on its fix. Not covered: backup and restore, an external etcd, going back to an older version, the collection of copies after ten minutes, TLS, large images, and rot in a running voter's database.
