@@ -4,7 +4,7 @@
 through a price change after the deploy, a scale-out, another price change, a release and a delete. Prices, ids, and the receipts that reached a host or PostgreSQL were checked. PostgreSQL took only TLS, with `verify-full`.
 All but the one with Redis also ran as two normal replicas, which were right, apart from one 401 from a JWKS client's own rate limit. A program with background calls listed `background_hosts`.
 
-The first round was on 6c59824; the eight marked * first ran with some of the fixes. **The last round, of all 54 on 4d43c27, had no lost, doubled, stale or failed order:** 40 ran, and 14 were refused as the documents say.
+The first round was on 6c59824; the seven marked * first ran with some of the fixes. **The last round, of all 54 on 4d43c27, had no lost, doubled, stale or failed order:** 40 ran, and 14 were refused as the documents say.
 
 | Program | First round | Last round |
 |---|---|---|
