@@ -7,11 +7,26 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// handOverTries bounds the moves of one copy, whose successors may drain in their turn.
-const handOverTries = 8
+const (
+	// handOverTries bounds the moves of one copy, whose successors may drain in their turn.
+	handOverTries = 8
+	// A small copy's move is mostly round trips, so many go side by side. Copies of over
+	// largeCopy bytes share one lane: together on a slow link, none might arrive in time.
+	handOverLanes, largeCopy = 16, 32 << 20
+)
+
+func laneOf(m snapshot.Manifest) int {
+	if m.WireBytes > largeCopy {
+		return 0
+	}
+	return 1 + int(m.ID()[0])%(handOverLanes-1)
+}
 
 var errNoSuccessor = errors.New("fewer than two other nodes are in service")
 
@@ -37,19 +52,22 @@ func (p *Publisher) HandOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var failure error
+	var moves errgroup.Group
 	for name, fn := range p.config.Catalog.View().Functions {
 		for _, revision := range fn.Revisions() {
 			id := revision.Snapshot.ID()
 			if !slices.Contains(revision.Stored, p.config.Name) && !slices.Contains(files, id) {
 				continue
 			}
-			if err := p.handOver(ctx, duty{name, id}); err != nil && failure == nil {
-				failure = fmt.Errorf("revision %d of %s: %w", revision.Number, name, err)
-			}
+			moves.Go(func() error {
+				if err := p.handOver(ctx, duty{name, id}, laneOf(revision.Snapshot)); err != nil {
+					return fmt.Errorf("revision %d of %s: %w", revision.Number, name, err)
+				}
+				return nil
+			})
 		}
 	}
-	return failure
+	return moves.Wait()
 }
 
 // awaitDraining returns once the catalog warns other nodes off this one.
@@ -69,10 +87,10 @@ func (p *Publisher) awaitDraining(ctx context.Context) error {
 
 // handOver looks at the catalog again after each move. A successor that began to drain
 // before it was listed shows there, and one that began later sees its own listing.
-func (p *Publisher) handOver(ctx context.Context, d duty) error {
+func (p *Publisher) handOver(ctx context.Context, d duty, lane int) error {
 	select {
-	case p.moving <- struct{}{}:
-		defer func() { <-p.moving }()
+	case p.moving[lane] <- struct{}{}:
+		defer func() { <-p.moving[lane] }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

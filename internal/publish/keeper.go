@@ -106,7 +106,7 @@ func (k *keeper) improve(ctx context.Context, view *catalog.View, revision catal
 	var err error
 	switch self, _ := view.Member(k.config.Name); {
 	case self.Draining:
-		err = k.handOver(ctx, k.duty)
+		err = k.handOver(ctx, k.duty, laneOf(revision.Snapshot))
 	case InOneSite(view, revision.Stored) && revision.Stored[0] == k.config.Name:
 		err = k.spread(ctx, view, revision)
 	}

@@ -89,8 +89,8 @@ type Publisher struct {
 	shelf  *shelf
 	// warming admits one deploy at a time, since each holds a whole heap.
 	warming chan struct{}
-	// moving admits one hand-over at a time, so that no copy goes to two successors.
-	moving chan struct{}
+	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
+	moving [handOverLanes]chan struct{}
 }
 
 // New returns a publisher. Stored copies are looked after only while Run runs.
@@ -99,7 +99,11 @@ func New(config Config) *Publisher {
 	if config.Step == nil {
 		config.Step = func(string) {}
 	}
-	return &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1), moving: make(chan struct{}, 1)}
+	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1)}
+	for lane := range p.moving {
+		p.moving[lane] = make(chan struct{}, 1)
+	}
+	return p
 }
 
 // Run repairs and collects stored copies, and follows rotations of secrets, until ctx ends.
