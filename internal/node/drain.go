@@ -298,8 +298,9 @@ func (dr *drainer) heirs(ctx context.Context) []string {
 }
 
 // leave drains a node that has been told to stop, as far as time allows, and
-// returns when no load balancer should be sending to it any more.
-func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) error) {
+// returns when no load balancer should be sending to it any more. Its stored copies
+// may still be moving, which must not use up the time that its last requests need.
+func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) error) (awaitCopies func()) {
 	dr.mu.Lock() // or a resume could undo what follows
 	dr.stopping.Store(true)
 	dr.gateway.SetDraining(true)
@@ -309,9 +310,9 @@ func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) err
 	}
 	dr.mu.Unlock()
 
+	var moving sync.WaitGroup
 	if len(dr.heirs(ctx)) > 0 {
 		d := dr.begin()
-		var moving sync.WaitGroup
 		moving.Go(func() { dr.moveCopies(ctx, handOver) })
 		select {
 		case <-d.emptied:
@@ -319,11 +320,11 @@ func (dr *drainer) leave(ctx context.Context, handOver func(context.Context) err
 			dr.log.Warn("stopping before the drain has ended", "waiting_for", *d.waitingFor.Load())
 		case <-dr.catalog.Done():
 		}
-		moving.Wait()
 	}
 	if dr.gateway.Balanced() {
 		poll.Sleep(ctx, time.Until(warned.Add(dr.delay)))
 	}
+	return moving.Wait
 }
 
 // moveCopies holds a stop up for etcd only briefly. The copies stay on the disk, and

@@ -32,7 +32,8 @@ func (n *node) shutDown(control *api.Server, front *gateway.Server, publisher *p
 			n.Log.Warn("stopping a voter that etcd cannot spare; `forktree node stop` would have asked first", "why", err)
 		}
 	}()
-	n.drainer.leave(draining, publisher.HandOver)
+	awaitCopies := n.drainer.leave(draining, publisher.HandOver)
+	defer awaitCopies()
 
 	// Deploys, removals and fencing all bring rights to the node that carries them out.
 	stopFencing()

@@ -15,6 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/publish"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 )
 
@@ -58,6 +59,42 @@ func TestRequestThatOutlastsAStopGetsAnError(t *testing.T) {
 			must(t, entry.Stop(patience))
 		})
 	}
+}
+
+func TestStoredCopiesThatMoveSlowlyCostAStopNoRequest(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, local.Config{Sites: []int{3, 1}, Args: []string{noImages, "--drain-timeout=20s", "--drain-delay=0s"}})
+	leaving, successor := cluster.Node("s0-n2"), cluster.Node("s0-n0") // the other copy is in s1
+	for _, node := range []*local.Node{successor, cluster.Node("s0-n1")} {
+		node.Subcommand, node.Env = []string{"lab", "node"}, []string{"FORKTREE_LAB_CRASH_AT=never", "FORKTREE_LAB_STALL_AT=" + publish.StepMoving}
+		clustertest.Restart(t, node)
+	}
+	leaving.Args = append([]string{"--room=0"}, leaving.Args...)
+	clustertest.Restart(t, leaving)
+	fn, module := wasmtest.Unruly(t)
+	fn.Name, fn.Quota, fn.Deadline, fn.Timeout = "echo", 8, 10*time.Second, 15*time.Second
+	clustertest.Deploy(t, cluster, fn, module, leaving.Name)
+	_, err := cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, fn.Quota))
+	must(t, err)
+	askEcho(t, leaving)()
+
+	// Buyers that no balancer steers keep coming for as long as the port is open.
+	var buyers sync.WaitGroup
+	must(t, syscall.Kill(leaving.PID(), syscall.SIGTERM))
+	for began := time.Now(); leaving.Running() && time.Since(began) < patience; time.Sleep(time.Second) {
+		buyers.Go(func() {
+			response, err := http.Post(leaving.GatewayURL()+"/function/echo/sleep?ms=5000", "", nil)
+			if err != nil {
+				return
+			}
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); response.StatusCode >= http.StatusInternalServerError {
+				t.Errorf("a request that is far shorter than --drain-timeout got %d: %s", response.StatusCode, body)
+			}
+		})
+	}
+	buyers.Wait()
+	mustContain(t, leaving.LogTail(50), "stopping with stored copies that may be needed")
 }
 
 func TestNodeWithNoHeirWarnsItsBalancerBeforeItStops(t *testing.T) {
