@@ -92,7 +92,11 @@ func (f *folder) close() { f.dir.Close() }
 
 // socket returns a path that fits a socket address however deep the folder is.
 func (f *folder) socket(name string) string {
-	return fmt.Sprintf("/proc/self/fd/%d/%s/%s", f.dir.Fd(), socketsDir, name)
+	fd := -1 // once the folder is closed, which may be at any time
+	if raw, err := f.dir.SyscallConn(); err == nil {
+		_ = raw.Control(func(open uintptr) { fd = int(open) })
+	}
+	return fmt.Sprintf("/proc/self/fd/%d/%s/%s", fd, socketsDir, name)
 }
 
 // generation returns the highest n, or zero.

@@ -41,3 +41,18 @@ func TestFolderOutlivesACrashAtEachStepOfInstalling(t *testing.T) {
 		})
 	}
 }
+
+// Another voter may dial while this one closes. Only the race detector sees that fail.
+func TestSocketIsNamedWhileTheFolderCloses(t *testing.T) {
+	f, err := openFolder(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	named := make(chan string)
+	go func() { named <- f.socket("peer") }()
+	f.close()
+	<-named
+	if _, err := os.Stat(filepath.Dir(f.socket("peer"))); err == nil {
+		t.Error("a closed folder still has a way to its sockets")
+	}
+}
