@@ -64,16 +64,37 @@ func (s *Server) checkNotLastHolder(ctx context.Context, node string) error {
 	if _, err := s.config.Catalog.Begin(ctx); err != nil {
 		return err
 	}
-	functions := s.config.Catalog.View().Functions
+	view := s.config.Catalog.View()
+	functions, stored := view.Functions, s.storedBeside(ctx, view, node)
 	for _, name := range slices.Sorted(maps.Keys(functions)) {
 		for _, r := range functions[name].Revisions() {
-			if slices.Contains(r.Stored, node) && !s.anyNodeHas(ctx, r, stores) {
+			if slices.Contains(r.Stored, node) && !stored[r.Snapshot.ID().String()] && !s.anyNodeHas(ctx, r, stores) {
 				return fmt.Errorf("revision %d of %s is stored on %s, and no node that answers has a copy; "+
 					"start %s and `forktree node drain` it, or add --disk-lost if its disk is gone for good", r.Number, name, strings.Join(r.Stored, " and "), node)
 			}
 		}
 	}
 	return nil
+}
+
+// storedBeside returns the snapshots on the disks of the nodes that share a revision with the
+// named one. It asks each of them once, since a round trip for each revision would outlast a command.
+func (s *Server) storedBeside(ctx context.Context, view *catalog.View, node string) map[string]bool {
+	partners, stored := map[string]bool{}, map[string]bool{}
+	for _, fn := range view.Functions {
+		for _, r := range fn.Revisions() {
+			for _, other := range r.Stored {
+				partners[other] = partners[other] || other != node && slices.Contains(r.Stored, node)
+			}
+		}
+	}
+	answers, _ := s.statuses(ctx, slices.DeleteFunc(slices.Clone(view.Members), func(m catalog.Member) bool { return !partners[m.Name] }))
+	for _, answer := range answers {
+		for _, id := range answer.Stored {
+			stored[id] = true
+		}
+	}
+	return stored
 }
 
 // checkCopiesForTraffic refuses to give more traffic to a revision that no node could start.
