@@ -90,6 +90,7 @@ Read these first, in this order.
 - [promise-checks](promise-checks.md): every run of an outside checker
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
+- [hunt-code](hunt-code.md): the platform's changed code read afresh, and operators' ordinary actions
 - [checker](checker.md): judging the promises without trusting the nodes
 - [faults](faults.md): the fault tests, and the bugs that they found
 - [simulator](simulator.md): what it models, and how far it is off
