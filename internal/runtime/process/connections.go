@@ -1,7 +1,6 @@
 package process
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -13,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/outbound"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
@@ -46,19 +44,6 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 		}
 	})
 	return held
-}
-
-// awaitReconnection gives a client that connects again after a pause the time for that. Its timer
-// would otherwise be in the snapshot, or not, by chance, and look like a job. open is what was closed.
-func awaitReconnection(ctx context.Context, parent *instance, open map[string]int) {
-	const longestPause = 2 * time.Second
-	hosts := parent.calls.Hosts()
-	maps.DeleteFunc(open, func(host string, _ int) bool { return hosts[host].Protocol == egress.HTTP })
-	for until := time.Now().Add(longestPause); len(open) > 0 && time.Until(until) > 0 && poll.Sleep(ctx, settleTime); {
-		for _, c := range heldConnections(parent.cell, parent.calls.Routes()) {
-			delete(open, c.route.Target())
-		}
-	}
 }
 
 // reconnect leads a stopped trial clone's dead connections back to the node, from the
@@ -157,16 +142,22 @@ func (w *warmup) replacesAll(clone *instance, host string) bool {
 }
 
 // stillHeld returns the process of each of the parent's connections to a host that a trial clone has, and has no more.
+// Two processes cannot speak on one connection. So it is that of the one which closed it once it was dead, and others merely had it from a fork.
 func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) {
-	var found []jail.Descriptor
+	found, alive, closed := map[jail.Descriptor]bool{}, map[int]bool{}, map[string]bool{}
 	clone.cell.EachFile(func(d jail.Descriptor, _ int, name string) {
-		if clone.inherited[name] == host {
-			kept, found = append(kept, d.PID), append(found, d)
-		}
+		found[d], alive[d.PID] = clone.inherited[name] == host, true
 	})
+	for _, c := range slices.Concat(w.severed, w.connections) {
+		if alive[c.PID] && !found[c.Descriptor] {
+			closed[c.socket] = true
+		}
+	}
 	for _, c := range w.connections {
-		if c.route.Target() == host && !slices.Contains(found, c.Descriptor) {
+		if c.route.Target() == host && !found[c.Descriptor] {
 			replaced = append(replaced, c.PID)
+		} else if c.route.Target() == host && !closed[c.socket] {
+			kept = append(kept, c.PID)
 		}
 	}
 	return kept, replaced

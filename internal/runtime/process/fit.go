@@ -38,6 +38,8 @@ type platform struct {
 	Sources  sources          `json:",omitempty"`
 	Cut      []egress.Kind    `json:",omitempty"` // the reloads that a clone must make again
 
+	Reconnects connectionCounts `json:",omitempty"` // that a clone opens before it is asked anything
+
 	// See runtime.Fit.
 	CopyBytes   int64
 	Concurrency float64 `json:",omitempty"`

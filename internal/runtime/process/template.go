@@ -36,7 +36,8 @@ type template struct {
 	checkpoint criu.Checkpoint
 	image      savedImage // zero without a container image
 	platform   platform   // zero for trial clones
-	scratch    string     // scratchPath or tmpPath
+	reconnects connectionCounts
+	scratch    string // scratchPath or tmpPath
 	secrets    *secretFiles
 	names      []string
 	seeds      []string         // whose generators clones renew
@@ -68,6 +69,7 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 			}
 			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
 			t.sources, t.seeds, t.twisters, t.cut = t.platform.Sources, t.platform.Seeds, t.platform.Twisters, t.platform.Cut
+			t.reconnects = t.platform.Reconnects
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

@@ -53,6 +53,7 @@ func (w *warmup) tryClones(ctx context.Context) error {
 		return err
 	}
 	defer t.jail.Close()
+	t.reconnects = w.reconnects
 	ctx, cancel := context.WithTimeout(ctx, trialSteps*w.fn.WarmupTimeout)
 	defer cancel()
 	replica := sync.OnceValues(func() (replica, error) { return w.runReplica(ctx) })

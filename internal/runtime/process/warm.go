@@ -68,6 +68,10 @@ type warmup struct {
 	concurrency float64 // see runtime.Fit
 	effects     bool    // the samples made calls other than reads
 
+	severed    []heldConnection // what the parent held before its connections were closed
+	reconnects connectionCounts // what it opened again, unasked, each time
+	fragile    bool             // an earlier parent died of that
+
 	checkpoints    int       // that have been taken
 	began, settled time.Time // when the parent was started, and when it was last seen at rest, or given up on
 	frozen         time.Time // when its checkpoint was taken
@@ -141,6 +145,10 @@ func (w *warmup) Close() error {
 // captureSurely tries again after a failure that is chance. Each of the two kinds has its own tries.
 func (w *warmup) captureSurely(ctx context.Context, artifact []byte) error {
 	err := w.capture(ctx, artifact)
+	if w.fragile = errors.Is(err, errDiedOfSevering); w.fragile {
+		w.progress("the server ended when its connections were closed, so it is started again, and given time to close them itself")
+		err = w.capture(ctx, artifact)
+	}
 	for tries := 1; errors.Is(err, criu.ErrNothingLazy) && tries-w.checkpoints < criu.Tries || errors.Is(err, errCalledTooLate) && w.checkpoints < criu.Tries; tries++ {
 		w.runtime.log.Warn("warming the server up again", "function", w.fn.Name, "err", err)
 		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
@@ -362,8 +370,7 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 }
 
 // settle lets the server finish what it is doing, or each clone would do the rest.
-// It also ends the server's connections, which would be dead in a clone: a pool
-// that notices now does not hand one to a clone's first overdue timer.
+// It also ends the server's connections.
 func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	defer w.limit(ctx, parent, "see what it does when it has no request")()
 	if err := w.checkHooksReach(ctx, parent); err != nil {
@@ -383,19 +390,8 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	}
 	w.open = parent.calls.Open()
 	w.warnOfFloods(w.open)
-	// A timer may happen to make a new connection meanwhile. A pool does so every time.
-	for range severTries {
-		open := parent.calls.Open()
-		parent.calls.Sever()
-		time.Sleep(settleTime)
-		awaitReconnection(ctx, parent, open)
-		w.rested = parent.awaitRest(ctx, parentRestLimit)
-		if err := parent.cell.Err(); err != nil {
-			return fmt.Errorf("while it came to rest and its connections were closed: %w", err)
-		}
-		if w.connections = heldConnections(parent.cell, parent.calls.Routes()); len(w.connections) == 0 || !w.rested {
-			break
-		}
+	if err := w.sever(ctx, parent); err != nil {
+		return err
 	}
 	w.rested = w.rested && parent.awaitRest(ctx, parentRestLimit) // so any later call shows in what those have sent
 	w.settled = time.Now()

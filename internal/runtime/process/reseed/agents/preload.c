@@ -151,6 +151,7 @@ __attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
 // the scripts that start servers often overwrite these variables.
 
 WEAK int Py_BytesMain(void); // since Python 3.8, as is the madvise that its agent needs
+WEAK extern char uwsgi, ap_run_pre_config; // uWSGI and Apache load Python later, as a plug-in
 WEAK void JLI_Launch(void);
 WEAK void ruby_init(void);
 WEAK void perl_parse(void);
@@ -186,7 +187,7 @@ __attribute__((constructor)) static void bring_agents(void)
 {
 	if (napi_create_external_arraybuffer)
 		prepend("NODE_OPTIONS", "--require " DIR "/node.cjs", " ");
-	if (Py_BytesMain)
+	if (Py_BytesMain || &uwsgi || &ap_run_pre_config)
 		prepend("PYTHONPATH", DIR "/python", ":");
 	if (ruby_init) {
 		prepend("RUBYOPT", "-r" DIR "/ruby.rb", " ");

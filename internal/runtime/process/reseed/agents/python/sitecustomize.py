@@ -117,7 +117,8 @@ def _watch_generators():
     random.seed()
     os.register_at_fork(after_in_child=random.seed)  # as the module does, but with the method above
 
-    watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools}
+    watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
+                "django.db.backends.base.base": _watch_django}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
@@ -210,7 +211,43 @@ def _watch_pools(module, *_):
         live = filter(None, [ref() for ref in pools.keyrefs()])
         return ord("+" if all(getattr(pool, "_pre_ping", False) and not pool.checkedout() for pool in live) else "-")
 
-    cls._do_get, cls._do_return_conn = noting(cls._do_get), noting(cls._do_return_conn)
+    def replacing(get):
+        """Has a connection of the parent's opened anew as it leaves the pool."""
+
+        def replaced(self):
+            record = get(self)
+            if getattr(getattr(self, "_dialect", None), "name", None) in _REMOTE and _is_inherited(record):
+                record.invalidate()
+            return record
+
+        return replaced
+
+    cls._do_get, cls._do_return_conn = noting(replacing(cls._do_get)), noting(cls._do_return_conn)
+
+
+def _watch_django(module, *_):
+    """Counts a connection of the parent's as older than CONN_MAX_AGE."""
+    cls = module.BaseDatabaseWrapper
+    connect, close_if_old = cls.connect, cls.close_if_unusable_or_obsolete
+
+    def connect_and_mark(self):
+        _is_inherited(self)
+        return connect(self)
+
+    def close_if_inherited(self):
+        if self.vendor in _REMOTE and not self.in_atomic_block and _is_inherited(self):
+            self.close_at = 0
+        return close_if_old(self)
+
+    cls.connect, cls.close_if_unusable_or_obsolete = connect_and_mark, close_if_inherited
+
+
+def _is_inherited(holder):
+    """Says once in a clone that it was asked the same in the parent."""
+    if os.path.exists(_WARMUP):
+        holder._forktree_parents = True
+        return False
+    return vars(holder).pop("_forktree_parents", False)
 
 
 class _AfterImport:
@@ -232,6 +269,7 @@ class _AfterImport:
 
 
 _WARMUP = "/etc/forktree-warmup"
+_REMOTE = "postgresql", "mysql", "mariadb"  # a database in the server's own memory would end with its connection
 _here = os.path.dirname(__file__)
 try:
     _watch_generators()
