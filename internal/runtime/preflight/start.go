@@ -39,7 +39,10 @@ func judgeStart(fn manifest.Function, exchanges []exchange) error {
 		}
 	}
 	const never = "%w: a trial clone answered %s "
-	if len(times) == 0 {
+	if len(times) == 0 && fn.Runtime == manifest.RuntimeProcess && answer.Status == http.StatusServiceUnavailable {
+		return fmt.Errorf(never+"with 503 each time. A server that sheds load may take the snapshot's age for lag: "+
+			"reset that measure in the after_clone hook, or have ready fail for as long as it sheds", ErrNeverReady, sampleName(fn))
+	} else if len(times) == 0 {
 		return fmt.Errorf(never+"with %d each time", ErrNeverReady, sampleName(fn), answer.Status)
 	}
 	if best := slices.Min(times); best > fn.Deadline {

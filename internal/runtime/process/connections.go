@@ -25,7 +25,12 @@ type heldConnection struct {
 	route  egress.Route
 	socket string // its name
 	sent   uint64 // bytes
+	pooled bool   // see pooledPriority
 }
+
+// pooledPriority is the SO_PRIORITY that Python's agent gives a connection which it will
+// replace in a clone before its next use. No type of service stands for that number.
+const pooledPriority = 5
 
 func bytesSent(fd int) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
@@ -40,7 +45,8 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 		own, _ := unix.Getsockname(fd) // nil if it is no socket
 		peer, _ := unix.Getpeername(fd)
 		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == jail.AddressOf(peer) }); i >= 0 {
-			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd)})
+			priority, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY) // 0 on failure
+			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd), priority == pooledPriority})
 		}
 	})
 	return held
@@ -156,7 +162,7 @@ func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) 
 	for _, c := range w.connections {
 		if c.route.Target() == host && !found[c.Descriptor] {
 			replaced = append(replaced, c.PID)
-		} else if c.route.Target() == host && !closed[c.socket] {
+		} else if c.route.Target() == host && !closed[c.socket] && !c.pooled {
 			kept = append(kept, c.PID)
 		}
 	}

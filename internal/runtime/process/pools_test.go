@@ -83,7 +83,9 @@ make = lambda **options: sqlalchemy.create_engine(os.environ["DATABASE"], **opti
 		"database/sql":                  inGo(true, `db, _ := sql.Open("pgx", url)`, `db.QueryRow("select 70")`),
 		"pgx with no pool":              inGo(false, `db, _ := pgx.Connect(ctx, url)`, `db.QueryRow(ctx, "select 70")`),
 		"SQLAlchemy with its ping":      inPython(true, `engine = make(pool_pre_ping=True)`),
-		"without":                       inPython(false, `engine = make()`),
+		"without":                       inPython(true, `engine = make()`),
+		"without, and one that is out":  inPython(false, `engine = make(); kept = engine.connect()`),
+		"without, beside a bare one":    inPython(false, `engine = make(); import psycopg2; bare = psycopg2.connect(os.environ["DATABASE"])`),
 		"with a connection that is out": inPython(false, `engine = make(pool_pre_ping=True); kept = engine.connect()`),
 	})
 }

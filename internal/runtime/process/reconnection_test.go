@@ -3,6 +3,7 @@ package process_test
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -130,4 +131,26 @@ worker = concurrent.futures.ThreadPoolExecutor(1)
 session = lambda: worker.submit(view).result()
 `),
 	})
+}
+
+// node-redis does this if it is given a pingInterval.
+func TestClientThatOnlyPingsUnderTLSNeedsNoExcuse(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J454")
+	store, clients := newStore(t)
+	_, _, err := deployShop(t, store, clients+`
+def follow():
+    while True:
+        with say(dial(), b"\x16\x03\x01 hello, in code") as session:
+            session.settimeout(3600)
+            while True:
+                try: session.recv(1); break
+                except TimeoutError: say(session, b"\x17\x03\x03\0\x1f" + bytes(31))
+                except OSError: break
+threading.Thread(target=follow, daemon=True).start()`, func(fn *manifest.Function) { fn.BackgroundHosts = nil })
+	if strings.Contains(fmt.Sprint(err), "background_hosts: [") {
+		bug.Errorf("the deploy was refused: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -121,6 +121,21 @@ route("/ready", lambda _: lag > 2 and 503)`)
 	expect(t, in, "answer = lag > 2", "False")
 }
 
+func TestServerThatShedsItsSampleForTheSnapshotsAgeIsToldWhatToDo(t *testing.T) {
+	const shedding = `
+ticked, lag = time.monotonic(), 0
+def tick():
+    global ticked, lag
+    ticked, lag = time.monotonic(), max(lag, time.monotonic() - ticked)
+every(0.1, tick)
+route("/", lambda _: lag > 0.5 and not reset and not os.path.exists(os.environ["FORKTREE_WARMUP"]) and 503)
+reset = False; route("/hook", lambda _: globals().update(reset=True))`
+	inParallel(t, map[string]func(*testing.T){
+		"as it is":         func(t *testing.T) { expectRefusal(t, "reset that measure in the after_clone hook", nil, shedding) },
+		"after the advice": func(t *testing.T) { mustDeployShop(t, nil, shedding, withHook) },
+	})
+}
+
 func TestDeployWarnsOfAnOldCloneThatIsNeverReady(t *testing.T) {
 	t.Parallel()
 	_, warnings, err := deployShop(t, nil, `born = time.monotonic(); route("/ready", lambda _: time.monotonic() - born > 86400 and 503)`)

@@ -211,18 +211,22 @@ def _watch_pools(module, *_):
         live = filter(None, [ref() for ref in pools.keyrefs()])
         return ord("+" if all(getattr(pool, "_pre_ping", False) and not pool.checkedout() for pool in live) else "-")
 
-    def replacing(get):
-        """Has a connection of the parent's opened anew as it leaves the pool."""
+    get, put = cls._do_get, cls._do_return_conn
+    is_remote = lambda pool: getattr(getattr(pool, "_dialect", None), "name", None) in _REMOTE
+    connection_of = lambda record: getattr(record, "dbapi_connection", None)
 
-        def replaced(self):
-            record = get(self)
-            if getattr(getattr(self, "_dialect", None), "name", None) in _REMOTE and _is_inherited(record):
-                record.invalidate()
-            return record
+    def get_a_live_one(self):
+        record = get(self)
+        if is_remote(self) and _is_inherited(record, connection_of(record), idle=False):
+            record.invalidate()
+        return record
 
-        return replaced
+    def put_back(self, record):
+        if is_remote(self) and _is_inherited(record, connection_of(record), idle=True):
+            record.invalidate()
+        return put(self, record)
 
-    cls._do_get, cls._do_return_conn = noting(replacing(cls._do_get)), noting(cls._do_return_conn)
+    cls._do_get, cls._do_return_conn = noting(get_a_live_one), noting(put_back)
 
 
 def _watch_django(module, *_):
@@ -231,23 +235,35 @@ def _watch_django(module, *_):
     connect, close_if_old = cls.connect, cls.close_if_unusable_or_obsolete
 
     def connect_and_mark(self):
-        _is_inherited(self)
+        _is_inherited(self, None, idle=False)
         return connect(self)
 
     def close_if_inherited(self):
-        if self.vendor in _REMOTE and not self.in_atomic_block and _is_inherited(self):
+        if self.vendor in _REMOTE and not self.in_atomic_block and _is_inherited(self, self.connection, idle=True):
             self.close_at = 0
         return close_if_old(self)
 
     cls.connect, cls.close_if_unusable_or_obsolete = connect_and_mark, close_if_inherited
 
 
-def _is_inherited(holder):
-    """Says once in a clone that it was asked the same in the parent."""
-    if os.path.exists(_WARMUP):
-        holder._forktree_parents = True
-        return False
-    return vars(holder).pop("_forktree_parents", False)
+def _is_inherited(holder, connection, idle):
+    """Says once in a clone that it was asked the same in the parent. There it marks the socket
+    of an idle connection, so that the deploy knows which ones clones replace; see pooledPriority."""
+    if not os.path.exists(_WARMUP):
+        return vars(holder).pop("_forktree_parents", False)
+    holder._forktree_parents = True
+    import _socket
+
+    try:
+        fd = getattr(connection, "_sock", connection).fileno()  # the former is PyMySQL's
+        blocks, sock = os.get_blocking(fd), _socket.socket(fileno=fd)
+        try:
+            sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, 5 if idle else 0)
+        finally:
+            os.set_blocking(sock.detach(), blocks)  # a default timeout changes that
+    except Exception:  # it is closed, or its driver hides the socket, and trial clones must show the replacement
+        pass
+    return False
 
 
 class _AfterImport:
