@@ -123,16 +123,18 @@ route("/ready", lambda _: lag > 2 and 503)`)
 
 func TestServerThatShedsItsSampleForTheSnapshotsAgeIsToldWhatToDo(t *testing.T) {
 	const shedding = `
-ticked, lag = time.monotonic(), 0
-def tick():
-    global ticked, lag
-    ticked, lag = time.monotonic(), max(lag, time.monotonic() - ticked)
-every(0.1, tick)
-route("/", lambda _: lag > 0.5 and not reset and not os.path.exists(os.environ["FORKTREE_WARMUP"]) and 503)
-reset = False; route("/hook", lambda _: globals().update(reset=True))`
+born, lagging = time.monotonic(), True
+route("/", lambda _: lagging and time.monotonic() - born > %d and not os.path.exists(os.environ["FORKTREE_WARMUP"]) and 503)
+route("/hook", lambda _: globals().update(lagging=False))`
+	const advice = "reset that measure in the after_clone hook"
 	inParallel(t, map[string]func(*testing.T){
-		"as it is":         func(t *testing.T) { expectRefusal(t, "reset that measure in the after_clone hook", nil, shedding) },
-		"after the advice": func(t *testing.T) { mustDeployShop(t, nil, shedding, withHook) },
+		"at once": func(t *testing.T) { expectRefusal(t, advice, nil, fmt.Sprintf(shedding, 0)) },
+		"after a day": func(t *testing.T) {
+			if _, warnings, err := deployShop(t, nil, fmt.Sprintf(shedding, 86400)); err != nil || !strings.Contains(warnings, advice) {
+				t.Errorf("got %v, and the warnings %q", err, warnings)
+			}
+		},
+		"after the advice": func(t *testing.T) { mustDeployShop(t, nil, fmt.Sprintf(shedding, 0), withHook) },
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -301,7 +302,11 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 		return nil, in.postMortem("with its clock moved a month ahead, as an old snapshot's is", err)
 	}
 	if !mayCall && w.fn.AfterClone == "" { // nothing that it could be waiting for has been withheld
-		if _, err := in.awaitReady(ctx, restLimit); err != nil {
+		_, err := in.awaitReady(ctx, restLimit)
+		if err == nil {
+			err = in.shedsSample()
+		}
+		if err != nil {
 			w.warn(fmt.Sprintf("with its clock moved a month ahead, a trial clone stayed out of service (%v). If the server takes the snapshot's age for lag and sheds load, "+
 				"clones of an old snapshot start late, or not at all; reset that measure in the after_clone hook", err))
 		}
@@ -333,6 +338,14 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 		}
 	}
 	return in, nil
+}
+
+// shedsSample returns an error if the sample gets the answer of a server that is overloaded.
+func (in *instance) shedsSample() error {
+	if answer, err := in.ask(in.fn.SampleRequest()); err == nil && answer.Status == http.StatusServiceUnavailable {
+		return errors.New("it answered the sample with 503")
+	}
+	return nil
 }
 
 // An overheard connection keeps the first of what is read from it.
