@@ -236,3 +236,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J551](bug-j551-copies-use-up-a-stops-time.md): moving stored copies used up the time for a stop's last requests
 - [J552](bug-j552-race-as-a-voter-closes.md): a data race as a voter closed
 - [J553](bug-j553-removal-asks-for-each-revision.md): a removal asked a holder once for each revision
+- [J450](bug-j450-python-under-uwsgi.md): under uWSGI, every clone drew the same from Python's random
+- [J451](bug-j451-clone-serves-while-reconnecting.md): a clone served while its client was reconnecting
+- [J452](bug-j452-pool-without-a-listener.md): a pg pool with no listener for errors failed the deploy
+- [J453](bug-j453-connection-inherited-by-a-child.md): a connection that a child had only inherited refused the deploy
+- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open)
+- [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
+- [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy

@@ -1,0 +1,9 @@
+# J453: a connection that a child had only inherited refused the deploy
+
+**Seen.** Tornado with asyncpg and a `ProcessPoolExecutor` was refused for connections that a trial clone did not replace.
+
+**Cause.** The executor's processes were forked after the pool had connected. They had its sockets, and never use or close them.
+
+**Fix.** Two processes cannot speak on one connection. So one that a living process has closed since it was dead is that process's, and other copies do not count.
+
+**Test.** `TestConnectionThatAChildHasOnlyInheritedNeedsNoExcuse`, which also has two programs that must still be refused.
