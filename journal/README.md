@@ -89,6 +89,7 @@ Read these first, in this order.
 - [cost-of-fixes](cost-of-fixes.md): what fixing them cost in speed
 - [promise-checks](promise-checks.md): every run of an outside checker
 - [hunt-go](hunt-go.md): Go checkouts with popular libraries, run both ways
+- [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
 - [hunt-code](hunt-code.md): the platform's changed code read afresh, and operators' ordinary actions
 - [checker](checker.md): judging the promises without trusting the nodes
