@@ -13,8 +13,10 @@ import (
 var (
 	interpreter    = regexp.MustCompile(`^(perl|php)[\d.]*$`)
 	scriptVariable = regexp.MustCompile(`(?m)^(?:my |our )?\$(\w+)\s*=([^;\n]*)`)
-	scriptOwner    = regexp.MustCompile(`(?i)owner|(^|[^e])(holder|lease)|(^|[^bc])lock_?(id|token)`)
+	scriptOwner    = regexp.MustCompile(`((^|_)(holder|lease)|Holder|Lease|^(HOLDER|LEASE)|_(HOLDER|LEASE)|(?i:owner|(lock|lease)holder))(?i:_?(id|uuid|token|name|key|tag))?$|(?i:(^|[^bc])lock_?(id|token))`)
 	scriptMaker    = regexp.MustCompile(`\b(uniqid|random_bytes|random_int|mt_rand|rand|getmypid|gethostname|hostname)\b|(?i:uuid\w*(\(|::|->))|\$\$(\W|$)`)
+	// These only name a maker: text that is taken as it stands, a variable, and a key.
+	scriptMention  = regexp.MustCompile(`'[^']*'|\$(hostname|rand)\b|\{\w+\}|\["\w+"\]`)
 	scriptFunction = regexp.MustCompile(`\b(sub|fn|function)\b`)
 )
 
@@ -35,7 +37,7 @@ func ScriptOf(arguments []string) string {
 func ScriptOwners(source string) (names []string) {
 	const most = 16
 	for _, found := range scriptVariable.FindAllStringSubmatch(source, -1) {
-		name, value := found[1], found[2]
+		name, value := found[1], scriptMention.ReplaceAllString(found[2], "_")
 		if scriptOwner.MatchString(name) && scriptMaker.MatchString(value) && !scriptFunction.MatchString(value) {
 			names = append(names, name)
 		}
