@@ -71,11 +71,13 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 	}
 	r.calls, r.seeds, r.goValues = other.sent.all(), takeSeeds(server.cell), w.goOwners(server.cell)
 	// A later request may have made one of the parent's, from a constant.
-	if more := w.answered - other.answered; more > 0 && countSeeds(r.twisters) < countSeeds(w.twisters) {
+	if more := w.answered - other.answered; more > 0 && (countSeeds(r.twisters) < countSeeds(w.twisters) || len(r.seeds) < len(w.seeds)) {
 		if _, err := other.sendSamples(server, w.fn.Lanes(), more, w.fn.WarmupTimeout/4); err != nil && !errors.Is(err, errManyZombies) {
 			return r, server.postMortem("sending it the sample", err)
 		}
-		r.twisters = append(r.twisters, search()...)
+		if r.seeds = append(r.seeds, takeSeeds(server.cell)...); len(w.twisters) > 0 {
+			r.twisters = append(r.twisters, search()...)
+		}
 	}
 	// So may a timer, at any time until the checkpoint.
 	if countSeeds(r.twisters) < countSeeds(w.twisters) && poll.Sleep(ctx, min(w.frozen.Sub(w.began)+time.Second-time.Since(other.began), w.fn.WarmupTimeout/2)) {
@@ -260,7 +262,7 @@ type outlook struct {
 	wallClock bool             // that is ahead too
 	working   []heldConnection // those of the parent's that are not dead
 	lateLimit time.Duration    // bounds the watch for late calls
-	answers   *answerBook      // unless it is nil, each plain HTTP call is answered from it
+	answers   *answerBook      // unless it is nil, each plain HTTP call is answered from it, and each read that it has
 	// Unless it is nil, then gets the clone once that has been watched.
 	then func(in *instance, held *transcript)
 }

@@ -74,3 +74,34 @@ func TestCopyOfATwisterReplaysWhatStartUpDrew(t *testing.T) {
 		bug.Errorf("a clone's copy drew %q", got)
 	}
 }
+
+func TestTwistersFromASeedSequenceDifferInEachClone(t *testing.T) {
+	s := deployTwisters(t, `std::random_device r; std::seed_seq one{r()}, two{r(), r()}, eight{r(), r(), r(), r(), r(), r(), r(), r()}, ten{r(), r(), r(), r(), r(), r(), r(), r(), r(), r()}, constant{1, 2, 3};
+std::mt19937 fresh(one), used(eight), fixed(constant); std::mt19937_64 wide(two), usedWide(ten)`, `if (!strstr(request, "/draw")) used.discard(100), usedWide.discard(100)`,
+		`"fresh " + std::to_string(fresh()) + "\nused " + std::to_string(used()) + "\nwide " + std::to_string(wide()) + "\nusedWide " + std::to_string(usedWide()) + "\nfixed " + std::to_string(fixed()) + "\n"`)
+	expectDraws(t, s, drawPath)
+}
+
+func TestConstantStateOfRandRThatALateRequestFirstDrawsFromIsLeftAlone(t *testing.T) {
+	s := deployTwisters(t, "unsigned state = 0x5eed5eed; int requests", "if (++requests == 40) rand_r(&state)", `"fixed " + std::to_string(rand_r(&state)) + "\n"`)
+	expectDraws(t, s, drawPath)
+}
+
+func TestStateOfRandROnTheStackFollowsEachRequestsSeed(t *testing.T) {
+	s := deployTwisters(t, `unsigned start = std::random_device{}(); int shuffle(unsigned seed) { rand_r(&seed); return rand_r(&seed); } int first = shuffle(start)`,
+		"shuffle(start)", `"fixed " + std::to_string(shuffle(start) == first) + "\nfixedToo " + std::to_string(shuffle(start)) + "\n"`)
+	expectDraws(t, s, drawPath)
+}
+
+func TestRandOfAStaticProgramDiffersInEachCloneUnlessItsSeedIsConstant(t *testing.T) {
+	drawn := func(seed, name string) func(*testing.T) {
+		return func(t *testing.T) {
+			testenv.Tool(t, "g++")
+			source := fmt.Sprintf(twisterServer, "int seeded = (srand("+seed+"), 1)", "rand()", `"`+name+` " + std::to_string(rand()) + "\n"`)
+			expectDraws(t, must(deploySource(t, "server.cc", source, "g++ -w -static -o server server.cc", []string{"./server"})), drawPath)
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"random": drawn("std::random_device{}() | 1 << 31", "rand"), "constant": drawn("0x5eed5eed", "fixed"), "small": drawn("7", "fixed"),
+	})
+}

@@ -12,7 +12,7 @@ import (
 )
 
 // C++'s mt19937 and mt19937_64 are compiled into their programs, so no agent can stand before them. But their
-// state proves what it is: run backwards, all of its hundreds of words come to follow from one seed. So a deploy
+// state proves what it is: run backwards, all of its hundreds of words come to follow from one seed, or a few. So a deploy
 // finds them in memory, and the node fills each anew in a clone, unless a second start has the same seed.
 
 const (
@@ -46,8 +46,16 @@ func (k twisterKind) follows(x []uint64, i int) bool {
 
 // mayStart is a quick look at a state and its index. A twist leaves 31 bits that say the same as others.
 func (k twisterKind) mayStart(x []uint64) bool {
-	return len(x) > k.n && x[k.n] <= uint64(k.n) && x[0]&lowBits != 0 && (k.follows(x, 1) || (k.unmix(x[k.n-1]^x[k.m-1])^x[0])&lowBits == 0) &&
-		isVaried(x) && !slices.ContainsFunc(x[:k.n], func(word uint64) bool { return word == 0 || word > k.mask() })
+	return len(x) > k.n && x[k.n] <= uint64(k.n) && x[0]&lowBits != 0 && (k.follows(x, 1) || (k.unmix(x[k.n-1]^x[k.m-1])^x[0])&lowBits == 0) && k.isFull(x)
+}
+
+func (k twisterKind) isFull(x []uint64) bool {
+	return isVaried(x) && !slices.ContainsFunc(x[:k.n], func(word uint64) bool { return word == 0 || word > k.mask() })
+}
+
+// isFreshFromSequence takes a state and its index. No quick look tells one that has yet to twist.
+func (k twisterKind) isFreshFromSequence(x []uint64) bool {
+	return x[k.n] == uint64(k.n) && k.isFull(x) && k.isFromSequence(x, 0)
 }
 
 // isVaried turns away a table of small numbers, in which 31 bits often agree by chance. Random words show some 57 values.
@@ -79,7 +87,7 @@ func (k twisterKind) origin(state []uint64) (uint64, int, bool) {
 		for i < k.n && k.follows(x, i) {
 			i++
 		}
-		if i == k.n {
+		if i == k.n || rounds > 0 && k.isFromSequence(x, lowBits) {
 			return x[1], rounds, true
 		}
 		for i = k.n - 1; i >= 0; i-- {
@@ -128,7 +136,13 @@ type twisterSearch struct {
 func FindTwisters(proc string, pids []int) []Twister {
 	var s twisterSearch
 	for _, pid := range pids {
-		eachWrittenRun(fmt.Sprintf("%s/%d/", proc, pid), func(address uint64, words []uint64) { s.look(pid, address, words) })
+		folder := fmt.Sprintf("%s/%d/", proc, pid)
+		static := isStatic(folder)
+		eachWrittenRun(folder, func(address uint64, words []uint64) {
+			if s.look(pid, address, words); static {
+				s.lookForTables(pid, address, words)
+			}
+		})
 	}
 	last := map[int]int{}
 	for _, t := range s.found {
@@ -145,13 +159,21 @@ func FindTwisters(proc string, pids []int) []Twister {
 func (s *twisterSearch) look(pid int, address uint64, words []uint64) {
 	for _, k := range twisterKinds {
 		for i := 0; i+k.n < len(words); i++ {
-			if words[i+k.n] > uint64(k.n) || words[i+1] == 0 || !k.mayStart(words[i:]) || s.candidates >= mostCandidates || len(s.found) >= mostTwisters {
+			if words[i+k.n] > uint64(k.n) || words[i+1] == 0 || s.candidates >= mostCandidates || len(s.found) >= mostTwisters {
+				continue
+			}
+			fresh := k.isFreshFromSequence(words[i:])
+			if !fresh && !k.mayStart(words[i:]) {
 				continue
 			}
 			s.candidates++
 			t := Twister{Process: pid, Address: address + uint64(i)*wordSize, Bits: k.w, index: words[i+k.n]}
 			known := slices.ContainsFunc(s.found, func(o Twister) bool { return o.Process == pid && o.Address == t.Address })
-			if origin, rounds, whole := k.origin(words[i:]); whole && !known && !k.isSmall(origin) {
+			origin, rounds, whole := words[i+1], 0, fresh
+			if !fresh {
+				origin, rounds, whole = k.origin(words[i:])
+			}
+			if whole && !known && !k.isSmall(origin) {
 				t.Seed, t.Rounds = origin, rounds
 				s.found = append(s.found, t)
 				s.found[len(s.found)-1].Twin = slices.IndexFunc(s.found, func(o Twister) bool { return o.Seed == origin && o.Bits == k.w })
@@ -224,23 +246,36 @@ func (k twisterKind) randomState() (x []uint64) {
 	return x
 }
 
+// newState takes those that its twins have had, and adds its own.
+func (t Twister) newState(states map[int][]uint64) ([]byte, error) {
+	if t.Bits == tableBits {
+		table := make([]byte, tableWords*wordSize/2)
+		rand.Read(table)
+		return table, nil
+	}
+	i := slices.IndexFunc(twisterKinds, func(k twisterKind) bool { return k.w == t.Bits })
+	if i < 0 {
+		return nil, fmt.Errorf("a generator has %d bits", t.Bits)
+	}
+	k := twisterKinds[i]
+	if len(states[t.Twin]) != k.n {
+		states[t.Twin] = k.randomState()
+	}
+	words := slices.Clone(states[t.Twin])
+	for range min(t.Rounds, mostRounds) {
+		k.twist(words)
+	}
+	return binary.Append(nil, binary.NativeEndian, words)
+}
+
 // RenewTwisters is for a clone that has not run yet. outerPID gives the machine's number for a process.
 func RenewTwisters(twisters []Twister, outerPID func(int) (int, error)) error {
 	states := map[int][]uint64{}
 	for _, t := range twisters {
-		i := slices.IndexFunc(twisterKinds, func(k twisterKind) bool { return k.w == t.Bits })
-		if i < 0 {
-			return fmt.Errorf("a generator has %d bits", t.Bits)
+		state, err := t.newState(states)
+		if err != nil {
+			return err
 		}
-		k := twisterKinds[i]
-		if len(states[t.Twin]) != k.n {
-			states[t.Twin] = k.randomState()
-		}
-		words := slices.Clone(states[t.Twin])
-		for range min(t.Rounds, mostRounds) {
-			k.twist(words)
-		}
-		state, _ := binary.Append(nil, binary.NativeEndian, words) // their size is fixed
 		pid, err := outerPID(t.Process)
 		if err != nil {
 			return err

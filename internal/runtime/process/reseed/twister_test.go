@@ -76,3 +76,32 @@ func TestTableOfSmallNumbersHidesNoTwister(t *testing.T) {
 		t.Errorf("found %d among %d candidates", len(s.found), s.candidates)
 	}
 }
+
+func TestTwisterFromASequenceIsFoundOnlyIfEachWordIsItsOwn(t *testing.T) {
+	spreadOut := spread([mostSequence + 1]uint32{1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+	for _, k := range twisterKinds {
+		x := append(make([]uint64, k.n), uint64(k.n))
+		for i, half := range spreadOut {
+			x[i*32/k.w] |= uint64(half) << (i * 32 % k.w)
+		}
+		for rounds := range 3 {
+			var s twisterSearch
+			if s.look(1, 0, x); len(s.found) != 1 || s.found[0].Rounds != rounds {
+				t.Errorf("with %d bits, after %d rounds, found %v", k.w, rounds, s.found)
+			}
+			for i := range k.n {
+				x[i] ^= 1 << (i % k.w)
+				if rounds == 0 && k.isFreshFromSequence(x) || rounds == 1 && i%50 == 0 && k.mayStart(x) && isWhole(k, x) {
+					t.Errorf("with %d bits, after %d rounds, word %d may be another's", k.w, rounds, i)
+				}
+				x[i] ^= 1 << (i % k.w)
+			}
+			k.twist(x)
+		}
+	}
+}
+
+func isWhole(k twisterKind, x []uint64) bool {
+	_, _, whole := k.origin(x)
+	return whole
+}
