@@ -21,3 +21,5 @@ of one length show the same for ever, and one must be refused and the other not.
 
 **Narrowed.** After a `GET` with a number in its query that the parent never sent, a further trial clone gets `200` and `{}`, and no call reaches a host. A write that carries that number is compared with a second start
 (`TestJobThatAReadTookIsToldByItsWrite`, whose refund was the expected failure's). That costs such a server a trial clone. The expected failure now looks at the answer first. Only the real one would take it further, and a real `GET` may take a job.
+
+**Third reading.** The new rule was only read, and no harmless server was seen that it refuses. The old expected failure's server is now a case that demands the refusal, so that test is stricter.

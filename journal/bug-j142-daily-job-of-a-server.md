@@ -21,4 +21,10 @@ And trial clones can be given the parent's own answers to plain HTTP calls (`ans
 A server whose timers write within 70 minutes pays a trial clone of 3 to 8 s, and one whose timers repeat a plain HTTP call of the parent's one of about 2 s, and up to three more if a write follows. One with a daily write of either kind pays some 25 s and a second start.
 
 **Still open** (`TestDailyJobThatTLSHidesIsRefused`). Under TLS a job and a reload of one length look the same, and one must be refused and the other not. A near job that retries, or begins with a read, looks like a heartbeat or a reload, and a rounded sleep like one from start-up.
-One within three minutes ends before the trials do. The parent's answers in SQL and Redis are not replayed; that was not tried.
+One within three minutes ends before the trials do.
+
+**Reads from databases.** A trial clone now also gets the parent's answer to a read in PostgreSQL's or Redis's protocol that has the same bytes, up to 16 on a connection (`TestDailyJobThatReadsFromRedisAsStartUpDidIsRefused`, which failed before).
+That costs a server whose timers repeat such a read one more trial clone, and up to 30 s if a daily write follows.
+
+**Third reading.** Run with psycopg2 and a real PostgreSQL: a midnight job behind a query is refused, and a reload and the same job every five minutes, six hours and day deploy. One two hours away whose loop dies of its failed write still passes, since it never comes again.
+The old expected failure's server is now a case that demands the refusal, so that test is stricter.

@@ -16,7 +16,13 @@
 still silent was about to send. A clone serves only once it has made those calls again. One that the first trial clone does not make in 20 s is refused if it is a read of start-up's or the last try's, and otherwise no clone waits for it. The snapshot's state has the field `Cut`, which earlier nodes ignore.
 `TestFrequentReloadThatTheCheckpointCutsGivesNoOldData` is now a plain test, and `TestReloadThatEveryCheckpointFindsConnectingGivesNoOldData` failed until silent connections were looked at.
 
-That costs only a snapshot with such a cut: each clone, and three at the deploy, wait up to a period. The deploy warns, and `stale_hosts` lifts it. A long poll that had been answered before counts too, so such a server's clones now always pay the 5 s of an open one; one that happened to rest before it polled again took 0.15 s.
+That costs only a snapshot with such a cut: each clone, and three at the deploy, wait up to a period. The deploy warns, and `stale_hosts` lifts it. A long poll that had been answered before counts too if the server has loaded anything from its host, since it may bring the changes. Such clones pay the 5 s of an open one, also where they used to rest before they polled again.
 
 **Still open** (`TestCutReloadBesideALikeCallGivesNoOldData`). Another loop's call to the same path ends the wait. From outside `?of=another` or another number looks like the cut call's next cursor, and comparing those would refuse or hold up every poll that has one.
-By reading, a call under TLS is not waited for, though a deploy asks for a hook or `stale_hosts` there, and neither is a reload that is cut as it logs in to its database, or that the last try finds before its host has accepted the connection.
+By reading, a call under TLS is not waited for, though a deploy asks for a hook or `stale_hosts` there, and neither is a reload that the last try finds connecting or logging in, if the next is over 20 s away.
+
+**Connecting and logging in.** An open login now spoils a try as an opening connection does. At the last, nothing shows what either was for, so a clone waits for each read from that host that a trial clone makes again within 20 s; the others refuse nothing
+(`TestReloadThatEveryCheckpointFindsLoggingInGivesNoOldData`, which failed before).
+
+**Third reading.** Run: a poller that had loaded nothing, and pauses 50 ms after an error, had its clones go from 0.1 s to 5.1 s. It is no longer waited for, as a new replica would miss the same news (`TestLongPollThatHasLoadedNothingHoldsNoCloneUp`);
+by reading, a first load after start-up that always takes over 4 s looks the same. A heartbeat's clones took 0.1 s, and pollers that the checkpoint finds in a pause took 5 s before this fix too. The changed rig sends the parent's same calls, and is as strict.

@@ -23,3 +23,5 @@ until a write has really succeeded. A trial clone's must not. A second start wit
 
 **Second reading.** Run in Python: clean-ups on a re-armed `Timer`, in `select`, on 30 s ticks, and one that misses a field in the answer all deploy; a daily job in two steps is refused, and so is a write that comes only once.
 A clean-up that polls `time.time()` is refused by the older rule for times of day. The page's tests passed once on a crowded machine, and the changed one has the same server and now demands the refusal, so it is stricter.
+
+**Third reading.** Run: a write to PostgreSQL every six hours deploys. The rule for a write that comes again sooner than it first came was only read; the page's cost is right, and its expected failure is unchanged.

@@ -11,3 +11,5 @@ And a deploy warns of a copy that has drawn less than its original. A dead tempo
 request does with the copy: one needs its next number to be the same in all clones, and the other to differ. A refusal would turn away the second, and every `std::bind(distribution, generator)` and `live = std::mt19937(seed)`.
 
 **Why the renewal stays.** The old bug was worse: without it every `mt19937` gave all clones the same ids, and a copy that is kept for a replay is rare.
+
+**Second reading.** The proof was only read, and holds: the two tests' servers have the same memory. Twisters from a `seed_seq` are now renewed too, so their kept copies share this bug and its warning.

@@ -33,3 +33,6 @@ For Perl and PHP a deploy reads the top level of the script that a lasting proce
 
 For all else, a comparison of two starts' memory was written and run: UUIDs that differ, and to which some word points. It found an owner in a Go program's field, in PHP and in Perl. In all three it also found the dead request id of a harmless start-up,
 in Go after two collections, so it was not kept. A library's kept id that is a trace's or a session's in one server, and a lock's owner in another, differs only in what a buyer's request sends. The expected failure now has a library with another name.
+
+**Fourth reading.** Run with the real redlock 4 and 5, redis-semaphore, async-lock, async-mutex, proper-lockfile, redis-py's `Lock`, filelock, fasteners, portalocker and lockfile: a lock that start-up takes and releases deploys, and a kept `Mutex` of redis-semaphore is rightly refused.
+So is a released lock of redlock's that stays in a global, which no heap search tells from a leader's. Six harmless lines of Perl and PHP were taken for owners, such as `$leaseSeconds` with jitter and `$config['hostname']`, and no longer are (`TestOnlyAnOwnerThatAScriptMakesOnceCounts`).

@@ -13,7 +13,7 @@ The counters alone turned up in a JVM in one of two runs, so the 32 bytes before
 
 **Cost.** A server one of whose processes seeds those generators, as nginx does, is now started twice by its deploy. Perl's `rand` is a call of a subroutine. A server whose Rust library drew only for a pause or a login needs `shared_generators`.
 
-**Still open.** Generators whose state the program holds itself: a `rand_r` that the parent never drew from, C++'s other engines, an `mt19937` from a `seed_seq`, from libc++ or after a million draws, a static C library's, Rust's other crates and rand from 0.10 on, NumPy's other ones, and private copies of libraries.
+**Still open.** Generators whose state the program holds itself: a `rand_r` that the parent never drew from, C++'s other engines, an `mt19937` from a `seed_seq` of over ten numbers, from libc++ or after a million draws, a static C library's other than glibc's `rand`, Rust's other crates and rand from 0.10 on, NumPy's other ones, and private copies of libraries.
 Such a state is bytes that differ between two starts, as a hash seed or a key is, and changing those would break the server. `TestGeneratorWithNoAgentDiffersInEachClone`, now with `rand_r`, is the expected failure.
 
 **Second reading.** Run: C with constant seeds draws what a replica does, Perl's clones repeat, and nginx and a Rust server with a `HashMap` deploy. The argument does not hold for `mt19937` and `mt19937_64`, whose state, run backwards, proves word for word
@@ -30,4 +30,10 @@ and a constant seed from a late request was renewed (`TestTwisterThatALateReques
 if a second start lacks that seed and the program has not written to it since (the case `C, with its own state`). Such a server is started twice by its deploy. arm64 was built and not run.
 
 No fix is possible for one word that the parent never drew from, or whose draws are compiled in, as `default_random_engine`'s are. A word that holds the time of start-up is the same whether buyers' requests draw ids from it, and it must differ in
-each clone, or they show it or shuffle by a copy of it, and it must stay. States with more structure, such as a static C library's or a `seed_seq`'s twister, might each be found as the twisters are; none was tried.
+each clone, or they show it or shuffle by a copy of it, and it must stay.
+
+**`seed_seq` and static programs.** Both are now found and renewed. A sequence's two passes are undone and made again, and must give each word (`reseed/sequence.go`, `TestTwistersFromASeedSequenceDifferInEachClone`). That works for up to ten numbers; 624 leave nothing to check.
+A static glibc's table is run backwards to its seed (`reseed/table.go`, `TestRandOfAStaticProgramDiffersInEachCloneUnlessItsSeedIsConstant`). Both tests failed before. Such servers are started twice by a deploy, and an earlier node fails to start a clone that has such a table.
+
+**Fifth reading.** Run: a constant state that a late request first gave to `rand_r` was renewed, so a second start with fewer seeds now gets as many samples as the parent (`TestConstantStateOfRandRThatALateRequestFirstDrawsFromIsLeftAlone`), and a state on the stack is left alone
+(`TestStateOfRandROnTheStackFollowsEachRequestsSeed`). By reading, only the state that a call has just been given is written, so none that is freed, and a constant that only a late timer or the hook first draws from is still renewed.

@@ -212,7 +212,8 @@ func (w *warmup) calledTooLate(parent *instance) bool {
 		atRest[c.socket] = c.sent
 	}
 	late := slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(c heldConnection) bool { _, held := atRest[c.socket]; return held })
-	if len(late) > 0 && (len(w.connections) == 0 || w.checkpoints < criu.Tries) {
+	usual, _ := w.routine.since(w.settled.Add(-restLimit)) // the next may have got no further than its connection
+	if len(late) > 0 && (len(w.connections) == 0 && !usual || w.checkpoints < criu.Tries) {
 		return true
 	}
 	// An answer that comes after this is seen as unread.
@@ -227,7 +228,7 @@ func (w *warmup) calledTooLate(parent *instance) bool {
 		}
 	})
 	w.connections = append(w.connections, late...) // trial clones must cope with these too
-	usual, rare := w.routine.since(w.settled.Add(-settleTime))
+	_, rare := w.routine.since(w.settled.Add(-settleTime))
 	return cut && (w.checkpoints < criu.Tries || rare || !usual)
 }
 
@@ -239,7 +240,7 @@ func (w *warmup) cutsARareCall(parent *instance) bool {
 	if w.checkpoints >= criu.Tries {
 		return cut && w.routine.rareStoodAlone(restLimit)
 	}
-	cut = cut || parent.calls.Connecting() // nothing shows what for
+	cut = cut || len(parent.calls.Connecting()) > 0 // nothing shows what for
 	held := heldConnections(parent.cell, parent.calls.Routes())
 	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {
 		if i := slices.IndexFunc(held, func(c heldConnection) bool { return c.socket == name }); i >= 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -28,12 +29,13 @@ type cuts struct {
 	startUp, succeeded map[egress.Kind]bool // by the time that the parent was ready, and by its checkpoint
 	silent             []heldConnection     // on which it had yet to send anything
 	kinds              []egress.Kind
+	guessed            []egress.Kind // those among them that a connection which was opening may have been for
 	judged             bool
 }
 
 // noteCuts takes a parent that has just been checkpointed.
 func (w *warmup) noteCuts(parent *instance) {
-	open := parent.calls.Waiting() // an answer that comes after this is seen as unread
+	connecting, open := parent.calls.Connecting(), parent.calls.Waiting() // an answer that comes after this is seen as unread
 	var unreadAt []int
 	parent.cell.EachFile(func(_ jail.Descriptor, fd int, _ string) {
 		own, _ := unix.Getsockname(fd) // nil if it is no socket
@@ -42,10 +44,22 @@ func (w *warmup) noteCuts(parent *instance) {
 		}
 	})
 	w.cuts.succeeded = parent.calls.Succeeded()
-	w.addCuts(append(open, parent.calls.LastAnswered(unreadAt)...))
+	// A server that has only listened to a host has loaded nothing there, and a new replica would miss the same news.
+	w.addCuts(slices.DeleteFunc(append(open, parent.calls.LastAnswered(unreadAt)...), func(k egress.Kind) bool {
+		return parent.calls.OnlyPolled(k.Target) && !w.cuts.loadedAtStartUp(k.Target)
+	}))
 	if w.checkpoints >= criu.Tries { // earlier ones are not kept with a new connection
 		w.cuts.silent = slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(c heldConnection) bool { return c.sent > 0 })
+		known := len(w.cuts.kinds)
+		w.addCuts(slices.DeleteFunc(slices.Collect(maps.Keys(w.cuts.succeeded)), func(k egress.Kind) bool {
+			return k.Effect != egress.Read || !slices.Contains(connecting, k.Target)
+		}))
+		w.cuts.guessed = slices.Clone(w.cuts.kinds[known:])
 	}
+}
+
+func (c *cuts) loadedAtStartUp(target string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(c.startUp)), func(k egress.Kind) bool { return k.Target == target && k.Effect != egress.Upkeep })
 }
 
 // addCuts keeps the calls that may have given the parent data: they had succeeded, and they read, or start-up made them too.
@@ -100,7 +114,7 @@ func (w *warmup) judgeCutReloads(t *template, clone *instance) error {
 	}
 	w.cuts.judged = true
 	for _, kind := range clone.notReloaded {
-		if kind.Effect == egress.Read && w.fn.AfterClone == "" && (w.cuts.startUp[kind] || w.checkpoints >= criu.Tries) {
+		if kind.Effect == egress.Read && w.fn.AfterClone == "" && !slices.Contains(w.cuts.guessed, kind) && (w.cuts.startUp[kind] || w.checkpoints >= criu.Tries) {
 			return fmt.Errorf("%w. A trial clone did not make that call to %s again within %v, and so had the deploy's data.\n%s", errCalledTooLate, kind.Target, againLimit,
 				preflight.Excuse("If the server keeps no data from there", "stale_hosts", w.fn.StaleHosts, kind.Target))
 		}

@@ -1,7 +1,9 @@
 package process_test
 
 import (
+	"bufio"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -99,5 +101,94 @@ func TestCutReloadBesideALikeCallGivesNoOldData(t *testing.T) {
 	s, price, err := deployWithCutReload(t, 9*time.Second, `every(1, lambda: fetch("/price?of=another"))`)
 	if price.Store(1); err == nil && ask(t, s.clone(s.whole()), python(`answer = cut and price == "0"`)) == "True" {
 		bug.Errorf("a clone has the deploy's price")
+	}
+}
+
+// The workers pause together, so the server seems to rest, and each checkpoint finds them in their next calls.
+func TestBusyWorkersWithIDsInTheirPathsDeploy(t *testing.T) {
+	t.Parallel()
+	mustDeployShop(t, newProvider(t, inTheClear, func(http.ResponseWriter, *http.Request) { time.Sleep(700 * time.Millisecond) }), `import uuid
+together = threading.Barrier(3)
+def work():
+    while True:
+        try: fetch("/stock/%s" % uuid.uuid4())
+        except OSError: pass
+        together.wait()
+        for _ in range(40): os.path.exists("/run/dump") or threading.Event().wait(0.005)
+for _ in range(3): threading.Thread(target=work, daemon=True).start()`)
+}
+
+func TestLongPollThatHasLoadedNothingHoldsNoCloneUp(t *testing.T) {
+	t.Parallel()
+	queue := newProvider(t, inTheClear, func(_ http.ResponseWriter, r *http.Request) {
+		select {
+		case <-r.Context().Done():
+		case <-time.After(7 * time.Second):
+		}
+	})
+	s := mustDeployShop(t, queue, `polls = 0
+def listen():
+    global polls
+    while True:
+        polls += not os.path.exists(os.environ["FORKTREE_WARMUP"])
+        try: fetch("/news")
+        except OSError: time.sleep(0 if os.path.exists(os.environ["FORKTREE_WARMUP"]) else 15)
+threading.Thread(target=listen, daemon=True).start()`)
+	expect(t, s.clone(s.whole()), "answer = polls", "0")
+}
+
+// newPriceStore speaks Redis's protocol. It answers only commands that end in "pass1" or "price", and both with the price.
+func newPriceStore(t *testing.T, price *atomic.Int64) *provider {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				for lines := bufio.NewScanner(conn); lines.Scan(); {
+					if word := lines.Text(); word == "pass1" || word == "price" {
+						fmt.Fprintf(conn, "+%d\r\n", price.Load())
+					}
+				}
+			}()
+		}
+	}()
+	return &provider{url: listener.Addr().String(), host: listener.Addr().String()}
+}
+
+const sayToRedis = `connect = lambda: socket.create_connection(os.environ["PROVIDER"].split(":"))
+def say(conn, name, word): conn.sendall(f"*2\r\n${len(name)}\r\n{name}\r\n$5\r\n{word}\r\n".encode()); return conn.recv(99)[1:].strip().decode()
+`
+
+func TestReloadThatEveryCheckpointFindsLoggingInGivesNoOldData(t *testing.T) {
+	t.Parallel()
+	var price atomic.Int64
+	s, _, err := deployShop(t, newPriceStore(t, &price), sayToRedis+`def load(word):
+    global price, cut
+    with connect() as conn:
+        cut = cut or word == "pass2" and os.path.exists(os.environ["FORKTREE_WARMUP"])
+        price = say(conn, "AUTH", word) and say(conn, "GET", "price") or price
+cut, due = False, threading.Event(); load("pass1")
+def watch():
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    due.set()
+def reload():
+    while True:
+        late = due.wait(8) and os.path.exists(os.environ["FORKTREE_WARMUP"]); due.clear()
+        try: load("pass2" if late else "pass1")
+        except OSError: pass
+for work in watch, reload: threading.Thread(target=work, daemon=True).start()
+def poll():
+    with connect() as conn: say(conn, "GET", "polls")
+def polls():
+    while True:
+        try: poll()
+        except OSError: time.sleep(0 if os.path.exists(os.environ["FORKTREE_WARMUP"]) else 3600)
+threading.Thread(target=polls, daemon=True).start()`)
+	// The deploy may pass only if one checkpoint has come before the call.
+	if price.Store(1); err == nil {
+		expect(t, s.clone(s.whole()), `answer = cut and price == "0"`, "False")
+	} else if t.Log(err); !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
+		t.Error(err)
 	}
 }

@@ -129,7 +129,7 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 // writesBehindKnownCalls returns those that a further clone's timers make only once they have the parent's answers, as to a login.
 func (w *warmup) writesBehindKnownCalls(due []preflight.Call, writes func() []preflight.Call) []preflight.Call {
 	if !slices.ContainsFunc(due, func(c preflight.Call) bool {
-		_, recorded := w.answers.to(c.To, egress.Subject(c.Bytes))
+		_, recorded := w.answers.to(c.To, c.Bytes)
 		return recorded && !c.Idle
 	}) {
 		return nil

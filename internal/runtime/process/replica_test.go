@@ -408,3 +408,19 @@ func TestGoServersOwnDailyLoopIsRefused(t *testing.T) {
 		},
 	})
 }
+
+func TestDailyJobThatReadsFromRedisAsStartUpDidIsRefused(t *testing.T) {
+	const reads = sayToRedis + `def read(conn): assert say(conn, "GET", "price") == "0"
+read(connect())
+def job():
+    with connect() as conn: read(conn); say(conn, "INCR", "mails")
+`
+	inParallel(t, map[string]func(*testing.T){
+		"at a time of day": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newPriceStore(t, new(atomic.Int64)), nightly(2*time.Hour)+reads+"schedule()")
+		},
+		"but not a frequent one": func(t *testing.T) {
+			mustDeployShop(t, newPriceStore(t, new(atomic.Int64)), reads+"every(300, job)")
+		},
+	})
+}

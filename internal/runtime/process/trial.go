@@ -37,6 +37,8 @@ const (
 	lateTime = 5 * time.Second
 	// maxHeldBytes is how much is kept of a call that is held back.
 	maxHeldBytes = 64 << 10
+	// mostResults are given on one connection to a database.
+	mostResults = 16
 	// flushTime is how long it is then watched after SIGTERM.
 	flushTime = 500 * time.Millisecond
 	// manyCalls in watchTime are more than any timer's period explains.
@@ -262,8 +264,11 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 				observe(preflight.Call{To: target, Idle: idle})
 			}
 		}
-		heard := &overheard{Conn: conn}
-		if standin.Serve(heard, target, inherited, func() { report(true) }) && !(stopped.Load() && inherited && standin.IsQuit(heard.bytes)) {
+		for results := 0; results <= mostResults; results++ {
+			heard := &overheard{Conn: conn}
+			if !standin.Serve(heard, target, inherited || results > 0, func() { report(true) }) || stopped.Load() && inherited && standin.IsQuit(heard.bytes) {
+				return
+			}
 			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load(), Inherited: inherited}
 			if !outbound.Lists(w.fn.BackgroundHosts, target) {
 				unlisted.Store(true)
@@ -275,9 +280,13 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 			_, _ = io.Copy(io.Discard, heard)
 			call.Bytes = heard.bytes
 			held.add(call)
-			if subject := egress.Subject(call.Bytes); view.answers != nil && subject != "" {
-				answer, _ := view.answers.to(target, subject)
-				_, _ = conn.Write(answer) // the client may have left
+			if view.answers == nil {
+				return
+			}
+			answer, recorded := view.answers.to(target, call.Bytes)
+			_, _ = conn.Write(answer) // the client may have left
+			if !recorded || egress.Subject(call.Bytes) != "" || conn.SetReadDeadline(time.Time{}) != nil {
+				return
 			}
 		}
 	}

@@ -92,7 +92,7 @@ type warmup struct {
 	open           map[string]int    // connections that it had after its warm-up, by host
 	sent           *transcript       // by the parent
 	taken          *transcript       // the answers to those of its calls that had effects
-	answers        *answerBook       // to its plain HTTP calls
+	answers        *answerBook       // to its plain HTTP calls, and its reads from databases
 	lastSent       transcript        // by the clone that ended in its place
 	startUp        []preflight.Call  // the part of that from before it was ready
 	cuts           cuts
@@ -333,10 +333,10 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	for _, value := range w.secrets {
 		parent.output.Hide(value)
 	}
-	w.sent, w.taken, w.answers = &transcript{}, &transcript{}, &answerBook{answers: map[string][]byte{}}
-	w.began, w.routine = time.Now(), &routine{}
+	w.sent, w.taken, w.answers = &transcript{}, &transcript{}, newAnswerBook()
+	w.began, w.routine = time.Now(), &routine{early: map[string]bool{}}
 	keep, note := w.sent.tap().Copy, w.routine.note
-	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy, Answer: w.answers.record}
+	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy, Answer: w.answers.record, Result: w.answers.recordResult}
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
@@ -382,7 +382,9 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 	if err := w.dropGarbage(ctx, parent); err != nil {
 		return err
 	}
-	w.routine.watch()
+	if w.routine.watch(); w.checkpoints == criu.Tries-1 { // the last try must know which calls are usual
+		poll.Sleep(ctx, min(restLimit, w.fn.WarmupTimeout/8))
+	}
 	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
 	polls := parent.calls.Unanswered(time.Now())
 	if err := w.noteHolds(parent); err != nil {

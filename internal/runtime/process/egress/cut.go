@@ -7,10 +7,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 )
 
 // maxKinds bounds those of which a session knows that they have succeeded.
 const maxKinds = 4096
+
+// pollTime is how long a host must hold a call for that to count as a long poll.
+const pollTime = 4 * time.Second
 
 // A Kind is the same for readable calls that differ only in their numbers, queries and bodies.
 type Kind struct {
@@ -19,7 +23,7 @@ type Kind struct {
 	Effect Effect
 }
 
-var digits = regexp.MustCompile(`\d+`)
+var digits, login = regexp.MustCompile(`\d+`), regexp.MustCompile(`^(AUTH |HELLO |` + postgresLogin + `$)`)
 
 func (c call) kind() Kind {
 	sum := sha256.Sum256([]byte(digits.ReplaceAllString(c.subject, "")))
@@ -60,6 +64,21 @@ func (s *Session) Succeeded() map[Kind]bool {
 	return maps.Clone(s.outcomes.succeeded)
 }
 
+func (o *outcomes) notePrompt(c call) {
+	if c.subject != "" && c.effect() != Upkeep {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.prompt[c.target] = true
+	}
+}
+
+// OnlyPolled reports whether a host has held each call that it has answered, as it does a long poll with no news.
+func (s *Session) OnlyPolled(target string) bool {
+	s.outcomes.mu.Lock()
+	defer s.outcomes.mu.Unlock()
+	return !s.outcomes.prompt[target]
+}
+
 // Waiting returns the kinds of the calls whose answers have not all been passed on. Those that wait in Redis for an event are left out.
 func (s *Session) Waiting() (kinds []Kind) {
 	s.each(func(c *connection) {
@@ -77,10 +96,16 @@ func (s *Session) Waiting() (kinds []Kind) {
 	return kinds
 }
 
-// Connecting reports whether the server waits for a connection to open.
-func (s *Session) Connecting() (waits bool) {
-	s.each(func(c *connection) { waits = waits || c.inside.Load() == nil })
-	return waits
+// Connecting returns the hosts at which the server waits for a connection to open, or for its login.
+func (s *Session) Connecting() (targets []string) {
+	s.each(func(c *connection) {
+		c.note(func() {
+			if c.inside.Load() == nil || !c.done && !c.dialogue.left && slices.ContainsFunc(c.dialogue.waiting(), login.MatchString) {
+				targets = append(targets, c.target)
+			}
+		})
+	})
+	return targets
 }
 
 // LastAnswered returns the kind of the latest call that was answered on each connection from those ports of the server's.

@@ -77,6 +77,8 @@ type Tap struct {
 	Taken func(target string, answer []byte)
 	// Answer is told of each plain HTTP request. What it returns, if anything, is shown the answer.
 	Answer func(target, subject string) func(piece []byte)
+	// Result is the same for each read in PostgreSQL's or Redis's protocol, which it is given whole.
+	Result func(target string, read []byte) func(piece []byte)
 	// StandIn is given each connection in place of its host, which is never dialled.
 	// It must return once the connection is closed.
 	StandIn func(target string, conn net.Conn)
@@ -92,6 +94,10 @@ func (t Tap) watch(target string) (sent, received func([]byte)) {
 			}
 			if t.Answer != nil && Subject(data) != "" {
 				show.Store(new(t.Answer(target, Subject(data))))
+			} else if t.Result != nil && (postgresMessage.Match(data) || redisCommand.Match(data)) {
+				if show.Store(nil); EffectOf(data) == Read {
+					show.Store(new(t.Result(target, data)))
+				}
 			}
 			if t.Taken != nil && !postgresBind.Match(data) { // which runs the statement before it
 				takes.Store(EffectOf(data) == Write || postgresClaim.Match(data))
@@ -143,6 +149,7 @@ type ends struct{ from, to netip.AddrPort }
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
 	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
+	s.outcomes.prompt = map[string]bool{}
 	s.afterDrain(func() { s.each((*connection).close) })
 	return s, s.open()
 }

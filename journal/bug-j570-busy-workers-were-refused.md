@@ -1,0 +1,12 @@
+# J570: busy workers that pause together were refused
+
+**Seen.** Three workers each asked for `/slow/<a new id>`, for 0.7 s, with a pause of 10 ms. The deploy was refused for a call "between coming to rest and its checkpoint". With one path for all it was refused at times.
+
+**Cause.** The last try may cut a usual call ([J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md)). But a path with a new id was always rare, and so was any first call after the last request.
+And a new connection refused a server that had none at rest, whatever it was for.
+
+**Fix.** A path with an id that the parent has never asked for counts as its pattern; a reload asks for what it has had before. The last try first watches the server for up to 5 s, and allows a new connection if it has just made a usual call.
+
+**Test.** `TestBusyWorkersWithIDsInTheirPathsDeploy`, which failed before. Workers with numbers, with UUIDs and with one path were run, and deploy.
+
+**Cost.** Up to 5 s for a deploy that comes to its fourth try. Such a server's rare reload can now be cut as it connects, like that of one which never rests ([J390](bug-j390-reload-cut-at-the-checkpoint.md)).
