@@ -17,3 +17,5 @@ cluster's only site. A write to etcd at the start of every spike would only chan
 that merely restarted would report as failed what its successor had ended as ready. A witness in every site would cost a message between each pair of sites at the start of a spike, and still leave a cluster's only site.
 
 **Second reading.** Ran 270 drawn kills, pauses and cuts on toy fleets of six sites, and no scale-out was left with no result. One more cost was found: a witness whose site is cut off for the whole wait reports a failure beside the true result, as one could before, and now any of three may. It cannot tell that cut from the death of all the others, and its report says that it heard of no result.
+
+**Third reading.** Only read. A report within 30 s needs a living node that knew of the scale-out, and a cluster whose only site has died has none. No fix was found.

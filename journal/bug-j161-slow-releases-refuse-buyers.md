@@ -17,3 +17,7 @@ revision after a `rollback` had withdrawn it, which is a wrong answer in place o
 
 **What that could gain.** An image is current when its copy begins, so with a release every *g* seconds it may be sold until *g* + 40 s after that. The next is whole two copies after it. A node therefore sells without a gap only if a copy takes at most *g*/2 + 20 s.
 In the test that is 25 s, and 447 MB at 100 Mbit/s take 36 s, so no order of copies would pass it. Copies of between *g* and *g*/2 + 20 s remain untried.
+
+**Third reading.** Run, in the test's fleet with other links, and counted from 50 s on. With a release every 10 s, 37% of buyers are lost at 200 Mbit/s, 36% at 300, where one copy takes 12 s, and none at 500 or more.
+With one every 30 s, 17% are lost at 200 Mbit/s, and with one every 3 s, 0.5% at 1,000. So the milder cases are no milder, and the arithmetic above does not excuse them. Finishing the copy in hand was again not built, for lack of time.
+It must never start a revision after a `deploy` or `rollback` has confirmed that no node serves it, so the commands would have to wait for such copies too.

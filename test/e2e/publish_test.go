@@ -122,6 +122,51 @@ func TestCrashAtEveryStepOfPublishing(t *testing.T) {
 	}
 }
 
+// The other site's only node is dead during the deploy, so the copy that it is asked for on its return is a published one.
+func TestCrashAtEveryStepOfMovingACopyToASecondSite(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, local.Config{
+		Sites:     []int{2, 1},
+		Args:      []string{noStandby},
+		Customize: func(spec *local.NodeSpec) { spec.Subcommand = []string{"lab", "node"} },
+	})
+	first, victim := cluster.Node("s0-n0"), cluster.Node("s1-n0")
+	if err := victim.Kill(); err != nil {
+		t.Fatal(err)
+	}
+	fn, module := checkoutVersion(t, 1)
+	id := clustertest.Deploy(t, cluster, fn, module, first.Name).Snapshot
+	for _, step := range []string{publish.StepAsked, snapshot.StepCreated, snapshot.StepWritten, snapshot.StepSynced, snapshot.StepRenamed, snapshot.StepDirSynced, publish.StepStored} {
+		if err := os.RemoveAll(clustertest.CopyPath(victim, id)); err != nil { // or it would not be written again
+			t.Fatal(err)
+		}
+		victim.Env = []string{"FORKTREE_LAB_CRASH_AT=" + step}
+		if err := victim.Restart(); err != nil { // it may crash before it is ready
+			t.Fatal(err)
+		}
+		clustertest.Eventually(t, func() error {
+			if victim.Running() {
+				return fmt.Errorf("%s has not crashed after %s", victim.Name, step)
+			}
+			return nil
+		})
+		listed, onDisk := current(t, first).StoredOn, copiesOfAll(t, cluster)[id]
+		if len(listed) < 2 || slices.ContainsFunc(listed, func(node string) bool { return !slices.Contains(onDisk, node) }) {
+			t.Fatalf("after a crash at %s the snapshot is listed on %v, and whole on %v", step, listed, onDisk)
+		}
+		mustServe(t, first, id, 1)
+	}
+	victim.Env = nil
+	clustertest.Restart(t, victim)
+	clustertest.Eventually(t, func() error {
+		if stored := current(t, first).StoredOn; !slices.Contains(stored, victim.Name) {
+			return fmt.Errorf("the copies are still on %v", stored)
+		}
+		return nil
+	})
+	mustServe(t, victim, id, 1)
+}
+
 // copiesOfAll maps each snapshot to the nodes that store it, and insists that
 // a file with a stored copy's name is one.
 func copiesOfAll(t *testing.T, cluster *local.Cluster) map[string][]string {

@@ -36,6 +36,12 @@ func TestWithImagesOnDemand(t *testing.T) {
 		"LastNodeOfEverySiteIsDead": TestSaleSpillsWhenTheLastNodeOfEverySiteIsDead,
 		"SiteIsCutFromTheLead":      TestSiteThatIsCutFromTheLeadSellsThroughAnother,
 		"NodeWithAllBuyersDies":     TestFunctionOutlivesTheNodeThatHadAllItsBuyers,
+		"InstancesFreeze":           TestRequestsInFrozenInstancesEndWithinTheBound,
+		"ImagesAreEvicted":          TestFunctionsShareRoomAndEvictIdleImages,
+		"QuotaIsLowered":            TestLoweredQuotaIsReachedAndKept,
+		"FrozenNodeWouldFillAQuota": TestQuotaThatAFrozenNodeWouldFillIsRefused,
+		"NodeFreezesAsAQuotaFalls":  TestFunctionServesOnWhenANodeFreezesWhileItsQuotaIsLowered,
+		"NodeCanServeNobody":        TestOnlyANodeThatCanServeNobodyIsUnready,
 	} {
 		t.Run(name, test)
 	}
