@@ -17,3 +17,6 @@ If it and another planner of its site reach the same lead, the other gets only a
 `TestPlannerThatIsBehindDoesNotSpeakForItsSite` and `TestNodeThatNamesNoCatalogReturnsOnceTheNewerOneIsGone` guard what J372's fix gave.
 
 **The change before this one** to `behind.go` was to a comment alone. Its "whoever has the newest catalog is behind nobody" was untrue of the newest that is left, which is this bug.
+
+**Second reading.** Run in the toy fleet: a node at 6c59824 names its catalog in reports but not in probes, so it came back to a planner or lead that was behind it once the mark had run out, which it had not done before this fix.
+The planner now remembers what each node that is ahead last named (`TestNodeWhoseProbesNameNoCatalogStaysAwayFromAPlannerThatIsBehind`, which failed before). Real fleets with two nodes at 6c59824 planned together, with no fault, and showed [J580](bug-j580-a-module-that-older-nodes-cannot-run.md); beside 1cf09d3 the deploy was refused, and restored catalogs were only read.

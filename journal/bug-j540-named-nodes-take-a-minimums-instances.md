@@ -13,3 +13,6 @@ Plans have one more field; a node that ignores it fails the request after 28 s.
 
 **Tests.** `TestMinimumHoldsWhateverNodesARequestNames` now allows no dip at any quota, and allows a failure only where `min` is the quota. `TestMinimumHoldsWhileNamedNodesTakeOverUnderLoad` failed in 13 of 30 seeds without the fix.
 1,000 seeds of each passed. On real nodes `TestNamedNodeTakesNoInstanceFromAMinimumThatFillsTheQuota` fails without it. J209's test demanded the dip, with `min` at the quota. It now has one right more, and still fails if nodes keep demand's instances.
+
+**Second reading.** Ran 400 drawn fleets in the simulator before and after the fix, each with a request that names nodes beside a drain, a release, a `min` that rises or falls, a second request or a node without etcd. No drain, release or `min` did worse, and no request newly failed unless the `min` filled the quota or, twice, the next request replaced a slower one.
+While a node lacks etcd, that failure comes after 28 s and not 2. J209's workload, with `min` at the quota, is still run by `TestNamedNodeTakesNoInstanceFromAMinimumThatFillsTheQuota`, though on the emptiest node; failing is the only outcome that keeps both P40 and P43.

@@ -232,6 +232,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (open)
 - [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody can give it
 - [J540](bug-j540-named-nodes-take-a-minimums-instances.md): a request that named nodes took a function under its `min`
+- [J580](bug-j580-a-module-that-older-nodes-cannot-run.md): a deploy succeeded though older nodes could not run its module
 - [J550](bug-j550-drain-moves-copies-one-by-one.md): a drain moved stored copies one by one
 - [J551](bug-j551-copies-use-up-a-stops-time.md): moving stored copies used up the time for a stop's last requests
 - [J552](bug-j552-race-as-a-voter-closes.md): a data race as a voter closed

@@ -29,6 +29,11 @@ Every run known when this was written is here, failed ones too. The machine had 
 | deb17dd | `faults`, `churn`, `external`, `skew`, `grey`, `grey-external` | 270511 to 270513 | 18 to 220, median 99 | all 18 held: 606,404 requests, 388 faults, 1,779 commands; all finished, and the judge noticed all 342 spoilt records |
 | deb17dd | all 36, four at a time | 270501 | 31 to 220, median 98 | held: 348,965 requests, 261 faults, 795 commands; all finished, and the judge noticed all 389 spoilt records |
 | 114d6fb | `faults`, `runtimes`, `servers` | 270521 | 23 to 33 | held: 52,720 requests, 39 faults |
+| 8457937 | `faults`, `churn`, `external`, three at once on four busy cores | 270601 | 124 to 276 | `churn` held. `faults` and `external` **broke P21 and P22**: of 182,014 requests, 54,693 were late and 1,176 ended with a closed connection. The other three scenarios were stopped |
+| 8457937 with [J420](bug-j420-behind-a-catalog-that-is-gone.md)'s second fix | `faults`, `external`, `skew`, `grey`, `grey-external`, one at a time on the same cores | 270601 | 53 to 168 | all held: 175,195 requests, 84 faults, 439 commands |
+
+A cluster needs about three cores, and the first run with seed 270601 gave three clusters four, beside builds and the simulator; the checker itself stalled four times. Starvation is taken to be the cause, which the second run fits but does not prove.
+The closed connections that were looked at had been open for 8 to 12 s with no answer. No answer was wrong.
 
 The two runs at deb17dd overlapped each other and a run of the 133 reproductions of reviewed bugs, at the same commit. Each of those found the right behaviour at its first try.
 

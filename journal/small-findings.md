@@ -46,12 +46,15 @@ an instance that serves buyers or a hold. What they can cost is bounded otherwis
 Read as every process, P43 could not be kept together with the others. Take a function whose `min` and quota are 1, and a deploy of code that cannot start. P61 needs a process of that code to be tried. P40 and P6 forbid ending the one instance for a deploy that
 releases nothing. So there are two processes, and one instance. What follows for an operator is that a node needs memory for a warm-up beside its instances, and that a warm-up's calls reach other hosts beside theirs.
 
+**Second reading.** Only read, and agreed. The brief bounds instances, and the task left open whether these count so long as none serves a buyer. By its bare word, "processes", P43 is exceeded during a deploy at a full quota, as it was at 1cf09d3; its own check counts only those with a published image.
+
 ## A kill at each step
 
 | While a node | Test |
 |---|---|
 | publishes | `TestCrashAtEveryStepOfPublishing` |
 | takes over a draining node's copy | `TestDrainOutlivesASuccessorThatCrashesAtAnyStep` |
+| takes a copy that moves to a second site | `TestCrashAtEveryStepOfMovingACopyToASecondSite` |
 | hands its copies over | `TestDrainingNodeThatDiesAtAnyStepLeavesTwoCopiesInTheEnd` |
 | pieces two damaged copies together | `TestCrashAtEachStepOfPiecingTwoCopiesTogether` |
 | encrypts a copy under a new token | `TestCrashAtEachStepOfChangingTheKey` |

@@ -15,8 +15,11 @@ import (
 
 // format numbers what a node can take: records, manifests and images. Raise it with any
 // change that an earlier version would ignore, or lose when it writes a record back.
-// Versions from before it was kept have 0.
-const format = 1
+// Versions from before it was kept have 0. A new import for modules raises it too: 2 has may_repeat.
+const format = 2
+
+// settingsFormat is the first that keeps all of a manifest's settings.
+const settingsFormat = 1
 
 // ErrOldMembers refuses a publish that would not reach every node as it is meant.
 var ErrOldMembers = errors.New("nothing was published, because some nodes run an older version of forktree")
@@ -49,11 +52,11 @@ var firstSettings = []string{
 func formatFor(spec manifest.Function) int {
 	var set, defaults map[string]json.RawMessage
 	if json.Unmarshal([]byte(encode(spec)), &set) != nil || json.Unmarshal([]byte(encode(manifest.New(spec.Name))), &defaults) != nil {
-		return format
+		return settingsFormat
 	}
 	for key, value := range set {
 		if !slices.Contains(firstSettings, key) && !bytes.Equal(value, defaults[key]) {
-			return format
+			return settingsFormat
 		}
 	}
 	return 0

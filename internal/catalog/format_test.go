@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 
@@ -20,6 +21,20 @@ func TestPublishIsRefusedWhileAMemberRunsAnOlderVersion(t *testing.T) {
 	}
 	must(t, a.RemoveNode(ctx, Command{}, "laggard"))
 	a.publish(t, 2)
+}
+
+// Such a node lacks an import that the SDK's modules need, but can still read what is published once it has gone.
+func TestPublishIsRefusedWhileAMemberCannotRunTheSDKsModules(t *testing.T) {
+	t.Parallel()
+	view := View{Members: []Member{{Name: "laggard", Format: 1}}}
+	if err := view.CheckFormats(); !errors.Is(err, ErrOldMembers) {
+		t.Errorf("the check ended with %v", err)
+	}
+	named := spec(1)
+	named.Hosts = []string{"shop.example.com"}
+	if needed := formatFor(named); needed != 1 {
+		t.Errorf("a host name needs format %d", needed)
+	}
 }
 
 // Every older version reads a record as one object before it changes it.
