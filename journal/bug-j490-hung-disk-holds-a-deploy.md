@@ -13,3 +13,6 @@ A move to another site, which may have no other candidate, now ends once a liste
 **Cost.** A sync of over 15 s starts a spare transfer, which is cancelled when the first ends. If every other site's disks stall for that long, the second copy is made in the first one's site, and moved later.
 
 **Limits,** by reading. A deploy through the very node whose disk hangs waits for that disk; use another node. If every candidate hangs, the wait is still 15 minutes.
+
+**Second reading.** Run: a refresh, or a deploy of a container image, still waited for the hung disk, because the patch that is sent ahead was not cancelled once another node had the copy. It now is (`TestNodeWhoseDiskHangsHoldsUpNoRefresh`, which failed first).
+Read: no promise or document bounds a deploy's time, so the wait for a node's own disk breaks none; that deploy publishes nothing meanwhile, and others go on.

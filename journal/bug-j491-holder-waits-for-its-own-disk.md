@@ -13,3 +13,5 @@ Once the reads end it is verified and counts again: it may be the only one. The 
 **Cost.** If the only reachable copy's disk stalls for over 5 s during a load, the image is given up, with any lazy clones of it, and loaded again afterwards.
 
 **Limit,** by reading. A hung copy that its own node does not load still counts as stored, like one that rots unseen.
+
+**Second reading.** Read: the reads that are left behind cannot write into an image that was given up or overwritten, and any read that ends resets the count, so a large image on a slow disk is not given up. The package ran three times under `-race`. No throttled disk was tried.

@@ -10,3 +10,5 @@ In the test, a node whose reader had ended did not come up at all.
 **Tests.** `TestNodeWorksThoughItsLogIsNotRead` failed without it, both ways. `TestSpoolKeepsTheOrderAndCountsWhatDoesNotFit`.
 
 **Cost.** A node that is killed while its log is behind loses the queued lines. One that stops waits up to 5 s for them.
+
+**Second reading.** Only read: every return from `node` flushes, and a panic's trace goes straight to standard error. A panic or a second interrupt loses queued lines as a kill does, but only while the reader is over 50 ms behind.

@@ -10,3 +10,6 @@
 
 **Cost.** With the default, such a rotation takes two or four minutes longer than usual. One that fails everywhere, as with a wrong password, is tried by up to three nodes in place of one.
 A server whose warm-up and trials together outlast `warmup_timeout` is started on a second node too.
+
+**Second reading.** A node that had decided on a rotation and then waited for etcd refreshed whatever was the main revision by then: another node's rotation, or a person's new deploy. It now looks again first (`TestLateRotationLeavesARevisionThatNeedsNone`, which failed first).
+Read: a rotation whose base has been replaced is refused, so none overwrites a deploy.

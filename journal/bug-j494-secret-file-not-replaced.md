@@ -9,3 +9,5 @@
 **Test.** `TestRequestSeesASecretWhoseFileWasNotReplacedInTime` failed without it. It leaves the goroutine asleep; a write that fails was tried on real nodes only.
 
 **Cost.** A lock and a comparison for each request to a server with `secrets`. A node that cannot write the file loses that function's clones.
+
+**Second reading.** Only read: the channel is taken before the values, so no change falls between them, and a failed write is tried again by the next request. Nothing found.

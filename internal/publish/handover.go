@@ -129,11 +129,11 @@ func (p *Publisher) move(ctx context.Context, d duty, view *catalog.View, revisi
 	if err := p.withCatalog(ctx, p.config.Catalog.Ping); err != nil {
 		return err
 	}
-	first, err := p.storeOnOne(ctx, revision.Snapshot, slices.Concat(staying, others), func(string) {})
+	first, err := p.storeOnOne(ctx, revision.Snapshot, slices.Concat(staying, others), nil)
 	if err != nil {
 		return err
 	}
-	second, err := p.storeOnOne(ctx, revision.Snapshot, candidates(view.Members, first, eligible, revision.Stored...), func(string) {})
+	second, err := p.storeOnOne(ctx, revision.Snapshot, candidates(view.Members, first, eligible, revision.Stored...), nil)
 	if err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func TestNodeWhoseDiskIsOnlySlowStillStoresTheCopy(t *testing.T) {
 	f := newPatientFleet(t, "a1", "a2", "b1")
 	wake := make(chan struct{})
 	f["a1"].config.Peers = hungDisks{f, map[string]<-chan struct{}{"b1": wake, "a2": nil}}
-	stored, err := f["a1"].storeTwice(t.Context(), f["a1"].save(t), func(node string) {
+	stored, err := f["a1"].storeTwice(t.Context(), f["a1"].save(t), func(_ context.Context, node string) {
 		if node == "a2" {
 			close(wake)
 		}
@@ -89,4 +89,19 @@ func TestMoveToADiskThatHangsHoldsUpNoRepair(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// The node that stores the base is asked first, and is sent the patch ahead.
+func TestNodeWhoseDiskHangsHoldsUpNoRefresh(t *testing.T) {
+	f := newPatientFleet(t, "a1", "a2", "b1")
+	m := f["a1"]
+	base := m.deploy(t).Snapshot.ID()
+	m.config.Peers = hungDisks{f, map[string]<-chan struct{}{"b1": nil}}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	rollout := catalog.Rollout{Base: base, Patch: &catalog.Patch{Base: base, Manifest: m.save(t).Marshal()}}
+	published, err := m.publish(ctx, manifest.New("shop"), m.save(t), rollout, func(string, int64, int64) {})
+	if want := []string{"a1", "a2"}; err != nil || !slices.Equal(published.Stored, want) {
+		t.Errorf("listed on %v, %v; want %v", published.Stored, err, want)
+	}
 }

@@ -129,7 +129,7 @@ func (k *keeper) spread(ctx context.Context, view *catalog.View, revision catalo
 	}
 	ctx, cancel := k.whileBothSound(ctx, revision)
 	defer cancel()
-	second, err := k.storeOnOne(ctx, revision.Snapshot, far, func(string) {})
+	second, err := k.storeOnOne(ctx, revision.Snapshot, far, nil)
 	if err == nil {
 		err = k.list(ctx, k.duty, revision.Stored, []string{self.Name, second})
 	}
@@ -238,7 +238,7 @@ func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	stored, err := k.storeTwice(ctx, revision.Snapshot, func(string) {})
+	stored, err := k.storeTwice(ctx, revision.Snapshot, nil)
 	if err == nil {
 		err = k.list(ctx, k.duty, revision.Stored, stored)
 	}

@@ -192,6 +192,23 @@ func TestDeployThatSleptThroughACollectionIsFenced(t *testing.T) {
 	}
 }
 
+// A large image on a slow link takes longer than the grace period.
+func TestCopyIsNotCollectedWhileItsDeploySendsIt(t *testing.T) {
+	f := newPatientFleet(t, "a1", "b1")
+	saved := f["a1"].save(t)
+	f["b1"].onStep = func(label string) {
+		if label == StepAsked {
+			f["a1"].timing.grace = 0
+			if err := f["a1"].collect(t.Context()); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	if _, err := f["a1"].publishSaved(t, saved); err != nil || len(f.holders(saved)) != 2 {
+		t.Errorf("stored on %v: %v", f.holders(saved), err)
+	}
+}
+
 func TestCollectionKeepsTheLastFewSnapshots(t *testing.T) {
 	f := newFleet(t, "a1", "b1")
 	var history []snapshot.Manifest

@@ -25,6 +25,8 @@ func (p *Publisher) Refresh(ctx context.Context, name string, input []byte, roll
 	switch {
 	case !deployed:
 		return catalog.Function{}, fmt.Errorf("function %s: %w", name, catalog.ErrNotFound)
+	case rollout.Automatic && len(p.config.Catalog.View().RotatedSince(fn.Spec)) == 0: // another node or a person was quicker
+		return catalog.Function{}, fmt.Errorf("function %s %w", name, catalog.ErrOvertaken)
 	case !able:
 		return catalog.Function{}, errors.New("this node's runtime cannot refresh a snapshot; deploy the function again")
 	case fn.Canary != catalog.Canary{}:
@@ -87,13 +89,19 @@ func (p *Publisher) load(ctx context.Context, fn catalog.Function) (img *image.I
 // storeSecond has a new snapshot stored on two nodes, and names them. If that has a patch, it prefers a
 // node that stores the base, and sends the patch ahead.
 func (p *Publisher) storeSecond(ctx context.Context, function string, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) ([]string, error) {
+	// Nothing refers to them yet, and the transfer may outlast the grace period.
+	defer p.shelf.pin(m.ID())()
+	patch, patched := catalog.Revision{Patch: rollout.Patch}.PatchManifest()
+	if patched {
+		defer p.shelf.pin(patch.ID())()
+	}
 	var base catalog.Revision
 	if rollout.Patch != nil {
 		base, _ = p.config.Catalog.View().Functions[function].RevisionOf(rollout.Patch.Base)
 	}
-	return p.storeTwice(ctx, m, func(node string) {
+	return p.storeTwice(ctx, m, func(ctx context.Context, node string) {
 		progress("storing a second copy on "+node, 0, 0)
-		if patch, ok := (catalog.Revision{Patch: rollout.Patch}).PatchManifest(); ok {
+		if patched {
 			_ = p.storeOn(ctx, node, patch) // without it, the whole snapshot travels
 		}
 	}, base.Stored...)

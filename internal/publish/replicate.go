@@ -58,27 +58,30 @@ func candidates(members []catalog.Member, beside string, eligible func(catalog.M
 
 func inService(m catalog.Member) bool { return !m.Draining && !m.Fenced }
 
+// A prelude, which may be nil, runs before a node is asked to store a copy. Its context ends once that node is not needed.
+type prelude func(ctx context.Context, node string)
+
 // storeTwice makes sure of a snapshot that this node stores on two nodes, and names
 // them. One is this node if it is in service. Nodes that are out of service may be
 // about to go for good, so they count only for want of others.
-func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, trying func(node string), prefer ...string) ([]string, error) {
+func (p *Publisher) storeTwice(ctx context.Context, m snapshot.Manifest, ahead prelude, prefer ...string) ([]string, error) {
 	view, first := p.config.Catalog.View(), p.config.Name
 	if self, _ := view.Member(first); self.Draining {
-		if other, err := p.storeOnOne(ctx, m, candidates(view.Members, "", inService, prefer...), trying); err == nil {
+		if other, err := p.storeOnOne(ctx, m, candidates(view.Members, "", inService, prefer...), ahead); err == nil {
 			first = other
 		}
 	}
 	second, err := p.storeOnOne(ctx, m, slices.Concat(
 		candidates(view.Members, first, inService, prefer...),
 		candidates(view.Members, first, func(m catalog.Member) bool { return !inService(m) }, p.config.Name),
-	), trying)
+	), ahead)
 	return []string{first, second}, err
 }
 
 // storeOnOne has one of the nodes store a copy of this node's, and names it. It asks each
 // once the one before has failed, or has stopped taking bytes. That one's disk may hang
 // or only be slow, so it is not given up, and the first to finish counts.
-func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes []string, trying func(node string)) (string, error) {
+func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes []string, ahead prelude) (string, error) {
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -95,7 +98,9 @@ func (p *Publisher) storeOnOne(ctx context.Context, m snapshot.Manifest, nodes [
 			o := outcome{node: node}
 			defer func() { outcomes <- o }()
 			defer p.survive("a copy to "+node, &o.err)
-			trying(node)
+			if ahead != nil {
+				ahead(ctx, node)
+			}
 			o.err = p.storeOn(ctx, node, m)
 		})
 		for o := range p.whileTaking(node, outcomes) {

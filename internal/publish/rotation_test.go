@@ -66,3 +66,15 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 		return nil
 	})
 }
+
+// A node decides on the catalog that it has, and may then wait many seconds for etcd.
+func TestLateRotationLeavesARevisionThatNeedsNone(t *testing.T) {
+	m := newFleet(t, "a1", "b1")["a1"]
+	m.deploy(t)
+	var asked atomic.Bool
+	m.config.Runtime = starter{asked: &asked}
+	m.republish(t.Context(), "shop", []string{"db"})
+	if asked.Load() {
+		t.Error("a revision that holds no former secret was refreshed")
+	}
+}

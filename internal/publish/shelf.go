@@ -18,8 +18,9 @@ import (
 type shelf struct {
 	depot *depot.Depot
 
-	mu     sync.Mutex // guards copies and their fields
+	mu     sync.Mutex // guards the rest, and the copies' fields
 	copies map[snapshot.ID]*copyState
+	pins   map[snapshot.ID]int
 }
 
 type copyState struct {
@@ -35,7 +36,9 @@ type stamp struct {
 	changed unix.Timespec
 }
 
-func newShelf(d *depot.Depot) *shelf { return &shelf{depot: d, copies: map[snapshot.ID]*copyState{}} }
+func newShelf(d *depot.Depot) *shelf {
+	return &shelf{depot: d, copies: map[snapshot.ID]*copyState{}, pins: map[snapshot.ID]int{}}
+}
 
 // stamp returns the zero stamp for a missing file.
 func (s *shelf) stamp(id snapshot.ID) stamp {
@@ -142,13 +145,27 @@ func (s *shelf) ensure(ctx context.Context, m snapshot.Manifest, sources []strin
 	return damage, nil
 }
 
+// pin makes a copy count as wanted until unpin is called.
+func (s *shelf) pin(id snapshot.ID) (unpin func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins[id]++
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.pins[id]--; s.pins[id] == 0 {
+			delete(s.pins, id)
+		}
+	}
+}
+
 // unwanted returns the copies that have not been wanted for longer than grace.
-// Those that are referred to count as wanted now.
+// Those that are referred to or pinned count as wanted now.
 func (s *shelf) unwanted(referred map[snapshot.ID]bool, grace time.Duration) (ids []snapshot.ID) {
 	files, _ := s.depot.Files() // what cannot be listed stays
 	for _, id := range files {
 		s.update(id, func(c *copyState) {
-			if referred[id] {
+			if referred[id] || s.pins[id] > 0 {
 				c.wanted = time.Now()
 			} else if time.Since(c.wanted) > grace {
 				ids = append(ids, id)
