@@ -20,3 +20,4 @@ If it and another planner of its site reach the same lead, the other gets only a
 
 **Second reading.** Run in the toy fleet: a node at 6c59824 names its catalog in reports but not in probes, so it came back to a planner or lead that was behind it once the mark had run out, which it had not done before this fix.
 The planner now remembers what each node that is ahead last named (`TestNodeWhoseProbesNameNoCatalogStaysAwayFromAPlannerThatIsBehind`, which failed before). Real fleets with two nodes at 6c59824 planned together, with no fault, and showed [J580](bug-j580-a-module-that-older-nodes-cannot-run.md); beside 1cf09d3 the deploy was refused, and restored catalogs were only read.
+With that change, 10,000 release schedules from seed 5800001 were run, and all passed.
