@@ -92,6 +92,7 @@ Read these first, in this order.
 - [hunt-node-and-python-servers](hunt-node-and-python-servers.md): ordinary servers with TLS to their databases, run both ways
 - [hunt-faults](hunt-faults.md): lost power, disks that hang, logs that nobody reads, and commands that race
 - [hunt-code](hunt-code.md): the platform's changed code read afresh, and operators' ordinary actions
+- [workarounds](workarounds.md): the known issues' advice, tried
 - [checker](checker.md): judging the promises without trusting the nodes
 - [faults](faults.md): the fault tests, and the bugs that they found
 - [simulator](simulator.md): what it models, and how far it is off

@@ -10,3 +10,5 @@ The same drain, of 48 copies, then took 22 s.
 **Test.** `TestSmallCopiesAreHandedOverSideBySide`.
 
 **Cost.** Up to 16 copies leave a draining node at once. Hundreds of copies, or large ones, can still outlast the minute. They go on moving, and the command can be run again or given a longer `--timeout`.
+
+**Second reading.** Run with 48 functions on five sites 80 ms apart: two nodes drained at once, and a draining node and a successor were each killed in mid-move. After each step every revision was listed on two nodes that had its file. Drains with `--timeout 4s` made progress and succeeded the third time, though one that timed out blamed a sound etcd.

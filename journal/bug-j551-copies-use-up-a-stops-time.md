@@ -9,3 +9,5 @@
 **Test.** `TestStoredCopiesThatMoveSlowlyCostAStopNoRequest`, in which four requests failed before.
 
 **Cost.** The gateway's port is closed for the rest of a slow move. It was failing `/readyz` by then anyway.
+
+**Second reading.** Run: both holders of 48 revisions got SIGTERM together, and then, in another cluster, the only holder of 16. All copies had moved when they exited, within 9 s.

@@ -7,3 +7,5 @@
 **Fix.** The number is read under the file's own lock, and a closed folder gives a path that does not exist.
 
 **Test.** `TestSocketIsNamedWhileTheFolderCloses`, which fails without the fix only under `-race`.
+
+**Second reading.** Read, and its test passed under `-race`. `make test` does not run it so, since that build took 51 s with an empty cache on four busy cores (5 s with a full one).

@@ -7,3 +7,5 @@
 **Fix.** The nodes that share a revision with it are asked once, together. Only a revision that none of them has is searched for as before.
 
 **Test.** `TestRemovalDoesNotAskAHolderOnceForEachRevision`.
+
+**Second reading.** Read: the shortcut counts only verified copies of nodes that answer, as the search does. Removals after the stops of J551 passed, but none was run with copies still listed on the removed node.
