@@ -8,4 +8,4 @@
 
 **Test.** `TestRemovalDoesNotAskAHolderOnceForEachRevision`.
 
-**Second reading.** Read: the shortcut counts only verified copies of nodes that answer, as the search does. Removals after the stops of J551 passed, but none was run with copies still listed on the removed node.
+**Second reading.** Run with both holders of 16 revisions killed: removing one was refused. Once the other was back it passed, and every revision had two copies again 20 s later.
