@@ -20,4 +20,23 @@ At 6c59824, with the [outside checker](promise-checks.md) and new scenarios: thr
 
 A node that was killed in the moment after a function's first deploy had its whole quota, and the function was down until it returned, as [the promises](../docs/promises.md#not-promised) allow.
 
-Each finding's scenario held on its fix. Not covered: backup and restore, an external etcd, going back to an older version, the collection of copies after ten minutes, TLS, large images, and rot in a running voter's database.
+Each finding's scenario held on its fix.
+
+## A second hunt
+
+By another reader, after those fixes, each once. It found a hole in J490 and one in J493, which are on their pages.
+
+| Fault | Outcome |
+|---|---|
+| Three external etcd 3.4 servers with client certificates, under load and deploys: compacted behind a frozen node, each member replaced in turn and defragmented, one frozen | held; 2,438 requests, all correct |
+| A backup of that cluster by the recipe, under load and deploys, restored on empty folders | held; the quota filled, and a rollback worked |
+| Four publishers in one process with a grace period of 20 to 600 ms: 1,443 attempts to publish, 554 rollbacks and changes of traffic, and 680 copies deleted | no kept revision was ever without a copy, and each ended with two |
+| A transfer that outlasts the grace period | [J610](bug-j610-copy-collected-while-it-is-sent.md) |
+| A deploy of 600 MB over 40 Mbit/s | held; one transfer, of 126 s |
+
+Two tests had each failed once, and their messages were lost, so their causes are not certain.
+`TestSiteThatIsCutFromAHolderFetchesFromAnother` passed six times on five crowded cores. With its nine nodes and six busy loops on one core, it fails because buyers get 429 before the instances are ready.
+`TestSlowFaultsStartACloneOnlyIfAskedTo` passed 60 times under `-race`. It failed only when its process was frozen again and again for 2 or 3 s, with under a second between: each freeze breaks the links, and the fetch gives up.
+Neither test was changed.
+
+Not covered: going back to an older version, TLS at the gateway, a throttled disk, a backup of embedded etcd under load, and rot in a running voter's database.
