@@ -30,12 +30,12 @@ By another reader, after those fixes, each once. It found a hole in J490 and one
 |---|---|
 | Three external etcd 3.4 servers with client certificates, under load and deploys: compacted behind a frozen node, each member replaced in turn and defragmented, one frozen | held; 2,438 requests, all correct |
 | A backup of that cluster by the recipe, under load and deploys, restored on empty folders | held; the quota filled, and a rollback worked |
-| Four publishers in one process with a grace period of 20 to 600 ms: 1,443 attempts to publish, 554 rollbacks and changes of traffic, and 680 copies deleted | no kept revision was ever without a copy, and each ended with two |
+| Four publishers in one process with a grace period of 20 to 600 ms: 1,444 attempts to publish, 554 rollbacks and changes of traffic, and 680 copies deleted | no kept revision was ever without a copy, and each ended with two |
 | A transfer that outlasts the grace period | [J610](bug-j610-copy-collected-while-it-is-sent.md) |
 | A deploy of 600 MB over 40 Mbit/s | held; one transfer, of 126 s |
 
 Two tests had each failed once, and their messages were lost, so their causes are not certain.
-`TestSiteThatIsCutFromAHolderFetchesFromAnother` passed six times on five crowded cores. With its nine nodes and six busy loops on one core, it fails because buyers get 429 before the instances are ready.
+`TestSiteThatIsCutFromAHolderFetchesFromAnother` passed six times on five crowded cores. With its nine nodes and six busy loops on one core, a run failed because buyers got 429 before the instances were ready.
 `TestSlowFaultsStartACloneOnlyIfAskedTo` passed 60 times under `-race`. It failed only when its process was frozen again and again for 2 or 3 s, with under a second between: each freeze breaks the links, and the fetch gives up.
 Neither test was changed.
 
