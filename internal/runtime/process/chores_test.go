@@ -84,6 +84,22 @@ public class Shop {
     }
 }`
 
+const dbcp = `var other = new org.apache.commons.dbcp2.BasicDataSource();
+        other.setUrl(pool.getJdbcUrl());
+        other.setMinIdle(2);
+        other.setTimeBetweenEvictionRunsMillis(300_000);
+        other.getConnection().close();`
+
+// The pool drops prices that are old, and loads others.
+const poolOfPrices = `var prices = new org.apache.commons.pool2.impl.GenericObjectPool<>(new org.apache.commons.pool2.BasePooledObjectFactory<String>() {
+            public String create() { return price(); }
+            public org.apache.commons.pool2.PooledObject<String> wrap(String price) { return new org.apache.commons.pool2.impl.DefaultPooledObject<>(price); }
+        });
+        prices.setMinIdle(1);
+        prices.setMinEvictableIdleTimeMillis(300_000);
+        prices.preparePool();
+        prices.setTimeBetweenEvictionRunsMillis(300_000);`
+
 const rubyShop = `%s
 run ->(env) { [200, {}, [env['PATH_INFO'] == '/price' ? price.to_s : 'ok']] }`
 
@@ -117,8 +133,9 @@ func TestPoolsChoresUnderTLSNeedNoExcuse(t *testing.T) {
 	connected := encryptedPostgres(t)
 	inJava := func(code, refusal string) func(*testing.T) {
 		return func(t *testing.T) {
-			needPackages(t, "libhikaricp-java", "libpostgresql-jdbc-java")
-			const jars = ".:/usr/share/java/HikariCP.jar:/usr/share/java/slf4j-api.jar:/usr/share/java/postgresql.jar"
+			needPackages(t, "libhikaricp-java", "libpostgresql-jdbc-java", "libcommons-dbcp2-java")
+			const jars = ".:/usr/share/java/HikariCP.jar:/usr/share/java/slf4j-api.jar:/usr/share/java/postgresql.jar:" +
+				"/usr/share/java/commons-dbcp2.jar:/usr/share/java/commons-pool2.jar:/usr/share/java/commons-logging.jar"
 			s, err := deploySource(t, "Shop.java", fmt.Sprintf(hikariShop, code), "javac -cp "+jars+" Shop.java", []string{"java", "-XX:+UseSerialGC", "-cp", jars, "Shop"}, connected)
 			expectPrice(t, s, err, refusal)
 		}
@@ -142,6 +159,8 @@ func TestPoolsChoresUnderTLSNeedNoExcuse(t *testing.T) {
 	inParallel(t, map[string]func(*testing.T){
 		"HikariCP":                      inJava("", ""),
 		"HikariCP with a reload":        inJava(`Executors.newScheduledThreadPool(1).scheduleWithFixedDelay(Shop::price, 5, 5, TimeUnit.MINUTES);`, timer),
+		"DBCP":                          inJava(dbcp, ""),
+		"a pool of prices":              inJava(poolOfPrices, timer),
 		"pgxpool":                       inGo("", ""),
 		"pgxpool with a reload":         inGo(`go func() { for range time.Tick(5*time.Minute) { db.Exec(ctx, "select 70") } }()`, timer),
 		"Active Record":                 inRuby("", ""),
@@ -209,4 +228,46 @@ abort 'a worker was started in a clone' unless File.exist?(ENV['FORKTREE_WARMUP'
 	})
 	time.Sleep(workerTimeout)
 	expectPrice(t, s, err, "")
+}
+
+func TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang(t *testing.T) {
+	const silence = 6 * time.Second // the least that Puma takes
+	// Each server says whether its only worker is the parent's.
+	check := func(t *testing.T, s *subject, err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(silence + time.Second)
+		clone := s.clone(s.whole())
+		for range 10 {
+			if got := ask(t, clone, request("GET", "/price", "")); got != "old" {
+				t.Fatalf("the worker is %s", got)
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		ask(t, clone, request("GET", "/hang", ""))
+		time.Sleep(3 * silence)
+		if got := ask(t, clone, request("GET", "/price", "")); got != "new" {
+			t.Errorf("after it has hung, the worker is %s", got)
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"Puma": func(t *testing.T) {
+			needPackages(t, "puma")
+			s, err := deploySource(t, "config.ru", `age = File.exist?(ENV['FORKTREE_WARMUP']) ? 'old' : 'new'
+run ->(env) { Thread.new { sleep 2; Process.kill('STOP', $$) } if env['PATH_INFO'] == '/hang'; [200, {'connection' => 'close'}, [age]] }`,
+				"mkdir config; echo 'workers 1; preload_app! false; worker_timeout 6' >config/puma.rb", []string{"puma", "-b", "tcp://127.0.0.1:8080"})
+			check(t, s, err)
+		},
+		"Mojolicious": func(t *testing.T) {
+			needPackages(t, "libmojolicious-perl")
+			s, err := deploySource(t, "shop.pl", `use Mojolicious::Lite;
+my $age;
+Mojo::IOLoop->next_tick(sub { $age = -e $ENV{FORKTREE_WARMUP} ? 'old' : 'new' });
+get '/hang' => sub { Mojo::IOLoop->timer(2 => sub { kill 'STOP', $$ }); shift->render(text => $age) };
+any '/*rest' => {rest => ''} => sub { shift->render(text => $age) };
+app->start;`, "", strings.Fields("perl shop.pl prefork -m production -w 1 -i 1 -H 5 -G 1 -r 1 -P /tmp/pid -l http://127.0.0.1:8080"))
+			check(t, s, err)
+		},
+	})
 }

@@ -171,8 +171,11 @@ func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) 
 
 // checksConnections reports whether the server has loaded a client for the host that always does.
 func (w *warmup) checksConnections(host string, known egress.Host) bool {
+	if watched, checked, _ := w.rubysNotes(host); watched {
+		return checked && !slices.Contains(w.libraries, otherPools)
+	}
 	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
-		return slices.Contains(w.libraries, redisPy) || slices.Contains(w.libraries, redisRb)
+		return slices.Contains(w.libraries, redisPy)
 	}
 	has := func(library string) bool { return slices.Contains(w.libraries, library) }
 	if known.Protocol == egress.Postgres && has(pgxPool) {

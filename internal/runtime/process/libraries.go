@@ -13,12 +13,9 @@ import (
 
 const (
 	redisPy, hikari = "redis-py", "HikariCP"
-	redisRb         = "redis-rb"
 	pgxPool         = "a pool of pgx's"
 	// Python's agent says whether each of SQLAlchemy's pools in a process pings, and has all its connections back.
-	// Ruby's says whether Active Record has all of pg's back, and whether any of those has been asked for a lock.
 	pingingPools, otherPools = "pools that check", "pools that may not"
-	lockless, locking        = "no lock was asked for", "a lock was asked for"
 	onlyRuby                 = "no client but Ruby"
 	sessionLocks             = "a session's locks"
 	listening, subscribing   = "LISTEN", "SUBSCRIBE"
@@ -32,19 +29,23 @@ var libraryTraces = [][2]string{
 	{"/apscheduler/schedulers/base.py", "APScheduler"}, {"/node-cron/src/", "node-cron"}, {"/node-cron/dist/", "node-cron"},
 	{"/redis/connection.py", redisPy}, {"com/zaxxer/hikari/pool/HikariPool", hikari},
 	{"forktree\x00pools\x00+", pingingPools}, {"forktree\x00pools\x00-", otherPools},
-	{"forktree\x00locks\x00+", lockless}, {"forktree\x00locks\x00-", locking}, {"/lib/redis/client.rb", redisRb},
 	{"_advisory_lock(", sessionLocks}, {"_ADVISORY_LOCK(", sessionLocks}, {"_advisory_lock_shared(", sessionLocks},
 	// These are a statement, and what is left in buffers of a command or its reply.
 	{"LISTEN ", listening}, {"C\x00\x00\x00\x0bLISTEN\x00", listening}, {"subscribe\r\n$", subscribing}, {"SUBSCRIBE\r\n$", subscribing},
 	{" GET_LOCK(", sessionLocks}, {" get_lock(?", sessionLocks}, {" get_lock('", sessionLocks},
 }
 
-// loadedLibraries returns those of libraryTraces that are in a snapshot's memory.
+// loadedLibraries returns those of libraryTraces that are in a snapshot's memory, and each portNote there.
 func loadedLibraries(memory io.ReaderAt) (names []string, err error) {
 	const step, overlap = 256 << 10, 64 // bytes
 	buffer := make([]byte, step+overlap)
 	for offset, n := int64(0), 0; err == nil; offset += step {
 		n, err = memory.ReadAt(buffer, offset)
+		for _, note := range portNote.FindAll(buffer[:n], mostPortNotes) {
+			if !slices.Contains(names, string(note)) && len(names) < mostPortNotes {
+				names = append(names, string(note))
+			}
+		}
 		for _, trace := range libraryTraces {
 			if !slices.Contains(names, trace[1]) && bytes.Contains(buffer[:n], []byte(trace[0])) {
 				names = append(names, trace[1])

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/runtime/process/criu"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
@@ -38,12 +37,28 @@ func runsOnlyRuby(server reseed.Server) bool {
 	})
 }
 
+// A portNote is what Ruby's agent says of a process's connections to a port: whether all of them
+// will be checked or replaced before they are used, and whether none has been asked for a lock.
+var portNote = regexp.MustCompile(`forktree\x00port\x00(\d{1,5})([+-])([+-])`)
+
+const mostPortNotes = 1024
+
+// rubysNotes sums up the notes on a host's port. All are false if there is none.
+func (w *warmup) rubysNotes(host string) (watched, checked, locked bool) {
+	checked = true
+	for _, name := range w.libraries {
+		if note := portNote.FindStringSubmatch(name); note != nil && strings.HasSuffix(host, ":"+note[1]) {
+			watched, checked, locked = true, checked && note[2] == "+", locked || note[3] == "-"
+		}
+	}
+	return watched, watched && checked, locked
+}
+
 // mayHoldLock reports whether the server has a statement for a session's lock, and may have sent it to a host.
 // Active Record has one for its migrations, so Ruby's agent watches what is sent.
 func (w *warmup) mayHoldLock(host string) bool {
-	has := func(library string) bool { return slices.Contains(w.libraries, library) }
-	watched := w.hosts[host].Protocol == egress.Postgres && has(onlyRuby) && has(lockless)
-	return has(locking) || has(sessionLocks) && !watched
+	watched, _, locked := w.rubysNotes(host)
+	return locked || slices.Contains(w.libraries, sessionLocks) && !(watched && slices.Contains(w.libraries, onlyRuby))
 }
 
 // adviseOnConnections adds to the failure of a trial clone's sample what may well have caused it.

@@ -1,34 +1,42 @@
-# Loaded by a parent that may call hosts. It shows a deploy what TLS hides of the gem pg and of
-# Active Record. Only the parent's own objects are changed, and no class of theirs. See libraries.go.
+# Loaded by a parent that may call hosts. It shows a deploy what cannot be seen from outside of the gems pg, mysql2 and redis,
+# and of Active Record. Only the parent's own objects are changed, and no class of theirs. See pools.go.
 module Forktree
   module Pools
     RESTING = '/dev/forktree/pools-rest'.freeze
-    LOCK = /_advisory_lock(_shared)?\s*\(/in.freeze
+    LOCK = /(_advisory_lock(_shared)?|\bget_lock)\s*\(/in.freeze
     STATEMENTS = %i[exec query exec_params prepare exec_prepared].flat_map { |name| [name, :"async_#{name}", :"sync_#{name}"] } +
                  %i[send_query send_query_params send_prepare send_query_prepared]
     CHORES = %i[reap flush keep_alive prepopulate preconnect retire_old_connections].freeze
 
     Watched = Module.new
 
-    # A deploy finds these in the snapshot. They are changed in place, so that no older verdict is left there.
-    @locks = "forktree\0locks\0?".dup
-    @pools = "forktree\0pools\0?".dup
-    @out = ObjectSpace::WeakMap.new # whether each connection would next be used unchecked
+    # A deploy finds one of these in the snapshot for each port. Its last bytes say whether all connections there will be
+    # checked, and whether none was asked for a lock. They are changed in place, so that no older verdict is left there.
+    @notes = {}
+    @unchecked = ObjectSpace::WeakMap.new # the port of each connection that would next be used unchecked
+    @watchers = {}
 
     class << self
-      def note(connection, out, texts = [])
+      def note(connection, unchecked, texts = [])
         return if !Forktree.main? || (@cloned ||= !File.exist?(WARMUP))
 
-        @out[connection] = out
+        port = port_of(connection)
+        note = @notes[port] ||= "forktree\0port\0#{port}??".b
+        @unchecked[connection] = unchecked && port
         locked = texts.any? { |text| text.is_a?(String) && text.b.match?(LOCK) }
-        @locks.setbyte(-1, (locked ? '-' : '+').ord) if locked || @locks.end_with?('?')
-        @pools.setbyte(-1, verdict) until @pools.getbyte(-1) == verdict # another thread may come between
+        note.setbyte(-1, (locked ? '-' : '+').ord) if locked || note.end_with?('?')
+        note.setbyte(-2, verdict(port)) until note.getbyte(-2) == verdict(port) # another thread may come between
       rescue StandardError # no note is worth the program's call
         nil
       end
 
-      def verdict
-        (@out.keys.any? { |connection| @out[connection] && !connection.finished? } ? '-' : '+').ord
+      def port_of(connection)
+        connection.respond_to?(:port) ? connection.port.to_i.nonzero? || 5432 : connection.query_options[:port].to_i.nonzero? || 3306
+      end
+
+      def verdict(port)
+        open = @unchecked.keys.select { |connection| @unchecked[connection] == port }
+        (open.all? { |connection| connection.respond_to?(:finished?) && connection.finished? } ? '+' : '-').ord
       end
 
       # Has what a class method returns in the parent extended by a module, which the method named by watcher gives.
@@ -37,7 +45,7 @@ module Forktree
           module_eval <<~RUBY, __FILE__, __LINE__ + 1
             def #{name}(*)
               made = super
-              Forktree.main? && File.exist?(Forktree::WARMUP) ? made.extend(Forktree::Pools.#{watcher}(made)) : made
+              Forktree.main? && File.exist?(Forktree::WARMUP) && !made.frozen? ? made.extend(Forktree::Pools.#{watcher}(made)) : made
             end
           RUBY
           ruby2_keywords name if respond_to?(:ruby2_keywords, true)
@@ -46,30 +54,52 @@ module Forktree
 
       def connection_watcher(connection)
         note(connection, true)
-        @connection_watcher ||= Forktree.before('Forktree::Pools.note(self, true, args)', *STATEMENTS.select { |name| connection.respond_to?(name) }).tap do |watcher|
-          watcher.include Watched
-          %i[close finish].each { |name| watcher.define_method(name) { super().tap { Pools.note(self, false) } } }
+        known = ->(names) { names.select { |name| connection.respond_to?(name) } }
+        @watchers[connection.class] ||= Forktree.before('Forktree::Pools.note(self, true, args)', *known[STATEMENTS]).tap do |watcher|
+          watcher.include Watched, Forktree.before('Forktree::Pools.note(self, false)', *known[%i[close finish]])
         end
       end
 
       # Active Record checks a connection that has come back before it lends that again.
       def pool_watcher(pool)
-        @pool_watcher ||= Forktree.before('return if File.exist?(Forktree::Pools::RESTING)', *CHORES.select { |name| pool.respond_to?(name) }).tap do |watcher|
+        @watchers[pool.class] ||= Forktree.before('return if File.exist?(Forktree::Pools::RESTING)', *CHORES.select { |name| pool.respond_to?(name) }).tap do |watcher|
           watcher.define_method(:checkin) do |adapter|
             names = %i[@raw_connection @connection] & adapter.instance_variables
             connection = names.first && adapter.instance_variable_get(names.first)
-            Pools.note(connection, false) if connection.respond_to?(:finished?) && connection.is_a?(Watched)
+            Pools.note(connection, false) if connection.is_a?(Watched)
             super(adapter)
           end
         end
       end
+
+      def redis_watcher(client)
+        client.respond_to?(:ensure_connected, true) ? Reconnecting : Watched
+      end
+    end
+
+    # A client drops the parent's connection before its first command in a clone. It may have been told not to try twice, as Rails' cache is.
+    module Reconnecting
+      private def ensure_connected(*)
+        return super if @forktree_cloned
+        return super.tap { Pools.note(self, false) } if File.exist?(WARMUP)
+
+        @forktree_cloned = true
+        respond_to?(:disconnect) ? disconnect : close
+        super
+      end
+      ruby2_keywords :ensure_connected if respond_to?(:ruby2_keywords, true)
     end
 
     name_of = Module.instance_method(:name)
     awaited = {
-      'PG::Connection' => ->(defined) { watch(defined, :connect_start, :connection_watcher) },
-      'ActiveRecord::ConnectionAdapters::ConnectionPool' => ->(defined) { watch(defined, :new, :pool_watcher) }
+      'PG::Connection' => %i[connect_start connection_watcher],
+      'Mysql2::Client' => %i[new connection_watcher],
+      'Redis::Client' => %i[new redis_watcher],
+      'ActiveRecord::ConnectionAdapters::ConnectionPool' => %i[new pool_watcher]
     }
-    TracePoint.new(:end) { |event| awaited.delete(name_of.bind(event.self).call)&.call(event.self) }.enable
+    TracePoint.new(:end) do |event|
+      how = awaited.delete(name_of.bind(event.self).call)
+      watch(event.self, *how) if how
+    end.enable
   end
 end

@@ -40,11 +40,30 @@ sub seed (;$) {
     return CORE::srand($_[0]);
 }
 
+# Mojolicious's manager would take the snapshot's age for its workers' silence, and replace them all. In a
+# clone their time counts from its birth. Only that package gets this fork, by when it has been loaded.
+my ($wait, $woke);
+
+sub fork_worker () {
+    if (!$wait && ($wait = Mojo::Server::Prefork->can('_wait'))) {
+        local $^W;
+        *{'Mojo::Server::Prefork::_wait'} = sub {
+            my ($manager) = @_;
+            &$wait;
+            return if $woke || do { local $!; in_parent() };
+            $woke = Mojo::Util::steady_time();
+            $_->{time} = $woke for values %{ $manager->{pool} || {} };
+        };
+    }
+    return CORE::fork();
+}
+
 @INC = grep { $_ ne '/forktree/perl' } @INC;
 if (do { local $!; in_parent() }) { # a process that a clone starts needs none of this
     *CORE::GLOBAL::rand  = \&draw;
     *CORE::GLOBAL::srand = \&seed;
     ${'List::Util::RAND'} = \&draw;    # for shuffle and sample
+    *{'Mojo::Server::Prefork::fork'} = \&fork_worker;
 }
 
 1;

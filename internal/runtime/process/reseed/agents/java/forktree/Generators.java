@@ -131,7 +131,7 @@ public final class Generators {
     }
 
     public static void chore(Object task, long unused) {
-        Pools.skipChore();
+        Pools.skipChore(task);
     }
 
     public static java.util.UUID made(java.util.UUID id) {

@@ -4,6 +4,7 @@ import java.io.File;
 import java.io.IOException;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
+import java.lang.reflect.Field;
 import java.security.ProtectionDomain;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.LockSupport;
@@ -14,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Pools implements ClassFileTransformer {
     private static final File RESTING = new File("/dev/forktree/pools-rest");
+    private static final String CLIENTS = "(org\\.apache\\.commons\\.dbcp2|redis\\.clients|io\\.lettuce|org\\.springframework\\.data\\.redis)\\..*";
 
     /** The life in which RESTING was last looked for, negative if it was there. */
     private static volatile long looked;
@@ -34,12 +36,27 @@ final class Pools implements ClassFileTransformer {
     }
 
     /** An executor takes an exception for the end of one task. A pool's own Timer would report it, so that one just waits. */
-    static void skipChore() {
-        if (rest()) {
+    static void skipChore(Object task) {
+        if (rest() && !tendsOtherObjects(task)) {
             while (Thread.currentThread().getClass().getName().equals("java.util.TimerThread")) {
                 LockSupport.park();
             }
             throw new CancellationException();
+        }
+    }
+
+    /** Commons Pool also keeps a program's own objects, and replacing those may well be a reload. */
+    private static boolean tendsOtherObjects(Object task) {
+        if (!task.getClass().getName().startsWith("org.apache.commons.pool2.")) {
+            return false;
+        }
+        try {
+            Field outer = task.getClass().getDeclaredField("this$0");
+            outer.setAccessible(true);
+            Object pool = outer.get(task), factory = pool.getClass().getMethod("getFactory").invoke(pool);
+            return factory == null || !factory.getClass().getName().matches(CLIENTS);
+        } catch (ReflectiveOperationException | RuntimeException e) {
+            return true;
         }
     }
 
