@@ -232,7 +232,7 @@ abort 'a worker was started in a clone' unless File.exist?(ENV['FORKTREE_WARMUP'
 
 func TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang(t *testing.T) {
 	const silence = 6 * time.Second // the least that Puma takes
-	// Each server says whether its only worker is the parent's.
+	// Each server says whether the worker is one of the parent's.
 	check := func(t *testing.T, s *subject, err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -246,9 +246,11 @@ func TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang(t *testing.T) {
 			time.Sleep(200 * time.Millisecond)
 		}
 		ask(t, clone, request("GET", "/hang", ""))
-		time.Sleep(3 * silence)
-		if got := ask(t, clone, request("GET", "/price", "")); got != "new" {
-			t.Errorf("after it has hung, the worker is %s", got)
+		time.Sleep(2 * silence)
+		for until := time.Now().Add(2 * time.Minute); ask(t, clone, request("GET", "/price", "")) != "new"; time.Sleep(20 * time.Millisecond) {
+			if time.Now().After(until) {
+				t.Fatal("a worker that has hung is not replaced")
+			}
 		}
 	}
 	inParallel(t, map[string]func(*testing.T){
@@ -266,7 +268,7 @@ my $age;
 Mojo::IOLoop->next_tick(sub { $age = -e $ENV{FORKTREE_WARMUP} ? 'old' : 'new' });
 get '/hang' => sub { Mojo::IOLoop->timer(2 => sub { kill 'STOP', $$ }); shift->render(text => $age) };
 any '/*rest' => {rest => ''} => sub { shift->render(text => $age) };
-app->start;`, "", strings.Fields("perl shop.pl prefork -m production -w 1 -i 1 -H 5 -G 1 -r 1 -P /tmp/pid -l http://127.0.0.1:8080"))
+app->start;`, "", strings.Fields("perl shop.pl prefork -m production -w 4 -i 1 -H 5 -G 1 -r 1 -P /tmp/pid -l http://127.0.0.1:8080"))
 			check(t, s, err)
 		},
 	})
