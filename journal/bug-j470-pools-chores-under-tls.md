@@ -13,3 +13,5 @@ Java's goodbye is known by its first record's length, and `DEALLOCATE` without T
 DBCP, c3p0 and Tomcat's pool were run only in [the hunt](hunt-servers-java-ruby.md). HikariCP's keep-alive, from version 4 on, was not run, since Debian has 2.7.9.
 
 **Cost.** Each class that a Java parent with `allow_hosts` loads passes through the agent. What a program does in a pool's callback for new connections is no longer seen as a timer's call.
+
+**Second reading.** Run: HikariCP 4.0.3 and 6.0.0, built from their sources without metrics and with a keep-alive, deploy plainly and answer rightly, 6.0.0 on MariaDB too, and a reload beside it is refused. A program's own Commons Pool was held back as well, which hid a reload: [J622](bug-j622-reload-in-a-pool-of-objects.md). A pool's callback for new connections was only thought through: a clone runs it for each connection that it opens, as a replica does.

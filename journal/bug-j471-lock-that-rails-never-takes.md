@@ -11,3 +11,5 @@ Single objects are extended, since a module in front of the class would loop wit
 **Test.** `TestPoolsChoresUnderTLSNeedNoExcuse`. A lock by way of Active Record, one on a bare connection, and a bare connection with no lock are still refused.
 
 **Cost.** A lock that was taken and released still needs `checked_connections`, as does MySQL.
+
+**Second reading.** Run: a `LISTEN` by way of Active Record is refused, and Rails on MySQL was still refused for its lock, which is [J621](bug-j621-rails-on-mysql.md). Only read: a `SET`, or a lock that a stored function takes, on a connection that has gone back to the pool is lost unseen, as it is when Active Record closes an idle connection.

@@ -9,3 +9,5 @@
 **Test.** `TestRubysRedisClientNeedsNoExcuse`.
 
 **Cost.** With `reconnect_attempts: 0` it passes too, unless the sample uses it. Each old connection then fails once.
+
+**Second reading.** Run: a subscription is refused, and `WATCH` with `MULTI` works. The cost above was a 500 that the fix had let in, and the gem excused every other host under TLS too. Both are fixed as [J620](bug-j620-rubys-redis-excused-too-much.md).

@@ -9,3 +9,5 @@
 **Test.** `TestSampleThatFailsOnADeadConnectionSaysWhatToChange`, which also follows the advice.
 
 **What failed.** The advice first offered more retries too. With twenty, go-redis ran past the request's timeout, so that was taken out. A new client in `before_checkpoint` works.
+
+**Second reading.** Only read, and its test run. The advice changes no verdict.

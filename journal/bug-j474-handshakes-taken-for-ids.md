@@ -7,3 +7,5 @@
 **Fix.** Of TLS, only the random bytes of a hello are compared.
 
 **Test.** `TestOnlyTheRandomBytesOfTLSAreComparedAsIDs`. A hello that repeats is still found.
+
+**Second reading.** Only read. Nothing was found.

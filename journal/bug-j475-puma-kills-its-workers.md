@@ -8,3 +8,5 @@ If the application connects as it loads, the deploy took that for a timer's call
 **Fix.** Ruby's agent skips that check for one `worker_timeout` from a clone's birth, as a new master in effect does.
 
 **Test.** `TestPumasWorkersOutliveTheSnapshotsAge`. It was run with Puma 5.6.
+
+**Second reading.** Run: a worker that hangs in a clone is still replaced (`TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang`), and Puma's single mode is unharmed. Puma 8.0's source was read, and has the same method and option.
