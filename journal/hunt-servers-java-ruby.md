@@ -22,3 +22,6 @@ Statuses, prices, ids and rows were compared. The first round ran 6c59824, with 
 No server that was deployed gave a wrong answer or a 5xx. The last round was not clean only for J476.
 
 **Not covered.** MySQL, Spring Boot, Undertow, Jedis, Sidekiq, newer versions than Debian 12's, images, a release under load, Go's cron and id libraries, and a reload that fails.
+
+**A second round** added MariaDB under TLS (Rails, HikariCP 6.0.0, Go's `database/sql`), HikariCP 4.0.3, redis-rb 6.0 and Go with `robfig/cron` and `xid`, with no node killed. It found J620 to J623.
+Six servers got a release while six buyers bought, some 39,000 orders in all, and none failed, was stale or was stored twice. `cron` and `xid` are each refused by name; with `xid` excused its ids do repeat, as the refusal says.
