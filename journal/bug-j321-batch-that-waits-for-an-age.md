@@ -18,3 +18,6 @@ that sends on only every fifth round or fewer, or that also calls when idle. A b
 
 **Second fix.** A life with a loop [is no longer reborn for its garbage](bug-j60-batcher-with-no-timer.md), so the batch reaches its age (`TestBufferThatNoLastRoundEmptiesOutlastsTheGarbage`, seen to fail).
 A stop loses it, and so does SIGTERM to a server (`TestFunctionDoesWhatTheServerDoes`). A life that runs out of memory all the same is J60.
+
+**Second reading of that fix.** Ran this program with a request that times out: the buffer was lost, with no count and no log line, where a server keeps it. So the loss is narrowed and not gone.
+It is logged now, and [J60](bug-j60-batcher-with-no-timer.md)'s known issue names these buffers (`TestBufferOutlastsARequestThatTimesOut`, an expected failure).

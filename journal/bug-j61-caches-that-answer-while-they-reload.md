@@ -45,3 +45,5 @@ And a token with a space before each colon, as Jackson prints it, counted as dat
 **The last idea** was written and run: refuse the writes of the goroutines and timers that a failed run started, until they take a lock or a request's value, so that a shared worker goes on.
 It cured `TestWorkThatAFailedRequestLeftHasNoOldData`. But the old price was still paid through a worker's channel and by a timer that took a lock, and a correct program, which sends its latest value from one timer behind an atomic flag,
 then sent nothing. It was not kept, and no other fix is known.
+
+**Second reading of that narrowing.** Only read. It holds while the life lasts; each restart that [J60](bug-j60-batcher-with-no-timer.md) lists brings the deploy's data back.

@@ -31,3 +31,7 @@ And a life with a loop [is no longer reborn for its garbage](bug-j60-batcher-wit
 
 **What is left** (`TestDailyJobThatWritesAsStartUpDidIsNotRunByANewLife`). A job that asks as start-up did, and then posts where start-up did, makes the very calls of a reload that fetches by `POST` what has changed.
 One must be stopped and the other must not. So too a loop that ticks each minute, watches the date and posts what is due, beside an outbox under the day's name. By reading, a write by `GET`, `SELECT` or a batch passes as well.
+
+**Second reading of that fix.** Ran a job that tries again after a pause: its next try came after the catch-up, and was sent. The loop's own goroutine now stays refused for 12 hours (a third case in `TestDailyJobThatNoTrialShowedIsNotRunByANewLife`, seen to fail).
+One that waits in a `select`, or another goroutine, may have requests' work to send too, and is not held so (`TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife`, an expected failure).
+By reading, a job that exits on the error now fails each life's start. Matching paths and guarding batches were not tried, for lack of time.

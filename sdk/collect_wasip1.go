@@ -1,7 +1,8 @@
 package sdk
 
 import (
-	"log"
+	"fmt"
+	"os"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -18,7 +19,9 @@ type collector struct {
 	budget   uintptr // of the life's own memory; 0 if its node has not said
 	nextLook uintptr // the size of memory at which to decide again, or 0
 
-	locks     map[uintptr]bool // those of the snapshot that have been seen
+	locks     map[uintptr]bool   // those that outlast a request, and have been seen
+	newLocks  map[uintptr]uint32 // the request in which each of the life's own was first seen; the budget bounds it
+	request   uint32             // counts them
 	keepsWork bool
 	isOn      bool
 }
@@ -30,7 +33,7 @@ func (c *collector) begin() {
 	if c.budget == 0 {
 		return
 	}
-	c.nextLook, c.locks = goruntime.MemoryBytes()+c.budget/8, map[uintptr]bool{}
+	c.nextLook, c.locks, c.newLocks = goruntime.MemoryBytes()+c.budget/8, map[uintptr]bool{}, map[uintptr]uint32{}
 	// Its first request may make a whole budget of garbage. But a collection must not begin
 	// at once, while the life may still be fetching its pages.
 	if c.keepsWork && goruntime.BytesSinceCollection() < uint64(c.budget/8) {
@@ -41,11 +44,23 @@ func (c *collector) begin() {
 // isNewLock reports whether it matters who has unlocked a mutex. The caller is pinned.
 func (c *collector) isNewLock(address uintptr) bool {
 	const mostLocks = 4096
-	if c.keepsWork || c.locks == nil || !goruntime.IsInherited(address) || c.locks[address] {
+	if c.keepsWork || c.locks == nil || c.locks[address] || !c.outlastsARequest(address) {
 		return false
 	}
 	c.locks[address], c.keepsWork = true, len(c.locks) == mostLocks
 	return true
+}
+
+// outlastsARequest relies on a life that collects nothing, and so uses no address twice.
+func (c *collector) outlastsARequest(lock uintptr) bool {
+	if goruntime.IsInherited(lock) {
+		return true
+	}
+	first, seen := c.newLocks[lock]
+	if !seen {
+		c.newLocks[lock] = c.request
+	}
+	return seen && first != c.request
 }
 
 // isDue needs a caller that is pinned.
@@ -84,9 +99,21 @@ func (c *collector) mayKeepWork() bool {
 // warnOfWear is for a life that ends because it has no memory left.
 func (c *collector) warnOfWear() {
 	if c.mayKeepWork() {
-		log.Print("forktree: this life has used up its memory and ends as in a restart, which forgets what the program keeps only in memory; " +
-			"if that is often, raise dirty_budget_mb and memory_limit_mb")
+		warnOfRestart("has used up its memory", "dirty_budget_mb and memory_limit_mb")
 	}
+}
+
+// warnOfTimeout goes by what was known before, since the handler would pass for a goroutine that keeps work.
+func (c *collector) warnOfTimeout() {
+	if c.keepsWork {
+		warnOfRestart("has had a request time out", "timeout")
+	}
+}
+
+// warnOfRestart avoids package log. The program may have that make a call, whose reply nothing would fetch here.
+func warnOfRestart(cause, settings string) {
+	fmt.Fprintln(os.Stderr, "forktree: this life", cause, "and ends as in a restart, which forgets what the program keeps only in memory;",
+		"if that is often, raise", settings)
 }
 
 func hasGoroutine() bool {

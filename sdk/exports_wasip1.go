@@ -76,6 +76,7 @@ func finish(graceMillis, isLast uint32) {
 	if requests.cancel != nil { // it has run past its timeout
 		requests.abandoned = true
 		requests.HangUp()
+		garbage.warnOfTimeout()
 		if requests.beganAlone {
 			return
 		}
@@ -204,6 +205,7 @@ func (s *server) Begin(request []byte) {
 	s.beganAlone = atRest() && goruntime.NextTimer() == goruntime.Never && len(function.flush) == 0
 	s.ctx, s.cancel = context.WithCancel(baseContext)
 	s.data = watchData(s.ctx, request)
+	garbage.request++
 	s.next <- request
 }
 

@@ -3,6 +3,8 @@ package sdk
 import (
 	"fmt"
 	"log"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -20,7 +22,14 @@ type jobGuard struct {
 	startUp  map[writeRoute]bool
 	caughtUp bool
 	daily    map[hostcall.Place]bool // whether each loop is, during a catch-up
+
+	// A job may try again after the catch-up. A goroutine that waits for nothing
+	// but its timer can have no other work before its next round.
+	onlyTicks map[uint64]bool
+	refused   map[uint64]int64 // until when
 }
+
+const halfADay = 12 * time.Hour
 
 var jobs = jobGuard{startUp: map[writeRoute]bool{}}
 
@@ -28,11 +37,10 @@ func init() { host.MayWrite = jobs.mayWrite }
 
 // beginCatchUp needs a caller that is pinned.
 func (g *jobGuard) beginCatchUp() {
-	const halfADay = 12 * time.Hour
 	if survey != nil { // a trial is to see the call
 		return
 	}
-	g.daily = map[hostcall.Place]bool{}
+	g.daily, g.onlyTicks, g.refused = map[hostcall.Place]bool{}, map[uint64]bool{}, map[uint64]int64{}
 	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return t.Family() != 0 && !isDeadline(t) }) {
 		loop, delay := loopOf(t), t.Period()
 		if !t.Repeats() {
@@ -40,8 +48,11 @@ func (g *jobGuard) beginCatchUp() {
 		}
 		soFar, seen := g.daily[loop]
 		g.daily[loop] = (soFar || !seen) && isInterval(t) && delay > halfADay
+		g.onlyTicks[t.Owner().Goroutine] = !slices.ContainsFunc(t.Stack(), isSelect)
 	}
 }
+
+func isSelect(address uintptr) bool { return runtime.FuncForPC(address-1).Name() == "runtime.selectgo" }
 
 func (g *jobGuard) endCatchUp() { g.daily, g.caughtUp = nil, true }
 
@@ -53,11 +64,19 @@ func (g *jobGuard) mayWrite(to, verb string) error {
 	if g.daily == nil && !g.caughtUp && len(g.startUp) < mostRoutes {
 		g.startUp[route] = true
 	}
-	if !g.daily[hostcall.Place(goruntime.Family())] || g.startUp[route] || host.MayRepeat(to) {
+	caller := goruntime.GoroutineID()
+	until, triesAgain := g.refused[caller]
+	triesAgain = triesAgain && goruntime.Now() < until
+	if !g.daily[hostcall.Place(goruntime.Family())] && !triesAgain || g.startUp[route] || host.MayRepeat(to) {
 		return nil
+	}
+	if !triesAgain && g.onlyTicks[caller] {
+		g.refused[caller] = deadlineIn(halfADay)
 	}
 	err := fmt.Errorf("a daily job's %s to %s was not sent, since every new instance would repeat it; run the job in a program of its own, "+
 		"or list that under repeating_jobs if it may run at any time and any number of times", verb, to)
-	go log.Print("forktree: ", err)
+	if !triesAgain {
+		go log.Print("forktree: ", err)
+	}
 	return err
 }

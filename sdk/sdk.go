@@ -8,9 +8,10 @@
 //	func main() {} // Go requires it, and forktree never calls it
 //
 // An instance handles one request at a time. Goroutines, timers and contexts work
-// as on any server, also after the answer. A clone never collects garbage, and is
-// instead reborn from its snapshot, which is like a graceful restart: it finishes
-// its work first, and then forgets what requests left in memory.
+// as on any server, also after the answer. A clone that has used up its memory is
+// reborn from its snapshot, which is like a graceful restart: it finishes its work
+// first, and then forgets what requests left in memory. Only one with a goroutine,
+// a timer or a lock of the program's collects its garbage, and so lasts longer.
 // docs/differences.md lists all that differs from a normal server.
 //
 // Each life gets new values from crypto/rand, math/rand and math/rand/v2, also from

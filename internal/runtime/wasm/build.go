@@ -53,9 +53,7 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 		"-gcflags=net/http="+mark, "-gcflags=syscall="+mark, "-gcflags=sync="+mark, "-gcflags=time="+mark, "-gcflags=math/rand/...="+mark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir
-	// Go's newer collector keeps its marks among the objects, so that a clone which ran it would copy the shared heap.
-	experiments := strings.TrimPrefix(os.Getenv("GOEXPERIMENT")+",nogreenteagc", ",")
-	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOEXPERIMENT="+experiments)
+	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOEXPERIMENT="+experiments(ctx, dir))
 	output, err := cmd.CombinedOutput()
 	if errors.Is(err, exec.ErrNotFound) {
 		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)
@@ -64,6 +62,15 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
 	}
 	return readModule(scratch, name)
+}
+
+// experiments returns the user's own, which "go env -w" may have set. It turns off Go's newer collector,
+// which keeps its marks among the objects, so that a clone which ran it would copy the shared heap.
+func experiments(ctx context.Context, dir string) string {
+	cmd := exec.CommandContext(ctx, "go", "env", "GOEXPERIMENT")
+	cmd.Dir = dir
+	own, _ := cmd.Output() // the build will say what is wrong with Go
+	return strings.TrimPrefix(strings.TrimSpace(string(own))+",nogreenteagc", ",")
 }
 
 func readModule(dir, path string) ([]byte, error) {

@@ -1,10 +1,13 @@
 package wasm_test
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
@@ -125,5 +128,58 @@ func TestLifeThatMayHoldWorkSaysThatItRanOutOfMemory(t *testing.T) {
 	stop(t, clone)
 	if eventually(t, "it is logged", func() bool { return lines.Load() > 0 }); lines.Load() != 1 {
 		t.Errorf("it was logged %d times", lines.Load())
+	}
+}
+
+func TestWornLifeFinishesItsWorkThoughItsLogMakesCalls(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "slow ticker").clone(t)
+	get(t, clone, "/ship-logs")
+	get(t, clone, "/after?ms=1000&url="+u.URL+"/receipt")
+	get(t, clone, wear)
+	if cutOff, calls := stop(t, clone), u.take(); cutOff != "" || !slices.Contains(calls, "/receipt") {
+		t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+	}
+}
+
+func TestLockThatALifeMadeOutlastsTheGarbage(t *testing.T) {
+	clone := unruly(t).clone(t)
+	if sellAmidGarbage(t, clone, "/count", 60); get(t, clone, "/count") != "61" {
+		t.Error("sales were forgotten")
+	}
+}
+
+func TestTotalWithNoLockOutlastsTheGarbage(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	clone := unruly(t).clone(t)
+	get(t, clone, "/count?with=atomic")
+	if sellAmidGarbage(t, clone, "/", 60); get(t, clone, "/count?with=atomic") != "2" {
+		bug.Errorf("a sale was forgotten")
+	}
+}
+
+func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	var warned atomic.Bool
+	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
+		if strings.Contains(line, "raise timeout") {
+			warned.Store(true)
+		}
+	}}})
+	defer r.Close()
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Timeout = 5 * time.Second
+	clone, err := r.Clone(t.Context(), s.spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer end(clone)
+	get(t, clone, "/basket?buyer=ann")
+	if _, err := wasmtest.Get(clone, "/sleep?ms=7000"); !errors.Is(err, runtime.ErrTimeout) {
+		t.Fatalf("a slow request gave %v", err)
+	}
+	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
+		eventually(t, "it is logged", warned.Load)
+		bug.Errorf("the buyer is no longer waiting to be sent")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -45,12 +46,16 @@ func postsOfALife(t *testing.T, kind string, excused bool) int32 {
 	}
 	s := aDayLater(t, fn, wasmtest.Warm(t, fn, module))
 	isDue.Store(true)
-	get(t, s.clone(t), "/")
+	clone := s.clone(t)
+	if get(t, clone, "/"); strings.HasSuffix(kind, "until it succeeds") {
+		get(t, clone, "/sleep?ms=500")
+		stop(t, clone) // which waits for its call
+	}
 	return posts.Load()
 }
 
 func TestDailyJobThatNoTrialShowedIsNotRunByANewLife(t *testing.T) {
-	for _, kind := range []string{"daily post if any are due", "daily sleep and post if any are due"} {
+	for _, kind := range []string{"daily post if any are due", "daily sleep and post if any are due", "daily post if any are due, until it succeeds"} {
 		if posts := postsOfALife(t, kind, false); posts != 0 {
 			t.Errorf("%s: it ran %d times, and a new replica would wait for a day", kind, posts)
 		}
@@ -69,6 +74,13 @@ func TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs(t *testing.T) {
 func TestDailyJobThatWritesAsStartUpDidIsNotRunByANewLife(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
 	if posts := postsOfALife(t, "daily post if any are due, after a login", false); posts != 0 {
+		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
+	}
+}
+
+func TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife(t *testing.T) {
+	bug := testenv.KnownBug(t, "J62")
+	if posts := postsOfALife(t, "daily select and post if any are due, until it succeeds", false); posts != 0 {
 		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
 	}
 }

@@ -71,6 +71,13 @@ func postIfDue(url string) {
 	}
 }
 
+func insistIfDue(url string) {
+	for due := read(url+"/due") != ""; due; time.Sleep(100 * time.Millisecond) {
+		_, err := http.Post(url, "", nil)
+		due = err != nil
+	}
+}
+
 // dailies are further kinds of background work, with and without a daily job.
 var dailies = map[string]func(url string){
 	"new day beside a reload": func(url string) {
@@ -101,6 +108,23 @@ var dailies = map[string]func(url string){
 		call(url + "/due")
 		post(url + "/login")
 		every(24*time.Hour, func() { postIfDue(url) })
+	},
+	"daily post if any are due, until it succeeds": func(url string) {
+		call(url + "/due")
+		every(24*time.Hour, func() { insistIfDue(url) })
+	},
+	"daily select and post if any are due, until it succeeds": func(url string) {
+		call(url + "/due")
+		go func() {
+			for daily, quit := time.Tick(24*time.Hour), make(chan struct{}); ; {
+				select {
+				case <-daily:
+					insistIfDue(url)
+				case <-quit:
+					return
+				}
+			}
+		}()
 	},
 	"hourly post if any are due": func(url string) {
 		call(url + "/due")

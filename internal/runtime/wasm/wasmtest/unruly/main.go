@@ -5,7 +5,7 @@
 //	/forge (the platform's headers; its body shows the request's)
 //
 // These report or act: /random, /generators, /quote, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
-// /paced-garbage?kb=N, /hoard?kb=N, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
+// /paced-garbage?kb=N, /hoard?kb=N, /count, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
@@ -133,6 +133,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, host, os.Getpid())
 	case "in-basket":
 		fmt.Fprint(w, len(basket.buyers))
+	case "count":
+		count(w, r)
 	case "pool":
 		fmt.Fprint(w, pool.Get())
 	case "memory":

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"log"
+	"net/http"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A tally is made on first use, so its lock is not from the snapshot.
+type tally struct {
+	sync.Mutex
+	sales int
+}
+
+var (
+	lateTally *tally
+	bareTally atomic.Int64
+)
+
+// A logShipper makes a call for each line.
+type logShipper struct{}
+
+func (logShipper) Write(line []byte) (int, error) {
+	call(os.Getenv("URL") + "/log")
+	return len(line), nil
+}
+
+func init() {
+	tasks["ship-logs"] = func(*http.Request, time.Duration) { log.SetOutput(logShipper{}) }
+}
+
+// count answers with the number of sales so far.
+func count(w http.ResponseWriter, r *http.Request) {
+	if r.FormValue("with") == "atomic" {
+		fmt.Fprint(w, bareTally.Add(1))
+		return
+	}
+	if lateTally == nil {
+		lateTally = new(tally)
+	}
+	lateTally.Lock()
+	defer lateTally.Unlock()
+	lateTally.sales++
+	fmt.Fprint(w, lateTally.sales)
+}
