@@ -43,8 +43,9 @@ A request that made 100 MB in a tight loop also outran the collector, in 2 of 55
 The log then says what to raise. That bound is what a node has set aside; past it the node may kill the instance, which loses more. A heap of over 16 budgets, or with over one in pointers, is not collected, since each quarter
 budget of garbage would cost a reading of all of it. By reading, a buffer that only handlers touch, with atomics or under a lock of Go's own library, is not noticed, and a request past its `timeout` ends the life too.
 
-**Second reading of that fix.** Ran it, and fixed three faults. The warning went through package `log`, so a worn life whose log makes calls hung until it was killed (`TestWornLifeFinishesItsWorkThoughItsLogMakesCalls`).
-A lock that the life itself had made was not noticed; one that two requests take now is (`TestLockThatALifeMadeOutlastsTheGarbage`). Both were seen to fail. By reading, the build dropped experiments that `go env -w` had set
+**Second reading of that fix.** Ran it, and fixed four faults. After a time-out a life first ran a whole collection, so one with many pointers was killed with other requests' work (`TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff`).
+The warning went through package `log`, so a worn life whose log makes calls hung until it was killed (`TestWornLifeFinishesItsWorkThoughItsLogMakesCalls`).
+A lock that the life itself had made was not noticed; one that two requests take now is (`TestLockThatALifeMadeOutlastsTheGarbage`). That costs the checkout 3% more garbage. All three were seen to fail. By reading, the build dropped experiments that `go env -w` had set
 (`TestBuildKeepsTheExperimentsOfGosOwnSettings`). State with no lock, and a time-out, lost a buffer unseen: each has an expected failure now, and the time-out a log line. Surviving a time-out and returning freed pages were not tried, for lack of time.
 
 A lazy clone that collected answered rightly and fetched 727 of 1,555 chunks, where it had needed 323; a module of the SDK before ran as it used to. With cleanups, weak pointers, `unique` and pools, 31,600 requests were right through 85 collections. With a growing cache or leaking goroutines private memory stayed within 46 MB, as before. But 500 MB in objects of 4 KB

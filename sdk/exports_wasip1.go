@@ -80,8 +80,10 @@ func finish(graceMillis, isLast uint32) {
 		if requests.beganAlone {
 			return
 		}
+	} else { // after a time-out the node would not wait so long for a sign of life
+		goruntime.EndCollecting()
 	}
-	if goruntime.EndCollecting(); isLast == hostcall.WornOut {
+	if isLast == hostcall.WornOut {
 		garbage.warnOfWear()
 	}
 	grace = time.Duration(graceMillis) * time.Millisecond

@@ -183,3 +183,19 @@ func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
 		bug.Errorf("the buyer is no longer waiting to be sent")
 	}
 }
+
+func TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff(t *testing.T) {
+	u := newUpstream(t)
+	fn, module := u.function(t, "slow ticker")
+	fn.Env["START"], fn.MemoryLimitBytes, fn.DirtyBudgetBytes = "chain", 1024<<20, 400<<20
+	s := newSubject(t, fn, module)
+	s.fn.Timeout = 4 * time.Second
+	clone := s.clone(t)
+	get(t, clone, "/after?ms=7000&url="+u.URL+"/receipt")
+	if _, err := wasmtest.Get(clone, "/sleep?ms=6000"); !errors.Is(err, runtime.ErrTimeout) {
+		t.Fatalf("a slow request gave %v", err)
+	}
+	if awaitGone(t, clone); !slices.Contains(u.take(), "/receipt") {
+		t.Errorf("no receipt was sent, and %q was cut off", clone.CutOff())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +30,18 @@ func (logShipper) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
+// A chain of links takes long to collect.
+type link struct{ next *link }
+
+var chain *link
+
 func init() {
+	if os.Getenv("START") == "chain" {
+		debug.SetGCPercent(-1) // so that making it is quick
+		for range 12 << 20 {
+			chain = &link{chain}
+		}
+	}
 	tasks["ship-logs"] = func(*http.Request, time.Duration) { log.SetOutput(logShipper{}) }
 }
 
