@@ -28,3 +28,7 @@ That costs a server whose timers repeat such a read one more trial clone, and up
 
 **Third reading.** Run with psycopg2 and a real PostgreSQL: a midnight job behind a query is refused, and a reload and the same job every five minutes, six hours and day deploy. One two hours away whose loop dies of its failed write still passes, since it never comes again.
 The old expected failure's server is now a case that demands the refusal, so that test is stricter.
+
+**Third reading,** of the reads from databases. Run: the job whose loop dies of its failed write is now refused, as such a write that is 70 minutes to 12 hours away and never comes again is also compared with a second start (a case of
+`TestDailyJobThatReadsFromRedisAsStartUpDidIsRefused`, which failed before). The same loop with a period, a timer that ends once and a lasting loop at fixed hours deploy. The first two pay some 25 s and a second start,
+and by reading a loop at fixed hours that dies so needs `repeating_jobs`, as it does with no read.

@@ -26,3 +26,7 @@ By reading, a call under TLS is not waited for, though a deploy asks for a hook 
 
 **Third reading.** Run: a poller that had loaded nothing, and pauses 50 ms after an error, had its clones go from 0.1 s to 5.1 s. It is no longer waited for, as a new replica would miss the same news (`TestLongPollThatHasLoadedNothingHoldsNoCloneUp`);
 by reading, a first load after start-up that always takes over 4 s looks the same. A heartbeat's clones took 0.1 s, and pollers that the checkpoint finds in a pause took 5 s before this fix too. The changed rig sends the parent's same calls, and is as strict.
+
+**Third reading,** of the waits for polls and logins. Run: a load after start-up that always takes 4.2 s passed for a long poll, and a clone served the deploy's price (`TestSlowReloadThatTheCheckpointCutsGivesNoOldData`, which failed before).
+Only answers with no body now count as no news, so a poller that is answered `[]` pays 5 s in each clone again. A rare reload that start-up did not make, and that the last try finds logging in, still leaves old data
+(`TestCutLoginOfAReloadThatStartUpDidNotMakeGivesNoOldData`, an expected failure): refusing it would refuse each busy server whose sample reads from that database.

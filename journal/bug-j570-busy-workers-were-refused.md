@@ -10,3 +10,7 @@ And a new connection refused a server that had none at rest, whatever it was for
 **Test.** `TestBusyWorkersWithIDsInTheirPathsDeploy`, which failed before. Workers with numbers, with UUIDs and with one path were run, and deploy.
 
 **Cost.** Up to 5 s for a deploy that comes to its fourth try. Such a server's rare reload can now be cut as it connects, like that of one which never rests ([J390](bug-j390-reload-cut-at-the-checkpoint.md)).
+
+**Third reading.** Run: a server that logs in to Redis every second deployed though its rare reload was cut as it logged in, and its clone had the deploy's price; by reading, it was refused before this fix. One that is only connected was already refused.
+It is refused again if start-up made a read there that a trial clone does not make within 20 s (`TestBusyServersRareReloadThatIsCutBeforeItAsksGivesNoOldData`, which failed before). A reload that start-up did not make stays open under J390.
+Workers with ids beside a read of start-up's, and one that connects to Redis for each read, still deploy.

@@ -36,3 +36,5 @@ in Go after two collections, so it was not kept. A library's kept id that is a t
 
 **Fourth reading.** Run with the real redlock 4 and 5, redis-semaphore, async-lock, async-mutex, proper-lockfile, redis-py's `Lock`, filelock, fasteners, portalocker and lockfile: a lock that start-up takes and releases deploys, and a kept `Mutex` of redis-semaphore is rightly refused.
 So is a released lock of redlock's that stays in a global, which no heap search tells from a leader's. Six harmless lines of Perl and PHP were taken for owners, such as `$leaseSeconds` with jitter and `$config['hostname']`, and no longer are (`TestOnlyAnOwnerThatAScriptMakesOnceCounts`).
+
+**Third reading,** of the libraries for locks. Run with an imitation: the released lock in a global is refused, and is now the known issue [J650](bug-j650-released-lock-is-refused.md). The scripts' owners were not tried.

@@ -37,3 +37,6 @@ A static glibc's table is run backwards to its seed (`reseed/table.go`, `TestRan
 
 **Fifth reading.** Run: a constant state that a late request first gave to `rand_r` was renewed, so a second start with fewer seeds now gets as many samples as the parent (`TestConstantStateOfRandRThatALateRequestFirstDrawsFromIsLeftAlone`), and a state on the stack is left alone
 (`TestStateOfRandROnTheStackFollowsEachRequestsSeed`). By reading, only the state that a call has just been given is written, so none that is freed, and a constant that only a late timer or the hook first draws from is still renewed.
+
+**Third reading,** of the late constants. Run: a constant `rand_r` state that a late timer or the `before_checkpoint` hook first drew from was renewed. A second start with fewer seeds now lives as long as the parent, and then gets that hook
+(`TestConstantStateOfRandRThatALateTimerFirstDrawsFromIsLeftAlone`, `TestConstantStateOfRandRThatTheHookFirstDrawsFromIsLeftAlone`; both failed before). That costs such a deploy up to half of `warmup_timeout`. For `seed_seq` and static programs only their tests were run.

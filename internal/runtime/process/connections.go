@@ -219,6 +219,11 @@ func (w *warmup) calledTooLate(parent *instance) bool {
 	if len(late) > 0 && (len(w.connections) == 0 && !usual || w.checkpoints < criu.Tries) {
 		return true
 	}
+	if len(w.connections) == 0 {
+		for _, c := range late {
+			w.cuts.first = append(w.cuts.first, c.route.Target())
+		}
+	}
 	// An answer that comes after this is seen as unread.
 	busy, cut := parent.calls.Busy(), len(parent.calls.Unanswered(time.Now())) > 0
 	parent.cell.EachFile(func(_ jail.Descriptor, fd int, name string) {

@@ -29,7 +29,8 @@ type cuts struct {
 	startUp, succeeded map[egress.Kind]bool // by the time that the parent was ready, and by its checkpoint
 	silent             []heldConnection     // on which it had yet to send anything
 	kinds              []egress.Kind
-	guessed            []egress.Kind // those among them that a connection which was opening may have been for
+	guessed            []egress.Kind // those among them that a connection which was opening may have been for, and that refuse nothing
+	first              []string      // the hosts of its new connections, if it had none at rest
 	judged             bool
 }
 
@@ -54,8 +55,17 @@ func (w *warmup) noteCuts(parent *instance) {
 		w.addCuts(slices.DeleteFunc(slices.Collect(maps.Keys(w.cuts.succeeded)), func(k egress.Kind) bool {
 			return k.Effect != egress.Read || !slices.Contains(connecting, k.Target)
 		}))
-		w.cuts.guessed = slices.Clone(w.cuts.kinds[known:])
+		w.cuts.guessed = slices.DeleteFunc(slices.Clone(w.cuts.kinds[known:]), func(k egress.Kind) bool {
+			return w.cuts.startUp[k] && w.cuts.isFirstToDatabase(k.Target, w.hosts)
+		})
 	}
+}
+
+// isFirstToDatabase reports whether a server that had no connection at rest has just opened one to a database.
+// Only a usual call excuses that, so a read of start-up's that no clone makes again refuses it.
+func (c *cuts) isFirstToDatabase(target string, hosts map[string]egress.Host) bool {
+	protocol := hosts[target].Protocol
+	return slices.Contains(c.first, target) && (protocol == egress.Postgres || protocol == egress.Redis)
 }
 
 func (c *cuts) loadedAtStartUp(target string) bool {

@@ -192,3 +192,73 @@ threading.Thread(target=polls, daemon=True).start()`)
 		t.Error(err)
 	}
 }
+
+// The host takes as long over this load as over a long poll, and start-up does not wait for it.
+func TestSlowReloadThatTheCheckpointCutsGivesNoOldData(t *testing.T) {
+	t.Parallel()
+	var price atomic.Int64
+	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) {
+		now := price.Load()
+		time.Sleep(4200 * time.Millisecond)
+		fmt.Fprint(w, now)
+	})
+	s := mustDeployShop(t, feed, `price, asked = None, False
+def reload():
+    global price, asked
+    while True:
+        asked = not os.path.exists(os.environ["FORKTREE_WARMUP"])
+        try: price = fetch("/price")
+        except OSError: time.sleep(0 if os.path.exists(os.environ["FORKTREE_WARMUP"]) else 1)
+threading.Thread(target=reload, daemon=True).start()`)
+	price.Store(1)
+	expect(t, s.clone(s.whole()), `answer = price == "0" and not asked`, "False")
+}
+
+// deployBusyWithCutLogin deploys a server that logs in every second. Each checkpoint finds its rare reload between connecting and reading.
+func deployBusyWithCutLogin(t *testing.T, start, pause string) (stale bool) {
+	var price atomic.Int64
+	s, _, err := deployShop(t, newPriceStore(t, &price), sayToRedis+fmt.Sprintf(`warming = lambda: os.path.exists(os.environ["FORKTREE_WARMUP"])
+price, cut = None, False
+def load(pause=lambda conn: None):
+    global price
+    with connect() as conn: pause(conn); price = say(conn, "AUTH", "pass1") and say(conn, "GET", "price") or price
+def beat():
+    with connect() as conn: say(conn, "AUTH", "pass1")
+def pause(conn):
+    global cut
+    cut = warming(); %s
+    while warming(): time.sleep(0.01)
+def reload():
+    while not os.path.exists("/run/dump"): time.sleep(0.003)
+    load(pause)
+%s
+every(1, beat); threading.Thread(target=reload, daemon=True).start()`, pause, start))
+	// The deploy may pass only if one checkpoint has come before the call.
+	if price.Store(1); err == nil {
+		return ask(t, s.clone(s.whole()), python(`answer = cut and price == "0"`)) != "False"
+	} else if t.Log(err); !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
+		t.Error(err)
+	}
+	return false
+}
+
+const loginThatHangs = `cut and say(conn, "AUTH", "pass2")`
+
+func TestBusyServersRareReloadThatIsCutBeforeItAsksGivesNoOldData(t *testing.T) {
+	cutAt := func(pause string) func(*testing.T) {
+		return func(t *testing.T) {
+			if deployBusyWithCutLogin(t, "load()", pause) {
+				t.Error("a clone has the deploy's price")
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){"connected": cutAt("pass"), "logging in": cutAt(loginThatHangs)})
+}
+
+func TestCutLoginOfAReloadThatStartUpDidNotMakeGivesNoOldData(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J390")
+	if deployBusyWithCutLogin(t, `route("/", lambda _: None if price else load())`, loginThatHangs) {
+		bug.Errorf("a clone has the deploy's price")
+	}
+}

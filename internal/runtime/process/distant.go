@@ -48,7 +48,7 @@ func (d distantCall) isAgain(c preflight.Call) bool {
 // few hours: that one's timer ends as much later as the start was, and a sleep until midnight at the same moment.
 // That sleep may be rounded or have jitter, so a write must also be seen to come again. A nearer write is mostly
 // a heartbeat, so it is compared only if it is seen to come again after more than 12 hours. So is each one
-// that is made only in a view with answers.
+// that is made only in a view with answers, and a distant one of those also if it never comes again.
 func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
 	view.wallClock = true
 	callsAt := func(of *warmup, t *template, moment time.Time) []preflight.Call {
@@ -82,8 +82,10 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 			return w.dailyJobError(call.To)
 		}
 	}
-	distant = append(distant, w.withLongSecondSleep(ctx, t, today, longestPeriod, view)...)
-	for _, d := range w.withLongSecondSleep(ctx, t, near, soonAhead, view) {
+	daily, ended := w.withLongSecondSleep(ctx, t, today, longestPeriod, view)
+	distant = slices.Concat(distant, daily, ended) // a loop may die of its write, which fails here
+	daily, _ = w.withLongSecondSleep(ctx, t, near, soonAhead, view)
+	for _, d := range daily {
 		if d.after = time.Now().Add(leastAhead); !slices.ContainsFunc(callsAt(w, t, d.after), d.isLike) {
 			distant = append(distant, d)
 		}
@@ -153,10 +155,11 @@ func (w *warmup) comesAgain(ctx context.Context, t *template, d distantCall, vie
 	return again
 }
 
-// withLongSecondSleep returns those of the calls that come again, and only after more than longestPeriod. All are due within ahead.
-func (w *warmup) withLongSecondSleep(ctx context.Context, t *template, due []distantCall, ahead time.Duration, view outlook) (found []distantCall) {
+// withLongSecondSleep returns those of the calls that come again, and only after more than longestPeriod,
+// and those that do not come again. All are due within ahead.
+func (w *warmup) withLongSecondSleep(ctx context.Context, t *template, due []distantCall, ahead time.Duration, view outlook) (found, ended []distantCall) {
 	if len(due) == 0 {
-		return nil
+		return nil, nil
 	}
 	view.lateLimit = 0 // the skips end those delays
 	w.skipFrom(ctx, t, time.Now().Add(ahead), view, func(callsAfter func(time.Duration) []preflight.Call) {
@@ -175,7 +178,7 @@ func (w *warmup) withLongSecondSleep(ctx context.Context, t *template, due []dis
 			})
 		}
 	})
-	return found
+	return found, due
 }
 
 // skipFrom has a trial clone wake at a moment, by its date as well. use can then have it skip to ever greater lengths

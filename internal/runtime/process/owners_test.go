@@ -197,6 +197,23 @@ func TestOwnerThatALibraryForLocksMakesIsRefused(t *testing.T) {
 	inParallel(t, cases)
 }
 
+// No clone uses this id again, but it is kept just as a leader's is.
+func TestReleasedLockThatStaysInAGlobalNeedsNoExcuse(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J650")
+	_, _, err := deployShop(t, newProvider(t, inTheClear, nil), `exec(compile("""import uuid
+class Lock:
+    def __init__(self): self.value = str(uuid.uuid4())
+    def release(self): self.expiration = 0
+""", "/app/site-packages/redlock.py", "exec"))
+migration = Lock(); migration.release()`)
+	if strings.Contains(fmt.Sprint(err), "repeating_ids") {
+		bug.Errorf("%v", err)
+	} else if err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOwnerAtTheTopOfAPerlOrPHPScriptIsRefused(t *testing.T) {
 	refused := func(program, file, source string) func(*testing.T) {
 		return func(t *testing.T) {

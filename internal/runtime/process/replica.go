@@ -70,18 +70,28 @@ func (w *warmup) runReplica(ctx context.Context) (r replica, err error) {
 		r.twisters = search()
 	}
 	r.calls, r.seeds, r.goValues = other.sent.all(), takeSeeds(server.cell), w.goOwners(server.cell)
-	// A later request may have made one of the parent's, from a constant.
-	if more := w.answered - other.answered; more > 0 && (countSeeds(r.twisters) < countSeeds(w.twisters) || len(r.seeds) < len(w.seeds)) {
-		if _, err := other.sendSamples(server, w.fn.Lanes(), more, w.fn.WarmupTimeout/4); err != nil && !errors.Is(err, errManyZombies) {
-			return r, server.postMortem("sending it the sample", err)
-		}
+	fewer := func() bool { return countSeeds(r.twisters) < countSeeds(w.twisters) || len(r.seeds) < len(w.seeds) }
+	lookAgain := func() {
 		if r.seeds = append(r.seeds, takeSeeds(server.cell)...); len(w.twisters) > 0 {
 			r.twisters = append(r.twisters, search()...)
 		}
 	}
-	// So may a timer, at any time until the checkpoint.
-	if countSeeds(r.twisters) < countSeeds(w.twisters) && poll.Sleep(ctx, min(w.frozen.Sub(w.began)+time.Second-time.Since(other.began), w.fn.WarmupTimeout/2)) {
-		r.twisters = append(r.twisters, search()...)
+	// A later request may have made one of the parent's, from a constant.
+	if more := w.answered - other.answered; more > 0 && fewer() {
+		if _, err := other.sendSamples(server, w.fn.Lanes(), more, w.fn.WarmupTimeout/4); err != nil && !errors.Is(err, errManyZombies) {
+			return r, server.postMortem("sending it the sample", err)
+		}
+		lookAgain()
+	}
+	// So may a timer, at any time until the checkpoint, and so may the hook before that.
+	if fewer() && poll.Sleep(ctx, min(w.frozen.Sub(w.began)+time.Second-time.Since(other.began), w.fn.WarmupTimeout/2)) {
+		lookAgain()
+	}
+	if fewer() && w.fn.BeforeCheckpoint != "" {
+		if err := other.beforeCheckpoint(server); err != nil {
+			return r, server.postMortem("calling its hook", err)
+		}
+		lookAgain()
 	}
 	return r, nil
 }

@@ -415,9 +415,20 @@ read(connect())
 def job():
     with connect() as conn: read(conn); say(conn, "INCR", "mails")
 `
+	const dies = `def job():
+    with connect() as conn: read(conn); int(say(conn, "INCR", "mails"))
+`
 	inParallel(t, map[string]func(*testing.T){
 		"at a time of day": func(t *testing.T) {
 			expectRefusal(t, "as a daily job does", newPriceStore(t, new(atomic.Int64)), nightly(2*time.Hour)+reads+"schedule()")
+		},
+		"whose loop dies of its failed write": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newPriceStore(t, new(atomic.Int64)), nightly(2*time.Hour)+reads+dies+"schedule()")
+		},
+		"but not such a loop with a period": func(t *testing.T) {
+			mustDeployShop(t, newPriceStore(t, new(atomic.Int64)), reads+dies+`def loop():
+    while True: time.sleep(7200); job()
+threading.Thread(target=loop, daemon=True).start()`)
 		},
 		"but not a frequent one": func(t *testing.T) {
 			mustDeployShop(t, newPriceStore(t, new(atomic.Int64)), reads+"every(300, job)")

@@ -53,7 +53,7 @@ func TestTwisterThatALateRequestSeedsWithAConstantIsLeftAlone(t *testing.T) {
 }
 
 func TestTwisterThatALateTimerSeedsWithAConstantIsLeftAlone(t *testing.T) {
-	// The hook holds the parent until the timer has run, and a second start gets no hook.
+	// The hook holds the parent until the timer has run.
 	s := deployTwisters(t, `#include <thread>
 std::mt19937 *volatile late; std::thread timer([] { sleep(3); late = new std::mt19937(0x5eed5eed); })`,
 		`while (strstr(request, "/hook") && !late) usleep(1000)`, `"fixed " + std::to_string((*late)()) + "\n"`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/hook" })
@@ -84,6 +84,20 @@ std::mt19937 fresh(one), used(eight), fixed(constant); std::mt19937_64 wide(two)
 
 func TestConstantStateOfRandRThatALateRequestFirstDrawsFromIsLeftAlone(t *testing.T) {
 	s := deployTwisters(t, "unsigned state = 0x5eed5eed; int requests", "if (++requests == 40) rand_r(&state)", `"fixed " + std::to_string(rand_r(&state)) + "\n"`)
+	expectDraws(t, s, drawPath)
+}
+
+func TestConstantStateOfRandRThatALateTimerFirstDrawsFromIsLeftAlone(t *testing.T) {
+	// The hook holds the parent until the timer has run.
+	s := deployTwisters(t, `#include <thread>
+unsigned state = 0x5eed5eed; volatile bool drawn; std::thread timer([] { sleep(3); rand_r(&state); drawn = true; })`,
+		`while (strstr(request, "/hook") && !drawn) usleep(1000)`, `"fixed " + std::to_string(rand_r(&state)) + "\n"`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/hook" })
+	expectDraws(t, s, drawPath)
+}
+
+func TestConstantStateOfRandRThatTheHookFirstDrawsFromIsLeftAlone(t *testing.T) {
+	s := deployTwisters(t, "unsigned state = 0x5eed5eed", `if (strstr(request, "/hook")) rand_r(&state)`,
+		`"fixed " + std::to_string(rand_r(&state)) + "\n"`, func(fn *manifest.Function) { fn.BeforeCheckpoint = "/hook" })
 	expectDraws(t, s, drawPath)
 }
 

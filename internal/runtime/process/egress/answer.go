@@ -109,3 +109,8 @@ func (a *httpAnswer) headerLine(line string) {
 
 // partial reports whether the body has a stated end that has not come.
 func (a *httpAnswer) partial() bool { return a.stage == inBody || a.stage == inChunks }
+
+// empty reports whether an answer has come whole, and has no body.
+func (a *httpAnswer) empty() bool {
+	return a.status != "" && a.stage == finished && a.length == 0 && !a.chunked && !a.events
+}

@@ -74,8 +74,8 @@ func (c *connection) follow(f func(*dialogue)) {
 func (c *connection) report(subject, failure string) {
 	c.latest = subject
 	c.outcomes.note(call{c.target, subject}, failure)
-	if failure == "" && time.Since(c.since) < pollTime {
-		c.outcomes.notePrompt(call{c.target, subject})
+	if failure == "" && (time.Since(c.since) < pollTime || !c.dialogue.answer.empty()) {
+		c.outcomes.noteNews(call{c.target, subject})
 	}
 }
 

@@ -64,19 +64,19 @@ func (s *Session) Succeeded() map[Kind]bool {
 	return maps.Clone(s.outcomes.succeeded)
 }
 
-func (o *outcomes) notePrompt(c call) {
+func (o *outcomes) noteNews(c call) {
 	if c.subject != "" && c.effect() != Upkeep {
 		o.mu.Lock()
 		defer o.mu.Unlock()
-		o.prompt[c.target] = true
+		o.news[c.target] = true
 	}
 }
 
-// OnlyPolled reports whether a host has held each call that it has answered, as it does a long poll with no news.
+// OnlyPolled reports whether a host has held each call that it has answered, and then sent no body, as it does a long poll with no news.
 func (s *Session) OnlyPolled(target string) bool {
 	s.outcomes.mu.Lock()
 	defer s.outcomes.mu.Unlock()
-	return !s.outcomes.prompt[target]
+	return !s.outcomes.news[target]
 }
 
 // Waiting returns the kinds of the calls whose answers have not all been passed on. Those that wait in Redis for an event are left out.

@@ -16,7 +16,7 @@ type outcomes struct {
 	mu        sync.Mutex
 	failed    map[call]string
 	succeeded map[Kind]bool
-	prompt    map[string]bool // the hosts that have answered more than upkeep within pollTime
+	news      map[string]bool // the hosts that have answered more than upkeep, within pollTime or with a body
 	hosts     map[string]Host
 }
 

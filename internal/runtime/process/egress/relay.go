@@ -149,7 +149,7 @@ type ends struct{ from, to netip.AddrPort }
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
 	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
-	s.outcomes.prompt = map[string]bool{}
+	s.outcomes.news = map[string]bool{}
 	s.afterDrain(func() { s.each((*connection).close) })
 	return s, s.open()
 }
