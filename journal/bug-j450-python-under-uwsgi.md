@@ -10,3 +10,5 @@
 Its deploy still warns, probably of the supervisor, which has loaded Python and does not run it.
 
 **Cost.** A Python before 3.8 in one of those two should print an error about `sitecustomize` as it starts, and go on. That was not run.
+
+**Second reading.** Read, and run only as part of the hunt's set. Nothing was found; a Python before 3.8 and other hosts of Python were not tried.

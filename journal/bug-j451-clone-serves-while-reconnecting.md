@@ -11,3 +11,7 @@ The parent too now waits for all of a host's connections, and not for the first.
 
 **Cost.** Such a clone starts later by its client's pause. While that host is down it does not start, as was already so with a client that reconnects at once.
 The snapshot's state has a new field. Older nodes ignore it, and older snapshots do not wait.
+
+**Second reading.** Run with ioredis, with and without `lazyConnect`, and its Redis stopped: 12 of 12 clones started before this fix, and none after it, so a cache's outage stopped every scale-out.
+A try that fails during the wait is now forgotten, unless a call failed as the overdue timers ran or the server follows messages there, and 12 of 12 start again within 2.1 s (`TestCloneStartsThoughAHostThatItsClientReconnectsToIsDown`).
+By reading, a host that is silent or whose name is gone still fails the start, as does a later try that falls into the catching up.

@@ -9,3 +9,5 @@
 **Test.** `TestServerThatDiesOfALostConnectionIsGivenTimeToCloseIt`. With `pg` itself, idle times of 10 and 30 s were run by hand, and so was a pool with the listener.
 
 **Cost.** Such a deploy runs start-up once more, and waits for the idle time. Beside a client that stays connected it waits the whole 40 s.
+
+**Second reading.** Read, and run only as part of the hunt's set. Nothing patches `pg` or swallows its errors, and the second parent meets every check that the first would have.

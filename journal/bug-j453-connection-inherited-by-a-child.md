@@ -7,3 +7,5 @@
 **Fix.** Two processes cannot speak on one connection. So one that a living process has closed since it was dead is that process's, and other copies do not count.
 
 **Test.** `TestConnectionThatAChildHasOnlyInheritedNeedsNoExcuse`, which also has two programs that must still be refused.
+
+**Second reading.** Run: without TLS two processes can take turns on one connection, and such a child now passes the deploy and fails in clones. That is [J631](bug-j631-child-that-shares-a-connection.md).

@@ -8,3 +8,5 @@
 A timer that pings and then reloads, or takes a job, shows the same one record, and must be refused. Telling the two apart needs the real host, or an agent that knows the library.
 
 **Test.** `TestClientThatOnlyPingsUnderTLSNeedsNoExcuse`, expected to fail.
+
+**Second reading.** Only read, and again no code was tried, for lack of time. The argument holds for the wire alone; Node's agent could skip the ping in trial clones, as Java's and Ruby's skip their pools' chores.

@@ -6,3 +6,5 @@
 The server is really at risk, so it is not let through. With `toobusy.interval(500)` in its hook it sold rightly.
 
 **Test.** `TestServerThatShedsItsSampleForTheSnapshotsAgeIsToldWhatToDo`.
+
+**Second reading.** Its test was run on the code before the fix: "at once" and "after a day" both fail there, as they should.

@@ -34,7 +34,7 @@ func (w *warmup) weigh(clone *instance) error {
 		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
 	}
 	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, w.concurrency
-	p.Reconnects = w.reconnects
+	p.Reconnects, p.Spared = w.reconnects, w.sparedHosts()
 	w.sources.allow(clone.polls)
 	p.Sources, p.Seeds, p.Twisters, p.Cut = w.sources, w.seeds, w.twisters, w.cuts.kinds
 	w.state, err = json.Marshal(p)

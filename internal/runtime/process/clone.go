@@ -88,9 +88,7 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	}
 	in.sources = t.sources
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
-	if in.awaitReconnection(ctx, t.reconnects); len(t.reconnects) > 0 && in.fn.AfterClone != "" {
-		in.awaitRest(ctx, longestPause) // for the handshakes
-	}
+	in.letClientsReconnect(ctx, t)
 	err := in.afterClone(ctx, supervised)
 	if err == nil {
 		err = in.awaitCutReloads(ctx, t.cut)

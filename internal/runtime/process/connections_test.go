@@ -34,7 +34,7 @@ func newStore(t *testing.T) (store *provider, clients string) {
 			}()
 		}
 	}()
-	return &provider{host: host}, fmt.Sprintf(`
+	return &provider{host: host, stop: listener.Close}, fmt.Sprintf(`
 dial = lambda: socket.create_connection(("localhost", %d))
 def say(conn, data):
     conn.sendall(data)

@@ -39,6 +39,7 @@ type platform struct {
 	Cut      []egress.Kind    `json:",omitempty"` // the reloads that a clone must make again
 
 	Reconnects connectionCounts `json:",omitempty"` // that a clone opens before it is asked anything
+	Spared     []string         `json:",omitempty"` // those of its hosts that may be down meanwhile
 
 	// See runtime.Fit.
 	CopyBytes   int64

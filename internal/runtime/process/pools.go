@@ -71,5 +71,5 @@ func (w *warmup) adviseOnConnections(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w\nThe server holds connections to %s, which are dead in every clone. A request that uses one unchecked fails. "+
-		"Have its pool check each connection before it is used. Or close them in the before_checkpoint hook, or open them anew in the after_clone hook", err, strings.Join(slices.Sorted(maps.Keys(hosts)), " and "))
+		"Have its pool check each connection before it is used, and make its settings on each new one. Or close them in the before_checkpoint hook, or open them anew in the after_clone hook", err, strings.Join(slices.Sorted(maps.Keys(hosts)), " and "))
 }

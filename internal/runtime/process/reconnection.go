@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/forktree/forktree/internal/poll"
@@ -53,6 +54,30 @@ func (in *instance) lastingConnections() connectionCounts {
 func (in *instance) awaitReconnection(ctx context.Context, lost connectionCounts) {
 	for until := time.Now().Add(longestPause); !lost.met(in.calls.Open()) && in.cell.Err() == nil && time.Until(until) > 0 && poll.Sleep(ctx, restPeriod); {
 	}
+}
+
+// letClientsReconnect is for a new clone. If a host is down, a client's tries after its pause are no failed reloads,
+// since a server may well do without its cache. What fails as the overdue timers run, or after this wait, still counts.
+func (in *instance) letClientsReconnect(ctx context.Context, t *template) {
+	if len(t.reconnects) == 0 {
+		return
+	}
+	var spared []string
+	if in.awaitRest(ctx, longestPause) && in.calls.Failure() == nil {
+		spared = t.platform.Spared
+	}
+	in.awaitReconnection(ctx, t.reconnects)
+	in.awaitRest(ctx, longestPause) // for the handshakes
+	in.calls.ForgetUnreachable(spared)
+}
+
+// sparedHosts returns those that clients reconnect to, and whose messages the server does not follow.
+func (w *warmup) sparedHosts() []string {
+	hosts := maps.Clone(w.reconnects)
+	for _, hold := range append(w.hiddenHolds(), w.holds...) {
+		delete(hosts, hold.Target)
+	}
+	return slices.Sorted(maps.Keys(hosts))
 }
 
 // sever ends the parent's connections, which would be dead in a clone: a pool that

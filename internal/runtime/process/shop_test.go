@@ -19,6 +19,7 @@ import (
 // A provider is a host that the unruly server calls, and that remembers each call.
 type provider struct {
 	url, host string
+	stop      func() error // has a store refuse new connections
 
 	mu    sync.Mutex
 	calls []string // each path, and its body after a space

@@ -9,6 +9,9 @@ import (
 
 const maxFailures = 256
 
+// aConnection is the subject of opening one.
+const aConnection = "a connection"
+
 // outcomes keeps the calls that failed, and have not been made again with success.
 type outcomes struct {
 	over atomic.Bool // nothing more is followed
@@ -47,6 +50,15 @@ func (s *Session) ForgetAnswered() {
 	s.outcomes.mu.Lock()
 	defer s.outcomes.mu.Unlock()
 	clear(s.outcomes.failed)
+}
+
+// ForgetUnreachable forgets that connections to these hosts could not be opened.
+func (s *Session) ForgetUnreachable(targets []string) {
+	s.outcomes.mu.Lock()
+	defer s.outcomes.mu.Unlock()
+	for _, target := range targets {
+		delete(s.outcomes.failed, call{target, aConnection})
+	}
 }
 
 // Failure returns an error if a call so far has failed for good. It names no path,

@@ -239,7 +239,7 @@ func (s *Session) acceptAll(g *gate, route Route) {
 
 func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 	if s.config.Tap.StandIn == nil {
-		opening := call{target, "a connection"}
+		opening := call{target, aConnection}
 		release, err := s.awaitPermit(target)
 		if err != nil {
 			s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))

@@ -118,7 +118,7 @@ def _watch_generators():
     os.register_at_fork(after_in_child=random.seed)  # as the module does, but with the method above
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
-                "django.db.backends.base.base": _watch_django}
+                "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
@@ -217,48 +217,97 @@ def _watch_pools(module, *_):
 
     def get_a_live_one(self):
         record = get(self)
-        if is_remote(self) and _is_inherited(record, connection_of(record), idle=False):
+        if is_remote(self) and _is_inherited(record, connection_of(record), record.info, idle=False):
             record.invalidate()
         return record
 
     def put_back(self, record):
-        if is_remote(self) and _is_inherited(record, connection_of(record), idle=True):
+        if is_remote(self) and _is_inherited(record, connection_of(record), record.info, idle=True):
             record.invalidate()
         return put(self, record)
 
     cls._do_get, cls._do_return_conn = noting(get_a_live_one), noting(put_back)
 
 
+def _watch_statements(module, *_):
+    """Shows SQLAlchemy's statements to _note_statement. It empties a record's info for each new connection."""
+
+    def noting(execute):
+        def noted(self, cursor, statement, *args, **kwargs):
+            context = kwargs.get("context", args[-1] if args else None)
+            record = getattr(getattr(context, "_dbapi_connection", None), "_connection_record", None)
+            if record is not None:
+                _note_statement(record.info, statement)
+            return execute(self, cursor, statement, *args, **kwargs)
+
+        return noted
+
+    cls = module.DefaultDialect
+    cls.do_execute, cls.do_execute_no_params = noting(cls.do_execute), noting(cls.do_execute_no_params)
+
+
 def _watch_django(module, *_):
-    """Counts a connection of the parent's as older than CONN_MAX_AGE."""
-    cls = module.BaseDatabaseWrapper
-    connect, close_if_old = cls.connect, cls.close_if_unusable_or_obsolete
+    """Closes a connection of the parent's before its next use, unless it is in a transaction."""
+    cls, cursors = module.BaseDatabaseWrapper, module.utils.CursorWrapper
+    connect, ensure, close_if_old, execute = cls.connect, cls.ensure_connection, cls.close_if_unusable_or_obsolete, cursors.execute
+
+    def close_if_inherited(self, idle):
+        free = self.autocommit and not self.in_atomic_block
+        if self.vendor in _REMOTE and _is_inherited(self, self.connection, vars(self), idle and free) and free:
+            self.close()
 
     def connect_and_mark(self):
-        _is_inherited(self, None, idle=False)
-        return connect(self)
+        _is_inherited(self, None, {}, idle=False)
+        connect(self)
+        vars(self).pop(_SESSION, None)  # each new connection is sent the same
 
-    def close_if_inherited(self):
-        if self.vendor in _REMOTE and not self.in_atomic_block and _is_inherited(self, self.connection, idle=True):
-            self.close_at = 0
-        return close_if_old(self)
+    def ensure_a_live_one(self):
+        if vars(self).get("_forktree_parents"):
+            close_if_inherited(self, idle=False)
+        return ensure(self)
 
-    cls.connect, cls.close_if_unusable_or_obsolete = connect_and_mark, close_if_inherited
+    def close_or_mark(self):
+        close_if_inherited(self, idle=False)
+        close_if_old(self)
+        close_if_inherited(self, idle=True)
+
+    def note_and_execute(self, sql, *args, **kwargs):
+        _note_statement(vars(self.db), sql)
+        return execute(self, sql, *args, **kwargs)
+
+    cls.connect, cls.ensure_connection, cls.close_if_unusable_or_obsolete = connect_and_mark, ensure_a_live_one, close_or_mark
+    cursors.execute = note_and_execute
 
 
-def _is_inherited(holder, connection, idle):
-    """Says once in a clone that it was asked the same in the parent. There it marks the socket
-    of an idle connection, so that the deploy knows which ones clones replace; see pooledPriority."""
+def _note_statement(notes, statement):
+    """Keeps the parent's statements that leave something in a session. One that is sent twice on a connection
+    is the program's habit, and a new connection gets it too. The node looks for PostgreSQL's locks itself."""
+    global _in_parent
+    _in_parent = _in_parent and os.path.exists(_WARMUP)
+    if not _in_parent or not isinstance(statement, str):
+        return
+    import re
+
+    text, session = statement.lower(), notes.get(_SESSION, set())
+    if "release_lock(" in text:
+        session -= {earlier for earlier in session if "get_lock(" in earlier}
+    elif re.search(_LASTING, text, re.DOTALL) and len(session) < 256:
+        (_habits if text in session else notes.setdefault(_SESSION, session)).add(text)
+
+
+def _is_inherited(holder, connection, notes, idle):
+    """Says once in a clone that it was asked the same in the parent, of a connection that held nothing. There it marks
+    the socket of an idle one, so that the deploy knows which ones clones replace; see pooledPriority."""
     if not os.path.exists(_WARMUP):
         return vars(holder).pop("_forktree_parents", False)
-    holder._forktree_parents = True
+    holder._forktree_parents = notes.get(_SESSION, _habits) <= _habits
     import _socket
 
     try:
         fd = getattr(connection, "_sock", connection).fileno()  # the former is PyMySQL's
         blocks, sock = os.get_blocking(fd), _socket.socket(fileno=fd)
         try:
-            sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, 5 if idle else 0)
+            sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, 5 if idle and holder._forktree_parents else 0)
         finally:
             os.set_blocking(sock.detach(), blocks)  # a default timeout changes that
     except Exception:  # it is closed, or its driver hides the socket, and trial clones must show the replacement
@@ -286,6 +335,9 @@ class _AfterImport:
 
 _WARMUP = "/etc/forktree-warmup"
 _REMOTE = "postgresql", "mysql", "mariadb"  # a database in the server's own memory would end with its connection
+_LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepare\s|create\s+(\w+\s+)?temp(orary)?\s(?!.*on commit drop))"
+            r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
+_SESSION, _habits, _in_parent = "_forktree_session", set(), True
 _here = os.path.dirname(__file__)
 try:
     _watch_generators()

@@ -1,0 +1,158 @@
+package process_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/lab/database"
+	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// In both, run is a request that makes some statements, and returns the last one's value.
+const (
+	alchemySession = `import sqlalchemy
+engine = sqlalchemy.create_engine(f"postgresql://shop:word@localhost:{port}/postgres")
+def run(*statements):
+    with engine.begin() as conn:
+        result = [conn.execute(sqlalchemy.text(statement)) for statement in statements][-1]
+        return result.returns_rows and result.scalar()
+`
+	djangoSession = `import concurrent.futures, django.conf, django.db, django.db.transaction, django.db.backends.signals
+django.conf.settings.configure(DATABASES={"default": dict(
+    ENGINE="django.db.backends.postgresql", HOST="localhost", PORT=port, NAME="postgres", USER="shop", PASSWORD="word", CONN_MAX_AGE=None)})
+def execute(*statements):
+    with django.db.connection.cursor() as cursor:
+        for statement in statements: cursor.execute(statement)
+        return cursor.description and cursor.fetchone()[0]
+def job(*statements):
+    try: return execute(*statements)
+    finally: django.db.close_old_connections()
+worker = concurrent.futures.ThreadPoolExecutor(1)
+on_worker = lambda work, *args: worker.submit(work, *args).result()
+run = lambda *statements: on_worker(django.db.close_old_connections) or on_worker(job, *statements)
+`
+)
+
+// A new connection would have none of what a statement has left in the parent's.
+func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
+	testenv.Need(t, database.Installed(), database.Needs)
+	for _, library := range []string{"sqlalchemy", "django"} {
+		_, err := os.Stat("/usr/lib/python3/dist-packages/" + library)
+		testenv.Need(t, err == nil, "python3-"+library)
+	}
+	ports, claim, err := local.ClaimPorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(claim.Release)
+	db := must(database.StartOnPort(t.Context(), "CREATE ROLE shop LOGIN PASSWORD 'word'", ports[0]))
+	t.Cleanup(db.Stop)
+	deploy := func(t *testing.T, code string) (*subject, error) {
+		const prelude = "port, setting, show = %d, \"set time zone 'Asia/Tokyo'\", 'show time zone'\n"
+		s, _, err := deployShop(t, nil, fmt.Sprintf(prelude, ports[0])+code, func(fn *manifest.Function) {
+			fn.AllowHosts, fn.WarmupRequests = []string{fmt.Sprint("localhost:", ports[0])}, 2
+		})
+		return s, err
+	}
+	refused := func(code string) func(*testing.T) {
+		return func(t *testing.T) {
+			if _, err := deploy(t, code); !strings.Contains(fmt.Sprint(err), "the server holds connections") {
+				t.Errorf("the deploy ended with %v", err)
+			}
+		}
+	}
+	works := func(code, question string) func(*testing.T) {
+		return func(t *testing.T) {
+			s, err := deploy(t, code)
+			if err != nil {
+				t.Fatal(err)
+			}
+			expect(t, s.clone(s.whole()), "answer = "+question, "Asia/Tokyo")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"SQLAlchemy with a setting":     refused(alchemySession + `run(setting); run(show)`),
+		"with a temporary table":        refused(alchemySession + `run("CREATE TEMP TABLE seats AS SELECT 7")`),
+		"Django with a setting":         refused(djangoSession + `on_worker(execute, setting); run(show)`),
+		"in a transaction":              refused(djangoSession + `run(show); lead = django.db.transaction.atomic(); on_worker(lead.__enter__); on_worker(execute, show)`),
+		"a setting in each request":     works(alchemySession+`route("/", lambda _: run(setting, show) and 200)`, "run(setting, show)"),
+		"a setting for one transaction": works(alchemySession+`run("SET LOCAL lock_timeout = 7", "SELECT set_config('a.b', 'c', true)")`, "run(setting, show)"),
+		"a setting for each connection": works(djangoSession+`
+def prepare(**_): execute(setting)
+django.db.backends.signals.connection_created.connect(prepare); run(show)`, "run(show)"),
+		"a job that tidies up only at its end": works(djangoSession+`on_worker(job, show)`, "on_worker(job, setting, show)"),
+		"a setting by the driver's own cursor": func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J630")
+			s, err := deploy(t, alchemySession+`raw = engine.raw_connection(); raw.cursor().execute(setting); raw.commit(); raw.close()`)
+			if err != nil && !strings.Contains(err.Error(), "the server holds connections") {
+				t.Fatal(err)
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = run(show)")) != "Asia/Tokyo" {
+				bug.Errorf("a clone has lost the setting")
+			}
+		},
+	})
+}
+
+// Without TLS, processes that take turns can speak on one connection.
+func TestChildThatUsesAnInheritedConnectionIsRefusedOrAnswered(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J631")
+	store, clients := newStore(t)
+	s, _, err := deployShop(t, store, clients+checkingPool+`route("/", checked)
+mine, its = socket.socketpair()
+if os.fork() == 0:
+    while its.recv(1):
+        try: query(pool[0]); its.send(b"+")
+        except OSError: its.send(b"-")
+delegate = lambda: mine.send(b"?") and mine.recv(1).decode()
+assert delegate() == "+"`)
+	if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
+		t.Fatal(err)
+	} else if err == nil && ask(t, s.clone(s.whole()), python("answer = delegate()")) != "+" {
+		bug.Errorf("the child's query failed in a clone")
+	}
+}
+
+// A shop may well sell without its cache. One that follows messages would have the deploy's data.
+func TestCloneStartsThoughAHostThatItsClientReconnectsToIsDown(t *testing.T) {
+	const client = `
+def follow():
+    while True:
+        try:
+            with command(b"%s") as session: session.recv(1)
+        except ConnectionRefusedError: return
+        except OSError: pass
+        time.sleep(1.2)
+threading.Thread(target=follow, daemon=True).start()`
+	start := func(command string, starts bool) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			s := mustDeployShop(t, store, clients+fmt.Sprintf(client, command))
+			store.stop()
+			in, err := s.startAfter(0)
+			if err == nil {
+				stopAndWait(in)
+			}
+			if starts != (err == nil) {
+				t.Errorf("its start ended with %v", err)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){"a cache": start("PING", true), "a subscription": start("SUBSCRIBE", false)})
+}
+
+func TestSchedulerWhoseJobsOnlyLogNeedsNoExcuse(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J632")
+	store, clients := newStore(t)
+	_, _, err := deployShop(t, store, clients+`connect_with_tls().close(); loaded = compile("", "/app/node-cron/src/scheduler.js", "exec")`)
+	if strings.Contains(fmt.Sprint(err), "stale_hosts: [") {
+		bug.Errorf("the deploy was refused: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+}
