@@ -1,4 +1,4 @@
-# J454: a timer that only pings under TLS is refused (open)
+# J454: a timer that only pings under TLS is refused (open but for Node.js)
 
 **Seen.** node-redis with `pingInterval` and TLS needs its host under `background_hosts` and `stale_hosts`. With those it sold rightly.
 
@@ -9,4 +9,5 @@ A timer that pings and then reloads, or takes a job, shows the same one record, 
 
 **Test.** `TestClientThatOnlyPingsUnderTLSNeedsNoExcuse`, expected to fail.
 
-**Second reading.** Only read, and again no code was tried, for lack of time. The argument holds for the wire alone; Node's agent could skip the ping in trial clones, as Java's and Ruby's skip their pools' chores.
+**Second reading.** Fixed for Node.js, whose agent sees the text before TLS does: in a trial clone whose calls are held back it answers `PING` itself, so a command that follows is still seen and refused (`TestNodesPingUnderTLSNeedsNoExcuse`, seen to fail first).
+Other languages keep the expected failure; there was no time for their agents.

@@ -13,4 +13,4 @@ SQLAlchemy 1.4 and Django 3.2 were run. SQLAlchemy 2.0's pool was only read.
 **Cost.** One `stat` as a connection leaves the pool, and one as it returns.
 
 **Second reading.** Run: clones silently lost a start-up's `SET`, temporary table or open transaction, which had been refused before, and a Django job that tidies up only at its end got a dead connection. See [J630](bug-j630-session-lost-with-its-connection.md).
-SQLAlchemy 2.0.52 was run too, with psycopg2 and with asynchronous psycopg, and is replaced rightly.
+SQLAlchemy 2.0.52 was run too, with psycopg2 and with asynchronous psycopg, and is replaced rightly; with asyncpg it showed [J633](bug-j633-statement-name-taken-for-an-owner.md).

@@ -20,7 +20,9 @@ import (
 var (
 	// An owner's id is often followed by a thread's number, or a counter.
 	embeddedID = regexp.MustCompile(`(?i)[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-9a-z]{16,}`)
-	ownerName  = regexp.MustCompile(`(?i)owner|lock|lease|holder`)
+	// A driver counts its prepared statements, and a clone has counted further than a second start.
+	statementName = regexp.MustCompile(`__asyncpg_(stmt|portal|cursor)_[0-9a-f]{1,8}__`)
+	ownerName     = regexp.MustCompile(`(?i)owner|lock|lease|holder`)
 )
 
 // spelt returns the words of calls, without those that stand for binary data. Where these
@@ -43,7 +45,7 @@ func sentIDs(fn manifest.Function, calls []Call) map[word]int {
 	counts := map[word]int{}
 	for _, w := range spelt(calls) {
 		login := w.kind != sentBytes && (w.kind == "cookie" || credentialName.MatchString(w.name)) && !ownerName.MatchString(w.name)
-		if login || tracingName.MatchString(w.name) || excused(fn, w.field) {
+		if login || statementName.MatchString(w.text) || tracingName.MatchString(w.name) || excused(fn, w.field) {
 			continue
 		}
 		for _, text := range appendNew(embeddedID.FindAllString(w.text, -1), w.text) {

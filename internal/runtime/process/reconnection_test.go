@@ -133,7 +133,7 @@ session = lambda: worker.submit(view).result()
 	})
 }
 
-// node-redis does this if it is given a pingInterval.
+// Only Node's agent can see that it is a ping.
 func TestClientThatOnlyPingsUnderTLSNeedsNoExcuse(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J454")

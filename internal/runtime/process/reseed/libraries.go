@@ -89,6 +89,7 @@ func looksDrawn(key []byte) bool {
 func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advice string)) error {
 	const step = 256 << 10 // bytes; it stays in the processor's cache between searches
 	buffer, stocks := make([]byte, step+maxNote), map[string]bool{}
+	var blobs, knex, sqlite bool
 	for offset := int64(0); ; offset += step {
 		n, err := memory.ReadAt(buffer, offset)
 		for _, library := range statefulLibraries {
@@ -99,9 +100,8 @@ func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advi
 		if hasThreadRng(buffer[:n]) {
 			refuse(threadRng, "Rust's crate rand has drawn from it before the checkpoint; take ids and tokens from OsRng or getrandom")
 		}
-		if bytes.Contains(buffer[:n], []byte("randomblob(")) || bytes.Contains(buffer[:n], []byte("RANDOMBLOB(")) {
-			warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
-		}
+		has := func(trace string) bool { return bytes.Contains(buffer[:n], []byte(trace)) }
+		blobs, knex, sqlite = blobs || has("randomblob(") || has("RANDOMBLOB("), knex || has("/knex/lib/"), sqlite || has("sqlite_master")
 		for _, rest := range bytes.Split(buffer[:n], []byte(stockMark))[1:] {
 			if note := stockNote.FindSubmatch(rest[:min(len(rest), maxNote)]); note != nil && len(stocks) < maxStocks {
 				stocks[string(note[1])] = true
@@ -110,6 +110,9 @@ func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advi
 			}
 		}
 		if err == io.EOF {
+			if blobs && (sqlite || !knex) { // knex has that SQL whatever its database is
+				warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
+			}
 			return nil
 		} else if err != nil {
 			return err

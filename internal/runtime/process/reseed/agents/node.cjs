@@ -149,6 +149,19 @@ replace(require('fs'), 'watchFile', (original) => function (...args) {
   return watcher;
 });
 
+// Under TLS a deploy cannot tell Redis's PING from a reload. So a trial clone whose calls are
+// held back answers that itself, and whatever the program would send next is seen.
+if (noteId) {
+  const { existsSync } = require('fs');
+  const { prototype } = require('net').Socket;
+  const isPing = (data) => typeof data === 'string' && data.length === 14 && data.toUpperCase() === '*1\r\n$4\r\nPING\r\n';
+  replace(prototype, 'write', (original) => function (...args) {
+    if (!this.encrypted || !isPing(args[0]) || !existsSync('/dev/forktree/pools-rest')) return original.apply(this, args);
+    process.nextTick(() => this.push('+PONG\r\n'));
+    return original.call(this, '', ...args.slice(1));
+  });
+}
+
 // A worker that is given an environment of its own would not load this file.
 threads.Worker = new Proxy(threads.Worker, {
   construct(Worker, [file, options], target) {

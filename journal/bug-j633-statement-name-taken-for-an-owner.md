@@ -1,0 +1,9 @@
+# J633: the name of asyncpg's prepared statement was taken for an owner's id
+
+**Seen.** Asynchronous SQLAlchemy 1.4 and 2.0 with asyncpg, without TLS, was refused: "two trial clones sent the same id with every request".
+
+**Cause.** asyncpg numbers its statements, as in `__asyncpg_stmt_b__`. Clones go on from the parent's count, and a second start has another.
+
+**Fix.** The comparison leaves those names out. Both versions then deployed, and their clones answered.
+
+**Test.** `TestNameOfAPreparedStatementIsNoOwner`.
