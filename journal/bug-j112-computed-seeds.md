@@ -42,9 +42,8 @@ and a small seed that no start reached is kept (`TestRefreshThatWritesIsRunOnce`
 
 **Third reading.** Only read. A refresh hook whose `GET` has an effect is still run twice if it then seeds a generator with a constant; nothing else was found.
 
-**Third fix.** Where no second start reaches a large seed, the start is rehearsed once more, with other data in every answer: each word of an HTTP body or header, and each column of a row. A seed that still comes up is made of none of them, and is kept with no warning.
-`TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone` was an expected failure; `TestRefreshThatWritesIsRunOnce` and `TestSeedAfterAQueryOfAProgramThatStartsOnlyOnceIsKeptUnlessItIsTheResult` have the other ways there.
-With the answers left as they were, `TestSeedFromAnAnswerToAProgramThatStartsOnlyOnceIsRenewed` and the latter failed, as they should. It costs one more rehearsal in those cases. By reading, a seed that is made only of an answer's length, status, keys or number of rows is now kept.
+**Third fix, undone.** Where no second start reached a large seed, the start was rehearsed once more with other data in every answer, and a seed that still came up was kept with no warning.
+That cured the expected failure, but the altered answers had the same length, status, keys and number of rows.
 
-**What is left now** (`TestSeedFromAConstantAnswerToAProgramThatStartsOnlyOnceIsLeftAlone`, an expected failure). A seed that is made of an answer is renewed, with the warning: the one answer that can be had may be a constant or a sequence's next number, and the program is the same.
-By reading, so is any seed of a program that gives up on the altered data, or that comes after rows which arrived in pieces. G1's fix stays, since repeated ticket codes are worse.
+**Second reading of that fix.** Run: with a seed made of the length of a list of workers, both clones drew the same, with no warning, where replicas and the release before differ (a case of `TestSeedFromAnAnswerToAProgramThatStartsOnlyOnceIsRenewed`, seen to fail).
+No set of altered answers proves that a seed depends on none, and repeated ticket codes are worse than a warned-of seat map, so the fix was taken out. `TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone` is an expected failure again.

@@ -24,3 +24,5 @@ They now keep to functions of their own, which the search passes over (`TestTota
 
 No code was tried for the program's own pointers. A WebAssembly module does not say where such a call can lead, and a batcher's `send` is one that has not been made yet. Two ways were weighed: to note each call's target as it is made,
 which helps no code with an error path, and to give the goroutine its last value again until it calls, which would pass a batcher that keeps one entry for each key.
+
+**Second reading of that fix.** Only read, and its tests run. The search passes over just the three functions that the build adds, and their hooks make no call, so no batcher is hidden.

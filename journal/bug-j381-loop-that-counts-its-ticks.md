@@ -12,7 +12,9 @@ The ones that then fall beyond the grace are run as the life's last act, with ca
 **Tests.** `TestLoopThatCountsItsTicksCallsNoSoonerThanItsTime`, which was an expected failure and now also wants the count, `TestLaterRoundsSendWhatIsDueWithinTheGrace` and `TestLifeWhoseCountingLoopsHoldNothingIsRebornInPlace`.
 
 **Cost.** A test for nil in `time.Now` and six more functions. A slow loop that sends its batch on each fourth tick is the same program as the hold's, so its batch is now counted as cut off, and not sent.
-By reading, a slow loop that keeps a tick's own time, with no `IsZero`, and first compares it a round later, is taken for one that counts, and its young batch is lost unseen, as before J321's fix.
 
 **What is left** (`TestLastRoundOfALoopThatCountsItsTicksCallsNoSoonerThanItsTime`, an expected failure). The last round itself is early. A loop that releases a hold on the next tick and one that stores orders on the next tick are the same program,
 and without that round [confirmed orders are lost](bug-g3-slow-batcher.md), which is worse. By reading, so are the further rounds that all loops get while one may feed another, and the three of a loop that both counts and looks at the clock.
+
+**Second reading.** Run: a slow loop that keeps a tick's own time, and first compares it a round later, was taken for one that counts, and its batch was lost unseen, which this fix had caused.
+A loop that looks at the clock in the rounds that reach nobody, and tries no call there, now gets its later rounds after all (a case of `TestLaterRoundsSendWhatIsDueWithinTheGrace`, seen to fail).

@@ -18,3 +18,5 @@ By reading, a job that tries again, and that any start in most hours of the day 
 **What is left** (`TestLoopThatCallsOnlyInOpeningHoursNeedsNoExcuse`, an expected failure). A loop that pauses for over two hours is refused if it is deployed in its pause, or if the rehearsal fails.
 While calls fail, a loop that reports all through opening hours makes the very calls of a job that is tried in those hours until it works. Only a real call would tell, and would run the job.
 J62's fix stays, since a refusal that names its remedy is better than a job that runs in every life.
+
+**Second reading.** Run through robfig/cron and gocron, whose frequent reports pass by this rule, while a frequent job that posts on a new day is refused. The former expected failure keeps its loop and is stricter. Nothing was found.

@@ -12,3 +12,6 @@ or for TLS settings that it cannot apply. `ServerName` has joined those. A trans
 
 **Cost.** A library whose background calls used to fail unseen now makes them, so its host must be under `allow_hosts` and `background_hosts`; Sentry is one. A plain transport no longer reaches a listener inside the program.
 Its limits on connections, such as `MaxConnsPerHost`, are not applied, as the default's never were.
+
+**Second reading.** Run: pinned roots, a proxy and a host outside `allow_hosts` fail the call, but TLS versions, cipher suites and curves were passed over with no error, as by reading were times to connect: [J600](bug-j600-limits-of-a-transport.md).
+By reading, client certificates fail the call too, and `ResponseHeaderTimeout` also covers the body. `TestDiallingASocketSaysWhatToUse` is as strict as it was for what still dials.

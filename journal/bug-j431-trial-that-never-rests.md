@@ -11,3 +11,5 @@ If it fails too, the loops are taken to have a schedule: the deploy is refused u
 
 **Cost.** gocron with only frequent jobs used to pass by this accident, and is now refused like any cron library, as the documents said. So is a loop that repeats a failed call with no pause, unless start-up made that call over HTTP.
 The excuse lets version 1 through, though by its source a clone of an old snapshot would run every missed round and not start in time; the refusal says so.
+
+**Second reading.** Run: its refusal of gocron 2 with only frequent jobs was a regression, now [J601](bug-j601-cron-with-frequent-jobs.md). A daily job beside a frequent one is still refused in both libraries.

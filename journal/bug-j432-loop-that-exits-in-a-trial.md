@@ -10,3 +10,6 @@ Start-up's answers alone would not have done, since they cover neither a databas
 **Tests.** `TestLoopThatDoesNotGetThroughATrialHidesNoSchedule`, `TestLoopThatDoesNotGetThroughATrialNeedsNoExcuse` and `TestOnlyATrialOutlivesAnExit`.
 
 **Cost.** Two more edits to Go's runtime. The loop that exits is still seen for one round only, so what it would do after a call that succeeds is left to [J62](bug-j62-daily-job-on-a-ticker.md)'s trials.
+
+**Second reading.** Run: a midnight job that itself exits on a failed call still deployed, as did one that waits for a lock which an exiting loop had left taken. Such a loop sets no second timer, so it is now judged by its last:
+one that ended on a whole minute kept a schedule (`TestDailyJobThatDoesNotGetThroughATrialIsRefused`; four such programs deployed before). By reading, one with jitter is still left to J62's trials, and a loop of plain sleeps that exits is refused in about one deploy of 3,000.

@@ -9,3 +9,5 @@
 **Test.** `TestBackgroundLoopsCatchUpAndGoOnAndAreNotWaitedFor`, the case `function after a delay`. gocron was run in [the hunt](hunt-go.md).
 
 **Cost.** None measured. The warm-up, which comes before the trial, still waits one `grace` for such a loop. A gocron job by the time of day, which needs the excuse anyway, has no such role, and by the code still counts as cut off.
+
+**Second reading.** Run with gocron 2 and no excuse, through a refresh and a release in the hunt; otherwise only read. Nothing was found.

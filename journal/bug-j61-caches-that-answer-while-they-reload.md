@@ -47,3 +47,5 @@ It cured `TestWorkThatAFailedRequestLeftHasNoOldData`. But the old price was sti
 then sent nothing. It was not kept, and no other fix is known.
 
 **Second reading of that narrowing.** Only read. It holds while the life lasts; each restart that [J60](bug-j60-batcher-with-no-timer.md) lists brings the deploy's data back.
+
+**Reading of the rule for tokens.** The last rule in `sdk/receipt.go` was only read, and its tests run. Nothing new was found: a list that is wrapped in an object, and has `expires_in`, passes for a token, as any data beside a whole token does.

@@ -244,3 +244,8 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open)
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
+- [J600](bug-j600-limits-of-a-transport.md): a transport's TLS limits and times to connect were passed over
+- [J601](bug-j601-cron-with-frequent-jobs.md): a cron library with only frequent jobs was refused (open in part)
+- [J602](bug-j602-forgotten-context.md): a context that was never cancelled counted as cut off
+- [J603](bug-j603-timer-that-only-forgets.md): a request's timer that only forgets an entry counts as cut off (open)
+- [J604](bug-j604-two-false-warnings.md): false warnings for a push to Prometheus, and for ksuid

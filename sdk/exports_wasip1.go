@@ -146,7 +146,7 @@ func surveyLoops() {
 	if survey == nil && function.identity != "" { // its calls are not held back
 		surveyIdleRounds()
 	} else {
-		goruntime.OutlivesExits = true
+		goruntime.NoteExit = exits.note
 	}
 	surveyLocks()
 	host.Respond(survey.take())
@@ -161,9 +161,9 @@ func learnBudget(kilobytes uint32) { garbage.budget = uintptr(kilobytes) << 10 }
 //go:wasmexport forktree_clone
 func afterClone(size uint32) {
 	goruntime.Reseed(true)
-	function.identity = string(host.Take(nil, size))
+	function.identity, function.inTrial = string(host.Take(nil, size)), survey != nil
 	const mostProcessIDs = 1 << 22 // as on Linux
-	goruntime.NameProcess(strings.ReplaceAll(function.identity, "/", "-"), 2+rand.IntN(mostProcessIDs-2))
+	goruntime.NameProcess(strings.ReplaceAll(Identity(), "/", "-"), 2+rand.IntN(mostProcessIDs-2))
 	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
 	goruntime.WatchOnces()
@@ -177,10 +177,12 @@ func afterClone(size uint32) {
 		goruntime.Pin()
 		release()
 	}
+	exits.beginRound()
 	c := beginCatchUp()
 	jobs.beginCatchUp()
 	goruntime.Unpin()
 	c.run()
+	exits.endRound()
 	if jobs.endCatchUp(); survey == nil {
 		garbage.begin()
 		watchLocks()

@@ -22,6 +22,7 @@ type ending struct {
 
 	timed  map[hostcall.Place]bool // the loops that have looked at the clock
 	denied map[hostcall.Place]bool // those that were denied a later round
+	resume func()                  // lets calls out again after rounds that reached nobody
 }
 
 // finishWork waits for unfinished work and empties the function's buffers. It
@@ -41,15 +42,20 @@ func finishWork(grace time.Duration, isLast bool) bool {
 	// Work may be waiting for a buffer to empty, and may fill it again.
 	finished = finished || e.await(haveFired(e.firstRound())) && e.runFlushHooks()
 	finished = finished && e.runLoops() && e.runFlushHooks()
-	if finished && isLast && unsettled == "" && !e.loopsStayQuiet(grace) {
-		finished = e.runLoops() && e.runFlushHooks()
+	for again := true; again; again = e.countersTellTheTime() {
+		if finished && isLast && unsettled == "" && !e.loopsStayQuiet(grace) {
+			finished = e.runLoops() && e.runFlushHooks()
+		}
+		if !finished || unsettled != "" || len(timersWhere(isWork)) > 0 || !holdsNothing() || !e.countersHoldNothing() {
+			return false
+		}
 	}
-	return finished && unsettled == "" && len(timersWhere(isWork)) == 0 && e.holdsNothing()
+	return e.jobsHoldNothing()
 }
 
-func (e *ending) holdsNothing() bool {
+func holdsNothing() bool {
 	queued, holders := heldValues()
-	return queued == 0 && len(holders) == 0 && e.jobsHoldNothing() && e.countersHoldNothing()
+	return queued == 0 && len(holders) == 0
 }
 
 // heldValues leaves out the holders that have no way to send anything, such as one that keeps a total.

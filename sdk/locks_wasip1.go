@@ -83,8 +83,10 @@ func (e *ending) jobsHoldNothing() bool {
 	return !e.isLast || len(timersWhere(isFilledJob)) == 0 || e.triesNothingNew(1, isFilledJob)
 }
 
-// triesNothingNew runs such rounds of the wanted loops. No call leaves the life after it.
+// triesNothingNew runs such rounds of the wanted loops. No call leaves the life after it, short of e.resume.
 func (e *ending) triesNothingNew(rounds int, wanted func(*goruntime.Timer) bool) bool {
+	allow, observe, holdBack := host.Allow, host.Observe, host.HoldBack
+	e.resume = func() { host.Allow, host.Observe, host.HoldBack, goruntime.Muted = allow, observe, holdBack, false }
 	sends, writers := false, map[uint64]bool{}
 	host.Allow = func(writes bool) error {
 		goruntime.Pin()
@@ -114,7 +116,5 @@ func (e *ending) triesNothingNew(rounds int, wanted func(*goruntime.Timer) bool)
 			return false
 		}
 	}
-	// It may have passed its buffer to another goroutine.
-	queued, holders := heldValues()
-	return queued == 0 && len(holders) == 0
+	return holdsNothing() // it may have passed its buffer to another goroutine
 }

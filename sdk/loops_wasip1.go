@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
@@ -127,6 +128,11 @@ func (s loopSurvey) noteTimers(kind hostcall.SightingKind, timers []*goruntime.T
 			continue // it has fired meanwhile
 		}
 		sighting := hostcall.Sighting{Place: placeOf(t), Kind: kind, Name: nameOf(t)}
+		for library, frequent := range goruntime.OnlyFrequent {
+			if frequent && strings.HasPrefix(sighting.Name, library+".") {
+				sighting.Name = hostcall.FrequentJobs
+			}
+		}
 		if !t.Repeats() {
 			now := time.Now()
 			sighting.Delay = time.Duration(t.When() - goruntime.Now())

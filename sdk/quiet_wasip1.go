@@ -98,3 +98,16 @@ func (e *ending) countersHoldNothing() bool {
 	unsettled = "background loop that was to call some ticks after the grace (sdk.OnFlush can make that call)"
 	return false
 }
+
+// countersTellTheTime reports whether one of those loops has looked at the clock in them, as one does that compares
+// a tick's time with the next. It has tried no call, so it can still have its later rounds.
+func (e *ending) countersTellTheTime() bool {
+	for loop := range e.denied {
+		if e.timed[loop] {
+			clear(e.denied)
+			e.resume()
+			return true
+		}
+	}
+	return false
+}

@@ -39,6 +39,7 @@ var function struct {
 	afterClone     []func()
 	flush          []*flushHook
 	identity       string
+	inTrial        bool // one whose calls are held back
 }
 
 type flushHook struct {
@@ -69,6 +70,9 @@ func AfterClone(hook func()) { function.afterClone = append(function.afterClone,
 // Identity names this life of this clone, as "<instance>/<life>". No other has
 // the same. It is empty before the snapshot.
 func Identity() string {
+	if function.inTrial {
+		return "trial/0" // its calls are compared across rounds and trials, and may name it
+	}
 	if host.Initialising() {
 		// What start-up makes of it is the same in all clones, as with the host's name.
 		_, _ = os.Hostname()

@@ -1,11 +1,15 @@
 package sdk
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"time"
 	"unsafe"
+
+	"github.com/forktree/forktree/internal/abi"
 )
 
 // checkSettings refuses a request for which t has a setting that the node, which makes
@@ -13,7 +17,7 @@ import (
 func checkSettings(t *http.Transport, r *http.Request) error {
 	if c := t.TLSClientConfig; r.URL.Scheme == "https" && c != nil &&
 		(c.RootCAs != nil || c.Certificates != nil || c.GetClientCertificate != nil || c.VerifyConnection != nil || c.VerifyPeerCertificate != nil ||
-			c.ServerName != "" && c.ServerName != r.URL.Hostname()) {
+			c.EncryptedClientHelloConfigList != nil || c.ServerName != "" && c.ServerName != r.URL.Hostname()) {
 		return errors.New("the node makes a function's TLS connections, and cannot use the certificates or checks in TLSClientConfig")
 	}
 	if hasOwnDialer(t) || r.URL.Scheme == "https" && (t.DialTLSContext != nil || t.DialTLS != nil) {
@@ -30,22 +34,52 @@ func checkSettings(t *http.Transport, r *http.Request) error {
 }
 
 func hasOwnDialer(t *http.Transport) bool {
-	return t.DialContext != nil && !dialsPlainly(t) || t.Dial != nil
+	return t.DialContext != nil && plainDialer(t) == nil || t.Dial != nil
 }
 
-// dialsPlainly reports whether DialContext is that of a net.Dialer which sets only times.
-func dialsPlainly(t *http.Transport) bool {
+// plainDialer returns the net.Dialer whose DialContext t has, if that sets only times.
+func plainDialer(t *http.Transport) *net.Dialer {
 	type methodValue struct {
 		code   uintptr
 		dialer *net.Dialer // only if code is that of the method
 	}
 	plain := new(net.Dialer).DialContext
 	given := *(**methodValue)(unsafe.Pointer(&t.DialContext))
-	if given.code != (*(**methodValue)(unsafe.Pointer(&plain))).code {
-		return false
+	if given == nil || given.code != (*(**methodValue)(unsafe.Pointer(&plain))).code {
+		return nil
 	}
-	d := given.dialer
-	return d.Control == nil && d.ControlContext == nil && d.LocalAddr == nil && d.Resolver == nil
+	if d := given.dialer; d.Control == nil && d.ControlContext == nil && d.LocalAddr == nil && d.Resolver == nil {
+		return d
+	}
+	return nil
+}
+
+// limitsOf returns the value for abi.LimitsHeader, or "" if t is no stricter than the node.
+func limitsOf(t *http.Transport, r *http.Request) string {
+	const nodesPatience = 10 * time.Second
+	millis := func(limit time.Duration) uint16 {
+		if limit <= 0 || limit >= nodesPatience {
+			return 0
+		}
+		return uint16(max(limit.Milliseconds(), 1))
+	}
+	var limits abi.Limits
+	if d := plainDialer(t); d != nil {
+		limits.DialMillis = millis(d.Timeout)
+	}
+	limits.HandshakeMillis = millis(t.TLSHandshakeTimeout)
+	if c := t.TLSClientConfig; c != nil && r.URL.Scheme == "https" {
+		if limits.MaxVersion, limits.CipherSuites = c.MaxVersion, c.CipherSuites; c.MinVersion > tls.VersionTLS12 {
+			limits.MinVersion = c.MinVersion
+		}
+		for _, curve := range c.CurvePreferences {
+			limits.Curves = append(limits.Curves, uint16(curve))
+		}
+	}
+	if int(limits.DialMillis|limits.HandshakeMillis|limits.MinVersion|limits.MaxVersion)+len(limits.CipherSuites)+len(limits.Curves) == 0 {
+		return ""
+	}
+	return limits.String()
 }
 
 // traceSending comes before the call. The node does not say how far a call got, and a

@@ -65,6 +65,10 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		header = header.Clone()
 		header.Set("Accept-Encoding", "identity") // or the node would ask for gzip
 	}
+	if limits := limitsOf(t.settings, r); limits != "" {
+		header = header.Clone()
+		header.Set(abi.LimitsHeader, limits)
+	}
 	ctx := r.Context()
 	if limit := t.settings.ResponseHeaderTimeout; limit > 0 {
 		var cancel context.CancelFunc

@@ -87,7 +87,9 @@ func (b backgroundTimers) addPresent() {
 	}
 }
 
-func isWork(t *goruntime.Timer) bool { return !background.has(t) && !isHousekeeping(t) }
+func isWork(t *goruntime.Timer) bool {
+	return !t.EndsAnIdleContext() && !background.has(t) && !isHousekeeping(t)
+}
 
 // isHousekeeping reports whether a timer is the SDK's own, or that of a loop which the
 // standard library starts on first use, and which holds nothing of the program's.

@@ -52,7 +52,10 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	transport, release := p.acquire(rules.Owner)
+	transport, release, err := p.acquire(rules.Owner, req.Header.Get(abi.LimitsHeader))
+	if req.Header.Del(abi.LimitsHeader); err != nil {
+		return nil, err
+	}
 	defer release()
 	resp, err := transport.RoundTrip(req)
 	if err != nil {

@@ -1,13 +1,17 @@
 package outbound
 
 import (
+	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/forktree/forktree/internal/abi"
 )
 
 const (
@@ -15,6 +19,8 @@ const (
 	// connectionsPerOwner also counts those being opened, which outlast a call that
 	// gives up. A "*.suffix" pattern allows any number of hosts.
 	connectionsPerOwner = 8 * connectionsPerHost
+	transportsPerOwner  = 32
+	patience            = 10 * time.Second // for a connection, and again for its handshake
 	idleTime            = 5 * time.Minute
 	maxHeaderBytes      = 64 << 10
 )
@@ -28,10 +34,12 @@ type Pool struct {
 // An owner has connections that no other uses. A server may mistake what is left of
 // one request for the next, or tie a login to the connection.
 type owner struct {
-	transport   *http.Transport
+	transports  sync.Map // by their limits
 	connections atomic.Int32
 
-	calls int // in flight; guarded by the pool's lock
+	// The pool's lock guards these.
+	calls int // in flight
+	kinds int // of transport
 }
 
 // NewPool returns a pool with no connections yet.
@@ -42,12 +50,12 @@ func (p *Pool) Close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, o := range p.owners {
-		o.transport.CloseIdleConnections()
+		o.closeIdleConnections()
 	}
 }
 
 // acquire returns an owner's transport for one call.
-func (p *Pool) acquire(name string) (transport *http.Transport, release func()) {
+func (p *Pool) acquire(name, limits string) (transport *http.Transport, release func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	o := p.owners[name]
@@ -57,22 +65,59 @@ func (p *Pool) acquire(name string) (transport *http.Transport, release func()) 
 				delete(p.owners, name)
 			}
 		}
-		o = newOwner()
+		o = &owner{}
 		p.owners[name] = o
 	}
+	if transport, err = o.transportFor(limits); err != nil {
+		return nil, nil, err
+	}
 	o.calls++
-	return o.transport, func() {
+	return transport, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		o.calls--
+	}, nil
+}
+
+// transportFor returns the one for a value of abi.LimitsHeader. The caller has the pool's lock.
+func (o *owner) transportFor(value string) (*http.Transport, error) {
+	if t, found := o.transports.Load(value); found {
+		return t.(*http.Transport), nil
+	}
+	limits, ok := abi.ParseLimits(value)
+	if !ok && value != "" {
+		return nil, fmt.Errorf("the header %s is malformed", abi.LimitsHeader)
+	}
+	if o.kinds == transportsPerOwner {
+		return nil, fmt.Errorf("the function already has transports with %d sets of time limits and TLS settings; share one", transportsPerOwner)
+	}
+	t := o.newTransport(limits)
+	o.kinds++
+	o.transports.Store(value, t)
+	return t, nil
+}
+
+func (o *owner) closeIdleConnections() {
+	for _, t := range o.transports.Range {
+		t.(*http.Transport).CloseIdleConnections()
 	}
 }
 
-func newOwner() *owner {
-	o := &owner{}
-	o.transport = &http.Transport{
-		DialContext:            o.dial,
-		TLSHandshakeTimeout:    10 * time.Second,
+func (o *owner) newTransport(limits abi.Limits) *http.Transport {
+	within := func(millis uint16) time.Duration {
+		return min(cmp.Or(time.Duration(millis)*time.Millisecond, patience), patience)
+	}
+	config := &tls.Config{MinVersion: max(limits.MinVersion, tls.VersionTLS12), MaxVersion: limits.MaxVersion}
+	config.CipherSuites = append(config.CipherSuites, limits.CipherSuites...) // an empty list would allow none
+	for _, curve := range limits.Curves {
+		config.CurvePreferences = append(config.CurvePreferences, tls.CurveID(curve))
+	}
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			return o.dial(ctx, network, address, within(limits.DialMillis))
+		},
+		TLSClientConfig:        config,
+		TLSHandshakeTimeout:    within(limits.HandshakeMillis),
 		ExpectContinueTimeout:  time.Second,
 		ForceAttemptHTTP2:      true,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: 30 * time.Second}, // one dead connection would take every call
@@ -82,17 +127,16 @@ func newOwner() *owner {
 		IdleConnTimeout:        idleTime,
 		MaxResponseHeaderBytes: maxHeaderBytes,
 	}
-	return o
 }
 
-func (o *owner) dial(ctx context.Context, network, address string) (net.Conn, error) {
+func (o *owner) dial(ctx context.Context, network, address string, limit time.Duration) (net.Conn, error) {
 	release := sync.OnceFunc(func() { o.connections.Add(-1) })
 	if o.connections.Add(1) > connectionsPerOwner {
 		release()
-		o.transport.CloseIdleConnections() // so that a later call finds room
+		o.closeIdleConnections() // so that a later call finds room
 		return nil, fmt.Errorf("the function already has %d connections from this node; call fewer hosts at once", connectionsPerOwner)
 	}
-	conn, err := (&net.Dialer{Timeout: 10 * time.Second}).DialContext(ctx, network, address)
+	conn, err := (&net.Dialer{Timeout: limit}).DialContext(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err

@@ -141,10 +141,10 @@ func TestSpellingsOfAHostShareItsBoundOnConnections(t *testing.T) {
 }
 
 func TestAnOwnersConnectionsAreBounded(t *testing.T) {
-	u, o := serveBytes(t, nil), newOwner()
+	u, o := serveBytes(t, nil), &owner{}
 	var last net.Conn
 	for i := range connectionsPerOwner + 1 {
-		conn, err := o.dial(t.Context(), "tcp", "127.0.0.1:"+u.port)
+		conn, err := o.dial(t.Context(), "tcp", "127.0.0.1:"+u.port, patience)
 		if (err != nil) != (i == connectionsPerOwner) {
 			t.Fatalf("connection %d: %v", i, err)
 		} else if err == nil {

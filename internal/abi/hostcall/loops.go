@@ -24,6 +24,9 @@ type Sighting struct {
 	Name  string        // of the function that waits
 }
 
+// FrequentJobs is the Name of a sighting in a cron library that has no job by the time of day.
+const FrequentJobs = "frequent-jobs"
+
 // A SightingKind says what happened at a place.
 type SightingKind uint8
 
@@ -32,6 +35,7 @@ const (
 	Paused SightingKind = iota + 1 // a timer was waited for in the middle of the round
 	Rested                         // a timer is waited for at its end
 	Called                         // a goroutine that began there made a call
+	Ended                          // a timer there ended on a whole minute, and an exit then kept its loop from setting another
 )
 
 // AppendSighting appends one line.

@@ -46,7 +46,7 @@ func judgeIDs(fn manifest.Function, first, second []exchange, now time.Time) (v 
 			doubt(s.field, "repeats across clones, so different requests will share it in logs and traces")
 		case long && id:
 			refused = append(refused, s.field)
-		case id && len(s.repeats) > 1:
+		case id && s.withoutLongest().looksLikeID(now): // one may be a statement that each clone prepares
 			doubt(s.field, "looks random, and some of its values came up in both clones; if it is an id, it is not unique")
 		case long && s.kind != sentBytes && s.mostlyShared():
 			doubt(s.field, "takes the same values in every clone, as a counter does; if it is an id, it is not unique")
@@ -95,7 +95,12 @@ func (s series) looksLikeID(now time.Time) bool {
 	for _, r := range s.repeats {
 		shared = append(shared, r.shared)
 	}
-	return randomBits(shared) >= leastBits || s.repeats[0].stampedCounter(now)
+	return len(shared) > 0 && (randomBits(shared) >= leastBits || s.repeats[0].stampedCounter(now))
+}
+
+func (s series) withoutLongest() series {
+	s.repeats = slices.SortedFunc(slices.Values(s.repeats), func(a, b repeat) int { return len(b.shared) - len(a.shared) })[1:]
+	return s
 }
 
 func (s series) mostlyShared() bool {

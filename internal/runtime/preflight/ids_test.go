@@ -171,6 +171,21 @@ func TestWhichValuesAreRepeatingIDs(t *testing.T) {
 	}
 }
 
+func TestStatementThatEachClonePreparesOnceMakesNoIDOfAChanceMatch(t *testing.T) {
+	program := func(c clone) exchange {
+		text := fmt.Sprintf("ord-%05d%s", c.now.Unix()%1e5, spell(c.own, base36, 22)) // as a KSUID begins with the second
+		if c.n == 1 {
+			text = fmt.Sprintf("stmtcache_%x", sum("INSERT")[:24])
+		}
+		return exchange{calls: []Call{{To: "orders", Database: true, Bytes: []byte(text)}}}
+	}
+	for seed := range uint64(50) {
+		if v := judge(manifest.New("shop"), seed, 0, program); v.outcome() != "passed" {
+			t.Fatalf("seed %d: %v %v", seed, v.refusal, v.warnings)
+		}
+	}
+}
+
 func TestIDsAreFoundAndNamedWhereverTheyStand(t *testing.T) {
 	form := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
 	zipped := func(text string) string {

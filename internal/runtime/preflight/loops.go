@@ -53,6 +53,9 @@ func (t track) aimsAtTheClock() bool {
 // but aims at no whole second, and not over hours. A loop that backs off, since a trial's calls
 // fail, begins with a short delay and never lowers it.
 func (t track) keepsASchedule() bool {
+	if t[len(t)-1].Kind == hostcall.Ended {
+		return true
+	}
 	var delays []time.Duration
 	for _, s := range t {
 		if s.Due != 0 {
@@ -100,10 +103,10 @@ func CheckSchedules(fn manifest.Function, rounds [][]hostcall.Sighting) error {
 	found := map[string]bool{}
 	for _, t := range tracksOf(rounds) {
 		// The linker writes a dot in the last part of a package's path in this way.
-		name := strings.ReplaceAll(t[0].Name, "%2e", ".")
+		name := strings.ReplaceAll(t[len(t)-1].Name, "%2e", ".")
 		if i := slices.IndexFunc(schedulers, func(path string) bool { return strings.HasPrefix(name, path) }); i >= 0 {
 			found[schedulers[i]] = true
-		} else if t.keepsASchedule() {
+		} else if name != hostcall.FrequentJobs && t.keepsASchedule() {
 			found[name] = true
 		}
 	}

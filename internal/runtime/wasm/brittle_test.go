@@ -18,8 +18,18 @@ func TestLoopThatDoesNotGetThroughATrialHidesNoSchedule(t *testing.T) {
 	}
 }
 
+func TestDailyJobThatDoesNotGetThroughATrialIsRefused(t *testing.T) {
+	for _, kind := range []string{"nightly job that exits", "nightly job that panics", "nightly job behind the lock of a loop that exits"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.Grace = time.Second
+			wantWarmError(t, t.Context(), fn, module, "main.nightly runs jobs by the time of day")
+		})
+	}
+}
+
 func TestLoopThatDoesNotGetThroughATrialNeedsNoExcuse(t *testing.T) {
-	for _, kind := range []string{"heartbeat that exits", "hook that exits", "stepping"} {
+	for _, kind := range []string{"heartbeat that exits", "hook that exits", "stepping", "opening beside a heartbeat that exits"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs, fn.Grace = nil, time.Second

@@ -127,6 +127,13 @@ edit_time() {
 		-e "s/^func (t Time) IsZero(.*{\$/$looks/" -e "s/^func (t Time) UnixNano(.*{\$/$looks/" "$1"
 	# The calls through these pointers keep to functions of their own, which findKeepers knows.
 	cat <<-'END'
+		var onlyFrequent map[string]bool
+		//go:linkname noteJob
+		func noteJob(library string, isFrequent bool) {
+			if onlyFrequent == nil { onlyFrequent = map[string]bool{} }
+			soFar, seen := onlyFrequent[library]
+			onlyFrequent[library] = isFrequent && (soFar || !seen)
+		}
 		var watchClock, watchUnix func()
 		var watchSpan func(end Time, span Duration)
 		//go:noinline
@@ -211,14 +218,14 @@ edit_select() {
 
 edit_proc() {
 	change -e 's/^func goready(.*{$/& passOn()/' \
-		-e 's/^func os_beforeExit(.*{$/& if outlivesExits { Goexit() }/' \
+		-e 's/^func os_beforeExit(.*{$/& if noteExit != nil { noteExit(); Goexit() }/' \
 		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
 # A trial's calls fail, and a loop that gives up then must not take the others with it. edit_proc does the same for os.Exit.
 edit_panic() {
-	change -e 's/^.preprintpanics(&p)$/if outlivesExits { goexit1() }; &/' "$1"
-	echo 'var outlivesExits bool'
+	change -e 's/^.preprintpanics(&p)$/if noteExit != nil { noteExit(); goexit1() }; &/' "$1"
+	echo 'var noteExit func()'
 }
 
 passes_on() {
@@ -245,7 +252,40 @@ edit_timers() {
 	echo 'func init() { timerLabels = func(t *timer) *unsafe.Pointer { return &t.labels } }'
 }
 
-case $TOOLEXEC_IMPORTPATH in database/sql | net/http | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
+# A cron library says of each job whether it is as good as a ticker's: it has a period of an hour at most, or runs on each full hour.
+# A version that these edits do not fit says nothing, and a deploy refuses it.
+notes_jobs() {
+	sed -e 's/^package [a-z]*/&; import _ "unsafe"/' -e "s|^func $2{\$|& noteJob(\"$TOOLEXEC_IMPORTPATH\", isFrequentJob($3))|" "$1"
+	echo '//go:linkname noteJob time.noteJob'
+	echo 'func noteJob(string, bool)'
+}
+edit_cron() {
+	notes_jobs "$1" '(c \*Cron) Schedule(schedule Schedule, .*' schedule
+	cat <<-'END'
+		func isFrequentJob(schedule Schedule) bool {
+			has := func(set uint64, from, to uint) bool { wanted := uint64(1)<<(to+1) - 1<<from; return set&wanted == wanted }
+			switch s := schedule.(type) {
+			case ConstantDelaySchedule: return s.Delay <= time.Hour
+			case *SpecSchedule: return has(s.Second&s.Minute, 0, 0) && has(s.Hour, 0, 23) && has(s.Dom, 1, 31) && has(s.Month, 1, 12) && has(s.Dow, 0, 6)
+			}
+			return false
+		}
+	END
+}
+edit_scheduler() {
+	sed -e 's/^package [a-z]*/&; import mirror "reflect"/' "$1" | notes_jobs - '(s \*scheduler) addOrUpdateJob(.* definition JobDefinition, .*' definition
+	cat <<-'END'
+		func isFrequentJob(definition any) bool {
+			d := mirror.Indirect(mirror.ValueOf(definition))
+			if d.Kind() != mirror.Struct { return false }
+			period := d.FieldByName(map[string]string{"durationJobDefinition": "duration", "durationRandomJobDefinition": "max"}[d.Type().Name()])
+			return period.CanInt() && period.Int() <= 3600e9
+		}
+	END
+}
+
+case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/gocron/v2 | \
+	database/sql | net/http | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
@@ -254,6 +294,7 @@ case $TOOLEXEC_IMPORTPATH in database/sql | net/http | runtime | internal/sync |
 		esac
 		case $TOOLEXEC_IMPORTPATH/$file in
 		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
+			github.com/robfig/cron/v3/cron.go | github.com/go-co-op/gocron/v2/scheduler.go | \
 			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{

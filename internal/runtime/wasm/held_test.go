@@ -138,7 +138,7 @@ func TestLoopThatCountsItsTicksCallsNoSoonerThanItsTime(t *testing.T) {
 }
 
 func TestLaterRoundsSendWhatIsDueWithinTheGrace(t *testing.T) {
-	for _, kind := range []string{"basket after four quick ticks", "basket of some age, seldom looked at"} {
+	for _, kind := range []string{"basket after four quick ticks", "basket of some age, seldom looked at", "basket of some age, by the ticks' own times"} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			fn, module := u.function(t, kind)
@@ -199,4 +199,26 @@ func TestHandlerMayCollectGarbage(t *testing.T) {
 	clone := unruly(t).clone(t)
 	get(t, clone, "/garbage?kb=20000")
 	get(t, clone, "/collect-now")
+}
+
+func TestDeadlineIsCountedOnlyIfSomethingWaitsForIt(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "")
+	for uri, counts := range map[string]bool{"/forgotten-deadline?": false, "/after-deadline?": true,
+		"/forgotten-deadline?then=function&": true, "/forgotten-deadline?then=child&": true} {
+		clone := s.clone(t)
+		get(t, clone, uri+"ms=3600000&url="+u.URL)
+		if cutOff := stop(t, clone); (cutOff != "") != counts {
+			t.Errorf("%s: %q was cut off", uri, cutOff)
+		}
+	}
+}
+
+func TestTimerThatOnlyForgetsAnEntryIsNotCounted(t *testing.T) {
+	bug := testenv.KnownBug(t, "J603")
+	clone := unruly(t).clone(t)
+	get(t, clone, "/forget-later?ms=600000")
+	if cutOff := stop(t, clone); cutOff != "" {
+		bug.Errorf("%q was cut off", cutOff)
+	}
 }

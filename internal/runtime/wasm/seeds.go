@@ -21,7 +21,7 @@ import (
 //
 // A rehearsal comes first. Its clock is far off, so it must reach nobody, and gets the answers
 // that the first start got. Those may be what replicas differ in, as with a sequence's next
-// number. So a seed that follows a call must also be found by a real start, or else with other answers.
+// number. So a seed that follows a call must also be found by a real start.
 
 // maxRecordedBytes and maxRecordedCalls bound what is kept for a rehearsal.
 const maxRecordedBytes, maxRecordedCalls = 64 << 20, 1 << 14
@@ -46,7 +46,6 @@ type seed struct {
 }
 
 type recordedCall struct {
-	kind    wire.Kind
 	payload digest
 	shape   string // what a rehearsal's call has too, whatever its arguments
 	subject string // of an HTTP call: its method and its address up to any query
@@ -60,7 +59,7 @@ func callOf(kind wire.Kind, payload []byte) recordedCall {
 		call, _ := abi.ParseSessionCall(payload)
 		shape = fmt.Sprint(shape, " ", call.Steps, call.Loan)
 	}
-	return recordedCall{kind: kind, payload: sha256.Sum256(payload), shape: shape}
+	return recordedCall{payload: sha256.Sum256(payload), shape: shape}
 }
 
 // noteSeed reports whether a rehearsal has now made as many as the first start. t may be nil.
@@ -183,12 +182,9 @@ func (w *warmup) keepCommonSeeds(again start, warn func(string)) {
 			second, err = w.seedsOf(again, &transcript{bytes: maxRecordedBytes})
 		}
 		if err != nil && len(second) < len(seeds) {
-			missed := seeds[len(second):]
-			proven := w.seedsOfNoAnswer(again, first, missed)
-			if second = append(second, proven...); len(proven) < len(missed) {
-				warn(w.secrets().Redact(fmt.Sprintf("a second start, which was to show the seeds of math/rand that replicas share, failed: %v. "+
-					"A generator that it had not seeded by then gives other numbers in each life if its seed may come from an answer, unless that is from 0 to 65,535", err)))
-			}
+			second = append(second, slices.DeleteFunc(slices.Clone(seeds[len(second):]), func(s seed) bool { return !s.small })...)
+			warn(w.secrets().Redact(fmt.Sprintf("a second start, which was to show the seeds of math/rand that replicas share, failed: %v. "+
+				"A generator that it had not seeded by then gives other numbers in each life, unless its seed is from 0 to 65,535", err)))
 		}
 		for _, s := range unsure {
 			if second.has(s.digest) {
@@ -201,17 +197,6 @@ func (w *warmup) keepCommonSeeds(again start, warn func(string)) {
 			w.state.Seeds = append(w.state.Seeds, digest)
 		}
 	}
-}
-
-// seedsOfNoAnswer returns those of the seeds that are small, or that a rehearsal with other answers makes too.
-func (w *warmup) seedsOfNoAnswer(again start, first *transcript, seeds []seed) seedList {
-	var rehearsed seedList
-	if slices.ContainsFunc(seeds, func(s seed) bool { return !s.small }) {
-		t := first.rehearsal(len(first.allSeeds()))
-		t.first.calls = withOtherAnswers(t.first.calls)
-		rehearsed, _ = w.seedsOf(again, t) // however it ends, the seeds until then count
-	}
-	return slices.DeleteFunc(slices.Clone(seeds), func(s seed) bool { return !s.small && !rehearsed.has(s.digest) })
 }
 
 type seedList []seed

@@ -219,6 +219,20 @@ func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
 	}
 }
 
+func TestCallThatNamesItsInstanceIsTheSameInEachRound(t *testing.T) {
+	for _, kind := range []string{"heartbeat by name", "heartbeat by the host's name"} {
+		fn, module := newUpstream(t).function(t, kind)
+		var steps []string
+		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps = append(steps, step) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if warm.Close(); strings.Contains(strings.Join(steps, "\n"), "only on some of its rounds") {
+			t.Errorf("%s: %q", kind, steps)
+		}
+	}
+}
+
 func TestCallOnALaterRoundIsFoundAtDeploy(t *testing.T) {
 	fn, module := newUpstream(t).function(t, "tenth")
 	var steps []string

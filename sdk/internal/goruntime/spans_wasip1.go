@@ -20,3 +20,8 @@ var WatchUnix func()
 //
 //go:linkname WatchClock time.watchClock
 var WatchClock func()
+
+// OnlyFrequent says, by import path, whether all the jobs that a cron library has been given are frequent ones.
+//
+//go:linkname OnlyFrequent time.onlyFrequent
+var OnlyFrequent map[string]bool

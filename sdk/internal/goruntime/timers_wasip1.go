@@ -146,6 +146,7 @@ func Check() error {
 	if !schedulerIsAsMirrored() || !findLabels() || !timersAreAsMirrored() {
 		return errors.New("this release of the forktree SDK does not work with " + runtime.Version() + "; upgrade the SDK, or build with the Go that its go.mod names")
 	}
+	findDeadlines()
 	return nil
 }
 

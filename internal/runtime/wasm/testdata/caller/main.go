@@ -80,8 +80,8 @@ func init() {
 		sdk.Handle(newCache(os.Getenv("CACHE")))
 	} else if os.Getenv("BATCHES") != "" {
 		sdk.Handle(newBatchingShop())
-	} else if seed := os.Getenv("SEED"); seed != "" {
-		sdk.Handle(newLottery(seed))
+	} else if os.Getenv("SEED") != "" {
+		sdk.Handle(newLottery())
 	} else if os.Getenv("LOCKED") != "" {
 		sdk.Handle(newLockedShop())
 	} else {

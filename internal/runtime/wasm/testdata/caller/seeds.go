@@ -6,17 +6,14 @@ import (
 	"net/http"
 )
 
-// newLottery can start only once. Then it takes a number, and its generator's seed is a "constant" or that "result".
-func newLottery(seed string) http.Handler {
-	if _, err := db.Exec("CREATE TABLE lottery_" + seed + " ()"); err != nil {
+// newLottery can start only once. Then it takes a number for its generator's seed.
+func newLottery() http.Handler {
+	if _, err := db.Exec("CREATE TABLE lottery ()"); err != nil {
 		panic(err)
 	}
 	var number uint64
 	if err := db.QueryRow("SELECT nextval('tries') + $1", 1<<40).Scan(&number); err != nil {
 		panic(err)
-	}
-	if seed == "constant" {
-		number = 20270105
 	}
 	generator := rand.NewPCG(number, 1)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

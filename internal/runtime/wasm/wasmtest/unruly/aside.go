@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"strings"
+	"strconv"
 	"sync"
 	"time"
 
@@ -58,16 +58,10 @@ var asides = map[string]aside{
 	},
 	"seed after a registration":       {start: func(url string) { register(url); seatMap = rand.NewPCG(42, 1) }},
 	"large seed after a registration": {start: func(url string) { register(url); seedWith("the encore") }},
-	"large seed after a login": {start: func(url string) {
-		register(url)
-		if !strings.HasPrefix(read(url+"/token"), `{"access_token":"`) {
-			panic("there is no token")
-		}
-		seedWith("the encore")
-	}},
-	"seed from a constant answer": {start: func(url string) { register(url); seedWith(read(url + "/show")) }},
-	"seed from a serial number":   {start: func(url string) { register(url); seedWith(read(url + "/count")) }},
-	"seed from a token":           {start: func(url string) { register(url); seedWith(read(url + "/token")) }},
+	"seed from a constant answer":     {start: func(url string) { register(url); seedWith(read(url + "/show")) }},
+	"seed from a serial number":       {start: func(url string) { register(url); seedWith(read(url + "/count")) }},
+	"seed from a token":               {start: func(url string) { register(url); seedWith(read(url + "/token")) }},
+	"seed from an answer's length":    {start: func(url string) { register(url); seedWith(strconv.Itoa(len(read(url + "/workers")))) }},
 	"seed from a header": {start: func(url string) {
 		register(url)
 		response, _ := http.Head(url)

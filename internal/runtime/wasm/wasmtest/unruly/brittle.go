@@ -47,3 +47,25 @@ func init() {
 		dailies[kind+" beside midnight"] = func(url string) { start(url); go atMidnight() }
 	}
 }
+
+//go:noinline
+func nightly(job func()) {
+	const day = 24 * time.Hour
+	for {
+		time.Sleep(time.Until(time.Now().Truncate(day).Add(day)))
+		job()
+	}
+}
+
+func init() {
+	dailies["nightly job that exits"] = func(url string) { go nightly(func() { mustPost(url, log.Fatal) }) }
+	dailies["nightly job that panics"] = func(url string) { post(url); go nightly(func() { mustPost(url, log.Panic) }) }
+	dailies["nightly job behind the lock of a loop that exits"] = func(url string) {
+		every(time.Second, func() { basket.Lock(); mustPost(url, log.Fatal); basket.Unlock() })
+		go nightly(func() { time.Sleep(time.Millisecond); emptyBasket() })
+	}
+	dailies["opening beside a heartbeat that exits"] = func(url string) {
+		brittle["heartbeat that exits"](url)
+		go func() { time.Sleep(time.Until(time.Now().Truncate(time.Hour).Add(2 * time.Hour))); buffered++ }()
+	}
+}

@@ -169,6 +169,9 @@ var dailies = map[string]func(url string){
 	"reload of any show": func(url string) {
 		every(time.Minute, func() { call(url + "/shows/" + string(rune('a'+rand.N(26))) + string(rune('a'+rand.N(26)))) })
 	},
+	"heartbeat by the host's name": func(url string) {
+		every(time.Minute, func() { host, _ := os.Hostname(); post(url + "/alive/" + host) })
+	},
 	"heartbeat by name": func(url string) { every(time.Minute, func() { post(url + "/alive/" + sdk.Identity()) }) },
 	"reload and report": func(url string) {
 		call(url + "/prices")

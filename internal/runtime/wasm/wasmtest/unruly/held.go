@@ -172,6 +172,20 @@ var basketLoops = map[string]func(url string){
 			}
 		})
 	},
+	"basket of some age, by the ticks' own times": func(url string) {
+		go func() {
+			var began *time.Time
+			for now := range time.Tick(time.Minute) {
+				if basketIsEmpty() {
+					began = nil
+				} else if began == nil {
+					began = &now
+				} else if now.Sub(*began) > time.Second {
+					sendFromBasket(url, 100)
+				}
+			}
+		}()
+	},
 	"loops of three paces": func(url string) {
 		for _, pace := range []time.Duration{period, 5 * time.Second, time.Minute} {
 			sendAfterTicks(url, 4, pace)

@@ -23,6 +23,11 @@ var transports = map[string]*http.Transport{
 	"proxied": {Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: "127.0.0.1:1"})},
 	"pinned":  {TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}},
 	"renamed": {TLSClientConfig: &tls.Config{ServerName: "shop.example"}},
+	"modern":  {TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13}},
+	"choosy":  {TLSClientConfig: &tls.Config{CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384}}},
+	"curved":  {TLSClientConfig: &tls.Config{CurvePreferences: []tls.CurveID{tls.CurveP521}}},
+	"hidden":  {TLSClientConfig: &tls.Config{EncryptedClientHelloConfigList: []byte{0}}},
+	"hasty":   {TLSHandshakeTimeout: time.Nanosecond},
 	"dials": {DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}},

@@ -31,6 +31,22 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		go func(url string) { <-ctx.Done(); cancel(); call(url) }(r.FormValue("url"))
 	},
 
+	"forgotten-deadline": func(r *http.Request, wait time.Duration) {
+		ctx, cancel := context.WithTimeout(context.Background(), wait)
+		switch url := r.FormValue("url"); r.FormValue("then") {
+		case "function":
+			context.AfterFunc(ctx, func() { call(url) })
+		case "child":
+			child, cancel := context.WithCancel(ctx)
+			go func() { <-child.Done(); cancel(); call(url) }()
+		default:
+			request, _ := http.NewRequestWithContext(ctx, "GET", url, nil)
+			http.DefaultClient.Do(request)
+		}
+		_ = cancel
+	},
+	"forget-later": func(_ *http.Request, wait time.Duration) { time.AfterFunc(wait, func() { buffered = 0 }) },
+
 	"after-polls": func(r *http.Request, wait time.Duration) { // it also calls on the three ticks before
 		go func(url string) {
 			ticker := time.NewTicker(wait / 4)

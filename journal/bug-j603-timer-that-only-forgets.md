@@ -1,0 +1,10 @@
+# J603: a request's timer that only forgets an entry counts as cut off (open)
+
+**How it showed.** A handler set `time.AfterFunc` for ten minutes, to delete an entry from a map. Each life reported those timers as cut off. No order was lost.
+
+**Cause.** The timer is indeed cut off, and only its code says that this does no harm.
+
+**Not fixed,** for lack of time; no code was tried. Firing it with calls held back would pass a timer that looks at the clock before it releases a hold, and that would be lost unseen.
+The search of [J320](bug-j320-harmless-goroutines-counted.md) would clear only code with no call through a pointer.
+
+**Test.** `TestTimerThatOnlyForgetsAnEntryIsNotCounted`, an expected failure.
