@@ -50,3 +50,10 @@ A lock that the life itself had made was not noticed; one that two requests take
 
 A lazy clone that collected answered rightly and fetched 727 of 1,555 chunks, where it had needed 323; a module of the SDK before ran as it used to. With cleanups, weak pointers, `unique` and pools, 31,600 requests were right through 85 collections. With a growing cache or leaking goroutines private memory stayed within 46 MB, as before. But 500 MB in objects of 4 KB
 wore a collecting life out after two or three collections. With 9 MB of pointers and 20 KB of garbage a request, requests took about three times as long as in a life that is reborn, and with a growing cache one took 1.3 s (one run each, on a very crowded machine).
+
+**Third reading.** Of that fix: ran a checkout with a ticker, a buffer and 200 MB, as 20 instances on each of two nodes. In 200 s and 1,060,212 requests no life ended, and the loaded node's images and instances took 618 of its 1,100 MB.
+With 30 MB of garbage in each hundredth request they took about 1,000 of 1,040 MB (sampled each 12 s), and lives wore out: 73 answered in 150 s. Neither run had an error, or a lost or doubled receipt.
+Nor had two refreshes and a secret's rotation under load, also of a module from plain `go build`, and no life ended but by the releases.
+
+Two of the fix's own tests had been given larger budgets. At the default they passed 92 and 145 times, so no need was seen; the one about holes still fails if the plugs are freed. The pauses do ease the other:
+its tight loop lost the buffer in 1 of 25 runs, and is back as an expected failure (`TestLifeWithALoopOutlastsGarbageFromATightLoop`).

@@ -35,3 +35,5 @@ One must be stopped and the other must not. So too a loop that ticks each minute
 **Second reading of that fix.** Ran a job that tries again after a pause: its next try came after the catch-up, and was sent. The loop's own goroutine now stays refused for 12 hours (a third case in `TestDailyJobThatNoTrialShowedIsNotRunByANewLife`, seen to fail).
 One that waits in a `select`, or another goroutine, may have requests' work to send too, and is not held so (`TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife`, an expected failure).
 By reading, a job that exits on the error now fails each life's start. Matching paths and guarding batches were not tried, for lack of time.
+
+**Third reading of that fix.** Ran the job that exits: it does fail the start ([J660](bug-j660-daily-job-that-exits.md)).

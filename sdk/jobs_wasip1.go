@@ -2,7 +2,7 @@ package sdk
 
 import (
 	"fmt"
-	"log"
+	"os"
 	"runtime"
 	"slices"
 	"time"
@@ -56,7 +56,21 @@ func isSelect(address uintptr) bool { return runtime.FuncForPC(address-1).Name()
 
 func (g *jobGuard) endCatchUp() { g.daily, g.caughtUp = nil, true }
 
+// mayWrite prints a refusal before it returns, since the program may exit on it. It avoids package log, which may make a call.
 func (g *jobGuard) mayWrite(to, verb string) error {
+	allowed, triesAgain := g.judge(to, verb)
+	if allowed {
+		return nil
+	}
+	err := fmt.Errorf("a daily job's %s to %s was not sent, since every new instance would repeat it; run the job in a program of its own, "+
+		"or list that under repeating_jobs if it may run at any time and any number of times", verb, to)
+	if !triesAgain {
+		fmt.Fprintln(os.Stderr, "forktree:", err)
+	}
+	return err
+}
+
+func (g *jobGuard) judge(to, verb string) (allowed, triesAgain bool) {
 	const mostRoutes = 1024
 	goruntime.Pin()
 	defer goruntime.Unpin()
@@ -68,15 +82,10 @@ func (g *jobGuard) mayWrite(to, verb string) error {
 	until, triesAgain := g.refused[caller]
 	triesAgain = triesAgain && goruntime.Now() < until
 	if !g.daily[hostcall.Place(goruntime.Family())] && !triesAgain || g.startUp[route] || host.MayRepeat(to) {
-		return nil
+		return true, false
 	}
 	if !triesAgain && g.onlyTicks[caller] {
 		g.refused[caller] = deadlineIn(halfADay)
 	}
-	err := fmt.Errorf("a daily job's %s to %s was not sent, since every new instance would repeat it; run the job in a program of its own, "+
-		"or list that under repeating_jobs if it may run at any time and any number of times", verb, to)
-	if !triesAgain {
-		go log.Print("forktree: ", err)
-	}
-	return err
+	return false, triesAgain
 }

@@ -77,6 +77,16 @@ func TestLifeWithALoopOutlastsTheGarbageOfOneRequest(t *testing.T) {
 	}
 }
 
+// The collector loses this race only now and then.
+func TestLifeWithALoopOutlastsGarbageFromATightLoop(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	clone := newUpstream(t).subject(t, "basket of a great age").clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	if get(t, clone, "/garbage?kb=100000"); get(t, clone, "/in-basket") != "1" {
+		bug.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
 func TestReloadedCacheOutlastsTheGarbage(t *testing.T) {
 	s, price, _ := cachedPrice(t, "cache")
 	price.Store(200)

@@ -28,8 +28,8 @@ func aDayLater(t *testing.T, fn manifest.Function, contents snapshot.Contents) s
 	return subject{fn, imagetest.New(t, contents)}
 }
 
-// postsOfALife counts those to the root, in a life that begins a day after a deploy at which nothing was due.
-func postsOfALife(t *testing.T, kind string, excused bool) int32 {
+// withAJobDue returns a snapshot of a day ago, when nothing was due, and a count of the posts to the root since.
+func withAJobDue(t *testing.T, kind string, excused bool) (subject, *atomic.Int32) {
 	var isDue atomic.Bool
 	var posts atomic.Int32
 	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -46,6 +46,11 @@ func postsOfALife(t *testing.T, kind string, excused bool) int32 {
 	}
 	s := aDayLater(t, fn, wasmtest.Warm(t, fn, module))
 	isDue.Store(true)
+	return s, &posts
+}
+
+func postsOfALife(t *testing.T, kind string, excused bool) int32 {
+	s, posts := withAJobDue(t, kind, excused)
 	clone := s.clone(t)
 	if get(t, clone, "/"); strings.HasSuffix(kind, "until it succeeds") {
 		get(t, clone, "/sleep?ms=500")
@@ -82,6 +87,25 @@ func TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
 	if posts := postsOfALife(t, "daily select and post if any are due, until it succeeds", false); posts != 0 {
 		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
+	}
+}
+
+func TestDailyJobThatExitsOnAnErrorLetsALifeStart(t *testing.T) {
+	bug := testenv.KnownBug(t, "J660")
+	s, posts := withAJobDue(t, "daily post if any are due, or exit", false)
+	if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
+		end(clone)
+	} else if strings.Contains(err.Error(), "repeating_jobs") {
+		bug.Errorf("%v", err)
+	} else {
+		t.Errorf("the failure does not say what to change: %v", err)
+	}
+	if posts.Load() != 0 {
+		t.Error("the job ran, and a new replica would wait for a day")
+	}
+	s.fn.RepeatingJobs = s.fn.AllowHosts
+	if get(t, s.clone(t), "/"); posts.Load() != 1 {
+		t.Errorf("with repeating_jobs it ran %d times", posts.Load())
 	}
 }
 

@@ -126,6 +126,17 @@ var dailies = map[string]func(url string){
 			}
 		}()
 	},
+	"daily post if any are due, or exit": func(url string) {
+		call(url + "/due")
+		every(24*time.Hour, func() {
+			if read(url+"/due") == "" {
+				return
+			}
+			if _, err := http.Post(url, "", nil); err != nil {
+				os.Exit(1)
+			}
+		})
+	},
 	"hourly post if any are due": func(url string) {
 		call(url + "/due")
 		every(time.Hour, func() { postIfDue(url) })
