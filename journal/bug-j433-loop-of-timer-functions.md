@@ -10,4 +10,4 @@
 
 **Cost.** None measured. The warm-up, which comes before the trial, still waits one `grace` for such a loop. A gocron job by the time of day, which needs the excuse anyway, has no such role, and by the code still counts as cut off.
 
-**Second reading.** Run with gocron 2 and no excuse, through a refresh and a release in the hunt; otherwise only read. Nothing was found.
+**Second reading.** Run with gocron 2 and no excuse, through a scale-out and a release in the hunt; otherwise only read. Nothing was found.

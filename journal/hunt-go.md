@@ -35,7 +35,7 @@ In the last round a life with background work collected its garbage, so those li
 ## A further round
 
 Run by a second reader after [J600](bug-j600-limits-of-a-transport.md) to J604, on those fixes but without the last changes to collecting, with ten more programs. **It was clean: of 64, 51 ran with no lost, doubled, stale or failed order, and 13 were refused as the documents say.**
-Four of the ten called an HTTPS host, one of them with TLS 1.3 only. Four went through `forktree snapshot` under load. One used a crontab line, and one lib/pq, which is refused with the advice about sockets.
+Four of the ten called an HTTPS host, one of them with TLS 1.3 only. Four tried `forktree snapshot` under load, which failed as they had no refresh hook. Run again with one, robfig/cron was clean; gocron 2 was refreshed too, but its run ran out of time before its orders were checked. One used a crontab line, and one lib/pq, which is refused with the advice about sockets.
 In a run of its own, resty's checkout was clean while one of three nodes was killed; its buyers used the other two. Old snapshots were only imitated, by moving the timers and not the date.
 
 Of what was seen and left above, robfig/cron and gocron 2 now run with no excuse ([J601](bug-j601-cron-with-frequent-jobs.md)), the forgotten context is not counted ([J602](bug-j602-forgotten-context.md)),
