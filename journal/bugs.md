@@ -163,7 +163,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J100](bug-j100-recovery-stops-healthy-nodes.md): a recovery that lost nothing stopped healthy nodes
 - [J101](bug-j101-lone-voter-wholly-old.md): a lone voter whose whole disk is old serves a withdrawn release (open)
 - [J102](bug-j102-receipt-forgotten.md): a node that was away for long did not notice that etcd was restored
-- [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue (open in part)
+- [J110](bug-j110-loop-that-reloads-and-sends.md): a loop that reloads and sends lost its queue
 - [J111](bug-j111-loop-that-a-request-starts.md): an endless loop that a request starts holds each life (open in part)
 - [J112](bug-j112-computed-seeds.md): a generator with a computed constant for a seed differed in each life (open in part)
 - [J113](bug-j113-jobs-ran-as-each-life-ended.md): a daily job ran as each life ended
@@ -215,7 +215,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J311](bug-j311-clean-up-every-few-hours.md): a clean-up or a token's renewal every few hours was refused
 - [J312](bug-j312-usual-and-rare-calls-at-the-checkpoint.md): a busy poll was refused, and a reload beside a long poll was cut
 - [J320](bug-j320-harmless-goroutines-counted.md): a goroutine that kept a total counted as cut off (open in part)
-- [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost (open in part)
+- [J321](bug-j321-batch-that-waits-for-an-age.md): a batch that waits for an age was lost
 - [J330](bug-j330-voter-waits-for-downgraded-member.md): a lone voter waited for a member that had gone back to an older version
 - [J340](bug-j340-unsure-of-shared-memory.md): the pager is unsure in a third of the fuzzer's clones that share their memory (open)
 - [J341](bug-j341-semaphore-fails-the-deploy.md): a named semaphore, or a large temporary file, failed the deploy
@@ -225,27 +225,55 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J371](bug-j371-standby-did-the-fault-tests-work.md): standby did the work that some fault tests were to show
 - [J372](bug-j372-planner-that-cannot-catch-up.md): a planner that could not catch up held its site to the old release
 - [J380](bug-j380-deploy-drops-claimed-work.md): a deploy dropped work that a loop had claimed
-- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks calls early as a life ends (open)
-- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date is refused as a daily job (open)
+- [J381](bug-j381-loop-that-counts-its-ticks.md): a loop that counts its ticks called early as a life ended (open in part)
+- [J382](bug-j382-frequent-loop-that-reads-the-date.md): a frequent loop that reads the date was refused as a daily job (open in part)
 - [J390](bug-j390-reload-cut-at-the-checkpoint.md): a reload that the checkpoint cut left clones with the deploy's price (open)
 - [J391](bug-j391-daily-job-passes-for-a-period.md): a daily job passes for a clean-up every few hours (open)
 - [J400](bug-j400-twister-kept-for-replay.md): a twister that was kept to replay start-up's draws is renewed (open)
-- [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody can give it
-- [J540](bug-j540-named-nodes-take-a-minimums-instances.md): a request that named nodes took a function under its `min`
-- [J580](bug-j580-a-module-that-older-nodes-cannot-run.md): a deploy succeeded though older nodes could not run its module
-- [J550](bug-j550-drain-moves-copies-one-by-one.md): a drain moved stored copies one by one
-- [J551](bug-j551-copies-use-up-a-stops-time.md): moving stored copies used up the time for a stop's last requests
-- [J552](bug-j552-race-as-a-voter-closes.md): a data race as a voter closed
-- [J553](bug-j553-removal-asks-for-each-revision.md): a removal asked a holder once for each revision
+- [J420](bug-j420-behind-a-catalog-that-is-gone.md): a planner stayed behind a catalog that nobody could give it
+- [J430](bug-j430-transport-of-a-library.md): a library with a transport of its own could make no call
+- [J431](bug-j431-trial-that-never-rests.md): a trial that never came to rest passed every check of schedules
+- [J432](bug-j432-loop-that-exits-in-a-trial.md): a loop that exits on a failed call hid a daily job
+- [J433](bug-j433-loop-of-timer-functions.md): a loop of timer functions held each life for its grace
 - [J450](bug-j450-python-under-uwsgi.md): under uWSGI, every clone drew the same from Python's random
 - [J451](bug-j451-clone-serves-while-reconnecting.md): a clone served while its client was reconnecting
 - [J452](bug-j452-pool-without-a-listener.md): a pg pool with no listener for errors failed the deploy
 - [J453](bug-j453-connection-inherited-by-a-child.md): a connection that a child had only inherited refused the deploy
-- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open)
+- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open but for Node.js)
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
+- [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload
+- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes
+- [J472](bug-j472-rubys-redis-client.md): Ruby's Redis client was refused, though it replaces a dead connection
+- [J473](bug-j473-no-advice-for-a-dead-connection.md): a sample that failed on a dead connection got no advice
+- [J474](bug-j474-handshakes-taken-for-ids.md): handshakes of TLS were warned of as repeating ids
+- [J475](bug-j475-puma-kills-its-workers.md): Puma killed all its workers in a clone of a snapshot older than a minute
+- [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused (open)
+- [J490](bug-j490-hung-disk-holds-a-deploy.md): one node's hung disk held up other nodes' deploys and repairs
+- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image
+- [J492](bug-j492-unread-log-stops-a-node.md): a node stopped planning, or died, when its log was not read
+- [J493](bug-j493-rotation-stuck-on-one-node.md): a server kept a replaced secret while one node could not publish
+- [J494](bug-j494-secret-file-not-replaced.md): clones answered with a former secret after `secret set` had succeeded
+- [J540](bug-j540-named-nodes-take-a-minimums-instances.md): a request that named nodes took a function under its `min`
+- [J550](bug-j550-drain-moves-copies-one-by-one.md): a drain moved stored copies one by one
+- [J551](bug-j551-copies-use-up-a-stops-time.md): moving stored copies used up the time for a stop's last requests
+- [J552](bug-j552-race-as-a-voter-closes.md): a data race as a voter closed
+- [J553](bug-j553-removal-asks-for-each-revision.md): a removal asked a holder once for each revision
+- [J570](bug-j570-busy-workers-were-refused.md): busy workers that pause together were refused
+- [J580](bug-j580-a-module-that-older-nodes-cannot-run.md): a deploy succeeded though older nodes could not run its module
 - [J600](bug-j600-limits-of-a-transport.md): a transport's TLS limits and times to connect were passed over
 - [J601](bug-j601-cron-with-frequent-jobs.md): a cron library with only frequent jobs was refused (open in part)
 - [J602](bug-j602-forgotten-context.md): a context that was never cancelled counted as cut off
 - [J603](bug-j603-timer-that-only-forgets.md): a request's timer that only forgets an entry counts as cut off (open)
 - [J604](bug-j604-two-false-warnings.md): false warnings for a push to Prometheus, and for ksuid
+- [J610](bug-j610-copy-collected-while-it-is-sent.md): a deploy's own copy was collected while it was being sent
+- [J620](bug-j620-rubys-redis-excused-too-much.md): Ruby's Redis client excused connections that fail in a clone
+- [J621](bug-j621-rails-on-mysql.md): every Rails server on MySQL was refused for a lock that it never takes
+- [J622](bug-j622-reload-in-a-pool-of-objects.md): a reload by a program's own pool of objects passed the deploy
+- [J623](bug-j623-mojolicious-replaces-its-workers.md): Mojolicious replaced its workers in a clone of an old snapshot
+- [J630](bug-j630-session-lost-with-its-connection.md): a replaced connection loses what start-up left in its session (open in part)
+- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones (open)
+- [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused (open)
+- [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
+- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open)
+- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)

@@ -10,7 +10,7 @@ import (
 
 // release is the newest heading of CHANGELOG.md. It is written here because the
 // toolchain knows no version in a source archive, or in a clone without tags.
-const release = "0.1.0"
+const release = "0.2.0"
 
 func version() string {
 	info, ok := debug.ReadBuildInfo()
