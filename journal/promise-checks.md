@@ -31,6 +31,7 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 114d6fb | `faults`, `runtimes`, `servers` | 270521 | 23 to 33 | held: 52,720 requests, 39 faults |
 | 8457937 | `faults`, `churn`, `external`, three at once on four busy cores | 270601 | 124 to 276 | `churn` held. `faults` and `external` **broke P21 and P22**: of 182,014 requests, 54,693 were late and 1,176 ended with a closed connection. The other three scenarios were stopped |
 | 8457937 with [J420](bug-j420-behind-a-catalog-that-is-gone.md)'s second fix | `faults`, `external`, `skew`, `grey`, `grey-external`, one at a time on the same cores | 270601 | 53 to 168 | all held: 175,195 requests, 84 faults, 439 commands |
+| e88e7b2 | all 36, four at a time | 270602 | 9 to 220, median 55 | **broke P21** in `faults`: 37 refused connections, at a node that fencing had powered off and whose fault the checker seems to have closed too soon. That fencing **broke P46,** which the judge excuses near a cut: in `faults` and `external` a node that was selling was powered off 1.5 and 1.0 s after its cut had healed, probably on probes sent before that ([J670](bug-j670-fenced-after-its-cut-healed.md), since fixed). The rest held: 354,431 requests, 269 faults, 746 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
 
 A cluster needs about three cores, and the first run with seed 270601 gave three clusters four, beside builds and the simulator; the checker itself stalled four times. Starvation is taken to be the cause, which the second run fits but does not prove.
 The closed connections that were looked at had been open for 8 to 12 s with no answer. No answer was wrong.

@@ -19,6 +19,7 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/transport"
 )
 
@@ -165,9 +166,27 @@ func (w *watcher) carryOut(ctx context.Context, d fencing.Decision) {
 	}
 }
 
-var errMovedOn = errors.New("it has restarted, or another node has taken its rights")
+var (
+	errMovedOn = errors.New("it has restarted, or another node has taken its rights")
+	errBack    = errors.New("it answers again")
+)
 
 func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
+	member, listed := w.Catalog.View().Member(d.Node)
+	if !listed {
+		return errMovedOn
+	}
+	// A probe that found silence was sent a whole timeout ago, or longer. So
+	// fresh ones go out from now until the command starts.
+	looking, stopLooking := context.WithCancelCause(ctx)
+	defer stopLooking(nil)
+	if d.Action == fencing.PowerOff {
+		go w.keepProbing(looking, member, func() { stopLooking(errBack) })
+		// Counting the pauses keeps this node's own freeze from passing for the wait.
+		for range probePatience / lookPeriod {
+			poll.Sleep(looking, lookPeriod)
+		}
+	}
 	// This also shows that etcd has a quorum now, and not only before the probes.
 	asking, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
@@ -175,9 +194,11 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
 	if err != nil {
 		return err
 	}
-	member, listed := w.Catalog.View().Member(d.Node)
-	if !listed || incarnation != d.Incarnation {
+	if _, listed = w.Catalog.View().Member(d.Node); !listed || incarnation != d.Incarnation {
 		return errMovedOn
+	}
+	if stopLooking(nil); context.Cause(looking) == errBack {
+		return errBack
 	}
 	w.Log.Warn("running the fencing command", "on", d.Node, "to", d.Action, "rights", d.Rights)
 	if err := w.run(ctx, d.Action, member); err != nil {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 // On Protocol the lead sends gateways' URLs, and gets a fencing.Reply for each,
@@ -99,6 +100,23 @@ func (w *watcher) probe(ctx context.Context, candidates []string, holdings map[s
 		}
 	}
 	return suspects
+}
+
+// keepProbing tries a member's two ports every lookPeriod, and has a neighbour try
+// its gateway, without waiting for earlier probes. It calls answered for each answer.
+func (w *watcher) keepProbing(ctx context.Context, member catalog.Member, answered func()) {
+	note := func(replies ...fencing.Reply) {
+		if slices.Contains(replies, fencing.Answered) {
+			answered()
+		}
+	}
+	for pause := time.Duration(0); poll.Sleep(ctx, pause); pause = lookPeriod {
+		go func() { note(w.probePeer(ctx, member)) }()
+		go func() { note(probeGateway(ctx, member.GatewayURL)) }()
+		if neighbours := w.witnessesIn(w.Catalog.View(), member.Site, []string{member.Name, w.Name}); len(neighbours) > 0 {
+			go func() { note(w.askWitness(ctx, neighbours[0], []catalog.Member{member})...) }()
+		}
+	}
 }
 
 func (w *watcher) probePeer(ctx context.Context, member catalog.Member) fencing.Reply {

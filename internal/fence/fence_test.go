@@ -1,0 +1,68 @@
+package fence
+
+import (
+	"errors"
+	"log/slog"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/catalog/catalogtest"
+	"github.com/forktree/forktree/internal/plan/fencing"
+)
+
+// The decision rests on probes that were sent into a cut, and waited there until they timed out.
+func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost      int64 // further probes of its gateway
+		peerPort  bool
+		wantAlive bool
+	}{
+		"its gateway is back":           {lost: 0, wantAlive: true},
+		"its gateway is about to be":    {lost: 2, wantAlive: true},
+		"only its peer port is back":    {lost: math.MaxInt64, peerPort: true, wantAlive: true},
+		"it stays silent on both ports": {lost: math.MaxInt64},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var probes atomic.Int64
+			gateway := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+				if probes.Add(1) <= c.lost {
+					<-r.Context().Done()
+				}
+			}))
+			t.Cleanup(gateway.Close)
+			nodes := catalogtest.Start(t,
+				catalog.Member{Name: "lead", Site: "oslo"},
+				catalog.Member{Name: "suspect", Site: "oslo", GatewayURL: gateway.URL})
+			lead, suspect := nodes[0], nodes[1]
+			if c.peerPort {
+				suspect.Transport.Handle(Protocol, new(Witness).Serve)
+			} else {
+				suspect.Transport.Close()
+			}
+			command := filepath.Join(t.TempDir(), "command")
+			if err := os.WriteFile(command, []byte("#!/bin/sh\ntouch \"$0.ran\"\n"), 0o700); err != nil {
+				t.Fatal(err)
+			}
+			incarnation, err := lead.Catalog.Incarnation(t.Context(), "suspect")
+			if err != nil {
+				t.Fatal(err)
+			}
+
+			w := &watcher{Config: Config{
+				Commands: Commands{PowerOff: command},
+				Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
+			}}
+			err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff})
+			_, ran := os.Stat(command + ".ran")
+			if alive := errors.Is(ran, os.ErrNotExist); alive != c.wantAlive || (err != nil) != c.wantAlive {
+				t.Errorf("spared: %t, want %t; fencing ended with %v", alive, c.wantAlive, err)
+			}
+		})
+	}
+}
