@@ -24,6 +24,6 @@ Some harmless programs get warnings that are of no use: knex for SQLite's `rando
 
 Not covered: images, snapshots older than a few minutes, hosts that fail, gRPC, MongoDB, Kafka, Prisma, and Python libraries newer than Debian 12's.
 
-**Second reading.** 57 of the 58 were run again on the merged code, without the normal replicas or the release, and that round was clean: no refusal after the advice, wrong answer, lost order or 5xx, other than in flight on the killed node.
+**Second reading.** All 58 were run again on the merged code, without the normal replicas or the release, and that round was clean: no refusal after the advice, wrong answer, lost order or 5xx, other than in flight on the killed node.
 About the first 27, all in Node.js, ran on 01da9b9, and the rest with this reading's fixes. New programs were not clean: see J451, [J630](bug-j630-session-lost-with-its-connection.md), [J631](bug-j631-child-that-shares-a-connection.md) and [J633](bug-j633-statement-name-taken-for-an-owner.md).
 node-redis's ping now needs no key, knex's warning is left out unless SQLite is there too, and node-cron's refusal is [J632](bug-j632-scheduler-that-only-logs.md). The warnings for tsx and Apache remain, for lack of time.

@@ -42,11 +42,11 @@ can reach them (`TestDeploysTrialsTakeNoRightAndServeNoBuyer`). No process that 
 Counting them would not work. A first deploy has no rights yet, a server's checks need its parent and a clone at once even at a quota of one, and at a full quota each refresh would have to end
 an instance that serves buyers or a hold. What they can cost is bounded otherwise: a node runs one warm-up at a time, with the manifest's limits.
 
-**Is that a weaker promise?** The brief bounds instances. P43 says "processes", and its note faults the documents for not mentioning these, where the same note rules on the other exceptions. What was asked is that we say whether they count, and that none serves a buyer.
+**Is that a weaker promise?** The promise bounds instances. [The outside checker's](promise-checks.md) wording, P43, says "processes", and it faults the documents for not mentioning these. They now say that these do not count, and that none serves a buyer.
 Read as every process, P43 could not be kept together with the others. Take a function whose `min` and quota are 1, and a deploy of code that cannot start. P61 needs a process of that code to be tried. P40 and P6 forbid ending the one instance for a deploy that
 releases nothing. So there are two processes, and one instance. What follows for an operator is that a node needs memory for a warm-up beside its instances, and that a warm-up's calls reach other hosts beside theirs.
 
-**Second reading.** Only read, and agreed. The brief bounds instances, and the task left open whether these count so long as none serves a buyer. By its bare word, "processes", P43 is exceeded during a deploy at a full quota, as it was at 1cf09d3; its own check counts only those with a published image.
+**Second reading.** Only read, and agreed. By its bare word, "processes", P43 is exceeded during a deploy at a full quota, as it was at 1cf09d3; its own check counts only those with a published image.
 
 ## A kill at each step
 
