@@ -2,7 +2,7 @@
 
 **How it showed.** In [the promise check](promise-checks.md) with seed 270602, two nodes were powered off while they sold, 1.0 and 1.5 s after their cuts had healed. That breaks P46.
 
-**Cause.** A probe that is sent into a cut waits there for its second, and a round waits for its slowest probe. The command then ran on evidence that was one to four seconds old, and up to two more if etcd was slow.
+**Cause,** by reading. A probe that is sent into a cut waits there for its second, and a round waits for its slowest probe. The command then ran on evidence that was one to four seconds old, and up to two more if etcd was slow.
 
 **Fix.** For a second before the command, and until it starts, the lead sends fresh probes to both ports every 100 ms, and has a neighbour try the gateway. Any answer spares the node.
 
@@ -11,3 +11,5 @@
 **Cost.** Fencing takes a second longer. The simulator does not model that second.
 
 **Limit.** A node that returns in the last 100 ms and one handshake, or while the command runs, is still powered off. No packet of its has reached the lead when the command starts, as in [J7](bug-j7-a-node-that-only-buyers-reach.md).
+
+**Second reading.** Only read. Such an answer did not start the node's silence again, so with a `--fence-after` above 5 s it could be fenced too soon; now it does (`testdata/heard.txt` in `plan/fencing`). With 64 suspects the lead dials up to 1,900 times in that second.

@@ -55,10 +55,16 @@ type Config struct {
 // A watcher is one node's part in fencing.
 type watcher struct {
 	Config
-	done    chan string // a node whose command has ended
+	done    chan outcome
 	born    time.Time
 	fencer  fencing.Fencer
 	sweptAt time.Time
+}
+
+// An outcome is how a decision to fence a node has ended.
+type outcome struct {
+	node string
+	err  error
 }
 
 func (w *watcher) now() time.Duration { return time.Since(w.born) }
@@ -69,7 +75,7 @@ func Run(ctx context.Context, config Config) {
 	if config.Commands == (Commands{}) {
 		return
 	}
-	w := &watcher{Config: config, done: make(chan string), born: time.Now()}
+	w := &watcher{Config: config, done: make(chan outcome), born: time.Now()}
 	w.fencer = fencing.Fencer{Patience: config.Patience, CanPowerOff: config.PowerOff != "", CanConfirm: config.Confirm != ""}
 	go w.watchNeighbours(ctx)
 	ticker := time.NewTicker(lookPeriod)
@@ -78,8 +84,10 @@ func Run(ctx context.Context, config Config) {
 	for {
 		select {
 		case <-ticker.C:
-		case node := <-w.done:
-			w.fencer.Done(w.now(), node)
+		case ended := <-w.done:
+			if w.fencer.Done(w.now(), ended.node); ended.err == errBack {
+				w.fencer.Heard(ended.node)
+			}
 		case <-ctx.Done():
 			return
 		}
@@ -155,13 +163,14 @@ func (w *watcher) candidates(holdings map[string]catalog.Holding) []string {
 
 func (w *watcher) carryOut(ctx context.Context, d fencing.Decision) {
 	began := time.Now()
-	if err := w.fence(ctx, d); err != nil {
+	err := w.fence(ctx, d)
+	if err != nil {
 		w.tell(event.NotFenced, d.Suspect, err.Error(), time.Since(began))
 	} else {
 		w.tell(event.Fenced, d.Suspect, "", time.Since(began))
 	}
 	select {
-	case w.done <- d.Node:
+	case w.done <- outcome{d.Node, err}:
 	case <-ctx.Done():
 	}
 }

@@ -218,6 +218,13 @@ func (f *Fencer) Done(now time.Duration, node string) {
 	}
 }
 
+// Heard starts a node's silence again, for an answer that came between two rounds.
+func (f *Fencer) Heard(node string) {
+	if quiet := f.silences[node]; quiet != nil {
+		quiet.probes = 0
+	}
+}
+
 // Forget starts every silence again, for when probing stops.
 func (f *Fencer) Forget() { f.silences = nil }
 

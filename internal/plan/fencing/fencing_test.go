@@ -12,11 +12,12 @@ import (
 
 // The commands of testdata/*.txt:
 //
-//	new commands=(off,confirm)
+//	new commands=(off,confirm) [patience=DURATION]
 //	supply [minted=N] [quota=N] [held=N] [room=N] [wanted=N]
 //	probe [rounds=N] [each=DURATION] [reporting=N]    of 10 members, with a line for each suspect:
 //	    NODE RIGHTS [incarnation=N] [peer=R] [gateway=R] [witness=R]... [etcd=WHY]
 //	done node=NODE
+//	heard node=NODE
 func TestScenarios(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var f *Fencer
@@ -27,9 +28,11 @@ func TestScenarios(t *testing.T) {
 			switch d.Cmd {
 			case "new":
 				var commands []string
+				patience := DefaultPatience
+				d.MaybeScanArgs(t, "patience", &patience)
 				d.MaybeScanArgs(t, "commands", &commands)
 				given := strings.Join(commands, " ")
-				f, now = &Fencer{Patience: DefaultPatience, CanPowerOff: strings.Contains(given, "off"), CanConfirm: strings.Contains(given, "confirm")}, 0
+				f, now = &Fencer{Patience: patience, CanPowerOff: strings.Contains(given, "off"), CanConfirm: strings.Contains(given, "confirm")}, 0
 			case "supply":
 				for key, field := range map[string]*int{"minted": &supply.Minted, "quota": &supply.Quota, "held": &supply.Held, "room": &supply.Room, "wanted": &supply.Wanted} {
 					d.MaybeScanArgs(t, key, field)
@@ -51,6 +54,10 @@ func TestScenarios(t *testing.T) {
 				var node string
 				d.ScanArgs(t, "node", &node)
 				f.Done(now, node)
+			case "heard":
+				var node string
+				d.ScanArgs(t, "node", &node)
+				f.Heard(node)
 			default:
 				d.Fatalf(t, "unknown command")
 			}
