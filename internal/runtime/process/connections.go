@@ -175,7 +175,7 @@ func (w *warmup) checksConnections(host string, known egress.Host) bool {
 		return checked && !slices.Contains(w.libraries, otherPools)
 	}
 	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
-		return slices.Contains(w.libraries, redisPy)
+		return w.pythonChecks(host)
 	}
 	has := func(library string) bool { return slices.Contains(w.libraries, library) }
 	if known.Protocol == egress.Postgres && has(pgxPool) {

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	redisPy, hikari = "redis-py", "HikariCP"
-	pgxPool         = "a pool of pgx's"
+	hikari  = "HikariCP"
+	pgxPool = "a pool of pgx's"
 	// Python's agent says whether each of SQLAlchemy's pools in a process pings, and has all its connections back.
 	pingingPools, otherPools = "pools that check", "pools that may not"
 	onlyRuby                 = "no client but Ruby"
@@ -27,7 +27,7 @@ var skippingSchedulers = []string{"APScheduler", "node-cron"}
 // libraryTraces are what a runtime keeps in memory once it has loaded a library or used a statement, each with a name for that.
 var libraryTraces = [][2]string{
 	{"/apscheduler/schedulers/base.py", "APScheduler"}, {"/node-cron/src/", "node-cron"}, {"/node-cron/dist/", "node-cron"},
-	{"/redis/connection.py", redisPy}, {"com/zaxxer/hikari/pool/HikariPool", hikari},
+	{"com/zaxxer/hikari/pool/HikariPool", hikari},
 	{"forktree\x00pools\x00+", pingingPools}, {"forktree\x00pools\x00-", otherPools},
 	{"_advisory_lock(", sessionLocks}, {"_ADVISORY_LOCK(", sessionLocks}, {"_advisory_lock_shared(", sessionLocks},
 	// These are a statement, and what is left in buffers of a command or its reply.
@@ -35,13 +35,13 @@ var libraryTraces = [][2]string{
 	{" GET_LOCK(", sessionLocks}, {" get_lock(?", sessionLocks}, {" get_lock('", sessionLocks},
 }
 
-// loadedLibraries returns those of libraryTraces that are in a snapshot's memory, and each portNote there.
+// loadedLibraries returns those of libraryTraces that are in a snapshot's memory, and each portNote and pythonsNote there.
 func loadedLibraries(memory io.ReaderAt) (names []string, err error) {
 	const step, overlap = 256 << 10, 64 // bytes
 	buffer := make([]byte, step+overlap)
 	for offset, n := int64(0), 0; err == nil; offset += step {
 		n, err = memory.ReadAt(buffer, offset)
-		for _, note := range portNote.FindAll(buffer[:n], mostPortNotes) {
+		for _, note := range slices.Concat(portNote.FindAll(buffer[:n], mostPortNotes), pythonsNote.FindAll(buffer[:n], mostPortNotes)) {
 			if !slices.Contains(names, string(note)) && len(names) < mostPortNotes {
 				names = append(names, string(note))
 			}

@@ -41,7 +41,18 @@ func runsOnlyRuby(server reseed.Server) bool {
 // will be checked or replaced before they are used, and whether none has been asked for a lock.
 var portNote = regexp.MustCompile(`forktree\x00port\x00(\d{1,5})([+-])([+-])`)
 
+// A pythonsNote is what Python's agent says of a port that has been called by a client which checks its connections.
+var pythonsNote = regexp.MustCompile(`forktree\x00checks\x00(\d{1,5})\x00`)
+
 const mostPortNotes = 1024
+
+// pythonChecks reports whether there is a pythonsNote on a host's port.
+func (w *warmup) pythonChecks(host string) bool {
+	return slices.ContainsFunc(w.libraries, func(name string) bool {
+		note := pythonsNote.FindStringSubmatch(name)
+		return note != nil && strings.HasSuffix(host, ":"+note[1])
+	})
+}
 
 // rubysNotes sums up the notes on a host's port. All are false if there is none.
 func (w *warmup) rubysNotes(host string) (watched, checked, locked bool) {

@@ -118,7 +118,8 @@ def _watch_generators():
     os.register_at_fork(after_in_child=random.seed)  # as the module does, but with the method above
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
-                "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django}
+                "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
+                **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports)}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
@@ -279,6 +280,30 @@ def _watch_django(module, *_):
     cursors.execute = note_and_execute
 
 
+def _watch_ports(module, *_):
+    """Keeps a note in memory of each port that one of _CHECKING_CLIENTS calls; see pythonsNote."""
+    import functools
+
+    class_name, name, place = _CHECKING_CLIENTS[module.__name__]
+    cls = getattr(module, class_name, None)
+    method = getattr(cls, name, None)
+    if method is None:
+        return
+
+    @functools.wraps(method)
+    def noted(*args, **kwargs):
+        result = method(*args, **kwargs)
+        try:
+            port = int(args[place].port)
+        except Exception:  # no note is worth the program's call
+            return result
+        if port not in _port_notes and len(_port_notes) < 256:
+            _port_notes[port] = b"forktree\0checks\0%d\0" % port
+        return result
+
+    setattr(cls, name, noted)
+
+
 def _note_statement(notes, statement):
     """Keeps the parent's statements that leave something in a session. One that is sent twice on a connection
     is the program's habit, and a new connection gets it too. The node looks for PostgreSQL's locks itself."""
@@ -338,6 +363,16 @@ _REMOTE = "postgresql", "mysql", "mariadb"  # a database in the server's own mem
 _LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepare\s|create\s+(\w+\s+)?temp(orary)?\s(?!.*on commit drop))"
             r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
 _SESSION, _habits, _in_parent = "_forktree_session", set(), True
+# These look whether a pooled connection has been closed before they use it. Each module has a class,
+# a method that is called on the way to a connection, and the place of its argument that has the port.
+_CHECKING_CLIENTS = {
+    "redis.connection": ("Connection", "_connect", 0),
+    "redis.asyncio.connection": ("Connection", "_connect", 0),
+    "urllib3.connectionpool": ("HTTPConnectionPool", "_get_conn", 0),
+    "httpcore._models": ("Origin", "__init__", 0),
+    "aiohttp.connector": ("BaseConnector", "_get", 1),
+}
+_port_notes = {}
 _here = os.path.dirname(__file__)
 try:
     _watch_generators()

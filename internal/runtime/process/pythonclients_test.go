@@ -1,0 +1,77 @@
+package process_test
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+// The sample uses none of the connections, so no trial clone shows what becomes of them.
+const shopWithClients = `import asyncio, http.client, http.server, ssl, threading
+import redis, redis.asyncio
+CLEAR, TLS, WEB = %d, %d, %d
+URL = f'https://localhost:{WEB}/'
+loop = asyncio.new_event_loop()
+threading.Thread(target=loop.run_forever, daemon=True).start()
+def wait(call): return asyncio.run_coroutine_threadsafe(call, loop).result()
+%s
+price()
+class Shop(http.server.BaseHTTPRequestHandler):
+    def do_GET(self):
+        try:
+            body = price() if self.path == '/price' else b'ok'
+        except Exception as error:
+            body = repr(error).encode()
+        self.send_response(200)
+        self.send_header('Content-Length', len(body))
+        self.end_headers()
+        self.wfile.write(body)
+    def log_message(*_): pass
+http.server.HTTPServer(('127.0.0.1', 8080), Shop).serve_forever()
+`
+
+func TestPythonsClientsVouchForTheirOwnPorts(t *testing.T) {
+	needPackages(t, "python3-redis", "python3-requests", "python3-httpx", "python3-aiohttp")
+	key, certificate := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "certificate")
+	must(exec.Command(testenv.Tool(t, "openssl"), "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=redis", "-keyout", key, "-out", certificate).Output())
+	plain, encrypted := claimOnePort(t), claimOnePort(t)
+	runBeside(t, fmt.Sprint("127.0.0.1:", encrypted), "redis-server", "--bind", "127.0.0.1", "--port", fmt.Sprint(plain), "--save", "",
+		"--tls-port", fmt.Sprint(encrypted), "--tls-key-file", key, "--tls-cert-file", certificate, "--tls-auth-clients", "no")
+	site := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "70") }))
+	t.Cleanup(site.Close)
+	web := site.Listener.Addr().(*net.TCPAddr).Port
+	deploy := func(code, refusal string) func(*testing.T) {
+		return func(t *testing.T) {
+			s, err := deploySource(t, "shop.py", fmt.Sprintf(shopWithClients, plain, encrypted, web, code), "", []string{"/usr/bin/python3", "shop.py"},
+				allowing(fmt.Sprint("localhost:", plain)), allowing(fmt.Sprint("localhost:", encrypted)), allowing(fmt.Sprint("localhost:", web)))
+			expectPrice(t, s, err, refusal)
+		}
+	}
+	const underTLS = "store = redis.Redis('localhost', TLS, ssl=True, ssl_cert_reqs='none')\n"
+	inParallel(t, map[string]func(*testing.T){
+		"a bare connection to another host": deploy(underTLS+`kept = http.client.HTTPSConnection('localhost', WEB, context=ssl._create_unverified_context())
+def price():
+    kept.request('GET', '/')
+    return store.echo(kept.getresponse().read())`, "did not replace them all"),
+		"requests": deploy(underTLS+`import requests
+session = requests.Session()
+def price(): return store.echo(session.get(URL, verify=False).content)`, ""),
+		"httpx and Redis in the clear": deploy(`import httpx
+store, client = redis.from_url(f'redis://localhost:{CLEAR}'), httpx.Client(verify=False)
+def price(): return store.echo(client.get(URL).content)`, ""),
+		"asyncio": deploy(`import aiohttp
+async def connect(): return redis.asyncio.Redis(host='localhost', port=TLS, ssl=True, ssl_cert_reqs='none'), aiohttp.ClientSession()
+store, session = wait(connect())
+async def fetch():
+    async with session.get(URL, ssl=False) as answer:
+        return await store.echo(await answer.read())
+def price(): return wait(fetch())`, ""),
+	})
+}

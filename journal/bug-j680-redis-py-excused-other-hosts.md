@@ -1,0 +1,13 @@
+# J680: redis-py excused connections to other hosts
+
+**Showed.** A Python server used redis-py, and kept an `http.client.HTTPSConnection` to another host, on a port other than 443. Its deploy passed, and a clone's first call there failed with `SSLEOFError`.
+
+**Cause.** The library's name in memory excused every host of an unknown protocol under TLS, as in [J620](bug-j620-rubys-redis-excused-too-much.md).
+
+**Fix.** Python's agent notes each port that redis-py connects to, and only those are excused. It does the same for urllib3, httpx and aiohttp, whose pools check too, so that these still deploy beside redis-py.
+
+**Test.** `TestPythonsClientsVouchForTheirOwnPorts`, with redis-py 4.3, sync and asyncio. The newest redis-py was only read, and newer versions of the others were not tried.
+
+**Cost.** One more call for each HTTP request. Hosts that share a port share a verdict. A client that the agent does not know or reach, as under `python -I`, needs a sample that uses it, or `checked_connections`.
+
+**Unchanged, and only read.** TLS on port 443 counts as HTTP, whose connections are always excused. A connection that is kept out of redis-py's pool, as with `single_connection_client`, is [J141](bug-j141-connection-beside-a-pool.md).
