@@ -1,4 +1,4 @@
-# J471: every Rails server under TLS was refused for a lock that it never takes
+# J471: every Rails server under TLS was refused for a lock that it never takes (open in part)
 
 **Showed.** Rails under Puma and Unicorn, and Sinatra with Active Record, were refused for "a statement that takes an advisory lock".
 
@@ -13,3 +13,5 @@ Single objects are extended, since a module in front of the class would loop wit
 **Cost.** A lock that was taken and released still needs `checked_connections`, as does MySQL.
 
 **Second reading.** Run: a `LISTEN` by way of Active Record is refused, and Rails on MySQL was still refused for its lock, which is [J621](bug-j621-rails-on-mysql.md). Only read: a `SET`, or a lock that a stored function takes, on a connection that has gone back to the pool is lost unseen, as it is when Active Record closes an idle connection.
+
+**Open.** That lock was run: the server deploys, and its clone holds none, while a server that keeps using the connection keeps it. It is listed under [J630](bug-j630-session-lost-with-its-connection.md) (`TestLockThatAStoredFunctionTookIsKeptOrRefused`). There was no time to try a fix.

@@ -1,4 +1,4 @@
-# J491: a node waited for its own hung disk, though another held the image
+# J491: a node waited for its own hung disk, though another held the image (open in part)
 
 **How it showed.** Reads of one holder's stored copies were made to wait (fanotify), and the function was rolled back to a revision that was only on disks. The rollback failed after 30 s, and a `scale` to the quota ended one short,
 because the planner kept a place for that node's image. The other holder was sound throughout.
@@ -15,3 +15,6 @@ Once the reads end it is verified and counts again: it may be the only one. The 
 **Limit,** by reading. A hung copy that its own node does not load still counts as stored, like one that rots unseen.
 
 **Second reading.** Read: the reads that are left behind cannot write into an image that was given up or overwritten, and any read that ends resets the count, so a large image on a slow disk is not given up. The package ran three times under `-race`. No throttled disk was tried.
+
+**Open.** That limit was run. Publishing is not affected: a node with a hung disk confirmed no copy. But a disk that hangs later hangs the regular check too, so its copy goes on counting
+and, by reading, is not rebuilt, as a rotten one would be (`TestCopyWhoseCheckHangsStopsCounting`, an expected failure). There was no time to put that check under the same watch.

@@ -13,3 +13,6 @@ Its calls are then judged as a ticker's, so a frequent job that watches the date
 gocron steps through the rounds that it has missed, so by the trials a job of 2 s keeps a clone of a year-old snapshot from starting in time.
 
 **What is left** (that test's expected failure). gocron's crontab lines, longer periods and other libraries are still refused, and there was no time to try them. gocron 1 stays refused on purpose: it runs every round that a clone has missed.
+
+**A job that is added later,** run with robfig/cron, is no bug. A reload added a daily job once its host named one. If the host did so before the deploy, that was refused.
+If it did so afterwards, a life from a day-old snapshot added the job and did not run it early, and ran one of `@every 1s` on time, as a server would. gocron was not run.

@@ -49,3 +49,5 @@ then sent nothing. It was not kept, and no other fix is known.
 **Second reading of that narrowing.** Only read. It holds while the life lasts; each restart that [J60](bug-j60-batcher-with-no-timer.md) lists brings the deploy's data back.
 
 **Reading of the rule for tokens.** The last rule in `sdk/receipt.go` was only read, and its tests run. Nothing new was found: a list that is wrapped in an object, and has `expires_in`, passes for a token, as any data beside a whole token does.
+
+**Tokens, run.** A cache of a lone token, and one of a price beside a whole token, each gave the deploy's value until its first reload was done (`TestCacheThatLooksLikeATokenGivesNoOldData`, an expected failure). There was no time to try a fix.

@@ -37,3 +37,6 @@ One that waits in a `select`, or another goroutine, may have requests' work to s
 By reading, a job that exits on the error now fails each life's start. Matching paths and guarding batches were not tried, for lack of time.
 
 **Third reading of that fix.** Ran the job that exits: it does fail the start ([J660](bug-j660-daily-job-that-exits.md)).
+
+**The job in one minute.** The second fix dropped its test, but beside a heartbeat it still deploys (`TestJobInOneMinuteBesideAHeartbeatIsRefused`, an expected failure again).
+Run: a life that begins in that minute runs it at once, where a new replica would first tick a minute later.

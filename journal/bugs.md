@@ -243,14 +243,14 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
 - [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload
-- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes
+- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes (open in part)
 - [J472](bug-j472-rubys-redis-client.md): Ruby's Redis client was refused, though it replaces a dead connection
 - [J473](bug-j473-no-advice-for-a-dead-connection.md): a sample that failed on a dead connection got no advice
 - [J474](bug-j474-handshakes-taken-for-ids.md): handshakes of TLS were warned of as repeating ids
 - [J475](bug-j475-puma-kills-its-workers.md): Puma killed all its workers in a clone of a snapshot older than a minute
 - [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused (open)
 - [J490](bug-j490-hung-disk-holds-a-deploy.md): one node's hung disk held up other nodes' deploys and repairs
-- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image
+- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image (open in part)
 - [J492](bug-j492-unread-log-stops-a-node.md): a node stopped planning, or died, when its log was not read
 - [J493](bug-j493-rotation-stuck-on-one-node.md): a server kept a replaced secret while one node could not publish
 - [J494](bug-j494-secret-file-not-replaced.md): clones answered with a former secret after `secret set` had succeeded

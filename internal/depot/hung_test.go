@@ -5,8 +5,11 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // hangDisk makes whoever opens the node's stored copy wait, as a pipe with no writer does.
@@ -50,4 +53,22 @@ func TestOnlyCopyCountsAgainOnceItsDiskWakes(t *testing.T) {
 	wake()
 	eventually(t, "the copy counts again", func() bool { return len(n.Stored()) == 1 })
 	f.awaitRight(n.fetch(from()))
+}
+
+func TestCopyWhoseCheckHangsStopsCounting(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J491")
+	f := newFleet(t, "a1")
+	n := f.publisher("a1")
+	var checking sync.WaitGroup
+	defer checking.Wait()
+	wake := n.hangDisk()
+	defer wake()
+	checking.Go(func() { _ = n.Verify(f.manifest.ID()) })
+	for range 2 * hungLooks {
+		if time.Sleep(diskLook); len(n.Stored()) == 0 {
+			return
+		}
+	}
+	bug.Errorf("a copy that cannot be read counts as stored")
 }

@@ -39,6 +39,7 @@ func encryptedPostgres(t *testing.T) func(*manifest.Function) {
 	port := claimOnePort(t)
 	db := must(database.StartOnPort(t.Context(), "CREATE ROLE shop LOGIN PASSWORD 'word'", port))
 	t.Cleanup(db.Stop)
+	must(db.Exec(t.Context(), "CREATE FUNCTION take_the_lead() RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_lock(1)'"))
 	must(db.Exec(t.Context(), "COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=db -keyout server.key -out server.crt'"))
 	must(db.Exec(t.Context(), "ALTER SYSTEM SET ssl = on"))
 	must(db.Exec(t.Context(), "SELECT pg_reload_conf()"))
@@ -169,6 +170,23 @@ func TestPoolsChoresUnderTLSNeedNoExcuse(t *testing.T) {
 		"a bare connection with a lock": inRuby(`KEPT = PG.connect(ENV['DATABASE']).tap { |c| c.exec("select pg_try_advisory_lock(#{1 + 1})") }`, "takes an advisory lock"),
 		"a bare connection beside it":   inRuby(`KEPT = PG.connect(ENV['DATABASE'])`, "did not replace them all"),
 	})
+}
+
+func TestLockThatAStoredFunctionTookIsKeptOrRefused(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J630")
+	needPackages(t, "ruby-activerecord", "ruby-pg")
+	s, err := deployRack(t, activeRecord+`lend { |c| c.select_value('select take_the_lead()') }
+def price = lend { |c| c.select_value("select count(*) from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()") }
+abort 'the parent has no lock' unless price == 1`, encryptedPostgres(t))
+	if err != nil && !strings.Contains(err.Error(), "checked_connections") {
+		t.Fatal(err)
+	} else if err != nil {
+		return
+	}
+	if locks := ask(t, s.clone(s.whole()), request("GET", "/price", "")); locks != "1" {
+		bug.Errorf("a clone holds %s locks, and its parent held one", locks)
+	}
 }
 
 func TestOtherPoolsChoresUnderTLSNeedNoExcuse(t *testing.T) {

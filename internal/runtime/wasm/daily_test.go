@@ -82,3 +82,16 @@ func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 		t.Errorf("a daily reload is refused: %v", err)
 	}
 }
+
+func TestJobInOneMinuteBesideAHeartbeatIsRefused(t *testing.T) {
+	bug := testenv.KnownBug(t, "J62")
+	fn, module := newUpstream(t).function(t, "in one minute beside a heartbeat")
+	fn.RepeatingJobs = nil
+	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
+	if err == nil {
+		warm.Close()
+		bug.Errorf("it was deployed, and a life that begins in that minute would run it")
+	} else if !strings.Contains(err.Error(), "repeating_jobs") {
+		t.Fatal(err)
+	}
+}

@@ -28,8 +28,12 @@ func cachedPrice(t *testing.T, kind string) (s subject, price *atomic.Int32, pai
 			fmt.Fprintf(w, `{"access_token":"%d"}`, time.Now().UnixNano())
 			return
 		}
-		if r.URL.Path == "/settings" {
-			fmt.Fprintf(w, `{"map":{"access_token":"public"},"price":%d}`, price.Load())
+		if format, found := map[string]string{
+			"/settings": `{"map":{"access_token":"public"},"price":%d}`,
+			"/key":      `{"access_token":"%d"}`,
+			"/grant":    `{"access_token":"public","expires_in":60,"price":%d}`,
+		}[r.URL.Path]; found {
+			fmt.Fprintf(w, format, price.Load())
 			return
 		}
 		if price.Load() == 0 {
@@ -183,5 +187,23 @@ func TestWorkThatAFailedRequestLeftHasNoOldData(t *testing.T) {
 	stop(t, clone)
 	if paid := till.takeBuyers(); slices.Contains(paid, "100") {
 		bug.Errorf("the buyer was told %s, and %s were paid", quoted, paid)
+	}
+}
+
+func TestCacheThatLooksLikeATokenGivesNoOldData(t *testing.T) {
+	for _, kind := range []string{"cache of a token", "cache beside a token"} {
+		t.Run(kind, func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J61")
+			s, price, _ := cachedPrice(t, kind)
+			price.Store(200)
+			clone := s.clone(t)
+			if response, _ := wasmtest.Get(clone, "/quote?reload=1"); string(response.Body) == "100" {
+				bug.Errorf("a new life answered with the deploy's data")
+			}
+			eventually(t, "it has reloaded", func() bool {
+				response, _ := wasmtest.Get(clone, "/quote?reload=1")
+				return string(response.Body) == "200"
+			})
+		})
 	}
 }

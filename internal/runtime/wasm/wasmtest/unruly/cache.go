@@ -33,6 +33,17 @@ func fillCache(kind string) {
 			return strings.TrimSuffix(rest, "}")
 		}
 		price = loadPrice()
+	case "cache of a token":
+		loadPrice = func() string {
+			return strings.TrimSuffix(strings.TrimPrefix(read(os.Getenv("URL")+"/key"), `{"access_token":"`), `"}`)
+		}
+		price = loadPrice()
+	case "cache beside a token":
+		loadPrice = func() string {
+			_, rest, _ := strings.Cut(read(os.Getenv("URL")+"/grant"), `"price":`)
+			return strings.TrimSuffix(rest, "}")
+		}
+		price = loadPrice()
 	case "cache on first use":
 		inSample = func() { price = loadPrice() }
 	}

@@ -91,6 +91,10 @@ var dailies = map[string]func(url string){
 		every(24*time.Hour, func() { postAfter(url+"/prices", url) })
 	},
 	"in one minute": func(url string) { inOneMinute(func() { post(url) }) },
+	"in one minute beside a heartbeat": func(url string) {
+		every(time.Minute, func() { post(url + "/alive") })
+		inOneMinute(func() { post(url + "/settle") })
+	},
 	"daily post if any are due": func(url string) {
 		call(url + "/due")
 		every(24*time.Hour, func() { postIfDue(url) })
