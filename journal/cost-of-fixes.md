@@ -14,6 +14,18 @@ on one machine of 32 cores that ran nothing else. Figures are the median, and th
 
 A request may cost about 8% more, but the ranges overlap. An idle voter does cost more, presumably for the probes that now find a stalled one.
 
+## With the later fixes
+
+1cf09d3 against c04a016, in the same way. Every promise was kept in all twelve runs, and no request failed.
+
+| Lost | 1cf09d3 | c04a016 |
+|---|---|---|
+| `onsale-16 --standby on` | 0 in all three | 0 in all three |
+| `burst-16` | 15.5, 15.6 and 17.8% | 14.5, 16.5 and 18.2% |
+
+The third `burst-16` of each was invalid, since the load generator fell behind. In the valid ones the median answer took 4 to 5 ms before, and 8 to 9 ms after, but the host was busier during the latter.
+The checkout of these scenarios does not [collect its garbage](bug-j60-batcher-with-no-timer.md). One with a ticker does, and with a 600 MB heap served about a third as many requests, on a busy machine.
+
 ## Cloned servers
 
 `onsale-16 --standby on`, 1cf09d3 against 6d31f46, in the same way. Every promise was kept in all twelve runs, and what was lost was refused, but for under 1% that came late.
