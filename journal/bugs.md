@@ -278,4 +278,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open)
 - [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
+- [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts

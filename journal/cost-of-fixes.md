@@ -24,7 +24,7 @@ A request may cost about 8% more, but the ranges overlap. An idle voter does cos
 | `burst-16` | 15.5, 15.6 and 17.8% | 14.5, 16.5 and 18.2% |
 
 The third `burst-16` of each was invalid, since the load generator fell behind. In the valid ones the median answer took 4 to 5 ms before, and 8 to 9 ms after, but the host was busier during the latter.
-The checkout of these scenarios does not [collect its garbage](bug-j60-batcher-with-no-timer.md). One with a ticker does, and with a 600 MB heap served about a third as many requests, on a busy machine.
+The checkout of these scenarios does not [collect its garbage](bug-j60-batcher-with-no-timer.md). One with a ticker does, and with a 600 MB heap served about a third as many requests, in one run on a busy machine.
 
 ## Cloned servers
 

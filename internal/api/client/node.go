@@ -68,7 +68,9 @@ func transportFor(token string) http.RoundTripper {
 		DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
 		TLSHandshakeTimeout: time.Minute, // a dial outlives the call that began it
 		MaxIdleConnsPerHost: 4,
-		IdleConnTimeout:     30 * time.Second,
+		// A connection that was dialled for a call which found another has shown no token. The node ends
+		// it after ten seconds, or as it wakes from a longer pause, and with it a call that has just taken it.
+		IdleConnTimeout: 5 * time.Second,
 	}
 	var err error
 	if t.TLSClientConfig, err = identity.APIClientTLS(token); err != nil {
