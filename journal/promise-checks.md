@@ -32,6 +32,13 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 8457937 | `faults`, `churn`, `external`, three at once on four busy cores | 270601 | 124 to 276 | `churn` held. `faults` and `external` **broke P21 and P22**: of 182,014 requests, 54,693 were late and 1,176 ended with a closed connection. The other three scenarios were stopped |
 | 8457937 with [J420](bug-j420-behind-a-catalog-that-is-gone.md)'s second fix | `faults`, `external`, `skew`, `grey`, `grey-external`, one at a time on the same cores | 270601 | 53 to 168 | all held: 175,195 requests, 84 faults, 439 commands |
 | e88e7b2 | all 36, four at a time | 270602 | 9 to 220, median 55 | **broke P21** in `faults`: 37 refused connections, at a node that fencing had powered off and whose fault the checker seems to have closed too soon. That fencing **broke P46,** which the judge excuses near a cut: in `faults` and `external` a node that was selling was powered off 1.5 and 1.0 s after its cut had healed, probably on probes sent before that ([J670](bug-j670-fenced-after-its-cut-healed.md), since fixed). The rest held: 354,431 requests, 269 faults, 746 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records |
+| 97e1421 | all 36, four at a time | 270603 | 24 to 149, median 48 | held: 339,492 requests, 263 faults, 755 commands; all finished, and the judge noticed all 389 spoilt records. An odd seed's random scenarios do not fence; `fence` powered off one dead and one frozen node |
+| 97e1421 | `faults`, `external`, one at a time, to try [J670](bug-j670-fenced-after-its-cut-healed.md)'s fix on the seed that showed it | 270602 | 26 to 149, median 73 | held: 114,236 requests, 80 faults, 235 commands. No node was powered off or reached the last second of probes, so this did not exercise the fix |
+| 97e1421 | `faults`, `external`, `skew`, one at a time | 270604 | 24 to 171, median 46 | the judge passed 170,738 requests, 99 faults and 356 commands, but `external` **broke P46,** which it excuses near a cut: a node that had sold 235 times in its last 2 s was powered off 5.2 s into a cut from all other nodes, 2.8 s before that healed. That is [J7](bug-j7-a-node-that-only-buyers-reach.md), which is open. Earlier J670's probes spared the same node as a cut healed |
+| 97e1421 | `faults`, `external`, four at once | 270606, 270608 | 43 to 171, median 138 | held: 218,646 requests, 136 faults, 505 commands. Four nodes were powered off, each dead or frozen for 5 s or more |
+
+Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
+A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off.
 
 A cluster needs about three cores, and the first run with seed 270601 gave three clusters four, beside builds and the simulator; the checker itself stalled four times. Starvation is taken to be the cause, which the second run fits but does not prove.
 The closed connections that were looked at had been open for 8 to 12 s with no answer. No answer was wrong.
