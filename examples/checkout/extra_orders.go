@@ -1,5 +1,8 @@
 //go:build orders
 
+// This tag adds a database, as a real checkout has. It is off so that benchmarks compare with earlier ones. Turn it on to
+// see what that costs: an on-sale lost 15 to 31%. See journal/scheduler.md in forktree's source.
+
 package main
 
 import (

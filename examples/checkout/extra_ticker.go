@@ -1,5 +1,8 @@
 //go:build ticker
 
+// This tag adds a reload in the background, as a real checkout has. It is off so that benchmarks compare with earlier
+// ones. Turn it on to see what that costs: an on-sale lost nothing. See journal/scheduler.md in forktree's source.
+
 package main
 
 import (

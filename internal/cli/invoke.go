@@ -49,6 +49,8 @@ of 400 or above is a failure.`,
 	flags.StringVar(&o.path, "path", "", "the path and query that the function sees")
 	flags.StringArrayVarP(&o.headers, "header", "H", nil, "a header, as `'Name: value'` (repeatable)")
 	flags.StringVar(&o.node, "node", "", "enter at this node's gateway")
+	// The headers show who answered. They are off so that the body can be piped on; ask for them to debug. It has no
+	// measurement or journal page.
 	flags.BoolVarP(&o.include, "include", "i", false, "print the status and the headers too")
 	flags.DurationVar(&o.wait, "wait", 10*time.Second, "ask again for this long while the request is refused with 429")
 	asJSON := jsonFlag(cmd)

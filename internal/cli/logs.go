@@ -77,9 +77,12 @@ type tail struct {
 func newTail(cmd *cobra.Command, noun string) *tail {
 	t := &tail{noun: noun}
 	flags := cmd.Flags()
+	// Following shows what happens next. It is off so that the command ends; use it to watch a sale. It has no measurement
+	// or journal page.
 	flags.BoolVarP(&t.follow, "follow", "f", false, "go on printing until interrupted")
 	flags.Int32VarP(&t.last, "last", "n", 100, "start with this many of the newest")
 	flags.StringVar(&t.filter.Node, "node", "", "only this node's")
+	// JSON is for scripts, and is off because people read text more easily. It has no measurement or journal page.
 	flags.BoolVar(&t.asJSON, "json", false, "print each "+noun+" as JSON, on a line of its own")
 	return t
 }

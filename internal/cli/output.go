@@ -16,6 +16,7 @@ import (
 )
 
 func jsonFlag(cmd *cobra.Command) *bool {
+	// JSON is for scripts, and is off because people read text more easily. It has no measurement or journal page.
 	return cmd.Flags().Bool("json", false, "print the result as JSON")
 }
 

@@ -49,6 +49,7 @@ func tokenCommand() *cobra.Command {
 	api.Flags().StringVar(&file, "token-file", "", "file that holds the join token (or set "+joinTokenEnv+")")
 	token.AddCommand(api)
 	for _, cmd := range token.Commands() {
+		// JSON is for scripts, and is off because people read text more easily. It has no measurement or journal page.
 		cmd.Flags().BoolVar(&asJSON, "json", false, "print the result as JSON")
 	}
 	return token

@@ -46,6 +46,8 @@ If the cluster exists but some nodes are dead, they are restarted with their dat
 	flags.SortFlags = false
 	flags.IntVar(&o.sites, "sites", 2, "number of sites")
 	flags.IntVar(&o.nodesPerSite, "nodes-per-site", 2, "nodes in each site")
+	// Detaching frees the terminal, for scripts. It is off because the nodes then run until `down`. It has no measurement or
+	// journal page.
 	flags.BoolVar(&o.detach, "detach", false, "return once the cluster is ready, and leave it running")
 	asJSON := jsonFlag(cmd)
 	var limitValues nodeLimits

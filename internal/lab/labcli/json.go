@@ -9,6 +9,7 @@ import (
 
 // withJSON gives a command the --json flag that printIfJSON and forPeople obey.
 func withJSON(cmd *cobra.Command, result string) *cobra.Command {
+	// JSON is for scripts, and is off because people read text more easily. It has no measurement or journal page.
 	cmd.Flags().Bool("json", false, "print "+result+" as JSON, and all else to standard error")
 	return cmd
 }

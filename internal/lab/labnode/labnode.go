@@ -28,6 +28,8 @@ const CrashAtVariable = "FORKTREE_LAB_CRASH_AT"
 const StallAtVariable = "FORKTREE_LAB_STALL_AT"
 
 // Settings are all that the lab tells a node. The zero value changes nothing.
+// Each plants a rival's policy, a fault or a bug, or takes a profile. They gain a product nothing, so only a harness turns
+// them on, for the run that needs them. See journal/rivals.md, journal/faults.md and journal/checker.md.
 type Settings struct {
 	Policy    string                   `json:"policy,omitempty"`
 	ColdStart map[string]time.Duration `json:"cold_start_ns,omitempty"` // by function, for a cold policy

@@ -23,9 +23,13 @@ type Costs struct {
 	Hardware `yaml:",inline"`
 	// With SharedCores the cores are the whole fleet's, as in a bench run. The
 	// load generator then runs on them too.
+	// It is off because a fleet's nodes have cores of their own. Turn it on to predict a bench run; journal/simulator.md has
+	// how close that comes.
 	SharedCores bool `yaml:"shared_cores"`
 	// FleetRun places etcd's voters and picks the busiest parents as package
 	// fleet does, where otherwise it is as in a bench run.
+	// It is off so that a scenario means what it does in a bench run. Turn it on to predict a fleet's: it took one outage's
+	// loss from 43% to 33%, against a real 30.5%. See journal/simulator.md.
 	FleetRun bool `yaml:"fleet_run"`
 	// CrowdedWake is how long a thread waits for a core that four others want.
 	CrowdedWake time.Duration `yaml:"crowded_wake"`
@@ -57,6 +61,8 @@ type Costs struct {
 	Exit      time.Duration `yaml:"exit"`     // from a kill until the right is free
 	PrivateMB float64       `yaml:"private_mb"`
 	// Servers says that the clones are ordinary servers', which nodes fork more sparingly.
+	// That took a simulated Java on-sale's loss from 0.127% to 0.006%. It is off because a Go function's forks are cheap.
+	// Turn it on with a server's costs. See journal/fast-clones.md.
 	Servers bool `yaml:"servers,omitempty"`
 
 	// An image is its heap, OverheadMB of other memory and CodeMB of code. The

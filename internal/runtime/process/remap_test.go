@@ -22,7 +22,9 @@ import (
 
 var (
 	remapClones = flag.Int("remap.clones", 20, "clones that each case of the memory fuzzer tries")
-	remapFor    = flag.Duration("remap.for", 0, "how long each case goes on trying more")
+	// More time tries more clones; the gain was not measured. It is off to keep the suite short. Use it after a change to
+	// the pager. See journal/memory-order.md.
+	remapFor = flag.Duration("remap.for", 0, "how long each case goes on trying more")
 )
 
 // In the first modes clones copy their memory, and in the others they may share it.
