@@ -34,4 +34,7 @@ type Pins struct {
 	Unplaced  int `cbor:",omitempty"` // their nodes are silent, or have no room for them
 	Startable int `cbor:",omitempty"` // their nodes have the room and the image
 	Running   int `cbor:",omitempty"` // they are ready, and will last
+	// Beyond are ready on named nodes above their shares, and Occupied is the named nodes
+	// that have any. Both count only lasting instances of nodes that have heard of the hold.
+	Beyond, Occupied int `cbor:",omitempty"`
 }

@@ -166,6 +166,8 @@ type Outlook struct {
 	Awaiting bool `cbor:",omitempty"`
 	// NoSpare says that the minimum's instances use every right, so none can go to a node that the hold names.
 	NoSpare bool `cbor:",omitempty"`
+	// Uneven are ready on named nodes above their shares, and count for the hold where NoSpare keeps them there.
+	Uneven int `cbor:",omitempty"`
 	// NoCopy says that none of those nodes has an image to fork or to send.
 	NoCopy bool `cbor:",omitempty"`
 	// Unservable says that for some time they have had no instance, and have

@@ -49,12 +49,14 @@ func (w *Watch) Check(now time.Duration, o Outlook) (end Ending, ended bool) {
 		return end, false // their nodes will soon confirm them, or be missed
 	case o.HoldOrder > w.Hold.Order:
 		end.Failure = "a newer scale request replaced this one"
+	case full && o.NoSpare && confirmed+o.Uneven >= wanted:
+		end.Ready = confirmed + o.Uneven
 	case full && o.FleetRoom <= o.FleetHeld && o.FleetRoom < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("the reachable nodes have room for only %d instances", o.FleetRoom)
 	case full && o.FleetHeld < min(wanted, w.Quota):
 		end.Failure = fmt.Sprintf("%d of the quota's %d rights are stranded on unreachable nodes; bring those back, or remove them", w.Quota-o.FleetHeld, w.Quota)
 	case full && o.NoSpare:
-		end.Failure = "the function's `min` uses every right within reach on other nodes; raise the quota, or name no nodes"
+		end.Failure = "the function's `min` uses every right within reach, so none is spare to move an instance to a named node that lacks one; raise the quota, or name no nodes"
 	case now < w.Deadline:
 		return end, false
 	case !seen:

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -160,4 +161,47 @@ func pinUnderLoad(t *testing.T, r *rand.Rand) (flaw string) {
 	}
 	w.advance(w.now + 5*time.Second)
 	return flaw
+}
+
+// A minimum fills the quota, so none of its instances can move. A request for the same
+// total names every node, while the minimum's instances start or long after.
+func TestRequestThatNamesEveryNodeIsMetByAMinimumThatFillsTheQuota(t *testing.T) {
+	for _, sites := range []string{"[4]", "[3]", "[2, 2]"} {
+		for _, quota := range []int{4, 8, 11} {
+			for _, delay := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond, 5 * time.Second} {
+				t.Run(fmt.Sprint(sites, quota, delay), func(t *testing.T) {
+					t.Parallel()
+					w := sale{sites: sites, quota: quota, start: "instances: 0, where: spread", calm: 1, peak: 1}.world(t)
+					if err := w.play(t.Context()); err != nil {
+						t.Fatal(err)
+					}
+					request := &scaleRequest{fn: w.functions[0], instances: quota}
+					request.fn.record.Min = quota
+					w.notifyAll()
+					w.advance(w.now + delay)
+					for _, m := range slices.Backward(w.machines) {
+						request.nodes = append(request.nodes, m.name)
+					}
+					counts := func() (each []int, total int) {
+						for _, m := range w.machines {
+							each, total = append(each, m.node.deployments[0].ready), total+m.node.deployments[0].ready
+						}
+						return each, total
+					}
+					request.done = func(_ int, failure string) {
+						if each, total := counts(); failure != "" || total != quota || slices.Contains(each, 0) {
+							t.Errorf("the request ended with %v ready: %q", each, failure)
+						}
+					}
+					w.scale(request, forGood)
+					for most, until := 0, w.now+30*time.Second; w.now < until; w.advance(w.now + 5*time.Millisecond) {
+						_, total := counts()
+						if most = max(most, total); total < most {
+							t.Fatalf("%d were ready, and then only %d", most, total)
+						}
+					}
+				})
+			}
+		}
+	}
 }

@@ -25,6 +25,8 @@ type function struct {
 	floorTotal     int
 	floorMetAt     time.Duration // or when floorTotal was set
 	awaitingSince  time.Duration // the floor has been short, with images on their way
+	pinnedOrder    int64         // of the latest hold that names nodes
+	pinnedAt       time.Duration // when that was first seen
 }
 
 // A census is one function in the whole fleet during one step.

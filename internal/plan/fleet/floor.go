@@ -16,7 +16,7 @@ import (
 func (c *census) divideFloor(hold plan.Hold) {
 	overdue := c.imagesOverdue(hold)
 	if pins := hold.Pinned(func(string) bool { return true }); pins != nil {
-		c.dividePins(pins)
+		c.dividePins(hold, pins)
 		return
 	}
 	total := min(c.fn.Floor(hold), c.outlook.FleetHeld)

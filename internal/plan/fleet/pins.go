@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/share"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
@@ -12,15 +13,21 @@ import (
 // nodes have room for. Whatever part of the function's minimum they do not run goes
 // anywhere: where instances run, then where rights lie, then by room. It yields only
 // the rights that a named node could use at once, and none that its ready instances use.
-func (c *census) dividePins(pins map[string]int) {
+func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 	bySite := map[string]int{}
 	for node, count := range pins {
 		bySite[c.Fleet.SiteOf(node)] += count
 	}
+	if c.pinnedOrder != hold.Order {
+		c.pinnedOrder, c.pinnedAt = hold.Order, c.Now
+	}
+	// A right that a minimum which fills the quota uses elsewhere never comes back. So what
+	// it still lacks waits for the named nodes' images, as long as it would for any others.
+	patient := c.fn.Min >= c.fn.Quota && c.Now <= c.pinnedAt+tuning.ImagePatience
 	running, startable, unnamed := 0, 0, 0
 	for _, s := range c.counted {
 		s.plan.Outlook.Floor = max(0, bySite[s.name]-s.Pins.Unplaced)
-		running, startable, unnamed = running+s.Pins.Running, startable+s.Pins.Startable, unnamed+s.unnamed()
+		running, startable, unnamed = running+s.Pins.Running, startable+max(s.Pins.Startable, s.plan.Outlook.Floor*btoi(patient)), unnamed+s.unnamed()
 	}
 	rest := min(min(c.fn.Min, c.fn.Quota)-running, max(unnamed, c.outlook.FleetHeld-startable))
 	if rest <= 0 {
@@ -46,12 +53,25 @@ func (c *census) dividePins(pins map[string]int) {
 	}
 	spare := max(0, c.outlook.FleetHeld-running-rest)
 	admitPins(sites, spare)
+	uneven := c.uneven(hold, len(pins))
 	for _, s := range sites {
-		s.plan.Outlook.NoSpare = spare == 0 && unnamed >= rest
+		s.plan.Outlook.NoSpare, s.plan.Outlook.Uneven = spare == 0 && unnamed >= rest, uneven
 		if s.plan.Outlook.Floor += s.plan.Unpinned; s.plan.Unpinned > 0 {
 			s.plan.Prepare = int(tuning.FloorHeadroom * float64(s.plan.Outlook.Floor))
 		}
 	}
+}
+
+// uneven is the instances above their nodes' shares that may count for the hold. None may
+// while a named node has no instance. Nor may they if a window could be what keeps them,
+// since they would move when it closes, and the total would dip.
+func (c *census) uneven(hold plan.Hold, named int) (beyond int) {
+	for _, s := range c.counted {
+		if s.HoldOrder >= hold.Order {
+			beyond, named = beyond+s.Pins.Beyond, named-s.Pins.Occupied
+		}
+	}
+	return beyond * btoi(named == 0 && c.fn.Scheduled < hold.Instances)
 }
 
 // unnamed is the site's lasting instances that the hold does not name.

@@ -111,6 +111,8 @@ func (s *survey) leastHolders(importing bool) (int, string) {
 	switch {
 	case s.hold.Mode != "" && s.pins == nil && s.plan.Outlook.Floor > 0:
 		return s.plan.Outlook.Floor, "a scale request with a mode is spread as widely as it can be"
+	case s.fullMinimumHolders() > 1:
+		return s.fullMinimumHolders(), "the minimum fills the quota, so its instances cannot move later"
 	case s.needsSecondHolder():
 		return 2, "one node would run the whole quota, and stop the function by dying"
 	case importing && s.fn.EverySite:

@@ -27,6 +27,9 @@ func (s *survey) sumPins() (sum plan.Pins) {
 		sum.Unplaced -= placed
 		sum.Startable += s.startable(n)
 		sum.Running += min(placed, n.lasting())
+		if settled := n.lasting() - n.Outgoing; s.pins[n.Name] > 0 && settled > 0 && n.NodeReport.HoldOrder >= s.hold.Order && !s.Doubtful {
+			sum.Beyond, sum.Occupied = sum.Beyond+max(0, settled-s.pins[n.Name]), sum.Occupied+1
+		}
 	}
 	return sum
 }

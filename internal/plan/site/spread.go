@@ -28,3 +28,13 @@ func (s *survey) needsSecondHolder() bool {
 	most := s.fn.AllButOne(s.hold, false)
 	return s.policy.Automatic() && most > 0 && wanted > most
 }
+
+// fullMinimumHolders is how many nodes the site's part of a minimum that fills the quota should
+// start on. No right will be spare to move an instance, so each is to run a quarter at most.
+func (s *survey) fullMinimumHolders() int {
+	floor, quarter := s.plan.Outlook.Floor, max(1, (s.fn.Quota+3)/4)
+	if !s.policy.Automatic() || s.fn.Min < s.fn.Quota || s.pins != nil || s.total(func(n *surveyed) int { return n.Live }) >= floor {
+		return 0
+	}
+	return (floor + quarter - 1) / quarter
+}
