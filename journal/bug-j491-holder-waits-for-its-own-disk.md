@@ -1,4 +1,4 @@
-# J491: a node waited for its own hung disk, though another held the image (open in part)
+# J491: a node waited for its own hung disk, though another held the image
 
 **How it showed.** Reads of one holder's stored copies were made to wait (fanotify), and the function was rolled back to a revision that was only on disks. The rollback failed after 30 s, and a `scale` to the quota ended one short,
 because the planner kept a place for that node's image. The other holder was sound throughout.
@@ -16,5 +16,9 @@ Once the reads end it is verified and counts again: it may be the only one. The 
 
 **Second reading.** Read: the reads that are left behind cannot write into an image that was given up or overwritten, and any read that ends resets the count, so a large image on a slow disk is not given up. The package ran three times under `-race`. No throttled disk was tried.
 
-**Open.** That limit was run. Publishing is not affected: a node with a hung disk confirmed no copy. But a disk that hangs later hangs the regular check too, so its copy goes on counting
-and, by reading, is not rebuilt, as a rotten one would be (`TestCopyWhoseCheckHangsStopsCounting`, an expected failure). There was no time to put that check under the same watch.
+**The regular check.** That limit was run by a reviewer of the fix. Publishing is not affected: a node with a hung disk confirmed no copy. But a disk that hung later hung the regular check too, so its copy went on counting and was not rebuilt, as a rotten one would be.
+Now a check that has had no answer from the disk for 5 s stops the copy from counting (`checkCopy`). The other listed node then finds it lacking, and after 30 s makes one elsewhere (`TestNodeWhoseDiskHangsHoldsUpNoRepair`).
+The check is not left behind as a load is: it begins with a sync, which a busy disk may take long over every time, and such a copy would then never count. It counts again when a check succeeds.
+`TestCopyWhoseCheckHangsStopsCounting` failed without this. No real disk was made to hang for it.
+
+A disk that stalls for over 35 s during a check costs a needless copy. One that hangs while nothing reads it is noticed at the next check, six hours apart on average, just as rot is.

@@ -250,7 +250,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J475](bug-j475-puma-kills-its-workers.md): Puma killed all its workers in a clone of a snapshot older than a minute
 - [J476](bug-j476-other-pools-chores.md): the chores of other pools under TLS are refused (open)
 - [J490](bug-j490-hung-disk-holds-a-deploy.md): one node's hung disk held up other nodes' deploys and repairs
-- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image (open in part)
+- [J491](bug-j491-holder-waits-for-its-own-disk.md): a node waited for its own hung disk, though another held the image
 - [J492](bug-j492-unread-log-stops-a-node.md): a node stopped planning, or died, when its log was not read
 - [J493](bug-j493-rotation-stuck-on-one-node.md): a server kept a replaced secret while one node could not publish
 - [J494](bug-j494-secret-file-not-replaced.md): clones answered with a former secret after `secret set` had succeeded

@@ -93,3 +93,34 @@ func (d *Depot) setAside(c *storedCopy, ended <-chan error) {
 		_ = d.Verify(c.id) // it logs what is bad
 	}()
 }
+
+// checkCopy verifies a stored copy. If the disk hangs, the copy stops counting, so that its
+// keepers make another. The check goes on waiting, since the disk may only be slow.
+func (d *Depot) checkCopy(ctx context.Context, c *storedCopy) error {
+	var steps atomic.Int64
+	var watching sync.WaitGroup
+	ended := make(chan struct{})
+	defer watching.Wait()
+	defer close(ended)
+	watching.Go(func() {
+		looks := time.NewTicker(diskLook)
+		defer looks.Stop()
+		for stuck, last := 0, int64(0); stuck < hungLooks; {
+			select {
+			case <-ended:
+				return
+			case <-looks.C:
+			}
+			now := steps.Load()
+			if stuck++; now != last {
+				stuck, last = 0, now
+			}
+		}
+		d.mu.Lock()
+		c.hung = true
+		d.mu.Unlock()
+		d.config.Log.Warn("a stored copy does not count until its check ends", "snapshot", c.id.Short(), "err", errDiskHung)
+		d.config.Changed()
+	})
+	return d.store.VerifyInSteps(ctx, c.id, func() { steps.Add(1) })
+}

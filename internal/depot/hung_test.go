@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // hangDisk makes whoever opens the node's stored copy wait, as a pipe with no writer does.
@@ -57,7 +55,6 @@ func TestOnlyCopyCountsAgainOnceItsDiskWakes(t *testing.T) {
 
 func TestCopyWhoseCheckHangsStopsCounting(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J491")
 	f := newFleet(t, "a1")
 	n := f.publisher("a1")
 	var checking sync.WaitGroup
@@ -67,8 +64,10 @@ func TestCopyWhoseCheckHangsStopsCounting(t *testing.T) {
 	checking.Go(func() { _ = n.Verify(f.manifest.ID()) })
 	for range 2 * hungLooks {
 		if time.Sleep(diskLook); len(n.Stored()) == 0 {
+			wake()
+			eventually(t, "the copy counts again", func() bool { return len(n.Stored()) == 1 })
 			return
 		}
 	}
-	bug.Errorf("a copy that cannot be read counts as stored")
+	t.Error("a copy that cannot be read counts as stored")
 }

@@ -23,6 +23,8 @@ type storedCopy struct {
 	// verified is false for a file from before a restart, until all of it has
 	// been read. It may be served meanwhile, as each chunk is checked anyway.
 	verified bool
+	// hung is set from when a check of it stops making progress until one succeeds.
+	hung bool
 }
 
 func (d *Depot) openStore() (err error) {
@@ -256,7 +258,7 @@ func (d *Depot) lockCopy(ctx context.Context, id snapshot.ID) (unlock func(), er
 }
 
 // Stored lists the snapshots that have a synced copy on this node's disk which
-// was verified since the node started, and not found bad since.
+// was verified since the node started, and not found bad or hung since.
 func (d *Depot) Stored() []snapshot.ID { return d.listCopies(true) }
 
 // Verifying lists the copies from before a restart that are still being read.
@@ -274,7 +276,7 @@ func (d *Depot) listCopies(verified bool) []snapshot.ID {
 	defer d.mu.Unlock()
 	var ids []snapshot.ID
 	for id, c := range d.copies {
-		if c.verified == verified {
+		if c.verified == verified && !c.hung {
 			ids = append(ids, id)
 		}
 	}
@@ -292,13 +294,13 @@ func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
 	if c == nil {
 		return ErrNotStored
 	}
-	if err := d.store.Verify(ctx, id); err != nil {
+	if err := d.checkCopy(ctx, c); err != nil {
 		d.condemn(c, err)
 		return err
 	}
 	d.mu.Lock()
-	news := !c.verified
-	c.verified = true
+	news := !c.verified || c.hung
+	c.verified, c.hung = true, false
 	d.mu.Unlock()
 	if news {
 		d.config.Changed()

@@ -183,8 +183,11 @@ func (f *File) WithChunk(i int, use func(Chunk) error) error {
 }
 
 // Verify reads and checks every chunk.
-func (f *File) Verify(ctx context.Context) error {
+func (f *File) Verify(ctx context.Context) error { return f.verify(ctx, func() {}) }
+
+func (f *File) verify(ctx context.Context, step func()) error {
 	return inParallel(ctx, len(f.order), func(k int) error {
+		defer step()
 		return f.WithChunk(f.order[k], func(Chunk) error { return nil })
 	})
 }

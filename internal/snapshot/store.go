@@ -88,16 +88,20 @@ func (s *Store) OpenDamaged(id ID) (*File, error) { return openFile(s.Path(id), 
 
 // Verify checks all of a copy as the disk has it. The page cache would go on showing
 // what was written, whatever has become of it since.
-func (s *Store) Verify(ctx context.Context, id ID) error {
+func (s *Store) Verify(ctx context.Context, id ID) error { return s.VerifyInSteps(ctx, id, func() {}) }
+
+// VerifyInSteps is Verify that calls step, from several goroutines, whenever the disk has answered.
+func (s *Store) VerifyInSteps(ctx context.Context, id ID, step func()) error {
 	if err := evict(s.Path(id)); err != nil {
 		return err
 	}
+	step()
 	file, err := s.Open(id)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	return file.Verify(ctx)
+	return file.verify(ctx, step)
 }
 
 // evict drops a file from the page cache. It syncs it first, since dirty pages
