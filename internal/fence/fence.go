@@ -200,14 +200,15 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
 	asking, cancel := context.WithTimeout(ctx, catalogPatience)
 	defer cancel()
 	incarnation, err := w.Catalog.Incarnation(asking, d.Node)
+	// An answer ends the node's silence, whatever etcd has said.
+	if stopLooking(nil); context.Cause(looking) == errBack {
+		return errBack
+	}
 	if err != nil {
 		return err
 	}
 	if _, listed = w.Catalog.View().Member(d.Node); !listed || incarnation != d.Incarnation {
 		return errMovedOn
-	}
-	if stopLooking(nil); context.Cause(looking) == errBack {
-		return errBack
 	}
 	w.Log.Warn("running the fencing command", "on", d.Node, "to", d.Action, "rights", d.Rights)
 	if err := w.run(ctx, d.Action, member); err != nil {

@@ -66,3 +66,23 @@ func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
 		})
 	}
 }
+
+// Only errBack starts the node's silence again.
+func TestNodeThatIsBackIsHeardThoughEtcdFails(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(gateway.Close)
+	nodes := catalogtest.Start(t,
+		catalog.Member{Name: "voter", Site: "oslo"},
+		catalog.Member{Name: "lead", Site: "oslo"},
+		catalog.Member{Name: "suspect", Site: "oslo", GatewayURL: gateway.URL})
+	lead := nodes[1]
+	nodes[0].Catalog.Close()
+
+	w := &watcher{Config: Config{
+		Commands: Commands{PowerOff: "/bin/false"},
+		Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
+	}}
+	if err := w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect"}, Action: fencing.PowerOff}); err != errBack {
+		t.Errorf("fencing ended with %v", err)
+	}
+}
