@@ -280,3 +280,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
 - [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
+- [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
+- [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered

@@ -22,7 +22,8 @@ The command ends within 30 s, even if the node that took the request dies, and
 fails if the total was not reached. Above the quota it fills the quota.
 
 Instances of the function's min move to the nodes of --nodes only through a
-spare right, so the request fails if min uses the whole quota elsewhere.`,
+spare right, so the request fails if min uses the whole quota, unless the total
+runs on those nodes already, with an instance on each.`,
 		Example: `  forktree scale checkout 12
   forktree scale checkout 12 --mode lazy --hold 1h
   forktree scale checkout 2 --nodes s0-n1,s1-n1`,
