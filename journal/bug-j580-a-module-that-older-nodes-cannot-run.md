@@ -9,3 +9,5 @@
 **Cost.** No deploy or refresh during this upgrade either, even of a module without that import. A node that goes back to 6c59824 cannot run a module that has it.
 
 **Test.** `TestPublishIsRefusedWhileAMemberCannotRunTheSDKsModules` failed before.
+
+**Second reading.** A tester ran three nodes, one at 6c59824. A deploy was refused while that one ran, while it was dead, and after it had gone back to the old version, as a refresh then was too. It passed once the node was upgraded. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestDeadlineIsCountedOnlyIfSomethingWaitsForIt`, seen to fail.
 
 **Cost.** None measured. A context whose child was forgotten too still counts.
+
+**Second reading.** A tester ended lives on a cluster while work hung on a context's deadline in eight ways: a receive, a `select`, `AfterFunc`, a child, a receive after a sleep or after a call, and polling by sleeps or by a ticker. Each did its work once. Nothing was found.

@@ -9,3 +9,5 @@
 **Tests.** `TestCallThatNamesItsInstanceIsTheSameInEachRound` and `TestStatementThatEachClonePreparesOnceMakesNoIDOfAChanceMatch`, both seen to fail.
 
 **Cost.** Exactly two repeated ids in ten now warn only if one alone has 64 random bits. A life that ends before its first push still logs it as cut off, which is J111.
+
+**Second reading.** A tester ran it on a cluster. A push whose URL has the host's name gets no such warning, and ids from a seeded generator are still refused. One find: a URL with `os.Getpid()` still got the warning, since each round of a trial drew another. ksuid's part was only read.

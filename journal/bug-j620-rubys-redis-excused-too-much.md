@@ -9,3 +9,5 @@
 **Test.** `TestRubysRedisClientVouchesForItsOwnConnections`, with redis 4.8. Version 6.0 was run from its source on a cluster, under TLS and Puma's workers.
 
 **Cost.** One more method call for each command. Hosts that share a port share a verdict.
+
+**Second reading.** A tester ran redis 4.8 on a cluster: under TLS with Puma's preloaded workers, `select` and Rails' cache store, and in the clear with `reconnect_attempts: 0`. Clones answered rightly when their first command was a `watch`, a pipeline or a blocking pop. Nothing was found.

@@ -9,3 +9,5 @@
 **Test.** `TestActiveRecordVouchesForItsOwnConnections`, against MariaDB. A lock, and a bare connection beside the pool, are still refused.
 
 **Cost.** Trilogy is not watched, and still needs `checked_connections`.
+
+**Second reading.** A tester ran it on a cluster, with one find, which the fix caused. Locks were looked for only on port 3306, but the agent's note excuses any port. So on another, a server that held `GET_LOCK` deployed, and both clones said that they led while nobody had the lock. Before the fix it was refused.

@@ -9,3 +9,5 @@
 **Test.** `TestPoolsChoresUnderTLSNeedNoExcuse`, with a pool of prices and with DBCP. The Redis clients were not run.
 
 **Cost.** A program's own pool of connections is refused again, as in [J476](bug-j476-other-pools-chores.md).
+
+**Second reading.** A tester ran it on a cluster. DBCP under TLS, with pooled statements and idle checks, deploys beside a pool of the program's own that calls nobody, and is refused beside one that reloads through it. Nothing was found. The Redis clients were again not run.

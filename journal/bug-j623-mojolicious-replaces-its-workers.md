@@ -9,3 +9,5 @@
 **Test.** `TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang`. On a cluster, the prefork server with Mojo::Pg under TLS deploys with no extra line.
 
 **Cost.** It relies on the manager's private `_wait`. Without that method, nothing is changed.
+
+**Second reading.** A tester ran the prefork server under `perl -w`, and Hypnotoad, on a cluster. Clones of snapshots that were several times older than the heartbeat's limit kept the parent's workers. Nothing was found.

@@ -7,3 +7,5 @@
 **Fix.** The comparison leaves those names out. Both versions then deployed, and their clones answered.
 
 **Test.** `TestNameOfAPreparedStatementIsNoOwner`.
+
+**Second reading.** A tester ran SQLAlchemy 1.4 with asyncpg on a cluster, with a streamed result too. It deploys and answers, and an id from start-up that is sent as a parameter is still refused. Nothing was found.

@@ -10,3 +10,5 @@ The client kept it for 30 s, and does not repeat a `POST`. In both failures the 
 **Test.** `TestCallToANodeThatWakesIsNotLostOnASpareConnection` failed 6 of 6 runs without the fix, once with that very error, and passed 6 of 6 with it.
 
 **Cost.** One more handshake for a command that has been silent for 5 s.
+
+**Second reading.** Read, and tried once on a cluster: a `scale` sent to a node that had been frozen for 12 s, and one after it woke, succeeded, and `logs -f` went on. No spare connection was provoked. Nothing was found.
