@@ -97,9 +97,14 @@ func (a *account) end(moved int, err error) {
 		a.setShed(false)
 		a.SetDeadline(a.deadline)
 	}
+	wrote := a.blocked == unix.POLLOUT && err == nil && !a.shed
 	if a.blocked, a.moved = 0, a.moved+moved; a.credit > 0 {
-		now := time.Now()
-		a.since = now.Add(min(a.since.Sub(now)+time.Duration(moved)*time.Second/steadyRate, a.credit))
+		now, earned := time.Now(), time.Duration(moved)*time.Second/steadyRate
+		a.since = now.Add(min(a.since.Sub(now)+earned, a.credit))
+		if wrote { // the function has run, so a steady reader gets all the time that it needs
+			a.deadline = now.Add(min(a.deadline.Sub(now)+earned, writeTimeout))
+			a.SetDeadline(a.deadline)
+		}
 	} else if a.moved >= progressBytes {
 		a.since, a.moved = time.Now(), 0
 	}

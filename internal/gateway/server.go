@@ -21,7 +21,7 @@ import (
 
 const (
 	readTimeout  = 10 * time.Second // for a whole request, and for a new connection's first byte
-	writeTimeout = 30 * time.Second
+	writeTimeout = 30 * time.Second // how far a reader may fall behind steadyRate
 	idleTimeout  = 10 * time.Minute // load balancers keep connections for a spike
 
 	// drainGrace lets a request that is already on its way reach a stopping node.

@@ -332,3 +332,20 @@ type piped struct{ net.Conn }
 
 func (piped) Await() error      { return nil }
 func (piped) CloseWrite() error { return nil }
+
+func TestSteadyReaderGetsAnAnswerThatTakesLongerThanTheWriteTimeout(t *testing.T) {
+	t.Parallel()
+	c := callFrom(t, newPrinter(t, Options{Memory: 4 << 20}).Server, 0, getOf("/large"))
+	c.SetDeadline(time.Now().Add(5 * time.Minute))
+	response, err := http.ReadResponse(c.in, nil)
+	// At this pace more is left at the timeout than the kernel holds.
+	for began := time.Now(); err == nil && time.Since(began) < writeTimeout+2*time.Second; time.Sleep(time.Second) {
+		_, err = io.CopyN(io.Discard, response.Body, steadyRate+1<<10)
+	}
+	if err == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	}
+	if err != nil {
+		t.Errorf("a steady reader got %v", err)
+	}
+}

@@ -1,0 +1,11 @@
+# J770: a buyer who read a large answer steadily was reset after 30 s
+
+**How it showed.** On an idle node, an answer of 1 MB that was read at 16 or 24 KiB a second ended in a reset, after the function had run. Found by a tester of the clients.
+
+**Cause.** One deadline covered the whole answer. [E4](bug-e4-steady-readers-cut-off.md)'s credit only kept the reader from being shed.
+
+**Fix.** What a reader takes moves the deadline on, at 8 KiB a second, to at most 30 s ahead.
+
+**Test.** `TestSteadyReaderGetsAnAnswerThatTakesLongerThanTheWriteTimeout`. The case that first showed it was run again on real nodes, and passed.
+
+**Cost.** A slow reader holds its answer's memory for longer: about two minutes for 1 MB. A request must still arrive within 10 s, since it has not run and its 408 says so.
