@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"strings"
 	"testing"
 
@@ -55,4 +56,19 @@ func TestExamplesUseRealCommandsAndFlags(t *testing.T) {
 		}
 	}
 	check(root)
+}
+
+func TestInterruptedCommandSaysThatItMayHaveTakenEffect(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	root := newRoot()
+	root.AddCommand(&cobra.Command{Use: "change", RunE: func(*cobra.Command, []string) error {
+		interrupt()
+		return ctx.Err()
+	}})
+	var said strings.Builder
+	root.SetErr(&said)
+	root.SetArgs([]string{"change"})
+	if status := execute(ctx, root); status != exitInterrupted || !strings.Contains(said.String(), "may have been made") {
+		t.Errorf("it exits with %d, and says %q", status, &said)
+	}
 }

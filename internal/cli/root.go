@@ -100,7 +100,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		root.PrintErrf("forktree: %v\nUsage: %s\nRun `%s --help` for more.\n", err, cmd.UseLine(), cmd.CommandPath())
 		return exitUsage
 	case ctx.Err() != nil:
-		root.PrintErrln("forktree: interrupted")
+		root.PrintErrln("forktree: interrupted. That undoes nothing: any change that was sent, such as a new snapshot, may have been made or may yet be.")
 		return exitInterrupted
 	default:
 		root.PrintErrln("forktree:", explainError(err))
