@@ -43,6 +43,9 @@ type Config struct {
 	Publisher  *publish.Publisher
 	Peers      *Peers
 	Metrics    http.Handler
+	// Hosts and Domain are as in gateway.Hosts.
+	Hosts  map[string]string
+	Domain string
 	// Token is the API token that the control port demands.
 	Token string
 	// Dashboard serves the dashboard's page.

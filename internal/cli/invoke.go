@@ -7,13 +7,15 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptrace"
+	"net/url"
 	"os"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +38,8 @@ func invokeCommand() *cobra.Command {
 		Short: "Send a function one request and print its answer",
 		Long: `Send a function one request through a node's gateway, and print the answer.
 The request is the manifest's sample, with whatever parts you replace. A status
-of 400 or above is a failure.`,
+of 400 or above is a failure. With --json, a body that is not UTF-8 is exact
+only in body_base64.`,
 		Example: `  forktree invoke checkout
   forktree invoke checkout --data @order.json --include
   forktree invoke checkout --node s1-n0 --json`,
@@ -65,18 +68,30 @@ of 400 or above is a failure.`,
 		if err != nil {
 			return err
 		}
-		request, err := sampleRequest(cmd.Context(), cluster, args[0])
+		specs, err := manifests(cmd.Context(), cluster)
 		if err != nil {
 			return err
 		}
+		fn, deployed := specs[args[0]]
+		if !deployed {
+			return noSuchFunction(args[0])
+		}
+		request := fn.Sample
 		if err := o.override(cmd, &request); err != nil {
 			return err
 		}
-		gateway, err := findGateway(cmd.Context(), cluster, o.node)
+		members, err := cluster.Members(cmd.Context())
 		if err != nil {
 			return err
 		}
-		response, body, err := send(cmd.Context(), gateway+"/function/"+args[0], request, o.wait)
+		gateway, err := findGateway(members, o.node)
+		if err != nil {
+			return err
+		}
+		if request.Path, err = addressTo(args[0], request, gateway, members, specs); err != nil {
+			return err
+		}
+		response, body, err := send(cmd.Context(), gateway, request, o.wait)
 		if err != nil {
 			return err
 		}
@@ -91,18 +106,41 @@ of 400 or above is a failure.`,
 	return cmd
 }
 
-func sampleRequest(ctx context.Context, cluster *client.Client, name string) (manifest.Request, error) {
+func manifests(ctx context.Context, cluster *client.Client) (map[string]manifest.Function, error) {
 	functions, err := cluster.Functions(ctx)
 	if err != nil {
-		return manifest.Request{}, err
+		return nil, err
 	}
-	i := slices.IndexFunc(functions, func(f *apiv1.Function) bool { return f.Name == name })
-	if i < 0 {
-		return manifest.Request{}, noSuchFunction(name)
+	specs := map[string]manifest.Function{}
+	for _, f := range functions {
+		var fn manifest.Function
+		if err := json.Unmarshal(f.ManifestJson, &fn); err != nil {
+			return nil, err
+		}
+		specs[f.Name] = fn
 	}
-	var fn manifest.Function
-	err = json.Unmarshal(functions[i].ManifestJson, &fn)
-	return fn.Sample, err
+	return specs, nil
+}
+
+// addressTo returns the URI that brings a request to the function. A gateway goes by the request's Host too.
+func addressTo(function string, request manifest.Request, gatewayURL string, node *apiv1.MembersResponse, specs map[string]manifest.Function) (string, error) {
+	own, err := url.Parse(gatewayURL)
+	if err != nil {
+		return "", err
+	}
+	hosts := gateway.Hosts{Functions: map[string]string{}, Domain: node.Domain, Own: own.Hostname()}
+	for name, fn := range specs {
+		for _, host := range fn.Hosts {
+			hosts.Functions[host] = name
+		}
+	}
+	maps.Copy(hosts.Functions, node.Hosts)
+	host := cmp.Or(request.Header.Get("Host"), own.Host)
+	uri, ok := hosts.URI(host, function, request.Path)
+	if !ok {
+		return "", fmt.Errorf("the host %s is not %s's, but another function's; name another with --header 'Host: NAME'", host, function)
+	}
+	return uri, nil
 }
 
 func (o invokeOptions) override(cmd *cobra.Command, request *manifest.Request) error {
@@ -121,13 +159,15 @@ func (o invokeOptions) override(cmd *cobra.Command, request *manifest.Request) e
 	if request.Header == nil {
 		request.Header = http.Header{}
 	}
+	given := http.Header{}
 	for _, header := range o.headers {
 		name, value, ok := strings.Cut(header, ":")
 		if !ok {
 			return usagef("--header takes 'Name: value', not %q", header)
 		}
-		request.Header.Set(name, strings.TrimSpace(value))
+		given.Add(name, strings.TrimSpace(value))
 	}
+	maps.Copy(request.Header, given)
 	return nil
 }
 
@@ -143,11 +183,7 @@ func readData(data string, stdin io.Reader) ([]byte, error) {
 }
 
 // findGateway defaults to a node that has just shown itself alive.
-func findGateway(ctx context.Context, cluster *client.Client, node string) (string, error) {
-	response, err := cluster.Members(ctx)
-	if err != nil {
-		return "", err
-	}
+func findGateway(response *apiv1.MembersResponse, node string) (string, error) {
 	node = cmp.Or(node, response.AnsweredBy)
 	for _, member := range response.Members {
 		if member.Name == node {
@@ -159,21 +195,21 @@ func findGateway(ctx context.Context, cluster *client.Client, node string) (stri
 
 // send repeats only what the platform refused, since that never ran. A 429
 // that names an instance is the function's own answer.
-func send(ctx context.Context, functionURL string, request manifest.Request, wait time.Duration) (*http.Response, []byte, error) {
+func send(ctx context.Context, gatewayURL string, request manifest.Request, wait time.Duration) (*http.Response, []byte, error) {
 	transport := &http.Transport{ResponseHeaderTimeout: 5 * time.Minute, DisableKeepAlives: true}
 	for giveUp := time.Now().Add(wait); ; time.Sleep(250 * time.Millisecond) {
 		var connected atomic.Bool
 		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-		outgoing, err := http.NewRequestWithContext(traced, request.Method, functionURL+request.Path, strings.NewReader(request.Body))
+		outgoing, err := http.NewRequestWithContext(traced, request.Method, gatewayURL+request.Path, strings.NewReader(request.Body))
 		if err != nil {
 			return nil, nil, usageError{err}
 		}
-		outgoing.Header = request.Header
+		outgoing.Header, outgoing.Host = request.Header, cmp.Or(request.Header.Get("Host"), outgoing.Host)
 		response, err := transport.RoundTrip(outgoing)
 		if err != nil && !connected.Load() {
-			return nil, nil, fmt.Errorf("no connection to %s, so the request was not sent: %w", functionURL, err)
+			return nil, nil, fmt.Errorf("no connection to %s, so the request was not sent: %w", gatewayURL, err)
 		} else if err != nil {
-			return nil, nil, fmt.Errorf("no answer from %s, and the function may have run: %w", functionURL, err)
+			return nil, nil, fmt.Errorf("no answer from %s, and the function may have run: %w", gatewayURL, err)
 		}
 		body, err := io.ReadAll(response.Body)
 		response.Body.Close()
@@ -186,7 +222,11 @@ func send(ctx context.Context, functionURL string, request manifest.Request, wai
 
 func printResponse(w io.Writer, response *http.Response, body []byte, include, asJSON bool) error {
 	if asJSON {
-		return printJSON(w, map[string]any{"status": response.StatusCode, "header": response.Header, "body": string(body)})
+		answer := map[string]any{"status": response.StatusCode, "header": response.Header, "body": string(body)}
+		if !utf8.Valid(body) { // a JSON string cannot hold such bytes
+			answer["body_base64"] = body
+		}
+		return printJSON(w, answer)
 	}
 	if include {
 		fmt.Fprintln(w, response.Proto, response.Status)

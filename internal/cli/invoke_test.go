@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"encoding/base64"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -8,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -23,6 +26,37 @@ func TestInvokeSaysWhetherTheFunctionMayHaveRun(t *testing.T) {
 		_, _, err := send(t.Context(), url, manifest.Request{Method: http.MethodGet, Path: "/", Header: http.Header{}}, 0)
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestInvokeSendsTheHostAndEveryHeaderThatItIsGiven(t *testing.T) {
+	echo := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, r.Host, r.RequestURI, r.Header["Seat"], "\xff")
+	}))
+	defer echo.Close()
+	specs := map[string]manifest.Function{"shop": {Hosts: []string{"*.shop.test"}}, "admin": {Hosts: []string{"admin.test"}}}
+	node := &apiv1.MembersResponse{Hosts: map[string]string{"flag.test": "shop"}, Domain: "fn.test"}
+	for host, uri := range map[string]string{
+		"other.test": "/function/shop/buy?n=1", "paris.shop.test": "/buy?n=1", "flag.test": "/buy?n=1", "shop.fn.test": "/buy?n=1", "admin.test": "",
+	} {
+		request := manifest.Request{Method: http.MethodGet, Path: "/buy?n=1", Header: http.Header{"Seat": {"the sample's"}}}
+		err := invokeOptions{headers: []string{"host: " + host, "Seat: A1", "seat: A2"}}.override(invokeCommand(), &request)
+		if err == nil {
+			request.Path, err = addressTo("shop", request, echo.URL, node, specs)
+		}
+		if (err != nil) != (uri == "") {
+			t.Fatalf("%s: %v", host, err)
+		} else if err != nil {
+			continue
+		}
+		response, body, err := send(t.Context(), echo.URL, request, 0)
+		if want := host + uri + "[A1 A2]\xff"; err != nil || string(body) != want {
+			t.Fatalf("got %q, %v; want %q", body, err, want)
+		}
+		var printed strings.Builder
+		if printResponse(&printed, response, body, false, true); !strings.Contains(printed.String(), base64.StdEncoding.EncodeToString(body)) {
+			t.Errorf("the body is not in %s", &printed)
 		}
 	}
 }

@@ -36,6 +36,16 @@ func (g *Gateway) list(name string, f *Function) {
 	g.directory.Store(d)
 }
 
+// URI returns what to ask a host for, so that a function sees path. It fails if the host is another function's.
+func (h Hosts) URI(host, function, path string) (uri string, ok bool) {
+	for _, uri := range []string{"/function/" + function + path, path} {
+		if found, rest, ok := h.locate(host, uri); ok && found == function && rest == path {
+			return uri, true
+		}
+	}
+	return "", false
+}
+
 // locate returns the function that a request is for, and the URI that it sees.
 func (h Hosts) locate(host, uri string) (function, rest string, ok bool) {
 	if (len(h.Functions) == 0 && h.Domain == "") || !strings.HasPrefix(uri, "/") {

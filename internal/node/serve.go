@@ -36,7 +36,7 @@ func (n *node) serve(stop context.Context) error {
 	go n.fenceDeadNodes(fencing)
 	control := api.NewServer(api.Config{
 		Name: n.Name, Site: n.Site, Backend: n, Catalog: n.catalog, Clock: &n.clock, Depot: n.depot, Events: &n.events,
-		Output: &n.output, Sealer: identity.NewSealer(n.Token),
+		Output: &n.output, Sealer: identity.NewSealer(n.Token), Hosts: n.Hosts.Functions, Domain: n.Hosts.Domain,
 		Publisher: publisher, Peers: n.peers, Metrics: scrape, Token: identity.APIToken(n.Token), Dashboard: web.Handler(),
 	})
 

@@ -1418,7 +1418,10 @@ type MembersResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Members []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// The node that gave this answer.
-	AnsweredBy    string `protobuf:"bytes,2,opt,name=answered_by,json=answeredBy,proto3" json:"answered_by,omitempty"`
+	AnsweredBy string `protobuf:"bytes,2,opt,name=answered_by,json=answeredBy,proto3" json:"answered_by,omitempty"`
+	// Its --host flags, as the function by the host, and its --domain.
+	Hosts         map[string]string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Domain        string            `protobuf:"bytes,4,opt,name=domain,proto3" json:"domain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1463,6 +1466,20 @@ func (x *MembersResponse) GetMembers() []*Member {
 func (x *MembersResponse) GetAnsweredBy() string {
 	if x != nil {
 		return x.AnsweredBy
+	}
+	return ""
+}
+
+func (x *MembersResponse) GetHosts() map[string]string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *MembersResponse) GetDomain() string {
+	if x != nil {
+		return x.Domain
 	}
 	return ""
 }
@@ -2303,11 +2320,17 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"controlUrl\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\x05R\x04room\x12\x16\n" +
 	"\x06fenced\x18\x14 \x01(\bR\x06fenced\"\x10\n" +
-	"\x0eMembersRequest\"a\n" +
+	"\x0eMembersRequest\"\xf2\x01\n" +
 	"\x0fMembersResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
-	"answeredBy\"\x0f\n" +
+	"answeredBy\x12=\n" +
+	"\x05hosts\x18\x03 \x03(\v2'.forktree.v1.MembersResponse.HostsEntryR\x05hosts\x12\x16\n" +
+	"\x06domain\x18\x04 \x01(\tR\x06domain\x1a8\n" +
+	"\n" +
+	"HostsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x0f\n" +
 	"\rStatusRequest\"\xa1\x04\n" +
 	"\x0eStatusResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x125\n" +
@@ -2390,7 +2413,7 @@ func file_forktree_v1_fleet_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_fleet_proto_rawDescData
 }
 
-var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_forktree_v1_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*Command)(nil),               // 0: forktree.v1.Command
 	(*BeginRequest)(nil),          // 1: forktree.v1.BeginRequest
@@ -2426,69 +2449,71 @@ var file_forktree_v1_fleet_proto_goTypes = []any{
 	(*RemoveNodeResponse)(nil),    // 31: forktree.v1.RemoveNodeResponse
 	(*DashboardRequest)(nil),      // 32: forktree.v1.DashboardRequest
 	(*DashboardResponse)(nil),     // 33: forktree.v1.DashboardResponse
-	(*durationpb.Duration)(nil),   // 34: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil), // 35: google.protobuf.Timestamp
-	(*Instance)(nil),              // 36: forktree.v1.Instance
-	(*Image)(nil),                 // 37: forktree.v1.Image
-	(*Event)(nil),                 // 38: forktree.v1.Event
-	(*NodeStatusResponse)(nil),    // 39: forktree.v1.NodeStatusResponse
+	nil,                           // 34: forktree.v1.MembersResponse.HostsEntry
+	(*durationpb.Duration)(nil),   // 35: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil), // 36: google.protobuf.Timestamp
+	(*Instance)(nil),              // 37: forktree.v1.Instance
+	(*Image)(nil),                 // 38: forktree.v1.Image
+	(*Event)(nil),                 // 39: forktree.v1.Event
+	(*NodeStatusResponse)(nil),    // 40: forktree.v1.NodeStatusResponse
 }
 var file_forktree_v1_fleet_proto_depIdxs = []int32{
 	0,  // 0: forktree.v1.DeployRequest.command:type_name -> forktree.v1.Command
 	7,  // 1: forktree.v1.DeployResponse.published:type_name -> forktree.v1.Function
-	34, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
-	34, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
+	35, // 2: forktree.v1.ScaleRequest.hold:type_name -> google.protobuf.Duration
+	35, // 3: forktree.v1.ScaleRequest.within:type_name -> google.protobuf.Duration
 	10, // 4: forktree.v1.ScaleResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	34, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
-	35, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
+	35, // 5: forktree.v1.ScaleOut.took:type_name -> google.protobuf.Duration
+	36, // 6: forktree.v1.ScaleOut.deadline:type_name -> google.protobuf.Timestamp
 	10, // 7: forktree.v1.GetScaleOutResponse.scale_out:type_name -> forktree.v1.ScaleOut
-	36, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
-	37, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
+	37, // 8: forktree.v1.TreeResponse.instances:type_name -> forktree.v1.Instance
+	38, // 9: forktree.v1.TreeResponse.images:type_name -> forktree.v1.Image
 	15, // 10: forktree.v1.TreeResponse.unreachable:type_name -> forktree.v1.Unreachable
-	38, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
-	36, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
+	39, // 11: forktree.v1.ExplainResponse.events:type_name -> forktree.v1.Event
+	37, // 12: forktree.v1.ExplainResponse.instance:type_name -> forktree.v1.Instance
 	15, // 13: forktree.v1.ExplainResponse.unreachable:type_name -> forktree.v1.Unreachable
 	7,  // 14: forktree.v1.FunctionsResponse.functions:type_name -> forktree.v1.Function
 	20, // 15: forktree.v1.MembersResponse.members:type_name -> forktree.v1.Member
-	20, // 16: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
-	39, // 17: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
-	15, // 18: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
-	7,  // 19: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
-	29, // 20: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
-	28, // 21: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
-	27, // 22: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
-	26, // 23: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
-	25, // 24: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
-	0,  // 25: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
-	1,  // 26: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
-	3,  // 27: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
-	5,  // 28: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
-	8,  // 29: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
-	11, // 30: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
-	13, // 31: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
-	16, // 32: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
-	18, // 33: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
-	21, // 34: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
-	23, // 35: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
-	32, // 36: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
-	30, // 37: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
-	2,  // 38: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
-	4,  // 39: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
-	6,  // 40: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
-	9,  // 41: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
-	12, // 42: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
-	14, // 43: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
-	17, // 44: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
-	19, // 45: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
-	22, // 46: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
-	24, // 47: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
-	33, // 48: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
-	31, // 49: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
-	38, // [38:50] is the sub-list for method output_type
-	26, // [26:38] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	34, // 16: forktree.v1.MembersResponse.hosts:type_name -> forktree.v1.MembersResponse.HostsEntry
+	20, // 17: forktree.v1.StatusResponse.members:type_name -> forktree.v1.Member
+	40, // 18: forktree.v1.StatusResponse.nodes:type_name -> forktree.v1.NodeStatusResponse
+	15, // 19: forktree.v1.StatusResponse.unreachable:type_name -> forktree.v1.Unreachable
+	7,  // 20: forktree.v1.StatusResponse.functions:type_name -> forktree.v1.Function
+	29, // 21: forktree.v1.StatusResponse.stranded:type_name -> forktree.v1.StrandedRights
+	28, // 22: forktree.v1.StatusResponse.shortfalls:type_name -> forktree.v1.Shortfall
+	27, // 23: forktree.v1.StatusResponse.readiness:type_name -> forktree.v1.Readiness
+	26, // 24: forktree.v1.StatusResponse.laggards:type_name -> forktree.v1.Laggard
+	25, // 25: forktree.v1.StatusResponse.voter_faults:type_name -> forktree.v1.VoterFault
+	0,  // 26: forktree.v1.RemoveNodeRequest.command:type_name -> forktree.v1.Command
+	1,  // 27: forktree.v1.FleetService.Begin:input_type -> forktree.v1.BeginRequest
+	3,  // 28: forktree.v1.FleetService.OrderScale:input_type -> forktree.v1.OrderScaleRequest
+	5,  // 29: forktree.v1.FleetService.Deploy:input_type -> forktree.v1.DeployRequest
+	8,  // 30: forktree.v1.FleetService.Scale:input_type -> forktree.v1.ScaleRequest
+	11, // 31: forktree.v1.FleetService.GetScaleOut:input_type -> forktree.v1.GetScaleOutRequest
+	13, // 32: forktree.v1.FleetService.Tree:input_type -> forktree.v1.TreeRequest
+	16, // 33: forktree.v1.FleetService.Explain:input_type -> forktree.v1.ExplainRequest
+	18, // 34: forktree.v1.FleetService.Functions:input_type -> forktree.v1.FunctionsRequest
+	21, // 35: forktree.v1.FleetService.Members:input_type -> forktree.v1.MembersRequest
+	23, // 36: forktree.v1.FleetService.Status:input_type -> forktree.v1.StatusRequest
+	32, // 37: forktree.v1.FleetService.Dashboard:input_type -> forktree.v1.DashboardRequest
+	30, // 38: forktree.v1.FleetService.RemoveNode:input_type -> forktree.v1.RemoveNodeRequest
+	2,  // 39: forktree.v1.FleetService.Begin:output_type -> forktree.v1.BeginResponse
+	4,  // 40: forktree.v1.FleetService.OrderScale:output_type -> forktree.v1.OrderScaleResponse
+	6,  // 41: forktree.v1.FleetService.Deploy:output_type -> forktree.v1.DeployResponse
+	9,  // 42: forktree.v1.FleetService.Scale:output_type -> forktree.v1.ScaleResponse
+	12, // 43: forktree.v1.FleetService.GetScaleOut:output_type -> forktree.v1.GetScaleOutResponse
+	14, // 44: forktree.v1.FleetService.Tree:output_type -> forktree.v1.TreeResponse
+	17, // 45: forktree.v1.FleetService.Explain:output_type -> forktree.v1.ExplainResponse
+	19, // 46: forktree.v1.FleetService.Functions:output_type -> forktree.v1.FunctionsResponse
+	22, // 47: forktree.v1.FleetService.Members:output_type -> forktree.v1.MembersResponse
+	24, // 48: forktree.v1.FleetService.Status:output_type -> forktree.v1.StatusResponse
+	33, // 49: forktree.v1.FleetService.Dashboard:output_type -> forktree.v1.DashboardResponse
+	31, // 50: forktree.v1.FleetService.RemoveNode:output_type -> forktree.v1.RemoveNodeResponse
+	39, // [39:51] is the sub-list for method output_type
+	27, // [27:39] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_fleet_proto_init() }
@@ -2504,7 +2529,7 @@ func file_forktree_v1_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_fleet_proto_rawDesc), len(file_forktree_v1_fleet_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
