@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/cores"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/link"
 	"github.com/forktree/forktree/internal/plan/source"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -43,7 +45,7 @@ func (d *Depot) openStore() (err error) {
 	}
 	d.running.Go(func() {
 		for _, id := range ids {
-			_ = d.Verify(id) // it logs what is bad
+			d.checkAtStart(id)
 		}
 		for _, id := range d.Stored() {
 			if err := d.rekey(id); err != nil && d.ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
@@ -52,6 +54,23 @@ func (d *Depot) openStore() (err error) {
 		}
 	})
 	return nil
+}
+
+// checkAtStart settles whether a copy from before a restart counts. An error that does not show the
+// copy to be bad may pass, so it is tried again. One that lasts makes the copy as useless as a bad one.
+func (d *Depot) checkAtStart(id snapshot.ID) {
+	const tries, pause = 3, time.Second
+	c := d.copyOf(id)
+	for try := 1; c != nil; try++ {
+		err := d.Verify(id) // it logs what is bad
+		if err == nil || d.copyOf(id) != c || !poll.Sleep(d.ctx, pause) {
+			return
+		}
+		if try == tries {
+			d.withdraw(c, "a stored copy cannot be read, and does not count until it is rebuilt or the node restarts", err)
+			return
+		}
+	}
 }
 
 // retireFormerKey makes a copy open with the first key. The depot does not open before
@@ -82,13 +101,13 @@ func (d *Depot) rekey(id snapshot.ID) error {
 	return d.store.Rekey(d.ctx, id)
 }
 
-// lacksKey reports whether a snapshot has a file that another key may open.
-func (d *Depot) lacksKey(id snapshot.ID) bool {
+// isLocked reports whether a snapshot has a file that another key or another user may open.
+func (d *Depot) isLocked(id snapshot.ID) bool {
 	file, err := d.store.Open(id)
 	if err == nil {
 		file.Close()
 	}
-	return errors.Is(err, snapshot.ErrUnknownKey)
+	return errors.Is(err, snapshot.ErrUnknownKey) || errors.Is(err, fs.ErrPermission)
 }
 
 // Save seals a warm function into a snapshot, and returns once its stored copy
@@ -195,7 +214,7 @@ func (d *Depot) write(ctx context.Context, m snapshot.Manifest, dispensable func
 		return context.Cause(ctx)
 	}
 	w, err := d.store.Create(m)
-	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.lacksKey(id) &&
+	if errors.Is(err, snapshot.ErrDiskFull) && !d.hasCopy(id) && !d.isLocked(id) &&
 		(dispensable == nil || dispensable(ctx)) && ctx.Err() == nil && d.store.Remove(id) == nil {
 		w, err = d.store.Create(m) // a corrupt copy may have been in the way
 	}

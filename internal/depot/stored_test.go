@@ -101,6 +101,21 @@ func TestRestartTrustsOnlyWhatVerifies(t *testing.T) {
 	}
 }
 
+func TestCopyThatCannotBeOpenedAfterARestartStopsCounting(t *testing.T) {
+	f := newFleet(t, "a1")
+	n := f.publisher("a1")
+	n.stop()
+	// Root may read any file, but nobody can open a link to itself.
+	if err := errors.Join(os.Remove(n.path()), os.Symlink(n.path(), n.path())); err != nil {
+		t.Fatal(err)
+	}
+	n = f.start("a1")
+	eventually(t, "the check", func() bool { return len(n.Verifying()) == 0 })
+	if _, err := os.Lstat(n.path()); err != nil || len(n.Stored()) > 0 {
+		t.Errorf("the copy counts, or is gone: %v", err)
+	}
+}
+
 func TestCrashAtEachStepOfStoring(t *testing.T) {
 	copiesAfter := map[string]int{
 		snapshot.StepCreated: 0, snapshot.StepWritten: 0, snapshot.StepSynced: 0,

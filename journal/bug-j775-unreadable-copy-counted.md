@@ -1,0 +1,11 @@
+# J775: `status` counted a copy that its node could not open
+
+**How it showed.** Root had put the snapshots back, so the nodes' user could not read them. `status` exited 0 while `rollback` failed, and no log gave the reason. Found by a tester of the operator's tools.
+
+**Cause.** The check at start withdrew only a copy that was corrupt or missing. After any other error the copy stayed among those still being read, which count.
+
+**Fix.** The check is tried three times, a second apart. Then the copy is withdrawn, with the error in the log. Its file is not deleted to make room.
+
+**Test.** `TestCopyThatCannotBeOpenedAfterARestartStopsCounting`. The case that first showed it was run again on real nodes, and passed.
+
+**Cost.** A copy that could not be opened for those seconds counts again only once it is rebuilt, or the node restarts.
