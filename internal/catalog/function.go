@@ -200,6 +200,9 @@ func successor(old Function, r Revision, percent *int) Function {
 	r.Published = time.Now().UTC()
 	next.promote(r)
 	if before, ok := next.Numbered(old.Main); ok && percent != nil && *percent < 100 {
+		if *percent == 50 { // a tie leaves the main revision as it was
+			next.promote(before)
+		}
 		if next.split(r, before, max(*percent, 0)); next.Main == old.Main {
 			next.Former = old.Former
 		}

@@ -67,6 +67,19 @@ func TestRevisions(t *testing.T) {
 	}
 }
 
+func TestCanaryWithHalfOfTheTrafficIsNotTheMainRevision(t *testing.T) {
+	var f Function
+	for _, step := range []struct {
+		percent int
+		want    string
+	}{{100, "1=100 back 0"}, {50, "1=50 2=50 back 1"}, {10, "1=90 3=10 2=0 back 1"}} {
+		number := f.Generation + 1
+		if f = successor(f, Revision{Number: number, Code: number, Spec: spec(1), Snapshot: newSnapshot()}, &step.percent); kept(f) != step.want {
+			t.Fatalf("got %s, want %s", kept(f), step.want)
+		}
+	}
+}
+
 // A patch holds some of the function's data, so it must not outlast the rest.
 func TestTombstoneNamesThePatchesToo(t *testing.T) {
 	t.Parallel()
