@@ -282,3 +282,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
+- [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
+- [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
+- [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given
+- [J773](bug-j773-undo-of-a-servers-refresh.md): the advice for undoing a server's refresh brought back older code
+- [J774](bug-j774-former-secret-in-a-canary.md): `secret set` did not name a canary that had the former value
+- [J775](bug-j775-unreadable-copy-counted.md): `status` counted a copy that its node could not open
+- [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision

@@ -21,7 +21,9 @@ func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.Fun
 
 // Members implements FleetService.
 func (s *Server) Members(context.Context, *apiv1.MembersRequest) (*apiv1.MembersResponse, error) {
-	return &apiv1.MembersResponse{Members: describeMembers(s.config.Catalog.View()), AnsweredBy: s.config.Name}, nil
+	return &apiv1.MembersResponse{
+		Members: describeMembers(s.config.Catalog.View()), AnsweredBy: s.config.Name, Hosts: s.config.Hosts, Domain: s.config.Domain,
+	}, nil
 }
 
 // RemoveNode implements FleetService. Taking the rights of a node that still
@@ -104,7 +106,7 @@ func describeRevision(fn catalog.Function, number int64) *apiv1.Function {
 	before, _ := fn.RollbackTo()
 	if revision.Refreshed() {
 		patch, _ = revision.PatchManifest()
-		base, _ := fn.RevisionOf(revision.Patch.Base)
+		base, _ := fn.BaseOf(revision)
 		before = base.Number
 	}
 	return &apiv1.Function{

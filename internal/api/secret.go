@@ -53,8 +53,11 @@ func (s *Server) Secrets(ctx context.Context, _ *apiv1.SecretsRequest) (*apiv1.S
 func describeSecret(view *catalog.View, name string) *apiv1.Secret {
 	secret := view.Secrets[name]
 	described := &apiv1.Secret{Name: name, Version: secret.Version, Updated: timestamppb.New(secret.Updated), UsedBy: view.UsersOf(name)}
+	sellsWithFormer := func(r catalog.Revision) bool {
+		return r.Percent > 0 && slices.Contains(view.RotatedSince(r.Spec), name)
+	}
 	for _, function := range described.UsedBy {
-		if slices.Contains(view.RotatedSince(view.Functions[function].Spec), name) {
+		if slices.ContainsFunc(view.Functions[function].Revisions(), sellsWithFormer) {
 			described.FormerValueIn = append(described.FormerValueIn, function)
 		}
 	}

@@ -39,8 +39,17 @@ type Patch struct {
 	Manifest []byte      `json:"manifest"` // it is stored and fetched as a small snapshot
 }
 
-// Refreshed reports whether the revision's patch comes from a refresh, and not from a deploy.
-func (r Revision) Refreshed() bool { return r.Patch != nil && r.Code != r.Number }
+// Refreshed reports whether the revision comes from a refresh, and not from a deploy.
+func (r Revision) Refreshed() bool { return r.Code != r.Number }
+
+// BaseOf returns the revision that r was refreshed from, if that is kept. A server's refresh may
+// have no patch to name it. It is then the older one with r's code that was last the main one.
+func (f Function) BaseOf(r Revision) (Revision, bool) {
+	if r.Patch != nil {
+		return f.RevisionOf(r.Patch.Base)
+	}
+	return f.find(func(base Revision) bool { return base.Code == r.Code && base.Number < r.Number })
+}
 
 // PatchManifest returns the manifest of the revision's patch, if it has one.
 func (r Revision) PatchManifest() (snapshot.Manifest, bool) {

@@ -136,7 +136,7 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s of memory, %s on the wire, stored on %s.\n",
 		published.Name, shortID(published.Snapshot), took.Seconds(),
 		megabytes(published.MemoryBytes), megabytes(published.WireBytes), strings.Join(published.StoredOn, " and "))
-	printShare(cmd, published)
+	printShare(cmd, published, false)
 	return nil
 }
 

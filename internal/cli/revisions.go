@@ -154,6 +154,8 @@ func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bo
 		var notes []string
 		if r.RefreshedFrom != "" {
 			notes = append(notes, fmt.Sprintf("refreshed from %s, with the code of revision %d", shortID(r.RefreshedFrom), r.Code))
+		} else if r.Code != 0 && r.Code != r.Number {
+			notes = append(notes, fmt.Sprintf("refreshed, with the code of revision %d", r.Code))
 		}
 		if r.Number == list.RollbackTo {
 			notes = append(notes, "rollback returns here")
@@ -186,12 +188,12 @@ func trafficFlag(cmd *cobra.Command) func() (*int32, error) {
 
 // printShare says what became of a new revision, and how to take it back. A plain
 // rollback would undo more than a refresh, and a first deploy has nothing before it.
-func printShare(cmd *cobra.Command, published *apiv1.Function) {
+func printShare(cmd *cobra.Command, published *apiv1.Function, refreshed bool) {
 	if published.Before == 0 {
 		return
 	}
 	undo := published.Name
-	if published.PatchBytes > 0 {
+	if refreshed {
 		undo += fmt.Sprint(" ", published.Before)
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Revision %d gets %d%% of the traffic; `forktree rollback %s` takes it back.\n",

@@ -67,7 +67,7 @@ that it was deployed with.`,
 		fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s on the wire%s, stored on %s.\n",
 			published.Name, shortID(published.Snapshot), took.Seconds(),
 			megabytes(published.WireBytes), patch, strings.Join(published.StoredOn, " and "))
-		printShare(cmd, published)
+		printShare(cmd, published, true)
 		return nil
 	}
 	return cmd
