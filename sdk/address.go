@@ -62,3 +62,16 @@ func changedRows(answer []byte) bool {
 		}
 	}
 }
+
+// isLogin reports whether a path plainly asks for credentials.
+func isLogin(path string) bool {
+	path = strings.TrimSuffix(strings.ToLower(path), "/")
+	return slices.Contains([]string{"login", "signin", "sign-in", "sign_in", "token", "auth", "authenticate"}, path[strings.LastIndexByte(path, '/')+1:])
+}
+
+// mayRenewLogin reports whether a path may renew or end what a login gave. It errs towards yes.
+func mayRenewLogin(path string) bool {
+	path = strings.ToLower(path)
+	return slices.ContainsFunc([]string{"log", "sign", "token", "auth", "session", "refresh", "renew", "extend", "rotate", "revoke", "key", "credential", "lease", "alive", "heartbeat", "ping"},
+		func(word string) bool { return strings.Contains(path, word) })
+}

@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"runtime"
@@ -16,17 +17,25 @@ import (
 // refuses it if it is a job, but cannot see what it will do after tomorrow's answers. So in that round it
 // may write only as start-up did.
 
-type writeRoute struct{ to, verb string }
+// A writeRoute has no path, since a reload's may change. But a login vouches only for what may renew it.
+type writeRoute struct {
+	to, verb string
+	isLogin  bool
+}
 
 type jobGuard struct {
 	startUp  map[writeRoute]bool
 	caughtUp bool
 	daily    map[hostcall.Place]bool // whether each loop is, during a catch-up
 
-	// A job may try again after the catch-up. A goroutine that waits for nothing
-	// but its timer can have no other work before its next round.
-	onlyTicks map[uint64]bool
-	refused   map[uint64]int64 // until when
+	// A job may try again after the catch-up. A goroutine that waits for nothing but its timer
+	// can have no other work before its next round, and any other none until some is offered.
+	// From then on its tries are sent, and under a lock too, or that work would wait behind them.
+	onlyTicks map[uint64]time.Duration // how often
+	refused   map[uint64]int64         // until when
+
+	holdings  holdings      // as the catch-up began
+	lostRound time.Duration // how soon a loop that has exited would have gone round again, or 0
 }
 
 const halfADay = 12 * time.Hour
@@ -40,7 +49,9 @@ func (g *jobGuard) beginCatchUp() {
 	if survey != nil { // a trial is to see the call
 		return
 	}
-	g.daily, g.onlyTicks, g.refused = map[hostcall.Place]bool{}, map[uint64]bool{}, map[uint64]int64{}
+	g.daily, g.onlyTicks, g.refused = map[hostcall.Place]bool{}, map[uint64]time.Duration{}, map[uint64]int64{}
+	g.holdings = countHoldings()
+	selects := map[uint64]hostcall.Place{}
 	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return t.Family() != 0 && !isDeadline(t) }) {
 		loop, delay := loopOf(t), t.Period()
 		if !t.Repeats() {
@@ -48,17 +59,30 @@ func (g *jobGuard) beginCatchUp() {
 		}
 		soFar, seen := g.daily[loop]
 		g.daily[loop] = (soFar || !seen) && isInterval(t) && delay > halfADay
-		g.onlyTicks[t.Owner().Goroutine] = !slices.ContainsFunc(t.Stack(), isSelect)
+		if !slices.ContainsFunc(t.Stack(), isSelect) {
+			g.onlyTicks[t.Owner().Goroutine] = delay
+		} else {
+			selects[t.Owner().Goroutine] = loop
+		}
+	}
+	for goroutine, loop := range selects {
+		if g.daily[loop] {
+			goruntime.WatchSelect(goroutine)
+		}
 	}
 }
 
 func isSelect(address uintptr) bool { return runtime.FuncForPC(address-1).Name() == "runtime.selectgo" }
 
-func (g *jobGuard) endCatchUp() { g.daily, g.caughtUp = nil, true }
+func (g *jobGuard) endCatchUp() {
+	if g.daily, g.caughtUp = nil, true; g.lostRound != 0 {
+		g.goOnWithoutLoop()
+	}
+}
 
 // mayWrite prints a refusal before it returns, since the program may exit on it. It avoids package log, which may make a call.
-func (g *jobGuard) mayWrite(to, verb string) error {
-	allowed, triesAgain := g.judge(to, verb)
+func (g *jobGuard) mayWrite(to, verb, path string) error {
+	allowed, triesAgain := g.judge(to, verb, path)
 	if allowed {
 		return nil
 	}
@@ -70,22 +94,71 @@ func (g *jobGuard) mayWrite(to, verb string) error {
 	return err
 }
 
-func (g *jobGuard) judge(to, verb string) (allowed, triesAgain bool) {
-	const mostRoutes = 1024
+func (g *jobGuard) judge(to, verb, path string) (allowed, triesAgain bool) {
+	const mostRoutes, mostRefused = 1024, 1 << 16
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	route := writeRoute{to, verb}
 	if g.daily == nil && !g.caughtUp && len(g.startUp) < mostRoutes {
-		g.startUp[route] = true
+		g.startUp[writeRoute{to, verb, isLogin(path)}] = true
 	}
 	caller := goruntime.GoroutineID()
-	until, triesAgain := g.refused[caller]
-	triesAgain = triesAgain && goruntime.Now() < until
-	if !g.daily[hostcall.Place(goruntime.Family())] && !triesAgain || g.startUp[route] || host.MayRepeat(to) {
+	triesAgain = g.isRefused(caller) && (g.onlyTicks[caller] != 0 || !goruntime.WorkOffered() && goruntime.Locks() <= g.holdings.locks)
+	if !g.daily[hostcall.Place(goruntime.Family())] && !triesAgain ||
+		g.startUp[writeRoute{to, verb, false}] || g.startUp[writeRoute{to, verb, true}] && mayRenewLogin(path) || host.MayRepeat(to) {
 		return true, false
 	}
-	if !triesAgain && g.onlyTicks[caller] {
-		g.refused[caller] = deadlineIn(halfADay)
+	if !triesAgain && len(g.refused) < mostRefused {
+		g.refused[caller], goruntime.ContainExit = deadlineIn(halfADay), g.containExit
 	}
 	return false, triesAgain
 }
+
+func (g *jobGuard) isRefused(goroutine uint64) bool {
+	until, refused := g.refused[goroutine]
+	return refused && goruntime.Now() < until
+}
+
+// A job that exits on that refusal would have exited on no replica. So only its goroutine ends, if the
+// life can do without it. If not, the life exits after all.
+
+// holdings are what a goroutine that ends may leave taken for ever.
+type holdings struct{ locks, sessions int }
+
+func countHoldings() holdings { return holdings{goruntime.Locks(), int(host.Sessions.Load())} }
+
+// containExit is the goruntime.ContainExit of a life that has refused a write.
+func (g *jobGuard) containExit() bool {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	caller := goruntime.GoroutineID()
+	period := g.onlyTicks[caller]
+	if period == 0 || !g.isRefused(caller) {
+		return false
+	}
+	if g.lostRound = min(cmp.Or(g.lostRound, period), period); g.caughtUp {
+		go func() {
+			host.Yield() // for its deferred calls
+			g.goOnWithoutLoop()
+		}()
+	}
+	return true
+}
+
+// goOnWithoutLoop has the life end when that loop would next have run, since it may reload too.
+func (g *jobGuard) goOnWithoutLoop() {
+	const advice = "run the job in a program of its own, have it log the error and go on, or list where it writes under repeating_jobs"
+	var lack string
+	if now := countHoldings(); now.locks > g.holdings.locks || now.sessions > g.holdings.sessions {
+		lack = "may have left a lock taken or a transaction open"
+	} else if startUp.mayBeOld() {
+		lack = "may have been about to reload what start-up read"
+	}
+	if lack != "" {
+		fmt.Fprintf(os.Stderr, "forktree: a daily job exited when its write was not sent, and %s; %s\n", lack, advice)
+		os.Exit(1)
+	}
+	fmt.Fprintf(os.Stderr, "forktree: a daily job exited when its write was not sent, and this instance goes on without ever running it; %s\n", advice)
+	time.AfterFunc(g.lostRound, retireForLostRound)
+}
+
+func retireForLostRound() { host.Retire() }

@@ -80,7 +80,7 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		method = http.MethodGet
 	}
 	if method != http.MethodGet && method != http.MethodHead {
-		if err := host.MayWrite(r.URL.Host, method); err != nil {
+		if err := host.MayWrite(r.URL.Host, method, r.URL.Path); err != nil {
 			return nil, callError(err.Error())
 		}
 	}

@@ -53,6 +53,11 @@ func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, batch pgx.Trac
 	if leavesState(batch.Batch) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
+	if batch.Batch != nil {
+		for _, query := range batch.Batch.QueuedQueries {
+			socketOf(conn).checkWrite(query.SQL)
+		}
+	}
 	return admit(ctx, conn)
 }
 
@@ -74,6 +79,7 @@ func leavesState(batch *pgx.Batch) (leaves bool) {
 }
 
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
+	socketOf(conn).checkWrite("INSERT")
 	return admit(ctx, conn)
 }
 

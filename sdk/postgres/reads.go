@@ -37,13 +37,18 @@ func (w *watchedRead) follow(answer []byte) {
 	}
 }
 
-// beginQuery comes before a lone statement. Whatever else a socket sends is taken to write.
-func (s *socket) beginQuery(query pgx.TraceQueryStartData) {
-	if verb := sqltext.Change(query.SQL); verb != "" {
-		if err := host.MayWrite(s.database, verb); err != nil {
+// checkWrite fails the socket if the statement is a write that may not be made now.
+func (s *socket) checkWrite(statement string) {
+	if verb := sqltext.Change(statement); verb != "" {
+		if err := host.MayWrite(s.database, verb, ""); err != nil {
 			s.fail(err)
 		}
 	}
+}
+
+// beginQuery comes before a lone statement. Whatever else a socket sends is taken to write.
+func (s *socket) beginQuery(query pgx.TraceQueryStartData) {
+	s.checkWrite(query.SQL)
 	var watched *watchedRead
 	harmless := sqltext.Begins(query.SQL)
 	if sqltext.Reads(query.SQL) {

@@ -169,20 +169,22 @@ edit_transport() {
 
 # A value that a request sends on a channel is followed until it may have left the program. The
 # goroutine that receives it holds it until it calls, sends, wakes or starts another, unlocks, or prints.
+# The SDK can also watch the channels of a goroutine's select, to learn when it may have other work.
 edit_runtime2() { change -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds, forwards bool/' "$1"; }
 
 edit_chan() {
 	change -e 's/^.elemsize uint16$/&; marks uint8/' \
 		-e 's/^.c.elemtype = elem$/&; if !getg().ofRequest \&\& !getg().holds { c.marks = lasting }/' \
 		-e 's/^func chansend(.*{$/& noteSend(c)/' \
-		-e 's/^func closechan(.*{$/& passOn()/' \
+		-e 's/^func closechan(.*{$/& passOn(); noteOffer(c)/' \
 		-e 's/^func chanrecv\((.*\) {$/& noteAsking(c); selected, received = receive(c, ep, block); noteReceipt(c, received); return }; func receive\1 {/' "$1"
 	cat <<-'END'
-		const (lasting = 1 << iota; carries; listed; lends)
+		const (lasting = 1 << iota; carries; listed; lends; watched)
 		var queues [256]*hchan
 		var queueCount int
 		func noteSend(c *hchan) {
 			gp := getg()
+			if noteOffer(c); c != nil && c.marks&lasting != 0 && (gp.ofRequest || gp.holds) { workOffered = true }
 			if c != nil && c.elemsize > 0 && (gp.ofRequest || gp.holds) {
 				if c.marks |= carries; c.marks&(lasting|listed) == lasting && c.dataqsiz > 0 && queueCount < len(queues) {
 					c.marks |= listed
@@ -194,13 +196,25 @@ edit_chan() {
 		}
 		func noteAsking(c *hchan) { if c != nil && c.marks&(lasting|lends) == lasting && getg().ofRequest { c.marks |= lends } }
 		func noteReceipt(c *hchan, received bool) { if received && c.marks&carries != 0 { getg().holds = true } }
+		var workOffered bool
+		func noteOffer(c *hchan) { if c != nil && c.marks&watched != 0 { workOffered = true } }
+		func watchSelectOf(gp *g) {
+			timers := 0
+			for s := gp.waiting; s != nil; s = s.waitlink {
+				c := s.c.get()
+				if c.timer != nil { timers++ } else { c.marks |= watched }
+				workOffered = workOffered || timers > 1 || c.sendq.first != nil
+			}
+		}
 		//go:linkname passOn
 		func passOn() { getg().holds = false }
 		var notePassedOn func()
 		var markRequest func(bool) bool
+		var watchSelect func(uint64)
 		var heldValues func(func(uint64, uintptr, bool)) int
 		func init() {
 			notePassedOn = passOn
+			watchSelect = func(id uint64) { forEachGRace(func(gp *g) { if gp.goid == id { watchSelectOf(gp) } }) }
 			markRequest = func(is bool) (was bool) { gp := getg(); was, gp.ofRequest = gp.ofRequest, is; return was }
 			heldValues = func(holder func(uint64, uintptr, bool)) (queued int) {
 				forEachGRace(func(gp *g) { if gp.holds && readgstatus(gp) == _Gwaiting { holder(gp.goid, gp.startpc, gp.forwards) } })
@@ -218,18 +232,28 @@ edit_select() {
 
 edit_proc() {
 	change -e 's/^func goready(.*{$/& passOn()/' \
-		-e 's/^func os_beforeExit(.*{$/& if noteExit != nil { noteExit(); Goexit() }/' \
+		-e 's/^func os_beforeExit(.*{$/& if endsAlone() { Goexit() }/' \
 		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
-# A trial's calls fail, and a loop that gives up then must not take the others with it. edit_proc does the same for os.Exit.
+# A trial's calls fail, and a loop that gives up then must not take the others with it. Nor must a daily job whose write
+# the SDK has refused. edit_proc does the same for os.Exit.
 edit_panic() {
-	change -e 's/^.preprintpanics(&p)$/if noteExit != nil { noteExit(); goexit1() }; &/' "$1"
-	echo 'var noteExit func()'
+	change -e 's/^.preprintpanics(&p)$/if endsAlone() { goexit1() }; &/' "$1"
+	cat <<-'END'
+		var noteExit func()
+		var containExit func() bool
+		func endsAlone() bool {
+			if noteExit != nil { noteExit(); return true }
+			return containExit != nil && containExit()
+		}
+	END
 }
 
 passes_on() {
-	change -e "s/^func $2(.*{\$/& passOn(); $3/" "$1"
+	original=$1 start="s/^func $2(.*{\$/& passOn(); $3/"
+	shift 3
+	change -e "$start" "$@" "$original"
 	echo '//go:linkname passOn runtime.passOn'
 	echo 'func passOn()'
 }
@@ -237,9 +261,18 @@ edit_fs() {
 	passes_on "$1" Write 'if muted { return len(b), nil }'
 	echo 'var muted bool'
 }
+
+# Locks are counted, to show whether a goroutine has ended with one. There is only one thread.
 edit_mutex() {
-	passes_on "$1" '(m \*Mutex) Unlock' 'if watchUnlock != nil { watchUnlock(uintptr(unsafe.Pointer(m))) }'
+	passes_on "$1" '(m \*Mutex) Unlock' 'taken--; if watchUnlock != nil { watchUnlock(uintptr(unsafe.Pointer(m))) }' \
+		-e 's/^func (m \*Mutex) Lock(.*{$/& taken++/' -e '/^func (m \*Mutex) TryLock/,/^}/s/return true$/taken++; &/'
 	echo 'var watchUnlock func(address uintptr)'
+	echo 'var taken int'
+}
+edit_rwmutex() {
+	change -e 's/^func (rw \*RWMutex) RLock(.*{$/& takenToRead++/' -e 's/^func (rw \*RWMutex) RUnlock(.*{$/& takenToRead--/' \
+		-e '/^func (rw \*RWMutex) TryRLock/,/^}/s/return true$/takenToRead++; &/' "$1"
+	echo 'var takenToRead int'
 }
 
 # The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
@@ -295,7 +328,7 @@ case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/goc
 		case $TOOLEXEC_IMPORTPATH/$file in
 		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
 			github.com/robfig/cron/v3/cron.go | github.com/go-co-op/gocron/v2/scheduler.go | \
-			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
+			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | sync/rwmutex.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/${argument##*/}:1"

@@ -28,14 +28,16 @@ func aDayLater(t *testing.T, fn manifest.Function, contents snapshot.Contents) s
 	return subject{fn, imagetest.New(t, contents)}
 }
 
-// withAJobDue returns a snapshot of a day ago, when nothing was due, and a count of the posts to the root since.
+// withAJobDue returns a snapshot of a day ago, when nothing was due, and a count of the loops' posts since.
 func withAJobDue(t *testing.T, kind string, excused bool) (subject, *atomic.Int32) {
 	var isDue atomic.Bool
 	var posts atomic.Int32
 	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if isDue.Load() && r.URL.Path == "/due" {
 			fmt.Fprint(w, "a refund")
-		} else if isDue.Load() && r.URL.Path == "/" {
+		} else if r.URL.Path == "/prices" {
+			fmt.Fprint(w, "it is ", isDue.Load())
+		} else if isDue.Load() && r.Method == http.MethodPost && r.URL.Path != "/first" {
 			posts.Add(1)
 		}
 	}))}
@@ -60,7 +62,8 @@ func postsOfALife(t *testing.T, kind string, excused bool) int32 {
 }
 
 func TestDailyJobThatNoTrialShowedIsNotRunByANewLife(t *testing.T) {
-	for _, kind := range []string{"daily post if any are due", "daily sleep and post if any are due", "daily post if any are due, until it succeeds"} {
+	for _, kind := range []string{"daily post if any are due", "daily sleep and post if any are due", "daily post if any are due, until it succeeds",
+		"daily post if any are due, after a login"} {
 		if posts := postsOfALife(t, kind, false); posts != 0 {
 			t.Errorf("%s: it ran %d times, and a new replica would wait for a day", kind, posts)
 		}
@@ -69,7 +72,8 @@ func TestDailyJobThatNoTrialShowedIsNotRunByANewLife(t *testing.T) {
 
 func TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs(t *testing.T) {
 	for kind, excused := range map[string]bool{"daily post if any are due": true, "hourly post if any are due": false, "outbox in a daily loop": false,
-		"daily reload if it has changed": false, "hook's daily reload if it has changed": false} {
+		"daily reload if it has changed": false, "hook's daily reload if it has changed": false,
+		"reload by ids after a login": false, "reload of all, and then of changes": false, "token from another path": false} {
 		if postsOfALife(t, kind, excused) == 0 {
 			t.Errorf("%s: its call was not made", kind)
 		}
@@ -78,38 +82,91 @@ func TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs(t *testing.T) {
 
 func TestDailyJobThatWritesAsStartUpDidIsNotRunByANewLife(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
-	if posts := postsOfALife(t, "daily post if any are due, after a login", false); posts != 0 {
+	if posts := postsOfALife(t, "job after a search", false); posts != 0 {
 		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
 	}
 }
 
 func TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife(t *testing.T) {
+	for _, kind := range []string{"daily select and post if any are due, until it succeeds", "select that waits for a timer, until it succeeds",
+		"goroutine that posts until it succeeds"} {
+		if posts := postsOfALife(t, kind, false); posts != 0 {
+			t.Errorf("%s: it ran %d times, and a new replica would wait for a day", kind, posts)
+		}
+	}
+}
+
+func TestRefusedLoopStillDoesItsOtherWork(t *testing.T) {
+	for kind, path := range map[string]string{"select that is woken after its tries": "/wake", "select that waits for a timer, until it succeeds": "/wake",
+		"select that another loop wakes": "/want", "select that tries under a lock": "/ledger"} {
+		t.Run(kind, func(t *testing.T) {
+			s, posts := withAJobDue(t, kind, false)
+			clone := s.clone(t)
+			get(t, clone, path)
+			get(t, clone, "/sleep?ms=500")
+			if stop(t, clone); posts.Load() == 0 {
+				t.Error("it sent nothing")
+			}
+		})
+	}
+}
+
+// Its tries are then sent, since that work would wait behind them.
+func TestDailyJobThatTriesAgainBesideOtherWorkIsNotRunByANewLife(t *testing.T) {
 	bug := testenv.KnownBug(t, "J62")
-	if posts := postsOfALife(t, "daily select and post if any are due, until it succeeds", false); posts != 0 {
-		bug.Errorf("it ran %d times, and a new replica would wait for a day", posts)
+	s, posts := withAJobDue(t, "select that waits for a timer, until it succeeds", false)
+	clone := s.clone(t)
+	get(t, clone, "/wake")
+	get(t, clone, "/sleep?ms=500")
+	if stop(t, clone); posts.Load() > 1 {
+		bug.Errorf("it posted %d times for one request", posts.Load())
 	}
 }
 
 func TestDailyJobThatExitsOnAnErrorLetsALifeStart(t *testing.T) {
+	for _, kind := range []string{"daily post if any are due, or exit", "job that panics", "job that exits, and unlocks by defer", "job that exits after some tries"} {
+		t.Run(kind, func(t *testing.T) {
+			s, posts := withAJobDue(t, kind, false)
+			clone := s.clone(t)
+			get(t, clone, "/sleep?ms=400")
+			get(t, clone, "/ledger")
+			if cutOff := stop(t, clone); cutOff != "" || posts.Load() != 0 {
+				t.Errorf("the job ran %d times, and %q was cut off", posts.Load(), cutOff)
+			}
+			s.fn.RepeatingJobs = s.fn.AllowHosts
+			if get(t, s.clone(t), "/"); posts.Load() != 1 {
+				t.Errorf("with repeating_jobs it ran %d times", posts.Load())
+			}
+		})
+	}
+}
+
+// To start without these loops would hang requests, serve old prices, or lose what requests send.
+func TestDailyJobThatExitsWithMoreToDoLetsALifeStart(t *testing.T) {
 	bug := testenv.KnownBug(t, "J660")
-	s, posts := withAJobDue(t, "daily post if any are due, or exit", false)
-	if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
-		end(clone)
-	} else if strings.Contains(err.Error(), "repeating_jobs") {
-		bug.Errorf("%v", err)
-	} else {
-		t.Errorf("the failure does not say what to change: %v", err)
-	}
-	if posts.Load() != 0 {
-		t.Error("the job ran, and a new replica would wait for a day")
-	}
-	s.fn.RepeatingJobs = s.fn.AllowHosts
-	if get(t, s.clone(t), "/"); posts.Load() != 1 {
-		t.Errorf("with repeating_jobs it ran %d times", posts.Load())
+	for _, kind := range []string{"job that exits under a lock", "job that exits under a read lock", "job that exits before a reload", "job that exits in a select"} {
+		s, posts := withAJobDue(t, kind, false)
+		if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
+			end(clone)
+			t.Errorf("%s: it started; check here that the loop does the rest of its work", kind)
+		} else if strings.Contains(err.Error(), "repeating_jobs") {
+			bug.Errorf("%s: %v", kind, err)
+		} else {
+			t.Errorf("%s: the failure does not say what to change: %v", kind, err)
+		}
+		if posts.Load() != 0 {
+			t.Errorf("%s: the job ran, and a new replica would wait for a day", kind)
+		}
 	}
 }
 
 func TestDailyStatementAfterAQueryIsNotRunByANewLife(t *testing.T) {
+	for _, way := range []string{"alone", "batch", "copy"} {
+		t.Run(way, func(t *testing.T) { checkDailyStatement(t, way) })
+	}
+}
+
+func checkDailyStatement(t *testing.T, way string) {
 	r := startCallerRig(t)
 	must := func(_ any, err error) {
 		if t.Helper(); err != nil {
@@ -117,7 +174,7 @@ func TestDailyStatementAfterAQueryIsNotRunByANewLife(t *testing.T) {
 		}
 	}
 	fn := r.function("DAILY_IF_SOLD", "INSERT INTO sales VALUES ('a refund')")
-	fn.RepeatingJobs = nil
+	fn.RepeatingJobs, fn.Env["DAILY_WAY"] = nil, way
 	contents, closer, err := r.runtime.Warm(t.Context(), fn, r.module, nil)
 	must(nil, err)
 	defer closer.Close()
@@ -135,6 +192,26 @@ func TestDailyStatementAfterAQueryIsNotRunByANewLife(t *testing.T) {
 		if must(nil, r.server.QueryRow(t.Context(), "SELECT count(*) - 1 FROM sales").Scan(&refunds)); refunds != want {
 			t.Errorf("with repeating_jobs: %v there were %d refunds", excused, refunds)
 		}
+	}
+}
+
+func TestDailyJobThatExitsInATransactionLeavesNoneOpen(t *testing.T) {
+	r := startCallerRig(t)
+	fn := r.function("DAILY_IF_SOLD", "INSERT INTO sales VALUES ('a refund')")
+	fn.RepeatingJobs, fn.Env["DAILY_WAY"] = nil, "exit in a transaction"
+	contents, closer, err := r.runtime.Warm(t.Context(), fn, r.module, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closer.Close()
+	if _, err := r.server.Exec(t.Context(), "INSERT INTO sales VALUES ('ann')"); err != nil {
+		t.Fatal(err)
+	}
+	if clone, err := r.runtime.Clone(t.Context(), aDayLater(t, fn, contents).spec()); err == nil {
+		end(clone)
+		t.Error("it started, with the job's rows locked")
+	} else if !strings.Contains(err.Error(), "repeating_jobs") {
+		t.Errorf("the failure does not say what to change: %v", err)
 	}
 }
 

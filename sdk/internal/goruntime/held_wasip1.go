@@ -61,3 +61,29 @@ var WatchUnlock func(address uintptr)
 //
 //go:linkname Muted syscall.muted
 var Muted bool
+
+//go:linkname watchSelect runtime.watchSelect
+var watchSelect func(goroutine uint64)
+
+//go:linkname workOffered runtime.workOffered
+var workOffered bool
+
+// WatchSelect is for a goroutine that waits in a select with a timer. The caller is pinned.
+func WatchSelect(goroutine uint64) {
+	if watchSelect != nil {
+		watchSelect(goroutine)
+	}
+}
+
+// WorkOffered reports whether a watched select has had a send or a close on a channel, or has a case that
+// cannot be watched, or a request has sent on a channel that no request made.
+func WorkOffered() bool { return workOffered || watchSelect == nil }
+
+//go:linkname locksTaken internal/sync.taken
+var locksTaken int
+
+//go:linkname readLocksTaken sync.takenToRead
+var readLocksTaken int
+
+// Locks counts the mutexes that are locked or waited for.
+func Locks() int { return locksTaken + readLocksTaken }

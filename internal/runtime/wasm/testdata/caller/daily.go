@@ -1,12 +1,43 @@
 package main
 
 import (
+	"context"
+	"log"
 	"os"
 	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/forktree/forktree/sdk/postgres"
 )
 
+var dailyWays = map[string]func(text string){
+	"alone": func(text string) { db.Exec(text) },
+	"batch": func(text string) {
+		var batch pgx.Batch
+		batch.Queue("SELECT 1")
+		batch.Queue(text)
+		pool, _ := postgres.OpenPool("orders")
+		defer pool.Close()
+		pool.SendBatch(context.Background(), &batch).Close()
+	},
+	"copy": func(string) {
+		pool, _ := postgres.OpenPool("orders")
+		defer pool.Close()
+		pool.CopyFrom(context.Background(), pgx.Identifier{"sales"}, []string{"buyer"}, pgx.CopyFromRows([][]any{{"a refund"}}))
+	},
+	"exit in a transaction": func(text string) {
+		tx, _ := db.Begin()
+		tx.Exec("SELECT * FROM sales FOR UPDATE")
+		if _, err := db.Exec(text); err != nil {
+			log.Fatal(err)
+		}
+		tx.Commit()
+	},
+}
+
 // With DAILY, start-up reads the sales in a transaction, and a ticker runs that statement in one each day.
-// With DAILY_IF_SOLD the ticker reads them as start-up did, and runs its statement only if there are any.
+// With DAILY_IF_SOLD the ticker reads them as start-up did, and runs its statement only if there are any, in the way that DAILY_WAY names.
 func init() {
 	if text := os.Getenv("DAILY_IF_SOLD"); text != "" {
 		anySold := func() bool { return db.QueryRow("SELECT buyer FROM sales").Scan(new(string)) == nil }
@@ -14,7 +45,7 @@ func init() {
 		go func() {
 			for range time.Tick(24 * time.Hour) {
 				if anySold() {
-					db.Exec(text)
+					dailyWays[os.Getenv("DAILY_WAY")](text)
 				}
 			}
 		}()

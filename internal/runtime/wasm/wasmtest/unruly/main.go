@@ -88,7 +88,7 @@ func init() {
 		misdeed()
 	}
 	startBackground(os.Getenv("BACKGROUND"), os.Getenv("URL"))
-	for _, kinds := range []map[string]func(url string){seedings, dailies} {
+	for _, kinds := range []map[string]func(url string){seedings, dailies, guarded} {
 		if start := kinds[os.Getenv("BACKGROUND")]; start != nil {
 			start(os.Getenv("URL"))
 		}

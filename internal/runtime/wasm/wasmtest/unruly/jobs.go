@@ -1,0 +1,122 @@
+package main
+
+import (
+	"log"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A request to /wake sends on wakes, and one to /want sets isWanted.
+var (
+	wakes    = make(chan struct{}, 1)
+	isWanted atomic.Bool
+)
+
+// ledger is taken by each request to /ledger.
+var ledger sync.RWMutex
+
+func init() {
+	tasks["wake"] = func(*http.Request, time.Duration) { wakes <- struct{}{} }
+	tasks["want"] = func(*http.Request, time.Duration) { isWanted.Store(true) }
+	tasks["ledger"] = func(*http.Request, time.Duration) { ledger.Lock(); defer ledger.Unlock() }
+}
+
+// ifDue asks at start-up, and then daily.
+func ifDue(url string, work func()) {
+	call(url + "/due")
+	every(24*time.Hour, func() {
+		if read(url+"/due") != "" {
+			work()
+		}
+	})
+}
+
+// ifDueOrWoken waits in a select.
+func ifDueOrWoken(url string, work func()) {
+	call(url + "/due")
+	go func() {
+		for daily := time.Tick(24 * time.Hour); ; {
+			select {
+			case <-daily:
+				if read(url+"/due") == "" {
+					continue
+				}
+			case <-wakes:
+			}
+			work()
+		}
+	}()
+}
+
+func tryToPost(url string, tries int) (err error) {
+	for ; tries > 0; tries-- {
+		if _, err = http.Post(url, "", nil); err == nil || tries == 1 {
+			break
+		}
+		<-time.After(50 * time.Millisecond)
+	}
+	return err
+}
+
+func postOrExit(url string, tries int) {
+	if err := tryToPost(url, tries); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// guarded are daily loops whose writes no trial shows.
+var guarded = map[string]func(url string){
+	"job that panics": func(url string) {
+		ifDue(url, func() {
+			if err := tryToPost(url, 1); err != nil {
+				panic(err)
+			}
+		})
+	},
+	"job that exits after some tries": func(url string) { ifDue(url, func() { postOrExit(url, 5) }) },
+	"job that exits, and unlocks by defer": func(url string) {
+		ifDue(url, func() { ledger.Lock(); defer ledger.Unlock(); postOrExit(url, 1) })
+	},
+	"job that exits under a lock":      func(url string) { ifDue(url, func() { ledger.Lock(); postOrExit(url, 1); ledger.Unlock() }) },
+	"job that exits under a read lock": func(url string) { ifDue(url, func() { ledger.RLock(); postOrExit(url, 1); ledger.RUnlock() }) },
+	"job that exits before a reload": func(url string) {
+		call(url + "/prices")
+		ifDue(url, func() { postOrExit(url, 1); call(url + "/prices") })
+	},
+	"job that exits in a select": func(url string) { ifDueOrWoken(url, func() { postOrExit(url, 1) }) },
+
+	"goroutine that posts until it succeeds":           func(url string) { ifDue(url, func() { go tryToPost(url, 1000) }) },
+	"select that waits for a timer, until it succeeds": func(url string) { ifDueOrWoken(url, func() { tryToPost(url, 1000) }) },
+	"select that tries under a lock": func(url string) {
+		ifDueOrWoken(url, func() { ledger.Lock(); defer ledger.Unlock(); tryToPost(url, 1000) })
+	},
+	"select that another loop wakes": func(url string) {
+		ifDueOrWoken(url, func() { tryToPost(url, 1000) })
+		every(period, func() {
+			if isWanted.Swap(false) {
+				wakes <- struct{}{}
+			}
+		})
+	},
+	"select that is woken after its tries": func(url string) { ifDueOrWoken(url, func() { tryToPost(url, 1) }) },
+
+	"job after a search": func(url string) {
+		post(url + "/search")
+		ifDue(url, func() { post(url) })
+	},
+	"reload by ids after a login": func(url string) {
+		post(url + "/login")
+		post(url + "/shows/hamlet?after=1")
+		ifDue(url, func() { post(url + "/shows/macbeth?after=2&page=b") })
+	},
+	"reload of all, and then of changes": func(url string) {
+		post(url + "/all")
+		ifDue(url, func() { post(url + "/changes") })
+	},
+	"token from another path": func(url string) {
+		post(url + "/v1/login")
+		ifDue(url, func() { post(url + "/v1/Refresh") })
+	},
+}
