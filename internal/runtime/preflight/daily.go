@@ -27,11 +27,14 @@ type CallSet struct {
 	mu     sync.Mutex
 	kinds  map[[sha256.Size]byte]*callKind
 	routes map[route]bool
+	round  int
 }
 
 type callKind struct {
 	route
-	count int
+	count       int
+	first, last int  // rounds
+	isJobLike   bool // so that no loop's other call to its route explains it
 }
 
 // A route is where a call goes, and its method or its statement's first word.
@@ -61,9 +64,48 @@ func (s *CallSet) Add(call Call) {
 		s.kinds, s.routes = map[[sha256.Size]byte]*callKind{}, map[route]bool{}
 	}
 	if kind := s.kinds[key]; kind != nil {
-		kind.count++
+		kind.count, kind.last = kind.count+1, s.round
 	} else if len(s.kinds) < 16*maxCalls {
-		s.kinds[key], s.routes[r] = &callKind{r, 1}, true
+		s.kinds[key], s.routes[r] = &callKind{route: r, count: 1, first: s.round, last: s.round}, true
+	}
+}
+
+// NextRound is for a trial that goes through each minute of a day.
+func (s *CallSet) NextRound() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.round++
+}
+
+// LoneWrites returns the round of each write that came once or twice, amid steady calls to other paths of
+// its route. A path that changes, by the day or by chance, takes the place of another or has others like it.
+func (s *CallSet) LoneWrites() map[[sha256.Size]byte]int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	byRoute, lone := map[route][]*callKind{}, map[[sha256.Size]byte]int{}
+	for _, kind := range s.kinds {
+		byRoute[kind.route] = append(byRoute[kind.route], kind)
+	}
+	for key, kind := range s.kinds {
+		isUnsteady := func(other *callKind) bool {
+			return other != kind && (other.count <= 2 || other.first >= kind.first || other.last <= kind.last)
+		}
+		if others := byRoute[kind.route]; kind.count <= 2 && slices.Contains([]string{"POST", "PUT", "PATCH", "DELETE"}, kind.verb) &&
+			len(others) > 1 && !slices.ContainsFunc(others, isUnsteady) {
+			lone[key] = kind.first
+		}
+	}
+	return lone
+}
+
+// ConfirmLoneWrites takes those of an earlier trial. One that came in the same minute of both did not come by chance.
+func (s *CallSet) ConfirmLoneWrites(earlier map[[sha256.Size]byte]int) {
+	lone := s.LoneWrites()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, round := range lone {
+		before, came := earlier[key]
+		s.kinds[key].isJobLike = came && (round == before || round == before-1) // this trial began later
 	}
 }
 
@@ -93,9 +135,13 @@ func (d *Days) Jobs(fn manifest.Function) (names []string) {
 	defer d.Years.mu.Unlock()
 	for key, kind := range d.Years.kinds {
 		name := spelling(fn, Call{To: kind.to, Database: kind.database})
-		lacks := func(s *CallSet) bool { return !s.explains(key, kind, d.Rounds) }
+		rounds := d.Rounds
+		if kind.isJobLike {
+			rounds = 0
+		}
+		lacks := func(s *CallSet) bool { return !s.explains(key, kind, rounds) }
 		isFrequent := len(d.Spells) > 0 && !slices.ContainsFunc(d.Spells, lacks)
-		if lacks(&d.StartUp) && lacks(&d.Hours) && !isFrequent && !slices.Contains(fn.RepeatingJobs, name) {
+		if !d.StartUp.explains(key, kind, d.Rounds) && lacks(&d.Hours) && !isFrequent && !slices.Contains(fn.RepeatingJobs, name) {
 			names = appendNew(names, name)
 		}
 	}

@@ -48,15 +48,29 @@ func (w *warmup) checkDailyJobs() error {
 	if err := w.compareWithHalfADay(answers, step, w.days.Rounds); err != nil {
 		return err
 	}
-	const minutes, patience = 24 * 60, 3 * time.Second
-	rounds := 1
+	rounds := w.goThroughADay(answers, 3*time.Second)
+	if lone := w.days.Years.LoneWrites(); len(lone) > 0 {
+		if rounds = w.goThroughADay(answers, 20*time.Second); rounds > minutesOfADay { // or else it may come every few hours
+			w.days.Years.ConfirmLoneWrites(lone)
+		}
+	}
+	w.days.Rounds = math.MaxInt // a call may name the day in most of these, so its route must do
+	return w.compareWithHalfADay(answers, preflight.HalfADay/(minutesOfADay+10), rounds)
+}
+
+const minutesOfADay = 24 * 60
+
+// goThroughADay has a round for each minute, after the first.
+func (w *warmup) goThroughADay(answers *transcript, patience time.Duration) (rounds int) {
+	rounds = 1
 	w.tryWith(answers, func(in *instance) {
-		for began := time.Now(); rounds <= minutes && time.Since(began) < patience && in.skip(time.Minute) == nil; {
-			rounds++
+		for began := time.Now(); rounds <= minutesOfADay && time.Since(began) < patience; rounds++ {
+			if w.days.Years.NextRound(); in.skip(time.Minute) != nil {
+				return
+			}
 		}
 	})
-	w.days.Rounds = math.MaxInt // a call may name the day in most of these, so its route must do
-	return w.compareWithHalfADay(answers, preflight.HalfADay/(minutes+10), rounds)
+	return rounds
 }
 
 // mayHaveJobs reports whether there is a timer, and something to call that is not excused.

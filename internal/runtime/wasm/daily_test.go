@@ -84,14 +84,17 @@ func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 }
 
 func TestJobInOneMinuteBesideAHeartbeatIsRefused(t *testing.T) {
-	bug := testenv.KnownBug(t, "J62")
 	fn, module := newUpstream(t).function(t, "in one minute beside a heartbeat")
 	fn.RepeatingJobs = nil
-	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
-	if err == nil {
-		warm.Close()
-		bug.Errorf("it was deployed, and a life that begins in that minute would run it")
-	} else if !strings.Contains(err.Error(), "repeating_jobs") {
-		t.Fatal(err)
+	wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("repeating_jobs: [%q]", fn.AllowHosts[0]))
+}
+
+func TestRareWriteBesideAHeartbeatNeedsNoExcuse(t *testing.T) {
+	for _, kind := range []string{"heartbeat and a report after hours", "heartbeat and a report in each third hour", "heartbeat and the weekday's report"} {
+		t.Run(kind, func(t *testing.T) {
+			fn, module := newUpstream(t).function(t, kind)
+			fn.RepeatingJobs = nil
+			newSubject(t, fn, module)
+		})
 	}
 }

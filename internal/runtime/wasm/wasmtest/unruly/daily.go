@@ -95,6 +95,17 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { post(url + "/alive") })
 		inOneMinute(func() { post(url + "/settle") })
 	},
+	"heartbeat and a report after hours": func(url string) {
+		every(time.Minute, func() { post(url + "/alive") })
+		every(10*time.Hour, func() { post(url + "/report") })
+	},
+	"heartbeat and a report in each third hour": func(url string) {
+		every(time.Minute, func() { post(url + "/alive") })
+		whenever(url+"/report", func(now time.Time) bool { return now.Hour()%3 == 0 && now.Minute() == 17 })
+	},
+	"heartbeat and the weekday's report": func(url string) {
+		every(time.Minute, func() { post(url + "/alive"); post(url + "/" + time.Now().Weekday().String()) })
+	},
 	"daily post if any are due": func(url string) {
 		call(url + "/due")
 		every(24*time.Hour, func() { postIfDue(url) })
