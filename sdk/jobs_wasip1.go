@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"runtime"
@@ -34,6 +35,7 @@ type jobGuard struct {
 	onlyTicks map[uint64]time.Duration // how often
 	refused   map[uint64]int64         // until when
 
+	exited    []uint64      // those of onlyTicks
 	holdings  holdings      // as the catch-up began
 	lostRound time.Duration // how soon a loop that has exited would have gone round again, or 0
 }
@@ -135,6 +137,7 @@ func (g *jobGuard) containExit() bool {
 	if period == 0 || !g.isRefused(caller) {
 		return false
 	}
+	g.exited = append(g.exited, caller)
 	if g.lostRound = min(cmp.Or(g.lostRound, period), period); g.caughtUp {
 		go func() {
 			host.Yield() // for its deferred calls
@@ -142,6 +145,14 @@ func (g *jobGuard) containExit() bool {
 		}()
 	}
 	return true
+}
+
+// checkCaller keeps in the calls that such a goroutine has deferred, as its exit would have. One may commit the job.
+func (g *jobGuard) checkCaller() error {
+	if slices.Contains(g.exited, goruntime.GoroutineID()) {
+		return errors.New("the call was not sent, since its goroutine has exited")
+	}
+	return nil
 }
 
 // goOnWithoutLoop has the life end when that loop would next have run, since it may reload too.

@@ -200,6 +200,9 @@ func (s *server) handleFreshly(request []byte) {
 // written something, so that it is never failed halfway through. The reads of its
 // goroutines pass, since they may well run beside one that the request will wait for.
 func (s *server) checkData(writes bool) error {
+	if err := jobs.checkCaller(); err != nil {
+		return err
+	}
 	f, inHandler := s.data, goruntime.GoroutineID() == s.goroutine
 	if f == nil || f.wrote || !inHandler && !writes {
 		return nil

@@ -124,7 +124,8 @@ func TestDailyJobThatTriesAgainBesideOtherWorkIsNotRunByANewLife(t *testing.T) {
 }
 
 func TestDailyJobThatExitsOnAnErrorLetsALifeStart(t *testing.T) {
-	for _, kind := range []string{"daily post if any are due, or exit", "job that panics", "job that exits, and unlocks by defer", "job that exits after some tries"} {
+	for _, kind := range []string{"daily post if any are due, or exit", "job that panics", "job that exits, and unlocks by defer", "job that exits after some tries",
+		"job that exits, and logs out by defer"} {
 		t.Run(kind, func(t *testing.T) {
 			s, posts := withAJobDue(t, kind, false)
 			clone := s.clone(t)
@@ -134,7 +135,7 @@ func TestDailyJobThatExitsOnAnErrorLetsALifeStart(t *testing.T) {
 				t.Errorf("the job ran %d times, and %q was cut off", posts.Load(), cutOff)
 			}
 			s.fn.RepeatingJobs = s.fn.AllowHosts
-			if get(t, s.clone(t), "/"); posts.Load() != 1 {
+			if get(t, s.clone(t), "/"); posts.Load() != int32(1+strings.Count(kind, "logs out")) {
 				t.Errorf("with repeating_jobs it ran %d times", posts.Load())
 			}
 		})
@@ -157,6 +158,14 @@ func TestDailyJobThatExitsWithMoreToDoLetsALifeStart(t *testing.T) {
 		if posts.Load() != 0 {
 			t.Errorf("%s: the job ran, and a new replica would wait for a day", kind)
 		}
+	}
+}
+
+func TestDailyReloadThatReportsBeforeItStoresHasNewData(t *testing.T) {
+	bug := testenv.KnownBug(t, "J710")
+	s, _ := withAJobDue(t, "reload that reports before it stores", false)
+	if got := get(t, s.clone(t), "/poster"); got != "it is true" {
+		bug.Errorf("it serves %q, from the time of the deploy", got)
 	}
 }
 

@@ -17,6 +17,9 @@ var (
 // ledger is taken by each request to /ledger.
 var ledger sync.RWMutex
 
+// poster is what /poster answers.
+var poster string
+
 func init() {
 	tasks["wake"] = func(*http.Request, time.Duration) { wakes <- struct{}{} }
 	tasks["want"] = func(*http.Request, time.Duration) { isWanted.Store(true) }
@@ -79,6 +82,10 @@ var guarded = map[string]func(url string){
 	"job that exits, and unlocks by defer": func(url string) {
 		ifDue(url, func() { ledger.Lock(); defer ledger.Unlock(); postOrExit(url, 1) })
 	},
+	"job that exits, and logs out by defer": func(url string) {
+		post(url + "/login")
+		ifDue(url, func() { defer post(url + "/logout"); postOrExit(url, 1) })
+	},
 	"job that exits under a lock":      func(url string) { ifDue(url, func() { ledger.Lock(); postOrExit(url, 1); ledger.Unlock() }) },
 	"job that exits under a read lock": func(url string) { ifDue(url, func() { ledger.RLock(); postOrExit(url, 1); ledger.RUnlock() }) },
 	"job that exits before a reload": func(url string) {
@@ -101,6 +108,15 @@ var guarded = map[string]func(url string){
 		})
 	},
 	"select that is woken after its tries": func(url string) { ifDueOrWoken(url, func() { tryToPost(url, 1) }) },
+
+	"reload that reports before it stores": func(url string) {
+		poster = read(url + "/prices")
+		ifDue(url, func() {
+			if prices := read(url + "/prices"); tryToPost(url, 1) == nil {
+				poster = prices
+			}
+		})
+	},
 
 	"job after a search": func(url string) {
 		post(url + "/search")

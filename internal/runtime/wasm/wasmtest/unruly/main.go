@@ -133,6 +133,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintln(w, host, os.Getpid())
 	case "in-basket":
 		fmt.Fprint(w, len(basket.buyers))
+	case "poster":
+		fmt.Fprint(w, poster)
 	case "count":
 		count(w, r)
 	case "pool":
