@@ -33,10 +33,22 @@ And a life with a loop [is no longer reborn for its garbage](bug-j60-batcher-wit
 One must be stopped and the other must not. So too a loop that ticks each minute, watches the date and posts what is due, beside an outbox under the day's name. By reading, a write by `GET`, `SELECT` or a batch passes as well.
 
 **Second reading of that fix.** Ran a job that tries again after a pause: its next try came after the catch-up, and was sent. The loop's own goroutine now stays refused for 12 hours (a third case in `TestDailyJobThatNoTrialShowedIsNotRunByANewLife`, seen to fail).
-One that waits in a `select`, or another goroutine, may have requests' work to send too, and is not held so (`TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife`, an expected failure).
+One that waits in a `select`, or another goroutine, may have requests' work to send too, and was not held so (then an expected failure).
 By reading, a job that exits on the error now fails each life's start. Matching paths and guarding batches were not tried, for lack of time.
 
 **Third reading of that fix.** Ran the job that exits: it does fail the start ([J660](bug-j660-daily-job-that-exits.md)).
 
-**The job in one minute.** The second fix dropped its test, but beside a heartbeat it still deploys (`TestJobInOneMinuteBesideAHeartbeatIsRefused`, an expected failure again).
+**The job in one minute.** The second fix dropped its test, but beside a heartbeat it still deployed.
 Run: a life that begins in that minute runs it at once, where a new replica would first tick a minute later.
+
+**Third fix.** The ideas that were left were each written and run. The tests of what was kept were seen to fail without it.
+
+- *Paths, in a life: failed.* It stopped the job after a search, and also four harmless loops of `TestNewLifeWritesForReloadsAndFrequentLoopsAndExcusedJobs`: a reload by `POST` with names for ids, one that loads all and later the changes,
+  a token that is renewed at another path, and a hook's. Only this was kept: a login vouches for nothing but what may renew it (a fourth case in `TestDailyJobThatNoTrialShowedIsNotRunByANewLife`). A program that only logs in is then judged as one that does not.
+- *Paths, in the trial of each minute: kept.* A write that comes once or twice in the day, amid steady calls to other paths, and in the same minute of a second such trial, is a job (`TestJobInOneMinuteBesideAHeartbeatIsRefused`).
+  One by chance, with changing ids, every few hours or under the day's name is not (`TestWriteBesideAHeartbeatIsAJobOnlyInTheSameMinuteOfTwoTrials` and `TestRareWriteBesideAHeartbeatNeedsNoExcuse`, which guard against going too far).
+- *Batches and copies: kept* (`TestDailyStatementAfterAQueryIsNotRunByANewLife`).
+- *Tries from a `select` or a new goroutine: kept in part* (`TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife`). A first version refused the goroutine until it received other work. That failed: a request's work waited behind the tries, and was lost as the life ended.
+  Now the tries are sent once work is offered to that `select`, or a request sends on a lasting channel, or a lock is taken (`TestRefusedLoopStillDoesItsOtherWork`). Then the job does run (`TestDailyJobThatTriesAgainBesideOtherWorkIsNotRunByANewLife`, an expected failure).
+
+**Its cost.** One more trial clone for a function with such a lone write, for 20 s at most, and a look at a channel's marks in each send and close. A daily reload that reports first has [J710](bug-j710-reload-that-reports-first.md) in more cases: after a login, and in a batch.

@@ -1,0 +1,10 @@
+# J710: a daily reload that reports before it stores keeps old data (open)
+
+**How it showed.** Found by the developer who worked on [J660](bug-j660-daily-job-that-exits.md). A daily loop read new prices, posted a report, and stored them only if that had worked. A day after the deploy, a new life served the deploy's prices.
+
+**Cause.** [J62](bug-j62-daily-job-on-a-ticker.md)'s second fix fails a daily loop's write that start-up did not make, and the loop gives up its round.
+
+**Why it is open.** Up to that write, the loop makes the same calls as a job that reads what is due and posts a refund. To send the write repeats the refund in every instance. To fail the start stops every function with such a job.
+To pretend that it was sent lets a job mark an unpaid refund as done. To hold it was tried for J660, and also leaves the rest of the round undone. The refusal is logged, and `repeating_jobs` lifts it.
+
+**Test.** `TestDailyReloadThatReportsBeforeItStoresHasNewData`, an expected failure.
