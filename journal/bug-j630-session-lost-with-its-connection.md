@@ -11,5 +11,15 @@ One that a connection gets twice is a habit, and does not count. Django's connec
 
 **Cost.** A server that sends `SET` in each request is refused again if its warm-up sends one sample, as with `concurrency: 1`. `warmup_requests: 2` cures that.
 
-**Open.** A statement on the driver's own cursor is not seen, which the test's last case shows. By reading, neither is one that start-up sends twice, and a pool that checks its connections has always lost such settings, in any language.
-Such a server loses them at its database's first restart too. There was no time to try more.
+**Second fix.** Reading statements misses the driver's own cursor and stored functions, so the parent now asks PostgreSQL itself whenever a connection goes back to SQLAlchemy, Django or Active Record.
+In Python the connection that replaces it in a clone is given its settings and role, also in a pool that pings. An advisory lock cannot be given to every clone, so the agents mark that socket and the deploy is refused.
+
+**Tests.** Six more cases of that test failed first, as did `TestLockThatAStoredFunctionTookIsKeptOrRefused`. By hand: psycopg 3.1 under TLS, and cursors whose rows are dictionaries. SQLAlchemy 2, Rails 7 and PgBouncer were not run.
+
+**Cost.** One more query in the parent for each connection that comes back, for at most 3 s in each process, after which nothing is known. One more in a clone for each replaced connection that had a setting.
+
+**Options that were turned down,** by reasoning. A temporary table that PostgreSQL reports is not refused: one that is left from loading data is harmless, and a missing one usually fails its call.
+Nor does the relay refuse a `SET` that new connections lack, since tools for migrations leave such settings on the pools of harmless servers, and it cannot read TLS.
+
+**Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, for a temporary table
+or a custom setting that is not refused, and if a timer replaces the connection in the parent. Such a server loses them at its database's first restart too.

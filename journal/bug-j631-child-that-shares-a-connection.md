@@ -1,8 +1,15 @@
-# J631: a child that shares its parent's connection fails in clones (open)
+# J631: a child that shares its parent's connection fails in clones (open in part)
 
 **Seen.** A parent checks its connection before each use, and a forked child uses the same one unchecked while the parent waits. Since [J453](bug-j453-connection-inherited-by-a-child.md) that deploys, and the child's query fails in a clone.
 
-**Not fixed, and no code was tried.** If the sample does not reach the child, it has done just what the idle child of J453 has, which must deploy.
-J453's fix stays: pools of processes are usual, while sharing a connection breaks under TLS or with two requests at once, and gives a failed call here.
+**Cause.** A copy that a child had from a fork was taken for unused, whatever the child had done.
 
-**Test.** `TestChildThatUsesAnInheritedConnectionIsRefusedOrAnswered`, expected to fail.
+**Fix.** The kernel does not say which process sent a message. So when one comes from a socket that several of the parent's processes hold, the relay holds it back until one of them reads or polls that socket.
+If that is a child of another holder, its copy is judged as a connection of its own, as before J453.
+
+**Test.** `TestChildThatUsesAnInheritedConnectionIsRefusedOrAnswered`; the two cases that are now refused failed first.
+
+**Cost.** In a parent such a message waits for up to 50 ms, and all of them for 2 s, after which nothing more is seen. Clones pay nothing. A child that speaks on the connection and checks it too needs a sample that reaches it, or `checked_connections`.
+
+**Open.** A child that first speaks in a clone has done just what the idle child of J453 has, which must deploy, so no deploy can tell them apart. That is the test's expected failure.
+A child that waits in `select` or `epoll` is not seen either. Both get a failed call.

@@ -1,9 +1,15 @@
-# J650: a released lock that stays in a global is refused (open)
+# J650: a released lock that stays in a global is refused (open but for redlock in Node.js)
 
 **Seen.** A server took a lock of redlock's for a migration, released it, and kept the object in a global. The deploy asked for `repeating_ids`.
 
 **Cause.** [J70](bug-j70-ids-from-start-up.md) refuses an id that a library for locks made at start-up, if it can still be reached. A released lock differs from a leader's only in fields that each library names in its own way.
 
-**Not fixed,** for lack of time; nothing was tried. The refusal is kept, since clones that share an owner release each other's locks, which is worse than a line in the manifest.
+**Fix.** redlock draws a value for each lock, and sets the lock's expiration to 0 as it releases it. Before the last trial clone searches its heap, Node's agent finds such locks with the inspector and empties them.
+A value that anything else keeps, such as the lock that `extend` returns, is still found. If a step fails, the lock counts as held.
 
-**Test.** `TestReleasedLockThatStaysInAGlobalNeedsNoExcuse`, an expected failure whose library is an imitation.
+**Test.** `TestReleasedLockOfRedlocksNeedsNoExcuse`, with an imitation; its two released locks failed first. By hand, the real redlock 4 and 5, the latter in both kinds of module: a released lock deploys, and a held or extended one is refused.
+
+**Cost.** One more walk of the heap, in that trial clone alone.
+
+**Open.** Another library's lock may draw its id once and be taken again under it, so its release proves nothing. Clones that share an owner release each other's locks, which is worse than a line in the manifest.
+`TestReleasedLockThatStaysInAGlobalNeedsNoExcuse` is the expected failure.

@@ -272,11 +272,13 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J622](bug-j622-reload-in-a-pool-of-objects.md): a reload by a program's own pool of objects passed the deploy
 - [J623](bug-j623-mojolicious-replaces-its-workers.md): Mojolicious replaced its workers in a clone of an old snapshot
 - [J630](bug-j630-session-lost-with-its-connection.md): a replaced connection loses what start-up left in its session (open in part)
-- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones (open)
+- [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones (open in part)
 - [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused (open)
 - [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
 - [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open)
 - [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open in part)
+- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open but for redlock in Node.js)
+- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
 - [J671](bug-j671-call-lost-on-a-spare-connection.md): a command's call was lost on a spare connection
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
@@ -290,3 +292,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J775](bug-j775-unreadable-copy-counted.md): `status` counted a copy that its node could not open
 - [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
+- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones

@@ -174,7 +174,6 @@ func TestPoolsChoresUnderTLSNeedNoExcuse(t *testing.T) {
 
 func TestLockThatAStoredFunctionTookIsKeptOrRefused(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J630")
 	needPackages(t, "ruby-activerecord", "ruby-pg")
 	s, err := deployRack(t, activeRecord+`lend { |c| c.select_value('select take_the_lead()') }
 def price = lend { |c| c.select_value("select count(*) from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()") }
@@ -185,7 +184,7 @@ abort 'the parent has no lock' unless price == 1`, encryptedPostgres(t))
 		return
 	}
 	if locks := ask(t, s.clone(s.whole()), request("GET", "/price", "")); locks != "1" {
-		bug.Errorf("a clone holds %s locks, and its parent held one", locks)
+		t.Errorf("a clone holds %s locks, and its parent held one", locks)
 	}
 }
 

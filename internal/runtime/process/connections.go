@@ -21,16 +21,17 @@ import (
 // A heldConnection is one to an allowed host that the parent had at its checkpoint.
 type heldConnection struct {
 	jail.Descriptor
-	port   int // its own
-	route  egress.Route
-	socket string // its name
-	sent   uint64 // bytes
-	pooled bool   // see pooledPriority
+	port     int // its own
+	route    egress.Route
+	socket   string // its name
+	sent     uint64 // bytes
+	priority int    // see pooledPriority
 }
 
 // pooledPriority is the SO_PRIORITY that Python's agent gives a connection which it will
-// replace in a clone before its next use. No type of service stands for that number.
-const pooledPriority = 5
+// replace in a clone before its next use. Python's and Ruby's give lockedPriority to one that
+// PostgreSQL has said to hold an advisory lock. No type of service stands for either number.
+const pooledPriority, lockedPriority = 5, 3
 
 func bytesSent(fd int) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
@@ -46,7 +47,7 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 		peer, _ := unix.Getpeername(fd)
 		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == jail.AddressOf(peer) }); i >= 0 {
 			priority, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY) // 0 on failure
-			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd), priority == pooledPriority})
+			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd), priority})
 		}
 	})
 	return held
@@ -96,6 +97,12 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 			return fmt.Errorf("the server had a connection to %s open that a deploy cannot read, as under TLS, and it has a statement that takes an advisory lock. "+
 				"No clone would have the lock, and each would act on the answer that the parent got.\nOpen that connection in the after_clone hook, "+
 				"and close the others in the before_checkpoint hook.\n%s", host, excuse(host))
+		}
+	}
+	for _, c := range w.severed {
+		if host := c.route.Target(); c.priority == lockedPriority && !outbound.Lists(w.fn.CheckedConnections, host) {
+			return fmt.Errorf("a pooled connection to %s holds an advisory lock. No clone would have the lock, and each would act on the answer that the parent got.\n"+
+				"Release it, or take it in the after_clone hook.\n%s", host, excuse(host))
 		}
 	}
 	for _, host := range slices.Compact(slices.Sorted(maps.Values(clone.inherited))) {
@@ -148,7 +155,7 @@ func (w *warmup) replacesAll(clone *instance, host string) bool {
 }
 
 // stillHeld returns the process of each of the parent's connections to a host that a trial clone has, and has no more.
-// Two processes cannot speak on one connection. So it is that of the one which closed it once it was dead, and others merely had it from a fork.
+// A connection is that of the process which closed it once it was dead. Others merely had it from a fork, unless they were seen to speak on it.
 func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) {
 	found, alive, closed := map[jail.Descriptor]bool{}, map[int]bool{}, map[string]bool{}
 	clone.cell.EachFile(func(d jail.Descriptor, _ int, name string) {
@@ -162,7 +169,7 @@ func (w *warmup) stillHeld(clone *instance, host string) (kept, replaced []int) 
 	for _, c := range w.connections {
 		if c.route.Target() == host && !found[c.Descriptor] {
 			replaced = append(replaced, c.PID)
-		} else if c.route.Target() == host && !closed[c.socket] && !c.pooled {
+		} else if c.route.Target() == host && (!closed[c.socket] || w.heirs.spoke(c)) && c.priority != pooledPriority {
 			kept = append(kept, c.PID)
 		}
 	}

@@ -197,6 +197,33 @@ func TestOwnerThatALibraryForLocksMakesIsRefused(t *testing.T) {
 	inParallel(t, cases)
 }
 
+// redlock draws a value for each lock, and sets its expiration to 0 as it releases it.
+func TestReleasedLockOfRedlocksNeedsNoExcuse(t *testing.T) {
+	const library = `class Lock { constructor(value) { this.value = value; this.expiration = Date.now() + 9e6; } release() { this.expiration = 0; } }
+const acquire = () => new Lock(crypto.randomBytes(16).toString("hex"));`
+	const common, module = `const crypto = require("crypto");` + library + `module.exports = { Lock, acquire };`, `import crypto from "crypto";` + library + `export { Lock, acquire };`
+	deploy := func(file, library, code, want string) func(*testing.T) {
+		return func(t *testing.T) {
+			testenv.Tool(t, "node")
+			source := fmt.Sprintf(`import http from "http"; import * as all from "./node_modules/redlock/%s";
+globalThis.migration = (all.default || all).acquire();
+%s
+http.createServer((_, answer) => answer.end()).listen(8080);`, file, code)
+			build := fmt.Sprintf("mkdir -p node_modules/redlock; echo '%s' >node_modules/redlock/%s", library, file)
+			_, err := deploySource(t, "shop.mjs", source, build, []string{"node", "shop.mjs"}, allowing(newProvider(t, underTLS, nil).host))
+			if !strings.Contains(fmt.Sprint(err), want) {
+				t.Errorf("got %v, want %s", err, want)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"CommonJS":             deploy("index.js", common, "migration.release()", "<nil>"),
+		"a module":             deploy("index.mjs", module, "migration.release()", "<nil>"),
+		"one that is held":     deploy("index.js", common, "", "repeating_ids: ["),
+		"a value that is kept": deploy("index.js", common, "globalThis.owner = migration.value; migration.release()", "repeating_ids: ["),
+	})
+}
+
 // No clone uses this id again, but it is kept just as a leader's is.
 func TestReleasedLockThatStaysInAGlobalNeedsNoExcuse(t *testing.T) {
 	t.Parallel()

@@ -8,7 +8,9 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -73,5 +75,35 @@ async def fetch():
     async with session.get(URL, ssl=False) as answer:
         return await store.echo(await answer.read())
 def price(): return wait(fetch())`, ""),
+	})
+}
+
+// A deploy lets HTTP's connections through, and http.client does not look whether its own is still open.
+func TestBareHTTPConnectionFromStartUpIsOpenedAnew(t *testing.T) {
+	works := func(start func(*httptest.Server), open string) func(*testing.T) {
+		return func(t *testing.T) {
+			p := newProvider(t, start, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.RemoteAddr) })
+			s := mustDeployShop(t, p, fmt.Sprintf(`import http.client
+host, context = %q, ssl._create_unverified_context(); context.set_alpn_protocols(["http/1.1"])
+def caller(): kept.request("POST", "/", "seat"); return kept.getresponse().read()
+kept = http.client.`, p.host)+open)
+			expect(t, s.clone(s.whole()), "answer = caller() == caller()", "True")
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"in the clear":   works(inTheClear, "HTTPConnection(host); caller()"),
+		"under TLS":      works(underTLS, "HTTPSConnection(host, context=context); caller()"),
+		"only connected": works(underTLS, "HTTPSConnection(host, context=context); kept.connect()"),
+		"a timer's reload": func(t *testing.T) {
+			var price atomic.Int64
+			feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, price.Load()) })
+			s := mustDeployShop(t, feed, fmt.Sprintf(`import http.client
+kept = http.client.HTTPConnection(%q)
+def reload(): kept.request("GET", "/price"); globals().update(price=kept.getresponse().read().decode())
+reload(); every(5, reload)`, feed.host))
+			price.Store(80)
+			time.Sleep(5 * time.Second)
+			expect(t, s.clone(s.whole()), "answer = price", "80")
+		},
 	})
 }

@@ -51,6 +51,10 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 	t.Cleanup(claim.Release)
 	db := must(database.StartOnPort(t.Context(), "CREATE ROLE shop LOGIN PASSWORD 'word'", ports[0]))
 	t.Cleanup(db.Stop)
+	must(db.Exec(t.Context(), `CREATE ROLE clerk ROLE shop;
+		CREATE FUNCTION go_east() RETURNS text LANGUAGE sql AS $$SELECT set_config('TimeZone', 'Asia/Tokyo', false)$$;
+		CREATE FUNCTION take(n int) RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_lock(n)'`))
+	pinging := strings.Replace(alchemySession, `/postgres"`, `/postgres", pool_pre_ping=True`, 1)
 	deploy := func(t *testing.T, code string) (*subject, error) {
 		const prelude = "port, setting, show = %d, \"set time zone 'Asia/Tokyo'\", 'show time zone'\n"
 		s, _, err := deployShop(t, nil, fmt.Sprintf(prelude, ports[0])+code, func(fn *manifest.Function) {
@@ -61,6 +65,13 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 	refused := func(code string) func(*testing.T) {
 		return func(t *testing.T) {
 			if _, err := deploy(t, code); !strings.Contains(fmt.Sprint(err), "the server holds connections") {
+				t.Errorf("the deploy ended with %v", err)
+			}
+		}
+	}
+	locked := func(code string) func(*testing.T) {
+		return func(t *testing.T) {
+			if _, err := deploy(t, code); !strings.Contains(fmt.Sprint(err), "holds an advisory lock") {
 				t.Errorf("the deploy ended with %v", err)
 			}
 		}
@@ -85,12 +96,31 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 def prepare(**_): execute(setting)
 django.db.backends.signals.connection_created.connect(prepare); run(show)`, "run(show)"),
 		"a job that tidies up only at its end": works(djangoSession+`on_worker(job, show)`, "on_worker(job, setting, show)"),
-		"a setting by the driver's own cursor": func(t *testing.T) {
+		"a setting by the driver's own cursor": works(alchemySession+`raw = engine.raw_connection(); raw.cursor().execute(setting); raw.commit(); raw.close()`,
+			"run(show) and run(show)"),
+		"a stored function's, in Django": works(djangoSession+`run("select go_east()")`, "run(show)"),
+		"a setting in a pool that pings": works(pinging+`run(setting)`, "run(show)"),
+		"a role and a path": works(alchemySession+`raw = engine.raw_connection()
+raw.cursor().execute("""set search_path = "it's 100%", public; set role clerk"""); raw.commit(); raw.close()
+state = "select current_user || current_setting('search_path')"; before = run(state)`, "run(state) == before and run(setting, show)"),
+		"a setting that was closed with its connection": works(djangoSession+`run("select go_east()"); on_worker(django.db.connections.close_all)`,
+			`run(show) != "Asia/Tokyo" and run(setting, show)`),
+		"a stored function's lock": locked(pinging + `run("select take(1)")`),
+		"in Django":                locked(djangoSession + `run("select take(2)")`),
+		"one that is released":     works(alchemySession+`run("select take(3)"); run("select pg_advisory_unlock(3)")`, "run(setting, show)"),
+		"a setting in a pool of the program's own": func(t *testing.T) {
 			bug := testenv.KnownBug(t, "J630")
-			s, err := deploy(t, alchemySession+`raw = engine.raw_connection(); raw.cursor().execute(setting); raw.commit(); raw.close()`)
+			s, err := deploy(t, `import psycopg2
+connect = lambda: psycopg2.connect(f"postgresql://shop:word@localhost:{port}/postgres").cursor()
+pool = [connect()]; pool[0].execute(setting + "; commit")
+def zone():
+    try: pool[0].execute(show)
+    except psycopg2.Error: pool[0] = connect(); pool[0].execute(show)
+    return pool[0].fetchone()[0]
+route("/", lambda _: zone() and 200)`)
 			if err != nil && !strings.Contains(err.Error(), "the server holds connections") {
 				t.Fatal(err)
-			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = run(show)")) != "Asia/Tokyo" {
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = zone()")) != "Asia/Tokyo" {
 				bug.Errorf("a clone has lost the setting")
 			}
 		},
@@ -99,22 +129,35 @@ django.db.backends.signals.connection_created.connect(prepare); run(show)`, "run
 
 // Without TLS, processes that take turns can speak on one connection.
 func TestChildThatUsesAnInheritedConnectionIsRefusedOrAnswered(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J631")
-	store, clients := newStore(t)
-	s, _, err := deployShop(t, store, clients+checkingPool+`route("/", checked)
+	const child = checkingPool + `route("/", checked)
 mine, its = socket.socketpair()
+pool[0].settimeout(%s)
 if os.fork() == 0:
     while its.recv(1):
         try: query(pool[0]); its.send(b"+")
         except OSError: its.send(b"-")
 delegate = lambda: mine.send(b"?") and mine.recv(1).decode()
-assert delegate() == "+"`)
-	if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
-		t.Fatal(err)
-	} else if err == nil && ask(t, s.clone(s.whole()), python("answer = delegate()")) != "+" {
-		bug.Errorf("the child's query failed in a clone")
+`
+	refused := func(timeout string) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "checked_connections: [", store, clients+fmt.Sprintf(child, timeout)+`for _ in range(20): assert delegate() == "+"`)
+		}
 	}
+	inParallel(t, map[string]func(*testing.T){
+		"it reads its answer": refused("None"),
+		"it polls for it":     refused("60"),
+		"only in a clone": func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J631")
+			store, clients := newStore(t)
+			s, _, err := deployShop(t, store, clients+fmt.Sprintf(child, "None"))
+			if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
+				t.Fatal(err)
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = delegate()")) != "+" {
+				bug.Errorf("the child's query failed in a clone")
+			}
+		},
+	})
 }
 
 // A shop may well sell without its cache. One that follows messages would have the deploy's data.

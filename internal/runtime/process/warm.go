@@ -70,6 +70,7 @@ type warmup struct {
 
 	severed    []heldConnection // what the parent held before its connections were closed
 	reconnects connectionCounts // what it opened again, unasked, each time
+	heirs      *heirs           // the children that spoke on their parents' connections
 	fragile    bool             // an earlier parent died of that
 
 	checkpoints    int       // that have been taken
@@ -335,12 +336,15 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	}
 	w.sent, w.taken, w.answers = &transcript{}, &transcript{}, newAnswerBook()
 	w.began, w.routine = time.Now(), &routine{early: map[string]bool{}}
+	w.heirs = &heirs{}
 	keep, note := w.sent.tap().Copy, w.routine.note
-	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Taken: w.taken.tap().Copy, Answer: w.answers.record, Result: w.answers.recordResult}
+	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Sending: w.heirs.look,
+		Taken: w.taken.tap().Copy, Answer: w.answers.record, Result: w.answers.recordResult}
 	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
 		return nil, 0, err
 	}
 	w.sleepers = criu.WatchSleepers(parent.cell)
+	w.heirs.watch(parent)
 	pid, err = parent.cell.Run(ctx, order)
 	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
 	status := 0

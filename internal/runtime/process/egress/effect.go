@@ -23,6 +23,7 @@ var (
 	// A statement that only calls a function with arguments may do anything.
 	postgresCall  = regexp.MustCompile(`(?i)\bselect\s+[\w."]+\s*\([^)*][^)]*\)\s*;?\s*\x00`)
 	postgresRead  = regexp.MustCompile(`(?is)\bselect\s+([^1\s]|1[^;\x00])|\b(table|copy)\s|^B`)
+	agentsQuery   = regexp.MustCompile(`/\* forktree \*/[^\x00]*`) // it asks what the session holds
 	postgresBind  = regexp.MustCompile(`^B\x00`)
 	postgresClaim = regexp.MustCompile(`(?i)\bfor\s+update\b`)
 	redisUpkeep   = regexp.MustCompile(`^(PING|AUTH|SELECT|CLIENT|QUIT|INFO|READONLY|HELLO|COMMAND|CLUSTER|MULTI|EXEC|[PS]?(UN)?SUBSCRIBE)$`)
@@ -38,7 +39,7 @@ func EffectOf(sent []byte) (effect Effect) {
 	case httpRead.MatchString(Subject(sent)):
 		return Read
 	case beginsPostgres(sent), postgresMessage.Match(sent):
-		if postgresWrite.Match(sent) || postgresCall.Match(sent) {
+		if sent = agentsQuery.ReplaceAll(sent, nil); postgresWrite.Match(sent) || postgresCall.Match(sent) {
 			return Write
 		} else if postgresRead.Match(sent) {
 			return Read

@@ -73,6 +73,8 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 type Tap struct {
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
+	// Sending is told the port that each piece comes from, before the host gets it.
+	Sending func(port int)
 	// Taken is shown the answers to calls with effects, which may hand over work.
 	Taken func(target string, answer []byte)
 	// Answer is told of each plain HTTP request. What it returns, if anything, is shown the answer.
@@ -85,12 +87,15 @@ type Tap struct {
 }
 
 // watch returns what is called with each piece of one connection, in either direction.
-func (t Tap) watch(target string) (sent, received func([]byte)) {
+func (t Tap) watch(target string, port int) (sent, received func([]byte)) {
 	var takes atomic.Bool
 	var show atomic.Pointer[func([]byte)]
 	return func(data []byte) {
 			if t.Copy != nil {
 				t.Copy(target, data)
+			}
+			if t.Sending != nil {
+				t.Sending(port)
 			}
 			if t.Answer != nil && Subject(data) != "" {
 				show.Store(new(t.Answer(target, Subject(data))))
@@ -269,7 +274,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		carried := make(chan struct{})
 		defer close(carried)
 		go s.closeIfAbandoned(c, carried)
-		c.carry(s.config.Tap.watch(target))
+		c.carry(s.config.Tap.watch(target, int(first.from().Port())))
 	}
 }
 

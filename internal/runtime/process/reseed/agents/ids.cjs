@@ -10,6 +10,7 @@ const LOCKS = /(?<![a-z])(red|sher)?(locks?|leases?|mutex|semaphores?|leader|ele
 const looks = { id: 1000, fraction: 1000, host: 100, stock: 1000 }; // each costs a stack trace
 const sources = new Map(); // the lines of each file, or null if it is not the program's own
 const made = new Map(); // by site: a count, and the id's start in numbers, in which no search finds it
+const redlocks = new Set(); // the files of that package which have made an id
 
 function linesOf(file) {
   if (!sources.has(file)) {
@@ -50,6 +51,7 @@ function note(kind, value) {
   if (kind === 'stock' && !(all[0].file.includes('/nanoid/') && beginsDraw(value, all[0].frame))) return;
   if (!frames.length) return;
   if (!linesOf(frames[0].file) && !(kind === 'id' && isAboutLocks(frames[0].file))) return;
+  if (frames[0].file.includes('/node_modules/redlock/')) redlocks.add(frames[0].file);
   // Most fractions are for a pause or a choice, and not worth a search of the heap.
   if (kind === 'fraction' && !/toString\((16|32|36)/.test(linesOf(frames[0].file)[frames[0].frame.getLineNumber() - 1])) return;
   const site = frames.filter(({ file }, i) => i === 0 || linesOf(file)).slice(0, MOST_FRAMES).map(({ frame, file }) => {
@@ -69,8 +71,27 @@ function spellings(start) {
   return [hex, hex.toUpperCase(), raw.toString('base64'), raw.toString('base64url')].filter((text) => text.length === 8 && !text.includes('='));
 }
 
+// redlock draws a value for each lock, and never uses that of one which it has released. This is for a trial clone of no further use.
+async function forgetReleasedLocks(file) {
+  const library = require.cache[file] ? require.cache[file].exports : await import(require('url').pathToFileURL(file));
+  const session = new (require('inspector').Session)();
+  const ask = (method, params) => new Promise((resolve, reject) => {
+    session.post(`Runtime.${method}`, params, (error, answer) => (error ? reject(error) : resolve(answer)));
+  });
+  globalThis.forktreeLock = library.Lock.prototype;
+  session.connect();
+  try {
+    const { result } = await ask('evaluate', { expression: 'forktreeLock' });
+    const { objects } = await ask('queryObjects', { prototypeObjectId: result.objectId });
+    await ask('callFunctionOn', { objectId: objects.objectId, functionDeclaration: 'function () { for (const lock of this) if (lock.expiration === 0) lock.value = null; }' });
+  } finally {
+    session.disconnect();
+  }
+}
+
 // A snapshot of the heap has only what can still be reached.
 process.on('SIGSTKFLT', async () => {
+  for (const file of redlocks) await forgetReleasedLocks(file).catch(() => {}); // then they count as held
   const heap = require('v8').getHeapSnapshot();
   const kept = new Set();
   let last = '';

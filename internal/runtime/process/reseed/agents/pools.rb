@@ -7,6 +7,8 @@ module Forktree
     STATEMENTS = %i[exec query exec_params prepare exec_prepared].flat_map { |name| [name, :"async_#{name}", :"sync_#{name}"] } +
                  %i[send_query send_query_params send_prepare send_query_prepared]
     CHORES = %i[reap flush keep_alive prepopulate preconnect retire_old_connections].freeze
+    # The comment tells the node that this loads nothing.
+    HOLDER = "/* forktree */ select pid from pg_locks where locktype = 'advisory' and pid = pg_backend_pid() limit 1".freeze
 
     Watched = Module.new
 
@@ -15,6 +17,7 @@ module Forktree
     @notes = {}
     @unchecked = ObjectSpace::WeakMap.new # the port of each connection that would next be used unchecked
     @watchers = {}
+    @asking_seconds = 3 # that are left, since start-up may give back a connection very often
 
     class << self
       def note(connection, unchecked, texts = [])
@@ -26,6 +29,21 @@ module Forktree
         locked = texts.any? { |text| text.is_a?(String) && text.b.match?(LOCK) }
         note.setbyte(-1, (locked ? '-' : '+').ord) if locked || note.end_with?('?')
         note.setbyte(-2, verdict(port)) until note.getbyte(-2) == verdict(port) # another thread may come between
+      rescue StandardError # no note is worth the program's call
+        nil
+      end
+
+      # Marks the socket of an idle connection if PostgreSQL says that it has a lock, whoever took that; see lockedPriority.
+      def ask_about_locks(connection)
+        return unless connection.respond_to?(:backend_pid) && Forktree.main? && File.exist?(WARMUP)
+
+        connection.socket_io.setsockopt(:SOCKET, :PRIORITY, 0)
+        return unless @asking_seconds > 0 && connection.transaction_status.zero?
+
+        began = Process.clock_gettime(Process::CLOCK_MONOTONIC)
+        holder = connection.exec(HOLDER) { |rows| rows.values.flatten.first.to_i }
+        @asking_seconds -= Process.clock_gettime(Process::CLOCK_MONOTONIC) - began
+        connection.socket_io.setsockopt(:SOCKET, :PRIORITY, 3) if holder == connection.backend_pid # a pooler's is another
       rescue StandardError # no note is worth the program's call
         nil
       end
@@ -66,7 +84,10 @@ module Forktree
           watcher.define_method(:checkin) do |adapter|
             names = %i[@raw_connection @connection] & adapter.instance_variables
             connection = names.first && adapter.instance_variable_get(names.first)
-            Pools.note(connection, false) if connection.is_a?(Watched)
+            if connection.is_a?(Watched)
+              Pools.ask_about_locks(connection)
+              Pools.note(connection, false)
+            end
             super(adapter)
           end
         end

@@ -119,6 +119,7 @@ def _watch_generators():
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
                 "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
+                "sqlalchemy.pool.base": _watch_records, "http.client": _watch_bare_http,
                 **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports)}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
@@ -223,11 +224,25 @@ def _watch_pools(module, *_):
         return record
 
     def put_back(self, record):
+        _ask_about_session(record, connection_of(record))
         if is_remote(self) and _is_inherited(record, connection_of(record), record.info, idle=True):
             record.invalidate()
         return put(self, record)
 
     cls._do_get, cls._do_return_conn = noting(get_a_live_one), noting(put_back)
+
+
+def _watch_records(module, *_):
+    """Has the connection that follows one of the parent's in SQLAlchemy's pool take over its settings."""
+    cls = getattr(module, "_ConnectionRecord", None)
+    connect = getattr(cls, "_ConnectionRecord__connect", None)
+
+    def connect_and_restore(self, *args, **kwargs):
+        connect(self, *args, **kwargs)
+        _restore_settings(self, getattr(self, "dbapi_connection", None))
+
+    if connect:
+        cls._ConnectionRecord__connect = connect_and_restore
 
 
 def _watch_statements(module, *_):
@@ -261,8 +276,10 @@ def _watch_django(module, *_):
         _is_inherited(self, None, {}, idle=False)
         connect(self)
         vars(self).pop(_SESSION, None)  # each new connection is sent the same
+        _restore_settings(self, self.connection)
 
     def ensure_a_live_one(self):
+        self._forktree_used = True
         if vars(self).get("_forktree_parents"):
             close_if_inherited(self, idle=False)
         return ensure(self)
@@ -270,6 +287,8 @@ def _watch_django(module, *_):
     def close_or_mark(self):
         close_if_inherited(self, idle=False)
         close_if_old(self)
+        if vars(self).pop("_forktree_used", False):
+            _ask_about_session(self, self.connection)
         close_if_inherited(self, idle=True)
 
     def note_and_execute(self, sql, *args, **kwargs):
@@ -304,6 +323,69 @@ def _watch_ports(module, *_):
     setattr(cls, name, noted)
 
 
+def _watch_bare_http(module, *_):
+    """Has http.client connect again if a connection has ended since its last request, as the parent's have."""
+    import _socket
+    import functools
+
+    begin = module.HTTPConnection.putrequest
+
+    @functools.wraps(begin)
+    def putrequest(self, *args, **kwargs):
+        result = begin(self, *args, **kwargs)  # it sends nothing yet
+        try:
+            ended = self.auto_open and self.sock.getsockopt(_socket.IPPROTO_TCP, _socket.TCP_INFO, 1) in (b"\7", b"\10")  # CLOSE, CLOSE_WAIT
+        except Exception:  # there is none, or it is not TCP's
+            ended = False
+        if ended:
+            self.sock.close()
+            self.sock = None
+        return result
+
+    module.HTTPConnection.putrequest = putrequest
+
+
+def _ask_about_session(holder, connection):
+    """Has PostgreSQL say what an idle connection of the parent's holds, whoever left it there."""
+    global _asking_seconds
+    if not _in_parent or not os.path.exists(_WARMUP):
+        return
+    import time
+
+    holder._forktree_locked, holder._forktree_settings, began = False, None, time.monotonic()
+    try:
+        is_psycopgs = any(cls.__module__.startswith("psycopg") for cls in connection.__class__.__mro__)
+        if _asking_seconds > 0 and is_psycopgs and connection.info.transaction_status == 0:
+            row = _run(connection, _SESSION_QUERY)
+            pid, locked, settings = row.values() if isinstance(row, dict) else row
+            if pid == connection.info.backend_pid:  # behind a pooler the session may be another client's
+                holder._forktree_locked, holder._forktree_settings = locked, settings
+    except Exception:  # no note is worth the program's call
+        pass
+    _asking_seconds -= time.monotonic() - began
+
+
+def _restore_settings(holder, connection):
+    """Takes a new connection. A trial clone whose calls are held back must get as far as the program's own."""
+    vars(holder).pop("_forktree_locked", None)
+    settings = vars(holder).pop("_forktree_due", None)
+    if settings and not os.path.exists("/dev/forktree/pools-rest"):
+        try:
+            _run(connection, settings)
+        except Exception:
+            connection.close()  # or it would be used without them
+            raise
+
+
+def _run(connection, statement):
+    try:
+        with connection.cursor() as cursor:
+            cursor.execute(statement)
+            return cursor.description and cursor.fetchone()
+    finally:
+        connection.commit()
+
+
 def _note_statement(notes, statement):
     """Keeps the parent's statements that leave something in a session. One that is sent twice on a connection
     is the program's habit, and a new connection gets it too. The node looks for PostgreSQL's locks itself."""
@@ -322,17 +404,22 @@ def _note_statement(notes, statement):
 
 def _is_inherited(holder, connection, notes, idle):
     """Says once in a clone that it was asked the same in the parent, of a connection that held nothing. There it marks
-    the socket of an idle one, so that the deploy knows which ones clones replace; see pooledPriority."""
+    the socket of an idle one, so that the deploy knows which ones clones replace; see pooledPriority and lockedPriority."""
+    if connection is None:  # the program has closed it
+        vars(holder).pop("_forktree_settings", None)
     if not os.path.exists(_WARMUP):
+        if "_forktree_settings" in vars(holder):
+            holder._forktree_due = vars(holder).pop("_forktree_settings")
         return vars(holder).pop("_forktree_parents", False)
     holder._forktree_parents = notes.get(_SESSION, _habits) <= _habits
+    priority = 0 if not idle else 3 if vars(holder).get("_forktree_locked") else 5 if holder._forktree_parents else 0
     import _socket
 
     try:
         fd = getattr(connection, "_sock", connection).fileno()  # the former is PyMySQL's
         blocks, sock = os.get_blocking(fd), _socket.socket(fileno=fd)
         try:
-            sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, 5 if idle and holder._forktree_parents else 0)
+            sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, priority)
         finally:
             os.set_blocking(sock.detach(), blocks)  # a default timeout changes that
     except Exception:  # it is closed, or its driver hides the socket, and trial clones must show the replacement
@@ -363,6 +450,16 @@ _REMOTE = "postgresql", "mysql", "mariadb"  # a database in the server's own mem
 _LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepare\s|create\s+(\w+\s+)?temp(orary)?\s(?!.*on commit drop))"
             r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
 _SESSION, _habits, _in_parent = "_forktree_session", set(), True
+_asking_seconds = 3  # that are left, since start-up may give back a connection very often
+# It gives the session's process, whether that has a lock, and a statement that makes its settings. Those that are
+# left out are the driver's, or name one connection. The comment tells the node that this loads nothing.
+_SESSION_QUERY = """/* forktree */ select pg_backend_pid() as pid,
+    exists(select 1 from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()) as locked,
+    'do ' || quote_literal('begin ' || string_agg(format(
+        'if current_setting(%1$L, true) is distinct from %2$L then perform set_config(%1$L, %2$L, false); end if;',
+        name, current_setting(name)), ' ' order by name = 'role') || ' end') as settings
+from (select name from pg_settings where source = 'session' and name !~ '^(application_name|client_encoding|transaction_)'
+    union select 'role' where current_setting('role') <> 'none') as changed"""
 # These look whether a pooled connection has been closed before they use it. Each module has a class,
 # a method that is called on the way to a connection, and the place of its argument that has the port.
 _CHECKING_CLIENTS = {
