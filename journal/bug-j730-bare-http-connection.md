@@ -8,7 +8,7 @@ So did one on any port, in the clear or with HTTP named in its handshake.
 **Fix.** As a request begins, Python's agent asks the kernel whether the connection has ended, and if so drops it. `http.client` then connects again, as it does after `Connection: close`. Nothing is sent twice.
 
 **Test.** `TestBareHTTPConnectionFromStartUpIsOpenedAnew`, whose first three cases failed first. Port 443 was run by hand, before and after.
-Its fourth, a timer's reload on such a connection, used to be refused and is now right. So the test of that refusal has a client that may not connect again, with the same checks.
+Its fourth, a timer's reload on such a connection, used to be refused and is now right. So the test of that refusal, and those of a reload that the checkpoint cuts, have clients that may not connect again, with the same checks.
 
 **Cost.** One system call for each request on a kept connection. A connection that its host has closed is opened anew too, where plain Python would raise an error.
 
