@@ -4,7 +4,7 @@
 
 **Cause.** The check at start withdrew only a copy that was corrupt or missing. After any other error the copy stayed among those still being read, which count.
 
-**Fix.** The check is tried three times, a second apart. Then the copy is withdrawn, with the error in the log. Its file is not deleted to make room.
+**Fix.** The check is tried three times, a second apart. Then the copy is withdrawn, with the error in the log. [J777](bug-j777-copy-on-a-failed-disk.md) does so at once for a lack of permission. Its file is not deleted to make room.
 
 **Test.** `TestCopyThatCannotBeOpenedAfterARestartStopsCounting`. The case that first showed it was run again on real nodes, and passed.
 

@@ -293,3 +293,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
+- [J777](bug-j777-copy-on-a-failed-disk.md): a copy on a failed disk counted as stored

@@ -351,7 +351,7 @@ func (d *Depot) openCopy(c *storedCopy) (*snapshot.File, error) {
 // condemn stops counting and serving a copy, if err shows that it is bad or
 // gone. The file stays until a good one takes its place.
 func (d *Depot) condemn(c *storedCopy, err error) {
-	if errors.Is(err, snapshot.ErrBadFile) || errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, snapshot.ErrBadFile) || errors.Is(err, fs.ErrNotExist) || snapshot.Unreadable(err) {
 		d.withdraw(c, "a stored copy is bad and must be rebuilt", err)
 	}
 }

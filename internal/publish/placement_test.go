@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -170,5 +172,22 @@ func TestDrainingNodeThatDiesAtAnyStepLeavesTwoCopiesInTheEnd(t *testing.T) {
 			f["b1"].awaitListed(t, "a2", "b1")
 			f.awaitHolders(t, m, "a2", "b1")
 		})
+	}
+}
+
+func TestCopyThatCannotBeOpenedStopsCounting(t *testing.T) {
+	t.Parallel()
+	m := newFleet(t, "a1", "b1")["a1"]
+	id := m.deploy(t).Snapshot.ID()
+	// Like a file on a failed disk, a socket can be described but not opened.
+	path := m.config.Depot.Path(id)
+	must(t, os.Remove(path))
+	must(t, unix.Mknod(path, unix.S_IFSOCK|0o600, 0))
+	m.shelf.adopt(id)
+	if m.shelf.sound(id) || !m.shelf.touched(id) {
+		t.Error("it passes for sound")
+	}
+	if err := m.shelf.verify(id); err == nil || len(m.config.Depot.Stored()) > 0 {
+		t.Errorf("it counts after its check, which gave %v", err)
 	}
 }

@@ -3,6 +3,7 @@ package publish
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -40,8 +41,14 @@ func newShelf(d *depot.Depot) *shelf {
 	return &shelf{depot: d, copies: map[snapshot.ID]*copyState{}, pins: map[snapshot.ID]int{}}
 }
 
-// stamp returns the zero stamp for a missing file.
+// stamp returns the zero stamp for a file that is missing or cannot be opened. The
+// kernel goes on describing the files of a disk that has failed.
 func (s *shelf) stamp(id snapshot.ID) stamp {
+	if file, err := os.OpenFile(s.depot.Path(id), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+		file.Close()
+	} else if snapshot.Unreadable(err) {
+		return stamp{}
+	}
 	var stat unix.Stat_t
 	if unix.Stat(s.depot.Path(id), &stat) != nil {
 		return stamp{}

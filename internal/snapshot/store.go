@@ -104,6 +104,15 @@ func (s *Store) VerifyInSteps(ctx context.Context, id ID, step func()) error {
 	return file.verify(ctx, step)
 }
 
+// Unreadable reports whether err shows that a file's disk has failed or gone, or that the file is kept
+// from this user. A shortage of memory or descriptors does not, since it passes.
+func Unreadable(err error) bool {
+	var ofFile *fs.PathError
+	var errno unix.Errno
+	lasting := []unix.Errno{unix.EIO, unix.ENXIO, unix.ENODEV, unix.ESTALE, unix.ENOTCONN, unix.EUCLEAN, unix.EBADMSG, unix.EACCES}
+	return errors.As(err, &ofFile) && errors.As(ofFile, &errno) && slices.Contains(lasting, errno)
+}
+
 // evict drops a file from the page cache. It syncs it first, since dirty pages
 // would stay, and a copy that an operator has put back may not be on the disk yet.
 func evict(path string) error {

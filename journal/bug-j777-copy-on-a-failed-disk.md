@@ -1,0 +1,11 @@
+# J777: a copy on a failed disk counted as stored
+
+**How it showed.** One holder's ext4 was shut down, as after a lost device. 50 s later the revision was on one disk only, `status` exited 0, and no log said anything. Found by a tester of the core.
+
+**Cause.** The frequent look at a copy used `stat`, which the kernel answers from memory. And an error in opening a copy, unlike one in reading it, was not taken to show that it is bad.
+
+**Fix.** That look opens the file too. An error of the disk's, or a lack of permission, withdraws the copy, and the usual repair follows. A shortage of descriptors or memory does not.
+
+**Test.** `TestCopyThatCannotBeOpenedStopsCounting`, with a socket in place of the disk. The case that first showed it was run again on real nodes, and passed.
+
+**Cost.** Two more system calls for each look.
