@@ -8,3 +8,5 @@
 To pretend that it was sent lets a job mark an unpaid refund as done. To hold it was tried for J660, and also leaves the rest of the round undone. The refusal is logged, and `repeating_jobs` lifts it.
 
 **Test.** `TestDailyReloadThatReportsBeforeItStoresHasNewData`, an expected failure.
+
+J62's later fix guards batches and logins too, and so brings this to more programs. It was kept, since a refund in every instance is no better, and a job is likelier than such a reload.

@@ -275,8 +275,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J631](bug-j631-child-that-shares-a-connection.md): a child that shares its parent's connection fails in clones (open in part)
 - [J632](bug-j632-scheduler-that-only-logs.md): a scheduler whose jobs only log is refused (open)
 - [J633](bug-j633-statement-name-taken-for-an-owner.md): the name of asyncpg's prepared statement was taken for an owner's id
-- [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open)
-- [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open in part)
 - [J650](bug-j650-released-lock-is-refused.md): a released lock that stays in a global is refused (open but for redlock in Node.js)
 - [J660](bug-j660-daily-job-that-exits.md): a daily job that exits on an error fails every start (open)
 - [J670](bug-j670-fenced-after-its-cut-healed.md): a node was powered off after its cut had healed
@@ -284,6 +282,8 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J680](bug-j680-redis-py-excused-other-hosts.md): redis-py excused connections to other hosts
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
+- [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
+- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
 - [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
 - [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
 - [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given
@@ -291,6 +291,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J774](bug-j774-former-secret-in-a-canary.md): `secret set` did not name a canary that had the former value
 - [J775](bug-j775-unreadable-copy-counted.md): `status` counted a copy that its node could not open
 - [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision
-- [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
-- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
 - [J777](bug-j777-copy-on-a-failed-disk.md): a copy on a failed disk counted as stored

@@ -122,20 +122,6 @@ func (s *startUpReads) end() {
 
 func (s *startUpReads) remain() bool { return len(s.results) > 0 && function.identity != "" }
 
-// mayBeOld reports whether the init functions read something that this life has not read again.
-func (s *startUpReads) mayBeOld() bool {
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	for _, reads := range s.results {
-		for _, read := range reads {
-			if !read.bySample {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // await returns when no reload is open, nor about to be. ended is from before the caller's last Yield.
 func (s *startUpReads) await(ctx context.Context, ended chan struct{}) {
 	for ctx.Err() == nil && (s.open > 0 || s.ended != ended) {
@@ -200,9 +186,6 @@ func (s *server) handleFreshly(request []byte) {
 // written something, so that it is never failed halfway through. The reads of its
 // goroutines pass, since they may well run beside one that the request will wait for.
 func (s *server) checkData(writes bool) error {
-	if err := jobs.checkCaller(); err != nil {
-		return err
-	}
 	f, inHandler := s.data, goruntime.GoroutineID() == s.goroutine
 	if f == nil || f.wrote || !inHandler && !writes {
 		return nil

@@ -95,7 +95,7 @@ func isWork(t *goruntime.Timer) bool {
 // standard library starts on first use, and which holds nothing of the program's.
 func isHousekeeping(t *goruntime.Timer) bool {
 	name := nameOf(t)
-	return name == "database/sql.(*DB).connectionCleaner" || strings.HasSuffix(name, "/sdk.(*ending).prod-fm") || name == sdkPath+".retireForLostRound"
+	return name == "database/sql.(*DB).connectionCleaner" || strings.HasSuffix(name, "/sdk.(*ending).prod-fm")
 }
 
 // isDeadline reports whether a timer ends a context.

@@ -91,7 +91,6 @@ func (s *socket) Write(message []byte) (written int, err error) {
 		steps := abi.Send
 		if s.loan == 0 {
 			s.loan, steps = lastLoan.Add(1), steps|abi.Borrow
-			host.Sessions.Add(1)
 		}
 		// A later piece may wait until the server's answers so far are read, so it must not hold the Receive.
 		if len(piece) == len(message) && getsAnswer(message) && s.open&abi.Receive == 0 && len(s.unread) == 0 {
@@ -218,14 +217,10 @@ func (s *socket) giveBack() bool {
 
 // endLoan needs the lock.
 func (s *socket) endLoan() {
-	if s.loan == 0 {
-		return
-	}
-	if s.callGiveBack(s.loan) {
+	if s.loan != 0 && s.callGiveBack(s.loan) {
 		s.locking = append(s.locking, s.loan)
 	}
 	s.loan = 0
-	host.Sessions.Add(-1)
 }
 
 // callGiveBack may fail, and then the node takes the session back when this life ends.

@@ -232,22 +232,14 @@ edit_select() {
 
 edit_proc() {
 	change -e 's/^func goready(.*{$/& passOn()/' \
-		-e 's/^func os_beforeExit(.*{$/& if endsAlone() { Goexit() }/' \
+		-e 's/^func os_beforeExit(.*{$/& if noteExit != nil { noteExit(); Goexit() }/' \
 		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
-# A trial's calls fail, and a loop that gives up then must not take the others with it. Nor must a daily job whose write
-# the SDK has refused. edit_proc does the same for os.Exit.
+# A trial's calls fail, and a loop that gives up then must not take the others with it. edit_proc does the same for os.Exit.
 edit_panic() {
-	change -e 's/^.preprintpanics(&p)$/if endsAlone() { goexit1() }; &/' "$1"
-	cat <<-'END'
-		var noteExit func()
-		var containExit func() bool
-		func endsAlone() bool {
-			if noteExit != nil { noteExit(); return true }
-			return containExit != nil && containExit()
-		}
-	END
+	change -e 's/^.preprintpanics(&p)$/if noteExit != nil { noteExit(); goexit1() }; &/' "$1"
+	echo 'var noteExit func()'
 }
 
 passes_on() {
@@ -262,7 +254,7 @@ edit_fs() {
 	echo 'var muted bool'
 }
 
-# Locks are counted, to show whether a goroutine has ended with one. There is only one thread.
+# Locks are counted, to show whether a job that tries again may hold one. There is only one thread.
 edit_mutex() {
 	passes_on "$1" '(m \*Mutex) Unlock' 'taken--; if watchUnlock != nil { watchUnlock(uintptr(unsafe.Pointer(m))) }' \
 		-e 's/^func (m \*Mutex) Lock(.*{$/& taken++/' -e '/^func (m \*Mutex) TryLock/,/^}/s/return true$/taken++; &/'

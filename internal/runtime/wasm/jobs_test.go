@@ -124,40 +124,33 @@ func TestDailyJobThatTriesAgainBesideOtherWorkIsNotRunByANewLife(t *testing.T) {
 }
 
 func TestDailyJobThatExitsOnAnErrorLetsALifeStart(t *testing.T) {
-	for _, kind := range []string{"daily post if any are due, or exit", "job that panics", "job that exits, and unlocks by defer", "job that exits after some tries",
-		"job that exits, and logs out by defer"} {
-		t.Run(kind, func(t *testing.T) {
-			s, posts := withAJobDue(t, kind, false)
-			clone := s.clone(t)
-			get(t, clone, "/sleep?ms=400")
-			get(t, clone, "/ledger")
-			if cutOff := stop(t, clone); cutOff != "" || posts.Load() != 0 {
-				t.Errorf("the job ran %d times, and %q was cut off", posts.Load(), cutOff)
-			}
-			s.fn.RepeatingJobs = s.fn.AllowHosts
-			if get(t, s.clone(t), "/"); posts.Load() != int32(1+strings.Count(kind, "logs out")) {
-				t.Errorf("with repeating_jobs it ran %d times", posts.Load())
-			}
-		})
+	bug := testenv.KnownBug(t, "J660")
+	s, posts := withAJobDue(t, "daily post if any are due, or exit", false)
+	if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
+		end(clone)
+	} else if strings.Contains(err.Error(), "repeating_jobs") {
+		bug.Errorf("%v", err)
+	} else {
+		t.Errorf("the failure does not say what to change: %v", err)
+	}
+	if posts.Load() != 0 {
+		t.Error("the job ran, and a new replica would wait for a day")
+	}
+	s.fn.RepeatingJobs = s.fn.AllowHosts
+	if get(t, s.clone(t), "/"); posts.Load() != 1 {
+		t.Errorf("with repeating_jobs it ran %d times", posts.Load())
 	}
 }
 
-// To start without these loops would hang requests, serve old prices, or lose what requests send.
-func TestDailyJobThatExitsWithMoreToDoLetsALifeStart(t *testing.T) {
-	bug := testenv.KnownBug(t, "J660")
-	for _, kind := range []string{"job that exits under a lock", "job that exits under a read lock", "job that exits before a reload", "job that exits in a select"} {
-		s, posts := withAJobDue(t, kind, false)
-		if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
-			end(clone)
-			t.Errorf("%s: it started; check here that the loop does the rest of its work", kind)
-		} else if strings.Contains(err.Error(), "repeating_jobs") {
-			bug.Errorf("%s: %v", kind, err)
-		} else {
-			t.Errorf("%s: the failure does not say what to change: %v", kind, err)
+func TestDailyReloadThatExitsBeforeItStoresServesNoOldData(t *testing.T) {
+	s, _ := withAJobDue(t, "reload that reports or exits before it stores", false)
+	if clone, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil {
+		defer end(clone)
+		if got := get(t, clone, "/poster"); got != "it is true" {
+			t.Errorf("it serves %q, from the time of the deploy", got)
 		}
-		if posts.Load() != 0 {
-			t.Errorf("%s: the job ran, and a new replica would wait for a day", kind)
-		}
+	} else if !strings.Contains(err.Error(), "repeating_jobs") {
+		t.Errorf("the failure does not say what to change: %v", err)
 	}
 }
 
@@ -201,26 +194,6 @@ func checkDailyStatement(t *testing.T, way string) {
 		if must(nil, r.server.QueryRow(t.Context(), "SELECT count(*) - 1 FROM sales").Scan(&refunds)); refunds != want {
 			t.Errorf("with repeating_jobs: %v there were %d refunds", excused, refunds)
 		}
-	}
-}
-
-func TestDailyJobThatExitsInATransactionLeavesNoneOpen(t *testing.T) {
-	r := startCallerRig(t)
-	fn := r.function("DAILY_IF_SOLD", "INSERT INTO sales VALUES ('a refund')")
-	fn.RepeatingJobs, fn.Env["DAILY_WAY"] = nil, "exit in a transaction"
-	contents, closer, err := r.runtime.Warm(t.Context(), fn, r.module, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer closer.Close()
-	if _, err := r.server.Exec(t.Context(), "INSERT INTO sales VALUES ('ann')"); err != nil {
-		t.Fatal(err)
-	}
-	if clone, err := r.runtime.Clone(t.Context(), aDayLater(t, fn, contents).spec()); err == nil {
-		end(clone)
-		t.Error("it started, with the job's rows locked")
-	} else if !strings.Contains(err.Error(), "repeating_jobs") {
-		t.Errorf("the failure does not say what to change: %v", err)
 	}
 }
 

@@ -23,8 +23,3 @@ func ProcessWasAskedFor() bool { return process.asked }
 //
 //go:linkname NoteExit runtime.noteExit
 var NoteExit func()
-
-// ContainExit is asked in the same cases, unless it is nil, whether only their goroutine is to end.
-//
-//go:linkname ContainExit runtime.containExit
-var ContainExit func() bool

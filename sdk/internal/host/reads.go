@@ -1,7 +1,5 @@
 package host
 
-import "sync/atomic"
-
 // A Read is a call or a statement whose result a program may keep.
 type Read struct {
 	From      string        // a host or a database, for a log
@@ -46,6 +44,3 @@ var Allow = func(writes bool) error { return nil }
 
 // MayWrite may refuse a call or a statement that changes something, by its host or database, its method or first word, and a call's path.
 var MayWrite = func(to, verb, path string) error { return nil }
-
-// Sessions counts those that the program has borrowed from databases.
-var Sessions atomic.Int32

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"log"
 	"os"
 	"time"
 
@@ -25,14 +24,6 @@ var dailyWays = map[string]func(text string){
 		pool, _ := postgres.OpenPool("orders")
 		defer pool.Close()
 		pool.CopyFrom(context.Background(), pgx.Identifier{"sales"}, []string{"buyer"}, pgx.CopyFromRows([][]any{{"a refund"}}))
-	},
-	"exit in a transaction": func(text string) {
-		tx, _ := db.Begin()
-		tx.Exec("SELECT * FROM sales FOR UPDATE")
-		if _, err := db.Exec(text); err != nil {
-			log.Fatal(err)
-		}
-		tx.Commit()
 	},
 }
 

@@ -63,37 +63,8 @@ func tryToPost(url string, tries int) (err error) {
 	return err
 }
 
-func postOrExit(url string, tries int) {
-	if err := tryToPost(url, tries); err != nil {
-		log.Fatal(err)
-	}
-}
-
 // guarded are daily loops whose writes no trial shows.
 var guarded = map[string]func(url string){
-	"job that panics": func(url string) {
-		ifDue(url, func() {
-			if err := tryToPost(url, 1); err != nil {
-				panic(err)
-			}
-		})
-	},
-	"job that exits after some tries": func(url string) { ifDue(url, func() { postOrExit(url, 5) }) },
-	"job that exits, and unlocks by defer": func(url string) {
-		ifDue(url, func() { ledger.Lock(); defer ledger.Unlock(); postOrExit(url, 1) })
-	},
-	"job that exits, and logs out by defer": func(url string) {
-		post(url + "/login")
-		ifDue(url, func() { defer post(url + "/logout"); postOrExit(url, 1) })
-	},
-	"job that exits under a lock":      func(url string) { ifDue(url, func() { ledger.Lock(); postOrExit(url, 1); ledger.Unlock() }) },
-	"job that exits under a read lock": func(url string) { ifDue(url, func() { ledger.RLock(); postOrExit(url, 1); ledger.RUnlock() }) },
-	"job that exits before a reload": func(url string) {
-		call(url + "/prices")
-		ifDue(url, func() { postOrExit(url, 1); call(url + "/prices") })
-	},
-	"job that exits in a select": func(url string) { ifDueOrWoken(url, func() { postOrExit(url, 1) }) },
-
 	"goroutine that posts until it succeeds":           func(url string) { ifDue(url, func() { go tryToPost(url, 1000) }) },
 	"select that waits for a timer, until it succeeds": func(url string) { ifDueOrWoken(url, func() { tryToPost(url, 1000) }) },
 	"select that tries under a lock": func(url string) {
@@ -115,6 +86,16 @@ var guarded = map[string]func(url string){
 			if prices := read(url + "/prices"); tryToPost(url, 1) == nil {
 				poster = prices
 			}
+		})
+	},
+	"reload that reports or exits before it stores": func(url string) {
+		poster = read(url + "/prices")
+		ifDue(url, func() {
+			prices := read(url + "/prices")
+			if err := tryToPost(url, 1); err != nil {
+				log.Fatal(err)
+			}
+			poster = prices
 		})
 	},
 
