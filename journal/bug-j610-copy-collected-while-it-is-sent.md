@@ -9,3 +9,5 @@
 **Test.** `TestCopyIsNotCollectedWhileItsDeploySendsIt` failed without it.
 
 **Cost.** None found.
+
+**Second reading.** A tester deployed 381 MB over a modelled link of 4 Mbit/s, with the usual grace period. The second copy took 13.5 minutes, the first was kept, and the deploy was published. Nothing was found.
