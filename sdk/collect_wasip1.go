@@ -91,9 +91,16 @@ func (c *collector) decide() {
 // mayKeepWork reports whether the program has a goroutine or a timer, or has had a lock or a channel filled.
 func (c *collector) mayKeepWork() bool {
 	queued, _ := goruntime.Held()
-	c.keepsWork = c.keepsWork || queued > 0 || hasGoroutine() ||
+	c.keepsWork = c.keepsWork || queued > 0 || countGoroutines() > 0 ||
 		len(timersWhere(func(t *goruntime.Timer) bool { return isProgram(nameOf(t)) })) > 0
 	return c.keepsWork
+}
+
+// mayKeepWorkBesideARequest allows for the handler's goroutine. Timers do not count, since they
+// may be the handler's, and a life waits for those of other requests as it ends.
+func (c *collector) mayKeepWorkBesideARequest() bool {
+	queued, _ := goruntime.Held()
+	return c.keepsWork || queued > 0 || countGoroutines() > 1
 }
 
 // warnOfWear is for a life that ends because it has no memory left.
@@ -106,7 +113,7 @@ func (c *collector) warnOfWear() {
 // warnOfTimeout goes by what was known before, since the handler would pass for a goroutine that keeps work.
 func (c *collector) warnOfTimeout() {
 	if c.keepsWork {
-		warnOfRestart("has had a request time out", "timeout")
+		warnOfRestart("has a request that has run far past its timeout", "timeout")
 	}
 }
 
@@ -116,12 +123,19 @@ func warnOfRestart(cause, settings string) {
 		"if that is often, raise", settings)
 }
 
-func hasGoroutine() bool {
+// countGoroutines counts those that run the program's code. Where there are very many, it counts all.
+func countGoroutines() (count int) {
 	var records [64]runtime.StackRecord
-	count, complete := runtime.GoroutineProfile(records[:])
-	return !complete || slices.ContainsFunc(records[:count], func(r runtime.StackRecord) bool {
-		return slices.ContainsFunc(r.Stack(), func(address uintptr) bool { return isProgram(runtime.FuncForPC(address - 1).Name()) })
-	})
+	all, complete := runtime.GoroutineProfile(records[:])
+	if !complete {
+		return all
+	}
+	for _, r := range records[:all] {
+		if slices.ContainsFunc(r.Stack(), func(address uintptr) bool { return isProgram(runtime.FuncForPC(address - 1).Name()) }) {
+			count++
+		}
+	}
+	return count
 }
 
 var mainModule = func() string {

@@ -71,6 +71,9 @@ func serve() {
 	}
 }
 
+//go:wasmexport forktree_keeps_work
+func keepsWork() bool { return garbage.mayKeepWorkBesideARequest() }
+
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
 	if requests.cancel != nil { // it has run past its timeout

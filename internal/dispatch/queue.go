@@ -98,6 +98,8 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 		release = p.release
 		return Answer{}, err
 	case errors.Is(err, runtime.ErrBadResponse): // the instance is none the worse
+	case errors.Is(err, runtime.ErrOverdue):
+		in.overdue = true
 	case err != nil:
 		p.retire(in, fmt.Sprint(err)) // which, unlike Error, cannot panic
 	default:
@@ -141,11 +143,19 @@ func (p *Pool) releaseWhenRested(in *instance) {
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				in.slow = false
-				p.release(in)
+				p.releaseRested(in)
 			}()
 			return
 		}
 	}
+	p.releaseRested(in)
+}
+
+func (p *Pool) releaseRested(in *instance) {
+	if in.overdue && poll.Closed(in.process.Retiring()) {
+		p.retire(in, runtime.ErrTimeout.Error())
+	}
+	in.overdue = false
 	p.release(in)
 }
 

@@ -5,6 +5,7 @@ package runtime
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -48,7 +49,7 @@ type Instance interface {
 	// Invoke runs a request in package abi's format and appends the response
 	// to dst. ctx ends when the client hangs up: the function is told, and Invoke
 	// still waits until the instance is free for another request. It gives up
-	// after the function's timeout. After any error but ErrBadResponse the
+	// after the function's timeout. After any error but ErrBadResponse or ErrOverdue the
 	// instance must not be given another request, and is to be stopped.
 	Invoke(ctx context.Context, dst, request []byte) ([]byte, error)
 
@@ -115,6 +116,8 @@ var (
 	ErrNotStarted = errors.New("the instance was gone before it got the request")
 	ErrTimeout    = errors.New("the function ran past its timeout")
 	ErrCrashed    = errors.New("the instance died while it had the request")
+	// ErrOverdue is an ErrTimeout from a Rester, which may yet recover. If it does not, it is Retiring before its rest is over.
+	ErrOverdue = fmt.Errorf("%w", ErrTimeout)
 	// ErrBadResponse costs one request: the instance has shown that it still serves.
 	ErrBadResponse = errors.New("the function gave no response that can be passed on")
 )

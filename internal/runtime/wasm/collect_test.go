@@ -168,41 +168,15 @@ func TestTotalWithNoLockOutlastsTheGarbage(t *testing.T) {
 	}
 }
 
-func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
-	var warned atomic.Bool
-	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
-		if strings.Contains(line, "raise timeout") {
-			warned.Store(true)
-		}
-	}}})
-	defer r.Close()
-	s := newUpstream(t).subject(t, "basket of a great age")
-	s.fn.Timeout = 5 * time.Second
-	clone, err := r.Clone(t.Context(), s.spec())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer end(clone)
-	get(t, clone, "/basket?buyer=ann")
-	if _, err := wasmtest.Get(clone, "/sleep?ms=7000"); !errors.Is(err, runtime.ErrTimeout) {
-		t.Fatalf("a slow request gave %v", err)
-	}
-	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
-		eventually(t, "it is logged", warned.Load)
-		bug.Errorf("the buyer is no longer waiting to be sent")
-	}
-}
-
 func TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff(t *testing.T) {
 	u := newUpstream(t)
 	fn, module := u.function(t, "slow ticker")
 	fn.Env["START"], fn.MemoryLimitBytes, fn.DirtyBudgetBytes = "chain", 1024<<20, 400<<20
 	s := newSubject(t, fn, module)
-	s.fn.Timeout = 4 * time.Second
+	s.fn.Timeout, s.fn.Grace = 4*time.Second, 6*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=7000&url="+u.URL+"/receipt")
-	if _, err := wasmtest.Get(clone, "/sleep?ms=6000"); !errors.Is(err, runtime.ErrTimeout) {
+	get(t, clone, "/after?ms=13000&url="+u.URL+"/receipt") // three seconds after the handler has been given up
+	if _, err := wasmtest.Get(clone, "/sleep?ms=12000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("a slow request gave %v", err)
 	}
 	if awaitGone(t, clone); !slices.Contains(u.take(), "/receipt") {

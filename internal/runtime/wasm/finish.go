@@ -26,6 +26,7 @@ func (in *instance) Stop() {
 		in.kill(errStopped)
 		return
 	}
+	in.stopping.Store(true)
 	go func() {
 		in.turn.Lock()
 		defer in.turn.Unlock()
@@ -118,6 +119,6 @@ func (in *instance) nextReport(patience time.Duration) (finished bool, err error
 			in.cutOff.Store(new(in.quote(report)))
 			return true, nil
 		}
-		// Anything else is the late answer to a request that was abandoned.
+		// Anything else is late, and about a request that was abandoned.
 	}
 }

@@ -47,7 +47,8 @@ type instance struct {
 	pace       pace        // of a trial clone's clocks
 
 	life       atomic.Pointer[life]
-	rebirth    atomic.Pointer[chan struct{}] // if the last request ended a life
+	resting    atomic.Pointer[chan struct{}] // if the last request wore the life out, or ran too long
+	stopping   atomic.Bool
 	retiring   chan struct{}
 	retire     func()         // closes retiring
 	laterTicks atomic.Bool    // a trial clone is past its first round of timers

@@ -52,6 +52,11 @@ func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patie
 	}
 	if worn || err != nil {
 		followerStarted := !in.line.halt()
+		if err == runtime.ErrTimeout && in.state.Schedules && in.image != nil {
+			concluded = true
+			in.rest(func() { in.outlast(followerStarted) })
+			return dst, time.Since(began), runtime.ErrOverdue
+		}
 		if err == runtime.ErrTimeout || err == errStalled {
 			in.abandon(followerStarted)
 		}
@@ -97,25 +102,29 @@ func (in *instance) conclude(dst, response []byte, worn bool, err error) ([]byte
 		err = fmt.Errorf("%w; `forktree logs` says why", runtime.ErrBadResponse)
 	}
 	if !worn {
-		in.rebirth.Store(nil)
+		in.resting.Store(nil)
 		in.passTurn()
 		return dst, err
 	}
-	// The caller has its answer now, and the next request waits for the turn.
-	reborn := make(chan struct{})
-	in.rebirth.Store(&reborn)
-	go func() {
-		defer close(reborn)
-		defer in.passTurn()
-		in.renew()
-	}()
+	in.rest(in.renew)
 	return dst, err
+}
+
+// rest hands the turn to a chore. The caller has its answer now, and the next request waits.
+func (in *instance) rest(chore func()) {
+	rested := make(chan struct{})
+	in.resting.Store(&rested)
+	go func() {
+		defer close(rested)
+		defer in.passTurn()
+		chore()
+	}()
 }
 
 // Resting implements runtime.Rester.
 func (in *instance) Resting() <-chan struct{} {
-	if reborn := in.rebirth.Load(); reborn != nil {
-		return *reborn
+	if rested := in.resting.Load(); rested != nil {
+		return *rested
 	}
 	return nil
 }

@@ -81,42 +81,43 @@ func (c *Conn) write(data, control []byte) error {
 }
 
 // Receive reads one frame of at most limit bytes. The payload is valid until
-// the next Receive.
+// the next Receive. One that meets a deadline leaves the frame for the next.
 func (c *Conn) Receive(limit int) (Kind, []byte, error) {
-	header, err := c.next(headerBytes)
-	if err != nil {
+	if err := c.fill(headerBytes); err != nil {
 		return 0, nil, err
 	}
-	kind, size := Kind(header[0]), int(binary.LittleEndian.Uint32(header[1:]))
+	kind, size := Kind(c.unread[0]), int(binary.LittleEndian.Uint32(c.unread[1:]))
 	if size > limit {
 		return 0, nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, limit)
 	}
-	payload, err := c.next(size)
-	return kind, payload, err
+	if err := c.fill(headerBytes + size); err != nil {
+		return 0, nil, err
+	}
+	payload := c.unread[headerBytes : headerBytes+size]
+	c.unread = c.unread[headerBytes+size:]
+	return kind, payload, nil
 }
 
 // Buffered reports whether Receive has bytes in hand that the socket no longer shows.
 func (c *Conn) Buffered() bool { return len(c.unread) > 0 }
 
-func (c *Conn) next(size int) ([]byte, error) {
-	if len(c.unread) < size {
-		buffer := c.in
-		if size > len(buffer) {
-			buffer = make([]byte, size)
-		}
-		have := copy(buffer, c.unread)
-		for have < size {
-			n, err := c.read(buffer[have:])
-			if err != nil {
-				return nil, err
-			}
-			have += n
-		}
-		c.unread = buffer[:have]
+// fill reads until so many bytes are in hand.
+func (c *Conn) fill(size int) error {
+	if len(c.unread) >= size {
+		return nil
 	}
-	data := c.unread[:size]
-	c.unread = c.unread[size:]
-	return data, nil
+	buffer := c.in
+	if size > len(buffer) {
+		buffer = make([]byte, size)
+	}
+	for c.unread = buffer[:copy(buffer, c.unread)]; len(c.unread) < size; {
+		n, err := c.read(buffer[len(c.unread):])
+		if err != nil {
+			return err
+		}
+		c.unread = buffer[:len(c.unread)+n]
+	}
+	return nil
 }
 
 func (c *Conn) read(data []byte) (int, error) {

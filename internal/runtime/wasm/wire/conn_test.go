@@ -37,6 +37,25 @@ func TestFramesSurviveAnySplit(t *testing.T) {
 	}
 }
 
+func TestFrameSurvivesADeadlineInItsMiddle(t *testing.T) {
+	sent, arrived := &trickle{step: 1 << 20}, &trickle{step: 1 << 20}
+	want := bytes.Repeat([]byte("frame"), bufferBytes)
+	if err := NewConn(sent).Send(Done, want); err != nil {
+		t.Fatal(err)
+	}
+	conn := NewConn(arrived)
+	for _, bytes := range []int{2, headerBytes, bufferBytes} {
+		arrived.Buffer.Write(sent.Next(bytes))
+		if _, _, err := conn.Receive(len(want)); err == nil {
+			t.Fatal("part of a frame was received")
+		}
+	}
+	arrived.Buffer.Write(sent.Bytes())
+	if kind, payload, err := conn.Receive(len(want)); err != nil || kind != Done || !bytes.Equal(payload, want) {
+		t.Errorf("kind %d, %d bytes, %v", kind, len(payload), err)
+	}
+}
+
 func FuzzReceive(f *testing.F) {
 	f.Add([]byte("\x10\x02\x00\x00\x00hi\x10\xff\xff\xff\xff"), uint8(3))
 	f.Fuzz(func(t *testing.T, stream []byte, step uint8) {

@@ -45,16 +45,19 @@ const (
 	Finish                    // ends the life's work. It may also come during an Invoke that has run too long
 	SkipAgain                 // moves the clocks ahead by the Life's Skip and an odd part of a day, or by a uint64 that it holds, and has the guest catch up
 	Survey                    // Done holds what a trial clone has seen of its loops since the last Survey
+	Overdue                   // asks, during an Invoke that has run too long, whether the life is worth waiting for
 )
 
 // Reports, from the worker.
 const (
-	Done        Kind = iota + 16
-	DoneAndWorn      // like Done, and the instance is past its dirty budget
-	Failed           // why; the worker then exits
-	Faults           // a uint64 base address, with the userfaultfd that watches it
-	Finishing        // Finish has work to wait for
-	Finished         // in place of Done for Finish, with a description of the work that was cut off, if any
+	Done         Kind = iota + 16
+	DoneAndWorn       // like Done, and the instance is past its dirty budget
+	Failed            // why; the worker then exits
+	Faults            // a uint64 base address, with the userfaultfd that watches it
+	Finishing         // Finish has work to wait for
+	Finished          // in place of Done for Finish, with a description of the work that was cut off, if any
+	KeepsWork         // in place of Done for Overdue: a restart might lose something
+	KeepsNothing      // or else this
 )
 
 // Calls, from the worker. Each starts with a CallID and a uint32 timeout in

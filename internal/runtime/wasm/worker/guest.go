@@ -30,6 +30,7 @@ const (
 	surveyExport = "forktree_survey"
 	loopsExport  = "forktree_loops"
 	budgetExport = "forktree_budget"
+	keepsExport  = "forktree_keeps_work"
 )
 
 const (
@@ -88,19 +89,24 @@ func (g *guest) growTo(size int64) error {
 
 // call runs one of the guest's exports.
 func (w *worker) call(f *wasmtime.Func, args ...any) error {
+	_, err := w.callForResult(f, args...)
+	return err
+}
+
+func (w *worker) callForResult(f *wasmtime.Func, args ...any) (any, error) {
 	w.preempter.enter()
-	_, err := f.Call(w.guest.store, args...)
+	result, err := f.Call(w.guest.store, args...)
 	w.preempter.leave()
 	if err != nil {
 		// The cause comes last, after a backtrace of bare function numbers.
 		text := strings.TrimSpace(strings.TrimRight(err.Error(), "\x00"))
-		return errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
+		return nil, errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
 	}
 	if w.usedBlockingSQL {
 		w.usedBlockingSQL = false
-		return w.calls.Send(wire.ExportEnded, nil)
+		err = w.calls.Send(wire.ExportEnded, nil)
 	}
-	return nil
+	return result, err
 }
 
 // callHook runs an export that the guest may lack. What the guest responds with

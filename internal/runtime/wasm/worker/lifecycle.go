@@ -61,6 +61,19 @@ func (w *worker) finish() (cutOff []byte, err error) {
 	return w.callHook(finishExport, millis(w.setup.Grace), int32(isLast))
 }
 
+// sayWhatIsKept takes the export's result, since to respond would answer the open request.
+func (w *worker) sayWhatIsKept() error {
+	report := wire.KeepsNothing
+	if f := w.guest.instance.GetFunc(w.guest.store, keepsExport); f != nil {
+		if keeps, err := w.callForResult(f); err != nil {
+			return err
+		} else if keeps == int32(1) {
+			report = wire.KeepsWork
+		}
+	}
+	return w.conn.Send(report, nil)
+}
+
 // shareMemory makes the memory file the guest's linear memory.
 func (w *worker) shareMemory() error {
 	g := w.guest

@@ -125,6 +125,8 @@ func (w *worker) obeyNext() error {
 	switch next.kind {
 	case wire.Invoke:
 		return w.invoke(payload)
+	case wire.Overdue:
+		return w.sayWhatIsKept()
 	case wire.Finish:
 		report = wire.Finished
 		result, err = w.finish()

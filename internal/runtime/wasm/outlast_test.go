@@ -1,0 +1,82 @@
+package wasm_test
+
+import (
+	"errors"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/wasm"
+	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+func timeOut(t *testing.T, clone runtime.Instance, uri string) {
+	t.Helper()
+	if _, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrTimeout) {
+		t.Fatalf("GET %s gave %v", uri, err)
+	}
+}
+
+func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Timeout, s.fn.Grace = 2*time.Second, patience
+	clone := s.clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	for _, uri := range []string{"/sleep?ms=3000&say=late", "/hang-up", "/compute?ms=3600000"} { // the last two end with their contexts
+		if timeOut(t, clone, uri); get(t, clone, "/in-basket") != "1" {
+			t.Fatalf("after %s the buyer is no longer waiting to be sent", uri)
+		}
+		if got := get(t, clone, "/cancelled"); got != "<nil>" {
+			t.Errorf("after %s a request's context had the error %s", uri, got)
+		}
+	}
+}
+
+func TestRequestThatNeverReturnsEndsALifeThatKeepsWork(t *testing.T) {
+	var warned atomic.Bool
+	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
+		if strings.Contains(line, "raise timeout") {
+			warned.Store(true)
+		}
+	}}})
+	defer r.Close()
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
+	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
+		clone, err := r.Clone(t.Context(), s.spec())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer end(clone)
+		timeOut(t, clone, uri)
+		if <-clone.(runtime.Rester).Resting(); !poll.Closed(clone.Retiring()) {
+			t.Errorf("after %s it did not ask to be replaced", uri)
+		}
+		awaitGone(t, clone)
+	}
+	eventually(t, "it is logged", warned.Load)
+}
+
+func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
+	clone := s.clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	timeOut(t, clone, "/sleep?ms=3600000")
+	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
+		bug.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestStopDoesNotWaitForARequestThatTimedOut(t *testing.T) {
+	s := newUpstream(t).subject(t, "basket of a great age")
+	s.fn.Timeout, s.fn.Grace = 2*time.Second, 2*patience
+	clone := s.clone(t)
+	timeOut(t, clone, "/sleep?ms=3600000")
+	stop(t, clone)
+}
