@@ -24,6 +24,8 @@ type collector struct {
 	request   uint32             // counts them
 	keepsWork bool
 	isOn      bool
+
+	snapshotHeap, snapshotPointers uint64 // bytes
 }
 
 var garbage collector
@@ -77,15 +79,33 @@ func (c *collector) decide() {
 		c.nextLook = goruntime.MemoryBytes() + c.budget/8
 		return
 	}
-	// A collection reads every pointer, and writes a little for each part of the heap.
-	const mostHeapPerBudget = 16
 	c.nextLook = 0
-	if all, pointers := goruntime.HeapBytes(); pointers <= uint64(c.budget) && all <= mostHeapPerBudget*uint64(c.budget) {
+	if all, pointers := goruntime.HeapBytes(); c.canCollect(all, pointers) {
 		goruntime.CollectEvery(uint64(c.budget / 4))
 		if c.isOn = true; all <= uint64(c.budget) { // or else catching up would hold requests for long
 			c.nextLook = goruntime.MemoryBytes() + c.budget*3/8
 		}
 	}
+}
+
+// canCollect goes by a collection's cost. It reads every pointer, and writes a little for each part of the heap.
+func (c *collector) canCollect(all, pointers uint64) bool {
+	const mostHeapPerBudget = 16
+	return pointers <= uint64(c.budget) && all <= mostHeapPerBudget*uint64(c.budget)
+}
+
+func (c *collector) weighSnapshot() { c.snapshotHeap, c.snapshotPointers = goruntime.HeapBytes() }
+
+// reclaim is for a life that has used up its memory, which may be only because garbage came faster than
+// it was collected. It reports whether it has tried to give that back.
+func (c *collector) reclaim() bool {
+	if !c.isOn && !c.canCollect(c.snapshotHeap, c.snapshotPointers) || !c.mayKeepWork() {
+		return false
+	}
+	if debug.FreeOSMemory(); !c.isOn {
+		c.decide()
+	}
+	return true
 }
 
 // mayKeepWork reports whether the program has a goroutine or a timer, or has had a lock or a channel filled.

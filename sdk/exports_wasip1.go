@@ -74,6 +74,9 @@ func serve() {
 //go:wasmexport forktree_keeps_work
 func keepsWork() bool { return garbage.mayKeepWorkBesideARequest() }
 
+//go:wasmexport forktree_reclaim
+func reclaim() bool { return garbage.reclaim() }
+
 //go:wasmexport forktree_finish
 func finish(graceMillis, isLast uint32) {
 	if requests.cancel != nil { // it has run past its timeout
@@ -109,6 +112,7 @@ func beforeSnapshot() {
 	nameLoops()
 	background.addPresent()
 	garbage.mayKeepWork() // so that no life has to look
+	garbage.weighSnapshot()
 	clockOffset = readClockOffset()
 	goruntime.EmptyPools() // again, since other goroutines have run
 	goruntime.PlugHoles()
@@ -138,6 +142,7 @@ func refresh(size uint32) {
 	restOrFail("its refresh hooks")
 	release()
 	background.addPresent()
+	garbage.weighSnapshot()
 	goruntime.EmptyPools()
 	if err != nil {
 		host.Respond([]byte(cmp.Or(err.Error(), "it failed")))

@@ -142,7 +142,7 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 		return errImageLost
 	case current == nil:
 	case kind == wire.Worn:
-		in.retire()
+		in.reclaimOrRetire()
 		return nil
 	case kind == wire.ExportEnded:
 		current.endExport()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
@@ -77,13 +78,41 @@ func TestLifeWithALoopOutlastsTheGarbageOfOneRequest(t *testing.T) {
 	}
 }
 
-// The collector loses this race only now and then.
+// The collector loses this race now and then.
 func TestLifeWithALoopOutlastsGarbageFromATightLoop(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
 	clone := newUpstream(t).subject(t, "basket of a great age").clone(t)
 	get(t, clone, "/basket?buyer=ann")
 	if get(t, clone, "/garbage?kb=100000"); get(t, clone, "/in-basket") != "1" {
-		bug.Errorf("the buyer is no longer waiting to be sent")
+		t.Error("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestBufferOutlastsGarbageOfTwoBudgetsAtOnce(t *testing.T) {
+	for _, kind := range []string{"", "basket of a great age"} { // only the second collects from its start
+		t.Run(kind, func(t *testing.T) {
+			clone := newUpstream(t).subject(t, kind).clone(t)
+			get(t, clone, "/basket?buyer=ann")
+			for range 3 {
+				if get(t, clone, "/report?kb=100000"); get(t, clone, "/in-basket") != "1" {
+					t.Fatal("the buyer is no longer waiting to be sent")
+				}
+				if used := privateMB(t, clone.PID()); used > 60 && !raceDetector {
+					t.Errorf("it has %.0f MB of its own", used)
+				}
+			}
+		})
+	}
+}
+
+func TestBufferOutlastsGarbageThatCameWithNoRequestOpen(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "").clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	get(t, clone, "/report-later?ms=50&url="+u.URL)
+	u.await(t)
+	eventually(t, "it has given the memory back", func() bool { return privateMB(t, clone.PID()) < 60 || raceDetector })
+	if get(t, clone, "/in-basket") != "1" || poll.Closed(clone.Retiring()) {
+		t.Error("the life did not go on")
 	}
 }
 

@@ -41,6 +41,9 @@ func (in *instance) CutOff() string { return *cmp.Or(in.cutOff.Load(), new("")) 
 // renew follows a request that used up the dirty budget. An instance that has
 // work to wait for is replaced instead. The caller holds the turn.
 func (in *instance) renew() {
+	if in.reclaim() {
+		return
+	}
 	switch finished := !in.state.Schedules || in.finish(); {
 	case finished && poll.Closed(in.retiring):
 		in.kill(errStopped)

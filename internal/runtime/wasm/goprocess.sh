@@ -236,6 +236,16 @@ edit_proc() {
 		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
+# Pages that the collector has freed go back to the host, as they do to an operating system. Go clears them before their next use.
+edit_mem() {
+	change -e 's/^func sysUnusedOS(.*{$/& releaseToHost(v, uint32(n))/' "$1"
+	cat <<-'END'
+		//go:wasmimport forktree release
+		//go:noescape
+		func releaseToHost(address unsafe.Pointer, size uint32)
+	END
+}
+
 # A trial's calls fail, and a loop that gives up then must not take the others with it. edit_proc does the same for os.Exit.
 edit_panic() {
 	change -e 's/^.preprintpanics(&p)$/if noteExit != nil { noteExit(); goexit1() }; &/' "$1"
@@ -318,7 +328,7 @@ case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/goc
 		runtime/time.go) file=timers ;;
 		esac
 		case $TOOLEXEC_IMPORTPATH/$file in
-		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | internal/sync/mutex.go | syscall/fs_wasip1.go | \
+		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | runtime/mem_sbrk.go | internal/sync/mutex.go | syscall/fs_wasip1.go | \
 			github.com/robfig/cron/v3/cron.go | github.com/go-co-op/gocron/v2/scheduler.go | \
 			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | sync/rwmutex.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX")

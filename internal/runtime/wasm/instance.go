@@ -48,6 +48,7 @@ type instance struct {
 
 	life       atomic.Pointer[life]
 	resting    atomic.Pointer[chan struct{}] // if the last request wore the life out, or ran too long
+	reclaiming atomic.Bool                   // a life that wore out between requests waits for the turn
 	stopping   atomic.Bool
 	retiring   chan struct{}
 	retire     func()         // closes retiring

@@ -10,8 +10,8 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
-// A server does not restart because one request was slow, and a restart loses what the program keeps
-// in memory. So a life that may keep something gets its grace for the handler to return, and then goes on.
+// A server does not restart because one request was slow or wasteful, and a restart loses what the program keeps
+// in memory. So a life that may keep something gets its grace for the handler to return, or a collection, and then goes on.
 
 // outlast follows a request that ran past its timeout. The caller holds the turn.
 func (in *instance) outlast(followerStarted bool) {
@@ -65,4 +65,34 @@ func (in *instance) awaitLateAnswer(ask bool) (worn bool, err error) {
 		}
 	}
 	return worn, nil
+}
+
+// reclaim reports whether a worn life has made room to go on. The caller holds the turn.
+func (in *instance) reclaim() bool {
+	if !in.state.Schedules || in.image == nil || in.stopping.Load() {
+		return false
+	}
+	_, worn, err := in.exchange(time.Now().Add(in.fn.Grace+max(in.fn.Timeout, leastStartTime)), in.fn.MaxMessageBytes(), wire.Reclaim, nil)
+	if err == runtime.ErrTimeout {
+		in.cutOff.Store(new("whatever it had, since it did not answer when asked to free memory"))
+	}
+	return err == nil && !worn
+}
+
+// reclaimOrRetire is for a life that has worn out with no request open.
+func (in *instance) reclaimOrRetire() {
+	if in.image == nil { // a deploy's
+		in.retire()
+		return
+	}
+	if in.reclaiming.Swap(true) {
+		return
+	}
+	go func() {
+		in.turn.Lock()
+		defer in.turn.Unlock()
+		if in.reclaiming.Store(false); !in.reclaim() {
+			in.retire()
+		}
+	}()
 }

@@ -46,6 +46,7 @@ const (
 	SkipAgain                 // moves the clocks ahead by the Life's Skip and an odd part of a day, or by a uint64 that it holds, and has the guest catch up
 	Survey                    // Done holds what a trial clone has seen of its loops since the last Survey
 	Overdue                   // asks, during an Invoke that has run too long, whether the life is worth waiting for
+	Reclaim                   // has a worn life give its garbage back. It ends with DoneAndWorn unless that made room
 )
 
 // Reports, from the worker.

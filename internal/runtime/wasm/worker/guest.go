@@ -24,13 +24,14 @@ const (
 	handleExport     = "forktree_handle"
 
 	// A guest with a scheduler of its own has these in place of handleExport.
-	startExport  = "forktree_start"
-	serveExport  = "forktree_serve"
-	finishExport = "forktree_finish"
-	surveyExport = "forktree_survey"
-	loopsExport  = "forktree_loops"
-	budgetExport = "forktree_budget"
-	keepsExport  = "forktree_keeps_work"
+	startExport   = "forktree_start"
+	serveExport   = "forktree_serve"
+	finishExport  = "forktree_finish"
+	surveyExport  = "forktree_survey"
+	loopsExport   = "forktree_loops"
+	budgetExport  = "forktree_budget"
+	keepsExport   = "forktree_keeps_work"
+	reclaimExport = "forktree_reclaim"
 )
 
 const (

@@ -74,6 +74,13 @@ func (m *meter) overBudget() bool {
 	return false
 }
 
+// hasRoom asks for more than overBudget does, or a life that is nearly full would reclaim after each request.
+func (m *meter) hasRoom() bool {
+	m.discarding.Lock()
+	defer m.discarding.Unlock()
+	return m.privateBytes() <= m.limit-m.budget/8
+}
+
 // privateBytes is the resident memory that no file backs.
 func (m *meter) privateBytes() int64 {
 	n, err := unix.Pread(m.statm, m.buffer[:], 0)

@@ -127,6 +127,8 @@ func (w *worker) obeyNext() error {
 		return w.invoke(payload)
 	case wire.Overdue:
 		return w.sayWhatIsKept()
+	case wire.Reclaim:
+		return w.reclaim()
 	case wire.Finish:
 		report = wire.Finished
 		result, err = w.finish()
@@ -212,9 +214,10 @@ func (w *worker) answer() error {
 // is not on the meter, and yet counts against the limit.
 func (w *worker) isWorn() bool { return w.guest.retired || w.isOutOfRoom() }
 
-func (w *worker) isOutOfRoom() bool {
-	g := w.guest
-	return w.meter.overBudget() || g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
+func (w *worker) isOutOfRoom() bool { return w.meter.overBudget() || w.guest.isOutgrown() }
+
+func (g *guest) isOutgrown() bool {
+	return g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
 }
 
 // retire is an import, with which a clone counts as worn from now on.

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"os"
 	"runtime/debug"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +45,23 @@ func init() {
 		}
 	}
 	tasks["ship-logs"] = func(*http.Request, time.Duration) { log.SetOutput(logShipper{}) }
+	tasks["report"] = func(r *http.Request, _ time.Duration) {
+		kilobytes, _ := strconv.Atoi(r.FormValue("kb"))
+		writeReport(kilobytes << 10)
+	}
+	tasks["report-later"] = func(r *http.Request, wait time.Duration) {
+		url := r.FormValue("url")
+		time.AfterFunc(wait, func() { writeReport(100 << 20); call(url) })
+	}
+}
+
+// writeReport needs all of its memory at once, and none of it afterwards.
+func writeReport(bytes int) {
+	report := make([]byte, bytes)
+	if slices.Max(report) != 0 {
+		panic("new memory was not cleared")
+	}
+	fill(report)
 }
 
 // count answers with the number of sales so far.
