@@ -19,7 +19,7 @@ type collector struct {
 	budget   uintptr // of the life's own memory; 0 if its node has not said
 	nextLook uintptr // the size of memory at which to decide again, or 0
 
-	locks     map[uintptr]bool   // those that outlast a request, and have been seen
+	uses      map[use]bool       // of locks and atomics that outlast a request
 	newLocks  map[uintptr]uint32 // the request in which each of the life's own was first seen; the budget bounds it
 	request   uint32             // counts them
 	keepsWork bool
@@ -35,7 +35,8 @@ func (c *collector) begin() {
 	if c.budget == 0 {
 		return
 	}
-	c.nextLook, c.locks, c.newLocks = goruntime.MemoryBytes()+c.budget/8, map[uintptr]bool{}, map[uintptr]uint32{}
+	c.nextLook, c.uses, c.newLocks = goruntime.MemoryBytes()+c.budget/8, map[use]bool{}, map[uintptr]uint32{}
+	goruntime.WatchWrite = c.noteWrite
 	// Its first request may make a whole budget of garbage. But a collection must not begin
 	// at once, while the life may still be fetching its pages.
 	if c.keepsWork && goruntime.BytesSinceCollection() < uint64(c.budget/8) {
@@ -43,14 +44,42 @@ func (c *collector) begin() {
 	}
 }
 
-// isNewLock reports whether it matters who has unlocked a mutex. The caller is pinned.
-func (c *collector) isNewLock(address uintptr) bool {
-	const mostLocks = 4096
-	if c.keepsWork || c.locks == nil || c.locks[address] || !c.outlastsARequest(address) {
+// A use is the unlocking of a mutex, or a write to an atomic. A mutex is made of one, so an address may have both.
+type use struct {
+	address uintptr
+	isWrite bool
+}
+
+// isNew reports whether it matters whose use this is. The caller is pinned.
+func (c *collector) isNew(u use) bool {
+	const mostUses = 8192
+	if c.keepsWork || c.uses == nil || c.uses[u] || !c.outlastsARequest(u.address) {
 		return false
 	}
-	c.locks[address], c.keepsWork = true, len(c.locks) == mostLocks
+	c.uses[u], c.keepsWork = true, len(c.uses) == mostUses
 	return true
+}
+
+func (c *collector) noteWrite(address uintptr) {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	if c.isNew(use{address, true}) && isProgram(writer()) {
+		c.keepsWork = true
+	}
+	if c.keepsWork {
+		goruntime.WatchWrite = nil
+	}
+}
+
+// writer names the function that has written to an atomic or an expvar, for noteWrite.
+func writer() string {
+	var callers [8]uintptr
+	for frames := runtime.CallersFrames(callers[:runtime.Callers(3, callers[:])]); ; {
+		frame, more := frames.Next()
+		if pkg, _, _ := strings.Cut(frame.Function, "."); !more || pkg != "sync/atomic" && pkg != "expvar" {
+			return frame.Function
+		}
+	}
 }
 
 // outlastsARequest relies on a life that collects nothing, and so uses no address twice.
@@ -108,7 +137,7 @@ func (c *collector) reclaim() bool {
 	return true
 }
 
-// mayKeepWork reports whether the program has a goroutine or a timer, or has had a lock or a channel filled.
+// mayKeepWork reports whether the program has a goroutine or a timer, or has taken a lock, written an atomic or filled a channel.
 func (c *collector) mayKeepWork() bool {
 	queued, _ := goruntime.Held()
 	c.keepsWork = c.keepsWork || queued > 0 || countGoroutines() > 0 ||

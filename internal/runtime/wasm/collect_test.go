@@ -189,11 +189,13 @@ func TestLockThatALifeMadeOutlastsTheGarbage(t *testing.T) {
 }
 
 func TestTotalWithNoLockOutlastsTheGarbage(t *testing.T) {
-	bug := testenv.KnownBug(t, "J60")
-	clone := unruly(t).clone(t)
-	get(t, clone, "/count?with=atomic")
-	if sellAmidGarbage(t, clone, "/", 60); get(t, clone, "/count?with=atomic") != "2" {
-		bug.Errorf("a sale was forgotten")
+	s := unruly(t)
+	for _, kind := range []string{"atomic", "function", "pointer", "value", "map"} {
+		clone := s.clone(t)
+		get(t, clone, "/count?with="+kind)
+		if sellAmidGarbage(t, clone, "/", 60); get(t, clone, "/count?with="+kind) != "2" {
+			t.Errorf("%s: a sale was forgotten", kind)
+		}
 	}
 }
 

@@ -277,6 +277,26 @@ edit_rwmutex() {
 	echo 'var takenToRead int'
 }
 
+# A program may keep its state in atomics, so each write tells of its address. The functions for pointers and
+# uintptr do not, since the runtime calls them where it must not be interrupted. The methods that use them do.
+edit_asm() { change -e '/·Load/!s/^TEXT ·\([A-Za-z]*nt[36][24]\)(/TEXT ·unwatched\1(/' "$1"; }
+edit_doc() {
+	rest='\((addr [^,]*, \([a-z, ]*\) u*int[36][24]).*\)$'
+	wrapper='func unwatched\1\2; func \1\2 { noteWrite(addr);'
+	change -e "s/^func \\(Store[A-Za-z]*[36][24]\\)$rest/$wrapper unwatched\\1(addr, \\3) }/" \
+		-e "s/^func \\([A-Z][A-Za-z]*[36][24]\\)$rest/$wrapper return unwatched\\1(addr, \\3) }/" "$1"
+}
+edit_value() { change -e 's/^func (v \*Value) [SC][a-zA-Z]*(.*{$/& noteWrite(v)/' "$1"; }
+edit_type() {
+	change -e 's/^func (x \*Pointer\[T\]) [SC][a-zA-Z]*([^{]*{/& noteWrite(x);/' "$1"
+	cat <<-'END'
+		var watchWrite func(address uintptr)
+		func noteWrite[T any](place *T) { if watchWrite != nil { tellOfWrite(uintptr(unsafe.Pointer(place))) } }
+		//go:noinline
+		func tellOfWrite(address uintptr) { if watch := watchWrite; watch != nil { watch(address) } }
+	END
+}
+
 # The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
 edit_timers() {
 	change -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
@@ -320,7 +340,7 @@ edit_scheduler() {
 }
 
 case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/gocron/v2 | \
-	database/sql | net/http | runtime | internal/sync | syscall | sync | time | math/rand | math/rand/v2)
+	database/sql | net/http | runtime | internal/sync | syscall | sync | sync/atomic | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
@@ -330,13 +350,14 @@ case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/goc
 		case $TOOLEXEC_IMPORTPATH/$file in
 		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | runtime/mem_sbrk.go | internal/sync/mutex.go | syscall/fs_wasip1.go | \
 			github.com/robfig/cron/v3/cron.go | github.com/go-co-op/gocron/v2/scheduler.go | \
+			sync/atomic/asm.s | sync/atomic/doc*.go | sync/atomic/type.go | sync/atomic/value.go | \
 			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | sync/rwmutex.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
-			copy=$(mktemp "${0%/*}/XXXXXX")
+			copy=$(mktemp "${0%/*}/XXXXXX").${argument##*.}
 			{
 				echo "//line $TOOLEXEC_IMPORTPATH/${argument##*/}:1"
 				"edit_${file%%[_.]*}" "$argument"
-			} >"$copy.go"
-			argument=$copy.go
+			} >"$copy"
+			argument=$copy
 		esac
 		set -- "$@" "$argument"
 	done

@@ -26,7 +26,7 @@ func findKeepers(module []byte) map[hostcall.Place]hostcall.Role {
 			unbounded = append(unbounded, i)
 		case hasPrefix(name, "runtime.chanrecv", "runtime.selectgo"):
 			receiving = append(receiving, i)
-		case !hasPrefix(name, "runtime.", "internal/runtime/", "time.tellOf"): // the last only take notes for the SDK
+		case !hasPrefix(name, "runtime.", "internal/runtime/", "time.tellOf", "sync/atomic.tellOf"): // the last two only take notes for the SDK
 			callees, indirect := rewrite.GoCallees(bodies[i])
 			if indirect {
 				unbounded = append(unbounded, i)

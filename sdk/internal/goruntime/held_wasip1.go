@@ -57,6 +57,11 @@ func OfRequest() bool {
 //go:linkname WatchUnlock internal/sync.watchUnlock
 var WatchUnlock func(address uintptr)
 
+// WatchWrite is the same for each write through package sync/atomic, but for its functions on pointers and uintptr.
+//
+//go:linkname WatchWrite sync/atomic.watchWrite
+var WatchWrite func(address uintptr)
+
 // Muted mirrors a variable that forktree's build adds to package syscall. While it is set, nothing is printed.
 //
 //go:linkname Muted syscall.muted

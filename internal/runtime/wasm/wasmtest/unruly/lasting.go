@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"log"
 	"net/http"
@@ -20,8 +21,12 @@ type tally struct {
 }
 
 var (
-	lateTally *tally
-	bareTally atomic.Int64
+	lateTally           *tally
+	bareTally           atomic.Int64
+	oldTally            uint32
+	tallyBehindAPointer atomic.Pointer[int]
+	tallyInAValue       atomic.Value
+	sales               sync.Map
 )
 
 // A logShipper makes a call for each line.
@@ -64,10 +69,33 @@ func writeReport(bytes int) {
 	fill(report)
 }
 
+// tallies take no lock of the program's.
+var tallies = map[string]func() int{
+	"atomic":   func() int { return int(bareTally.Add(1)) },
+	"function": func() int { return int(atomic.AddUint32(&oldTally, 1)) },
+	"pointer": func() int {
+		count := *cmp.Or(tallyBehindAPointer.Load(), new(0)) + 1
+		tallyBehindAPointer.Store(&count)
+		return count
+	},
+	"value": func() int {
+		count, _ := tallyInAValue.Load().(int)
+		tallyInAValue.Store(count + 1)
+		return count + 1
+	},
+	"map": func() (count int) {
+		sales.Store(new(int), true)
+		for range sales.Range {
+			count++
+		}
+		return count
+	},
+}
+
 // count answers with the number of sales so far.
 func count(w http.ResponseWriter, r *http.Request) {
-	if r.FormValue("with") == "atomic" {
-		fmt.Fprint(w, bareTally.Add(1))
+	if add := tallies[r.FormValue("with")]; add != nil {
+		fmt.Fprint(w, add())
 		return
 	}
 	if lateTally == nil {
