@@ -31,6 +31,7 @@ import (
 func TestOnDenseImages(t *testing.T) {
 	t.Run("answers", TestLazyCloneAnswersWithMostPagesAbsent)
 	t.Run("reborn", TestRebornCloneStillFetchesPages)
+	t.Run("garbage", TestLazyCloneGivesBackGarbageThatLayInItsSnapshot)
 	t.Run("lost", TestCloneOfALostImageNeverAnswers)
 }
 
@@ -64,6 +65,22 @@ func TestLazyCloneAnswersWithMostPagesAbsent(t *testing.T) {
 	m := s.image.Manifest()
 	if have, all := s.image.Count()-m.CodeChunks(), m.Chunks()-m.CodeChunks(); have > all/4 {
 		t.Errorf("one checkout needed %d of %d chunks", have, all)
+	}
+}
+
+func TestLazyCloneGivesBackGarbageThatLayInItsSnapshot(t *testing.T) {
+	testenv.Need(t, image.LazySupported() == nil, "userfaultfd")
+	fn, module := newUpstream(t).function(t, "basket of a great age")
+	fn.Env["START"], fn.MemoryLimitBytes = "gap", 1024<<20
+	feeder := emptyImage(t, wasmtest.Warm(t, fn, module))
+	feeder.FeedCode()
+	feeder.FeedFaults()
+	clone := subject{fn, feeder.Image}.clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	for range 3 { // the first lies above the snapshot, and the others in its gap
+		if get(t, clone, "/report?kb=60000"); get(t, clone, "/in-basket") != "1" {
+			t.Fatal("the buyer is no longer waiting to be sent")
+		}
 	}
 }
 

@@ -26,16 +26,13 @@ func (w *worker) reclaim() error {
 }
 
 // release is an import that takes the address and size of memory whose content no longer matters.
-// It will read as zeros, or as in the snapshot.
+// It will read as zeros, or as in the snapshot. Only a clone that has been born gives any back.
 func (w *worker) release(args []uint64) (int32, error) {
 	g, page := w.guest, uint64(os.Getpagesize())
 	if _, err := g.bytes(args[0], args[1]); err != nil || g.wornSize == 0 {
 		return 0, err
 	}
 	from, to := (args[0]+page-1)/page*page, (args[0]+args[1])/page*page
-	if g.faults != nil { // what the node serves or traces stays mapped
-		from = max(from, uint64(w.setup.State.MemoryBytes))
-	}
 	if from < to {
 		_ = unix.Madvise(g.view[from:to], unix.MADV_DONTNEED) // or else the meter goes on counting it
 	}

@@ -49,6 +49,9 @@ func init() {
 			chain = &link{chain}
 		}
 	}
+	if os.Getenv("START") == "gap" { // of free pages that are not zeros
+		writeReport(64 << 20)
+	}
 	tasks["ship-logs"] = func(*http.Request, time.Duration) { log.SetOutput(logShipper{}) }
 	tasks["report"] = func(r *http.Request, _ time.Duration) {
 		kilobytes, _ := strconv.Atoi(r.FormValue("kb"))
