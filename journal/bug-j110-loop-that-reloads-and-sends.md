@@ -31,4 +31,4 @@ and one that sends it in a `GET` like its idle ones. The release before lost all
 the three programs of the expected failures, and was seen to fail). A stop loses it, and so does SIGTERM to a server (`TestFunctionDoesWhatTheServerDoes`, run for the first of them). A life that runs out of memory all the same is J60.
 
 **Second reading of that fix.** Ran one of these programs with a request that times out: the buffer was lost, with no count and no log line, where a server keeps it. So the loss is narrowed and not gone.
-It is logged now, and [J60](bug-j60-batcher-with-no-timer.md)'s known issue names these buffers (`TestBufferOutlastsARequestThatTimesOut`, an expected failure).
+It is logged now, and [J60](bug-j60-batcher-with-no-timer.md)'s known issue names these buffers (`TestBufferOutlastsARequestThatNeverReturns`, an expected failure).

@@ -20,4 +20,4 @@ that sends on only every fifth round or fewer, or that also calls when idle. A b
 A stop loses it, and so does SIGTERM to a server (`TestFunctionDoesWhatTheServerDoes`). A life that runs out of memory all the same is J60.
 
 **Second reading of that fix.** Ran this program with a request that times out: the buffer was lost, with no count and no log line, where a server keeps it. So the loss is narrowed and not gone.
-It is logged now, and [J60](bug-j60-batcher-with-no-timer.md)'s known issue names these buffers (`TestBufferOutlastsARequestThatTimesOut`, an expected failure).
+It is logged now, and [J60](bug-j60-batcher-with-no-timer.md)'s known issue names these buffers (`TestBufferOutlastsARequestThatNeverReturns`, an expected failure).

@@ -56,4 +56,26 @@ With 30 MB of garbage in each hundredth request they took about 1,000 of 1,040 M
 Nor had two refreshes and a secret's rotation under load, also of a module from plain `go build`, and no life ended but by the releases.
 
 Two of the fix's own tests had been given larger budgets. At the default they passed 92 and 145 times, so no need was seen; the one about holes still fails if the plugs are freed. The pauses do ease the other:
-its tight loop lost the buffer in 1 of 25 runs, and is back as an expected failure (`TestLifeWithALoopOutlastsGarbageFromATightLoop`).
+its tight loop lost the buffer in 1 of 25 runs, and came back as an expected failure (`TestLifeWithALoopOutlastsGarbageFromATightLoop`) until the fixes below.
+
+**Third fix: a time-out.** The client gets its 504 as before. The node then asks the life whether it may keep work. If so, the request's context is cancelled, the instance takes nothing else, and it goes on once the handler
+has returned. If that takes over `grace`, or the life is silent for a second, or it is stopped, it ends as it used to, so a runaway is still stopped (`outlast.go`). A frame that a deadline cut in two used to spoil the connection, which
+did not matter while every time-out ended it. The tests are in `outlast_test.go`, with `TestInstanceIsReplacedAfterATimeOutOnlyIfItDoesNotRecover` and `TestFrameSurvivesADeadlineInItsMiddle`.
+With a `timeout` of 20 ms, two callers in line and requests that took about that long, one life outlasted 296 time-outs, and none of 1,020 answers was another request's.
+`TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff` now has a handler that outlasts the grace too, so that it still meets an ending life.
+
+*Cost.* A handler that ignores its context holds such an instance for up to `grace` longer, and a frozen or spinning one is replaced a second later. An instance whose handlers all wait until their contexts end is no longer healed by a restart, as a server is not.
+
+**Fourth fix: freed pages.** The build has Go's runtime give free pages back to the host. A worn life that may keep work collects and does that between two requests, and goes on if an eighth of its budget is then free. The kernel's count still decides, so the budget holds.
+`TestBufferOutlastsGarbageOfTwoBudgetsAtOnce` failed before, `TestBufferOutlastsGarbageThatCameWithNoRequestOpen` is for a loop's garbage, and the tight loop's test is no longer an expected failure. With a cache that grew without end, private memory stayed within 45 MB.
+At first a lazy clone kept the pages within its snapshot, and lost its buffer at the third large request (`TestLazyCloneGivesBackGarbageThatLayInItsSnapshot`).
+
+*Cost.* A whole collection each time, also for a life that then ends, and one more exchange before each rebirth. Linear memory cannot shrink, so half of `memory_limit_mb` still ends a life.
+
+**Fifth fix: atomics.** The build has each write through `sync/atomic` tell its address, and one by the program to an address that outlasts a request counts as a lock does. Four of the five cases of `TestTotalWithNoLockOutlastsTheGarbage` failed before.
+The fifth is a `sync.Map`, whose inner locks had been noticed all along. `atomic.StorePointer` and its kin are not watched, since the runtime calls them where it must not be interrupted; `atomic.Pointer` is.
+
+*Cost.* A program that only counts its requests now collects, and is not reborn. BENCH
+
+**What failed.** A loop that calls no function cannot be interrupted, so its life gets no flush hook. Built with `GOEXPERIMENT=preemptibleloops`, such a handler still left the node unanswered, and another request's receipt was not sent.
+Letting a handler that never returns run on beside later requests was weighed and not built: nothing would stop it.
