@@ -4,7 +4,8 @@
 
 **Cause.** The timer is indeed cut off, and only its code says that this does no harm.
 
-**Not fixed,** for lack of time; no code was tried. Firing it with calls held back would pass a timer that looks at the clock before it releases a hold, and that would be lost unseen.
-The search of [J320](bug-j320-harmless-goroutines-counted.md) would clear only code with no call through a pointer.
+**Not fixed.** Firing it with calls held back would pass a timer that looks at the clock before it releases a hold, and that would be lost unseen.
+The search of [J320](bug-j320-harmless-goroutines-counted.md) was tried, to excuse a timer whose code can make no call. It cleared the test's timer, but not one that takes a lock to forget.
+It also cleared a timer that adds a buyer to a batch, who was then lost unseen, so it was taken out.
 
 **Test.** `TestTimerThatOnlyForgetsAnEntryIsNotCounted`, an expected failure.
