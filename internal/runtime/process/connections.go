@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -92,8 +91,7 @@ func (w *warmup) judgeConnections(clone *instance, due []preflight.Call, dead fu
 		return preflight.Excuse("If the server checks each connection before it uses it, and keeps no lock or LISTEN on any", "checked_connections", w.fn.CheckedConnections, host)
 	}
 	for _, host := range slices.Sorted(maps.Keys(w.open)) {
-		database := w.hosts[host].Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")
-		if database && w.hosts[host].Unread && w.mayHoldLock(host) && !outbound.Lists(w.fn.CheckedConnections, host) {
+		if w.hosts[host].Unread && w.mayHoldLock(host) && !outbound.Lists(w.fn.CheckedConnections, host) {
 			return fmt.Errorf("the server had a connection to %s open that a deploy cannot read, as under TLS, and it has a statement that takes an advisory lock. "+
 				"No clone would have the lock, and each would act on the answer that the parent got.\nOpen that connection in the after_clone hook, "+
 				"and close the others in the before_checkpoint hook.\n%s", host, excuse(host))
@@ -188,20 +186,24 @@ func (w *warmup) checksConnections(host string, known egress.Host) bool {
 	if known.Protocol == egress.Postgres && has(pgxPool) {
 		return true
 	}
-	return (known.Protocol == egress.Postgres || strings.HasSuffix(host, ":3306")) && (has(hikari) || has(pingingPools) && !has(otherPools))
+	return speaksSQL(known) && (has(hikari) || has(pingingPools) && !has(otherPools))
+}
+
+func speaksSQL(host egress.Host) bool {
+	return host.Protocol == egress.Postgres || host.Protocol == egress.MySQL
 }
 
 // warnOfFloods looks at the connections that the parent had open after its warm-up,
 // since each clone will want about as many.
-func (w *warmup) warnOfFloods(open map[string]int) {
-	// PostgreSQL's default max_connections, and the usual ports of it, PgBouncer, MySQL, MongoDB and Redis.
+func (w *warmup) warnOfFloods(open map[string]int, hosts map[string]egress.Host) {
+	// PostgreSQL's default max_connections, and the usual ports of it, PgBouncer, MongoDB and Redis.
 	const few = 100
-	databasePorts := []string{"5432", "6432", "3306", "27017", "6379"}
+	databasePorts := []string{"5432", "6432", "27017", "6379"}
 	for _, target := range slices.Sorted(maps.Keys(open)) {
 		_, port, _ := net.SplitHostPort(target)
 		each, limit := open[target], egress.LimitOf(w.fn.ConnectionLimits, target)
 		switch all := each * w.fn.Quota; {
-		case limit == 0 && all > few && slices.Contains(databasePorts, port):
+		case limit == 0 && all > few && (slices.Contains(databasePorts, port) || hosts[target].Protocol == egress.MySQL):
 			w.warn(fmt.Sprintf("the server keeps %d open to %s, so its quota of %d would open %d connections there. Bound them with `connection_limits: {%[2]s: N}`", each, target, w.fn.Quota, all))
 		case limit > 0 && all > limit:
 			w.warn(fmt.Sprintf("the server keeps %d open to %s, so the limit of %d connections suits %d instances, and its quota is %d. Further connections will be refused. "+

@@ -37,7 +37,7 @@ var libraryTraces = [][2]string{
 
 // loadedLibraries returns those of libraryTraces that are in a snapshot's memory, and each portNote and pythonsNote there.
 func loadedLibraries(memory io.ReaderAt) (names []string, err error) {
-	const step, overlap = 256 << 10, 64 // bytes
+	const step, overlap = 256 << 10, 512 // bytes
 	buffer := make([]byte, step+overlap)
 	for offset, n := int64(0), 0; err == nil; offset += step {
 		n, err = memory.ReadAt(buffer, offset)

@@ -37,29 +37,39 @@ func runsOnlyRuby(server reseed.Server) bool {
 	})
 }
 
-// A portNote is what Ruby's agent says of a process's connections to a port: whether all of them
+// A portNote is what Ruby's agent says of a process's connections to a host and port: whether all of them
 // will be checked or replaced before they are used, and whether none has been asked for a lock.
-var portNote = regexp.MustCompile(`forktree\x00port\x00(\d{1,5})([+-])([+-])`)
+var portNote = regexp.MustCompile(`forktree\x00port\x00([\w.-]{0,254}):(\d{1,5})([+-])([+-])`)
 
-// A pythonsNote is what Python's agent says of a port that has been called by a client which checks its connections.
-var pythonsNote = regexp.MustCompile(`forktree\x00checks\x00(\d{1,5})\x00`)
+// A pythonsNote is what Python's agent says of a host and port that has been called by a client which checks its connections.
+var pythonsNote = regexp.MustCompile(`forktree\x00checks\x00([\w.-]{0,254}):(\d{1,5})\x00`)
 
 const mostPortNotes = 1024
 
-// pythonChecks reports whether there is a pythonsNote on a host's port.
+// leadsTo reports whether a client that is given a name and a port calls a host that the parent had a connection to.
+func (w *warmup) leadsTo(name, port, host string) bool {
+	if name = strings.ToLower(strings.TrimSuffix(name, ".")); slices.Contains([]string{"", "localhost", "0.0.0.0"}, name) {
+		name = "127.0.0.1"
+	}
+	called := name + ":" + port
+	isIt := func(c heldConnection) bool { return c.route.Target() == host && c.route.Inside.String() == called }
+	return strings.EqualFold(called, host) || slices.ContainsFunc(w.severed, isIt) || slices.ContainsFunc(w.connections, isIt)
+}
+
+// pythonChecks reports whether there is a pythonsNote on a host.
 func (w *warmup) pythonChecks(host string) bool {
 	return slices.ContainsFunc(w.libraries, func(name string) bool {
 		note := pythonsNote.FindStringSubmatch(name)
-		return note != nil && strings.HasSuffix(host, ":"+note[1])
+		return note != nil && w.leadsTo(note[1], note[2], host)
 	})
 }
 
-// rubysNotes sums up the notes on a host's port. All are false if there is none.
+// rubysNotes sums up the notes on a host. All are false if there is none.
 func (w *warmup) rubysNotes(host string) (watched, checked, locked bool) {
 	checked = true
 	for _, name := range w.libraries {
-		if note := portNote.FindStringSubmatch(name); note != nil && strings.HasSuffix(host, ":"+note[1]) {
-			watched, checked, locked = true, checked && note[2] == "+", locked || note[3] == "-"
+		if note := portNote.FindStringSubmatch(name); note != nil && w.leadsTo(note[1], note[2], host) {
+			watched, checked, locked = true, checked && note[3] == "+", locked || note[4] == "-"
 		}
 	}
 	return watched, watched && checked, locked
@@ -69,7 +79,7 @@ func (w *warmup) rubysNotes(host string) (watched, checked, locked bool) {
 // Active Record has one for its migrations, so Ruby's agent watches what is sent.
 func (w *warmup) mayHoldLock(host string) bool {
 	watched, _, locked := w.rubysNotes(host)
-	return locked || slices.Contains(w.libraries, sessionLocks) && !(watched && slices.Contains(w.libraries, onlyRuby))
+	return locked || speaksSQL(w.hosts[host]) && slices.Contains(w.libraries, sessionLocks) && !(watched && slices.Contains(w.libraries, onlyRuby))
 }
 
 // adviseOnConnections adds to the failure of a trial clone's sample what may well have caused it.

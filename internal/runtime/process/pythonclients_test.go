@@ -44,7 +44,7 @@ func TestPythonsClientsVouchForTheirOwnPorts(t *testing.T) {
 	key, certificate := filepath.Join(t.TempDir(), "key"), filepath.Join(t.TempDir(), "certificate")
 	must(exec.Command(testenv.Tool(t, "openssl"), "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=redis", "-keyout", key, "-out", certificate).Output())
 	plain, encrypted := claimOnePort(t), claimOnePort(t)
-	runBeside(t, fmt.Sprint("127.0.0.1:", encrypted), "redis-server", "--bind", "127.0.0.1", "--port", fmt.Sprint(plain), "--save", "",
+	runBeside(t, fmt.Sprint("127.0.0.1:", encrypted), "redis-server", "--bind", "127.0.0.1", "127.0.0.2", "--protected-mode", "no", "--port", fmt.Sprint(plain), "--save", "",
 		"--tls-port", fmt.Sprint(encrypted), "--tls-key-file", key, "--tls-cert-file", certificate, "--tls-auth-clients", "no")
 	site := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "70") }))
 	t.Cleanup(site.Close)
@@ -52,12 +52,28 @@ func TestPythonsClientsVouchForTheirOwnPorts(t *testing.T) {
 	deploy := func(code, refusal string) func(*testing.T) {
 		return func(t *testing.T) {
 			s, err := deploySource(t, "shop.py", fmt.Sprintf(shopWithClients, plain, encrypted, web, code), "", []string{"/usr/bin/python3", "shop.py"},
-				allowing(fmt.Sprint("localhost:", plain)), allowing(fmt.Sprint("localhost:", encrypted)), allowing(fmt.Sprint("localhost:", web)))
+				allowing(fmt.Sprint("localhost:", plain)), allowing(fmt.Sprint("localhost:", encrypted)), allowing(fmt.Sprint("localhost:", web)),
+				allowing(fmt.Sprint("127.0.0.2:", encrypted)))
 			expectPrice(t, s, err, refusal)
 		}
 	}
 	const underTLS = "store = redis.Redis('localhost', TLS, ssl=True, ssl_cert_reqs='none')\n"
+	const onAsyncio = `import aiohttp
+async def connect(): return redis.asyncio.Redis(host='localhost', port=TLS, ssl=True, ssl_cert_reqs='none'), aiohttp.ClientSession()
+store, session = wait(connect())
+async def fetch():
+    async with session.get(URL, ssl=False) as answer:
+        return await store.echo(await answer.read())
+def price(): return wait(fetch())`
+	const stillLoop = "asyncio.set_event_loop(asyncio.new_event_loop()); wait = asyncio.get_event_loop().run_until_complete\n"
 	inParallel(t, map[string]func(*testing.T){
+		"a bare connection to another host with the same port": deploy(underTLS+`import socket
+kept = ssl._create_unverified_context().wrap_socket(socket.create_connection(('127.0.0.2', TLS)))
+def price():
+    kept.send(b'PING\r\n'); kept.recv(7)
+    return store.echo(70)`, "did not replace them all"),
+		"a host by its address": deploy(`store = redis.Redis('127.0.0.1', CLEAR)
+def price(): return store.echo(70)`, ""),
 		"a bare connection to another host": deploy(underTLS+`kept = http.client.HTTPSConnection('localhost', WEB, context=ssl._create_unverified_context())
 def price():
     kept.request('GET', '/')
@@ -68,13 +84,10 @@ def price(): return store.echo(session.get(URL, verify=False).content)`, ""),
 		"httpx and Redis in the clear": deploy(`import httpx
 store, client = redis.from_url(f'redis://localhost:{CLEAR}'), httpx.Client(verify=False)
 def price(): return store.echo(client.get(URL).content)`, ""),
-		"asyncio": deploy(`import aiohttp
-async def connect(): return redis.asyncio.Redis(host='localhost', port=TLS, ssl=True, ssl_cert_reqs='none'), aiohttp.ClientSession()
-store, session = wait(connect())
-async def fetch():
-    async with session.get(URL, ssl=False) as answer:
-        return await store.echo(await answer.read())
-def price(): return wait(fetch())`, ""),
+		"asyncio":                             deploy(onAsyncio, ""),
+		"a loop that runs only for a request": deploy(stillLoop+onAsyncio, ""),
+		"such a loop with Redis alone": deploy(stillLoop+`store = redis.asyncio.Redis(host='localhost', port=TLS, ssl=True, ssl_cert_reqs='none')
+def price(): return wait(store.echo(70))`, ""),
 	})
 }
 

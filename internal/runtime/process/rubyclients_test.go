@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func allowing(host string) func(*manifest.Function) {
 func TestRubysRedisClientVouchesForItsOwnConnections(t *testing.T) {
 	needPackages(t, "ruby-redis")
 	port := fmt.Sprint(claimOnePort(t))
-	runBeside(t, "127.0.0.1:"+port, "redis-server", "--bind", "127.0.0.1", "--port", port, "--save", "")
+	runBeside(t, "127.0.0.1:"+port, "redis-server", "--bind", "127.0.0.1", "127.0.0.2", "--protected-mode", "no", "--port", port, "--save", "")
 	certified := httptest.NewTLSServer(nil)
 	certified.Close()
 	broker := must(tls.Listen("tcp", "127.0.0.1:0", certified.TLS))
@@ -67,33 +68,67 @@ def price = REDIS.watch('price') { REDIS.multi { |all| all.get('price') }.first 
 		"one that never tries again, as Rails' cache": deploy(", reconnect_attempts: 0", "", ""),
 		"a subscription": deploy("", `KEPT = REDIS.get('price')
 Thread.new { connect.subscribe('prices') { |on| on.message { |_, price| KEPT.replace(price) } } }`, "misses every notification"),
+		"another host with its port": func(t *testing.T) {
+			s, err := deployRack(t, `require 'redis'
+REDIS, BARE = Redis.new(host: 'localhost', port: `+port+`), TCPSocket.new('127.0.0.2', `+port+`)
+def price = REDIS.echo(70)
+price; BARE.write("PING\r\n"); BARE.gets`, allowing("localhost:"+port), allowing("127.0.0.2:"+port))
+			expectPrice(t, s, err, "did not replace them all")
+		},
 		"another host under TLS": deploy("", `BROKER = OpenSSL::SSL::SSLSocket.new(TCPSocket.new('localhost', `+brokersPort+`)).connect
 BROKER.puts 'hello'; BROKER.gets`, "did not replace them all"),
 	})
 }
 
-// ownMySQL returns the address of a new server. MySQL is known by its port, so it gets a loopback address of its own.
-func ownMySQL(t *testing.T) string {
+// ownMySQL returns the address of a new server, which has a loopback address of its own.
+func ownMySQL(t *testing.T, port string) string {
 	needPackages(t, "mariadb-server-core", "ruby-mysql2", "ruby-activerecord")
 	address := fmt.Sprintf("127.33.%d.%d", rand.N(256), 1+rand.N(254))
 	data := must(os.MkdirTemp("", "mysql")) // a socket's path must be short
 	t.Cleanup(func() { os.RemoveAll(data) })
-	runBeside(t, address+":3306", "mariadbd", "--no-defaults", "--user=root", "--datadir="+data, "--socket="+filepath.Join(data, "socket"),
-		"--bind-address="+address, "--skip-grant-tables", "--skip-name-resolve", "--skip-innodb", "--default-storage-engine=Aria")
+	runBeside(t, address+":"+port, "mariadbd", "--no-defaults", "--user=root", "--datadir="+data, "--socket="+filepath.Join(data, "socket"),
+		"--bind-address="+address, "--port="+port, "--skip-grant-tables", "--skip-name-resolve", "--skip-innodb", "--default-storage-engine=Aria")
 	return address
 }
 
-func TestActiveRecordVouchesForItsOwnConnections(t *testing.T) {
-	postgres, address := encryptedPostgres(t), ownMySQL(t)
-	mysql := func(fn *manifest.Function) {
-		fn.AllowHosts, fn.Env["MYSQL"] = append(fn.AllowHosts, address+":3306"), address
-	}
-	const onMySQL = `require 'active_record'
-ActiveRecord::Base.establish_connection(adapter: 'mysql2', host: ENV['MYSQL'])
+const onMySQL = `require 'active_record'
+ActiveRecord::Base.establish_connection(adapter: 'mysql2', host: ENV['MYSQL'], port: ENV['MYSQL_PORT'])
 def lend(&block) = ActiveRecord::Base.connection_pool.with_connection(&block)
 def price = lend { |c| c.select_value('select 70') }
 price
 `
+
+func TestMySQLIsKnownOnAnyPort(t *testing.T) {
+	const port = "3307"
+	address := ownMySQL(t, port)
+	mysql := func(fn *manifest.Function) {
+		fn.AllowHosts, fn.Env["MYSQL"], fn.Env["MYSQL_PORT"] = []string{address + ":" + port}, address, port
+	}
+	inRuby := func(code, refusal string) func(*testing.T) {
+		return func(t *testing.T) {
+			s, err := deployRack(t, code, mysql)
+			expectPrice(t, s, err, refusal)
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"Active Record": inRuby(onMySQL, ""),
+		"with a lock":   inRuby(onMySQL+`lend { |c| c.get_advisory_lock('leader') }`, "takes an advisory lock"),
+		"a job that waits for the greeting": func(t *testing.T) {
+			_, _, err := deployShop(t, nil, `def job():
+    with socket.create_connection((os.environ["MYSQL"], os.environ["MYSQL_PORT"])) as conn: conn.recv(999)
+job(); every(3600, job)`, mysql)
+			if !strings.Contains(fmt.Sprint(err), "background_hosts: [") {
+				t.Errorf("the deploy ended with %v", err)
+			}
+		},
+	})
+}
+
+func TestActiveRecordVouchesForItsOwnConnections(t *testing.T) {
+	postgres, address := encryptedPostgres(t), ownMySQL(t, "3306")
+	mysql := func(fn *manifest.Function) {
+		fn.AllowHosts, fn.Env["MYSQL"] = append(fn.AllowHosts, address+":3306"), address
+	}
 	const bareMySQL = `require 'mysql2'; KEPT = Mysql2::Client.new(host: ENV['MYSQL'])`
 	deploy := func(code, refusal string) func(*testing.T) {
 		return func(t *testing.T) {

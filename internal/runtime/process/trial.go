@@ -264,9 +264,10 @@ func (w *warmup) startAhead(ctx context.Context, t *template, view outlook, obse
 				observe(preflight.Call{To: target, Idle: idle})
 			}
 		}
+		greets := standin.Greets(target) || w.hosts[target].Protocol == egress.MySQL
 		for results := 0; results <= mostResults; results++ {
 			heard := &overheard{Conn: conn}
-			if !standin.Serve(heard, target, inherited || results > 0, func() { report(true) }) || stopped.Load() && inherited && standin.IsQuit(heard.bytes) {
+			if !standin.Serve(heard, greets, inherited || results > 0, func() { report(true) }) || stopped.Load() && inherited && standin.IsQuit(heard.bytes) {
 				return
 			}
 			call := preflight.Call{To: target, Later: late.Load(), Idle: stopped.Load(), Inherited: inherited}

@@ -395,7 +395,7 @@ func (w *warmup) settle(ctx context.Context, parent *instance) error {
 		return err
 	}
 	w.open = parent.calls.Open()
-	w.warnOfFloods(w.open)
+	w.warnOfFloods(w.open, parent.calls.Hosts())
 	if err := w.sever(ctx, parent); err != nil {
 		return err
 	}

@@ -29,6 +29,7 @@ const (
 	HTTP
 	Postgres
 	Redis
+	MySQL // it is known, but not read
 )
 
 var (
@@ -41,6 +42,9 @@ var (
 	// No data is lost with the answer to one of these, or it may rightly never come.
 	redisUnhurried = regexp.MustCompile(`^(B[LRZ]M?POP|BLMOVE|XREAD|WAIT|QUIT)`)
 )
+
+// mySQLGreeting follows the first byte of a host's first packet: the rest of its length, its number and the protocol's version.
+const mySQLGreeting = "\x00\x00\x00\x0a"
 
 // Subject returns the method and path of the HTTP request that sent begins with, if any.
 func Subject(sent []byte) string {
@@ -55,7 +59,8 @@ func Subject(sent []byte) string {
 type dialogue struct {
 	begun    bool
 	protocol Protocol
-	tls      bool // from the first byte on
+	tls      bool   // from the first byte on
+	greeting []byte // the start of what the host said before the server spoke
 
 	answer   httpAnswer // to the latest HTTP request
 	postgres *postgresDialogue
@@ -67,6 +72,7 @@ type dialogue struct {
 func (d *dialogue) begin(data []byte) {
 	d.begun, d.tls, d.holds = true, data[0] == tlsHandshake, map[HoldKind]int{}
 	switch {
+	case d.protocol == MySQL:
 	case beginsPostgres(data):
 		d.protocol, d.postgres = Postgres, &postgresDialogue{prepared: map[string]string{}}
 	case redisCommand.Match(data):
@@ -78,7 +84,7 @@ func (d *dialogue) begin(data []byte) {
 
 // unread reports whether the outcomes of its calls cannot be told.
 func (d *dialogue) unread() bool {
-	return d.protocol == Unknown || d.tls || d.postgres != nil && d.postgres.encrypted
+	return d.protocol == Unknown || d.protocol == MySQL || d.tls || d.postgres != nil && d.postgres.encrypted
 }
 
 func (d *dialogue) sent(data []byte) {
@@ -100,6 +106,11 @@ func (d *dialogue) sent(data []byte) {
 type reporter func(subject, failure string)
 
 func (d *dialogue) received(data []byte, report reporter) {
+	if missing := 1 + len(mySQLGreeting) - len(d.greeting); !d.begun && missing > 0 {
+		if d.greeting = append(d.greeting, data[:min(len(data), missing)]...); len(data) >= missing && string(d.greeting[1:]) == mySQLGreeting {
+			d.protocol = MySQL
+		}
+	}
 	switch {
 	case d.postgres != nil:
 		d.postgres.received(data, report)

@@ -25,14 +25,18 @@ const (
 	maxMessageBytes                 = 64 << 10
 )
 
-// greeters are the ports of SMTP and MySQL, whose clients say nothing before the host has.
-var greeters = []string{"25", "587", "3306"}
+// Greets reports whether a host has a usual port of SMTP or MySQL, whose clients say nothing before the host has.
+// That is all there is to go by if the server has not called it yet.
+func Greets(target string) bool {
+	_, port, _ := net.SplitHostPort(target)
+	return slices.Contains([]string{"25", "587", "3306"}, port)
+}
 
 // Serve returns true as soon as the client asks for work, and false if it leaves
 // without. It calls upkeep when the client has opened or checked the connection.
 // An inherited connection was opened before the checkpoint, so it begins midway.
-func Serve(conn net.Conn, target string, inherited bool, upkeep func()) (work bool) {
-	if _, port, _ := net.SplitHostPort(target); !inherited && slices.Contains(greeters, port) {
+func Serve(conn net.Conn, greets, inherited bool, upkeep func()) (work bool) {
+	if greets && !inherited {
 		return true
 	} else if !inherited {
 		upkeep()

@@ -13,7 +13,7 @@ func judge(inherited bool, target string, client func(net.Conn)) (work bool) {
 	near, far := net.Pipe()
 	defer near.Close()
 	go func() { client(far); far.Close() }()
-	return Serve(near, target, inherited, func() {})
+	return Serve(near, Greets(target), inherited, func() {})
 }
 
 func TestPostgresPoolsUpkeepIsNotWork(t *testing.T) {

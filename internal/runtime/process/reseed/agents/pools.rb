@@ -12,10 +12,10 @@ module Forktree
 
     Watched = Module.new
 
-    # A deploy finds one of these in the snapshot for each port. Its last bytes say whether all connections there will be
+    # A deploy finds one of these in the snapshot for each host and port. Its last bytes say whether all connections there will be
     # checked, and whether none was asked for a lock. They are changed in place, so that no older verdict is left there.
     @notes = {}
-    @unchecked = ObjectSpace::WeakMap.new # the port of each connection that would next be used unchecked
+    @unchecked = ObjectSpace::WeakMap.new # the target of each connection that would next be used unchecked
     @watchers = {}
     @asking_seconds = 3 # that are left, since start-up may give back a connection very often
 
@@ -23,12 +23,12 @@ module Forktree
       def note(connection, unchecked, texts = [])
         return if !Forktree.main? || (@cloned ||= !File.exist?(WARMUP))
 
-        port = port_of(connection)
-        note = @notes[port] ||= "forktree\0port\0#{port}??".b
-        @unchecked[connection] = unchecked && port
+        target = target_of(connection)
+        note = @notes[target] ||= "forktree\0port\0#{target}??".b
+        @unchecked[connection] = unchecked && target
         locked = texts.any? { |text| text.is_a?(String) && text.b.match?(LOCK) }
         note.setbyte(-1, (locked ? '-' : '+').ord) if locked || note.end_with?('?')
-        note.setbyte(-2, verdict(port)) until note.getbyte(-2) == verdict(port) # another thread may come between
+        note.setbyte(-2, verdict(target)) until note.getbyte(-2) == verdict(target) # another thread may come between
       rescue StandardError # no note is worth the program's call
         nil
       end
@@ -48,12 +48,16 @@ module Forktree
         nil
       end
 
-      def port_of(connection)
-        connection.respond_to?(:port) ? connection.port.to_i.nonzero? || 5432 : connection.query_options[:port].to_i.nonzero? || 3306
+      # @unchecked keeps nothing alive, so this is a symbol, which @notes holds too.
+      def target_of(connection)
+        return :"#{connection.host}:#{connection.port.to_i.nonzero? || 5432}" if connection.respond_to?(:port)
+
+        options = connection.query_options
+        :"#{options[:host] || options[:hostname]}:#{options[:port].to_i.nonzero? || 3306}"
       end
 
-      def verdict(port)
-        open = @unchecked.keys.select { |connection| @unchecked[connection] == port }
+      def verdict(target)
+        open = @unchecked.keys.select { |connection| @unchecked[connection] == target }
         (open.all? { |connection| connection.respond_to?(:finished?) && connection.finished? } ? '+' : '-').ord
       end
 

@@ -120,7 +120,8 @@ def _watch_generators():
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
                 "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
                 "sqlalchemy.pool.base": _watch_records, "http.client": _watch_bare_http,
-                **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports)}
+                **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports),
+                "redis.asyncio.connection": _watch_async_redis, "aiohttp.client_proto": _watch_aiohttp}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
 
     # A deploy tells by this mapping that the process's agent is at work.
@@ -300,7 +301,7 @@ def _watch_django(module, *_):
 
 
 def _watch_ports(module, *_):
-    """Keeps a note in memory of each port that one of _CHECKING_CLIENTS calls; see pythonsNote."""
+    """Keeps a note in memory of each host and port that one of _CHECKING_CLIENTS calls; see pythonsNote."""
     import functools
 
     class_name, name, place = _CHECKING_CLIENTS[module.__name__]
@@ -313,19 +314,54 @@ def _watch_ports(module, *_):
     def noted(*args, **kwargs):
         result = method(*args, **kwargs)
         try:
-            port = int(args[place].port)
+            host = args[place].host or ""
+            target = host if isinstance(host, bytes) else host.encode(), int(args[place].port)
         except Exception:  # no note is worth the program's call
             return result
-        if port not in _port_notes and len(_port_notes) < 256:
-            _port_notes[port] = b"forktree\0checks\0%d\0" % port
+        if target not in _port_notes and len(_port_notes) < 256:
+            _port_notes[target] = b"forktree\0checks\0%s:%d\0" % target
         return result
 
     setattr(cls, name, noted)
 
 
+def _has_ended(holder):
+    """Asks the kernel about a socket, or about that of asyncio's transport. Its loop knows only what it saw while it ran."""
+    import _socket
+
+    try:
+        sock = holder.get_extra_info("socket") if hasattr(holder, "get_extra_info") else holder
+        return sock.getsockopt(_socket.IPPROTO_TCP, _socket.TCP_INFO, 1) in (b"\7", b"\10")  # CLOSE, CLOSE_WAIT
+    except Exception:  # there is none, or it is not TCP's
+        return False
+
+
+def _watch_async_redis(module, *_):
+    """Its pool replaces a connection that has something to read, and an end is that."""
+
+    def asking(can_read):
+        async def asks(self, *args, **kwargs):
+            return _has_ended(getattr(self, "_writer", None)) or await can_read(self, *args, **kwargs)
+
+        return asks
+
+    _watch_ports(module)
+    cls = getattr(module, "Connection", None)
+    for name in "can_read", "can_read_destructive":
+        if hasattr(cls, name):
+            setattr(cls, name, asking(getattr(cls, name)))
+
+
+def _watch_aiohttp(module, *_):
+    """Its pool drops a connection that is no longer connected."""
+    cls = getattr(module, "ResponseHandler", None)
+    is_connected = getattr(cls, "is_connected", None)
+    if is_connected:
+        cls.is_connected = lambda self: is_connected(self) and not _has_ended(self.transport)
+
+
 def _watch_bare_http(module, *_):
     """Has http.client connect again if a connection has ended since its last request, as the parent's have."""
-    import _socket
     import functools
 
     begin = module.HTTPConnection.putrequest
@@ -333,11 +369,7 @@ def _watch_bare_http(module, *_):
     @functools.wraps(begin)
     def putrequest(self, *args, **kwargs):
         result = begin(self, *args, **kwargs)  # it sends nothing yet
-        try:
-            ended = self.auto_open and self.sock.getsockopt(_socket.IPPROTO_TCP, _socket.TCP_INFO, 1) in (b"\7", b"\10")  # CLOSE, CLOSE_WAIT
-        except Exception:  # there is none, or it is not TCP's
-            ended = False
-        if ended:
+        if self.auto_open and _has_ended(getattr(self, "sock", None)):
             self.sock.close()
             self.sock = None
         return result
@@ -461,7 +493,7 @@ _SESSION_QUERY = """/* forktree */ select pg_backend_pid() as pid,
 from (select name from pg_settings where source = 'session' and name !~ '^(application_name|client_encoding|transaction_)'
     union select 'role' where current_setting('role') <> 'none') as changed"""
 # These look whether a pooled connection has been closed before they use it. Each module has a class,
-# a method that is called on the way to a connection, and the place of its argument that has the port.
+# a method that is called on the way to a connection, and the place of its argument that has the host and port.
 _CHECKING_CLIENTS = {
     "redis.connection": ("Connection", "_connect", 0),
     "redis.asyncio.connection": ("Connection", "_connect", 0),
