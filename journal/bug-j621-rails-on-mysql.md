@@ -10,4 +10,4 @@
 
 **Cost.** Trilogy is not watched, and still needs `checked_connections`.
 
-**Second reading.** A tester ran it on a cluster, with one find, which the fix caused. Locks were looked for only on port 3306, but the agent's note excuses any port. So on another, a server that held `GET_LOCK` deployed, and both clones said that they led while nobody had the lock. Before the fix it was refused.
+**Second reading.** A tester ran it on a cluster, with one find, which the fix caused. Locks were looked for only on port 3306, but the agent's note excuses any port. So on another, a server that held `GET_LOCK` deployed, and both clones said that they led while nobody had the lock. Before the fix it was refused. That became [J760](bug-j760-mysql-on-another-port.md).

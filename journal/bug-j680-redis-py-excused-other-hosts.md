@@ -8,8 +8,8 @@
 
 **Test.** `TestPythonsClientsVouchForTheirOwnPorts`, with redis-py 4.3, sync and asyncio. The newest redis-py was only read, and newer versions of the others were not tried.
 
-**Cost.** One more call for each HTTP request. Hosts that share a port share a verdict. A client that the agent does not know or reach, as under `python -I`, needs a sample that uses it, or `checked_connections`.
+**Cost.** One more call for each HTTP request. Hosts that shared a port shared a verdict, until J762. A client that the agent does not know or reach, as under `python -I`, needs a sample that uses it, or `checked_connections`.
 
 **Unchanged, and only read.** TLS on port 443 counts as HTTP, whose connections are always excused; that became [J730](bug-j730-bare-http-connection.md). A connection that is kept out of redis-py's pool, as with `single_connection_client`, is [J141](bug-j141-connection-beside-a-pool.md).
 
-**Second reading.** A tester ran it on a cluster, with two finds. One call by `requests` excused a bare connection to another host with the same port, with no redis-py loaded; before the fix that was refused. And redis-py's asyncio client and aiohttp notice a closed connection only while their loop runs. So with `run_until_complete` for each request the deploy passed, and each clone's first call failed; for aiohttp the fix caused that. Both answered with a running loop, as did redis-py's blocking pool under TLS.
+**Second reading.** A tester ran it on a cluster, with two finds. One call by `requests` excused a bare connection to another host with the same port, with no redis-py loaded; before the fix that was refused. And redis-py's asyncio client and aiohttp notice a closed connection only while their loop runs. So with `run_until_complete` for each request the deploy passed, and each clone's first call failed; for aiohttp the fix caused that. Both answered with a running loop, as did redis-py's blocking pool under TLS. These became [J762](bug-j762-hosts-that-share-a-port.md) and [J761](bug-j761-loop-that-stands-still.md).

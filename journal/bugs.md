@@ -283,6 +283,9 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
+- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
+- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
+- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
 - [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
 - [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
