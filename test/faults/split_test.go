@@ -109,6 +109,20 @@ func TestSiteThatIsCutFromTheLeadSellsThroughAnother(t *testing.T) {
 	awaitSplit(t, tr, false)
 }
 
+func TestOtherSitesSellThroughANodeThatIsCutFromItsOwn(t *testing.T) {
+	const quota = 4
+	tr := nineNodes(t, quota)
+	tr.Deploy(checkout, "s0-n0")
+	tr.Scale(trial.Hold(checkout, quota, "s2-n0"))
+
+	heal := tr.CutNodesApart([]string{"s2-n0"}, []string{"s2-n1", "s2-n2"})
+	awaitReadiness(t, tr, http.StatusServiceUnavailable, "s2-n1", "s2-n2")
+	awaitReadiness(t, tr, http.StatusOK, tr.Names("s0", "s1")...)
+	sell(t, tr, 4, 40, tr.Names("s0", "s1")...)
+	heal()
+	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+}
+
 // The sale needs its own site's room and more, and that site has no copy.
 func TestSiteThatIsCutFromAHolderFetchesFromAnother(t *testing.T) {
 	tr := nineNodes(t, 36, noStandby)

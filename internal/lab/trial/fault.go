@@ -88,10 +88,16 @@ func (tr *Trial) Partition(oneWay bool, names ...string) (heal func()) {
 // CutApart cuts the links between two sites, and no others.
 func (tr *Trial) CutApart(one, other string) (heal func()) {
 	tr.t.Helper()
-	ends := tr.Names(one, other)
+	return tr.CutNodesApart(tr.Names(one), tr.Names(other))
+}
+
+// CutNodesApart is CutApart for two groups of nodes.
+func (tr *Trial) CutNodesApart(one, other []string) (heal func()) {
+	tr.t.Helper()
+	ends := slices.Concat(one, other)
 	over := tr.Struck(check.Partition, ends...)
 	spared := slices.DeleteFunc(tr.Names(), func(name string) bool { return slices.Contains(ends, name) })
-	id, err := tr.Links.Partition(tr.Names(one), false, spared...)
+	id, err := tr.Links.Partition(one, false, spared...)
 	tr.must(err)
 	return func() {
 		tr.Links.Heal(id)

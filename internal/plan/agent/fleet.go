@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/fleet"
+	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/plan/tuning"
 )
 
@@ -89,6 +90,7 @@ func (l *lead) step(now time.Duration) bool {
 	plans := make([][]plan.SitePlan, len(l.sites))
 	if warm {
 		plans = l.decisions.Step(fleet.Input{View: l.view(now), Sites: l.sites, Map: l.siteMap, Doubtful: now < l.doubtUntil})
+		l.offerSplitParts(now, plans)
 	}
 	at := 0
 	for _, p := range slices.Clone(l.planners) {
@@ -104,6 +106,34 @@ func (l *lead) step(now time.Duration) bool {
 		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
 	}
 	return len(l.planners) > 0
+}
+
+// offerSplitParts lets other sites sell through the nodes that follow a site's second planner.
+// Those are cut from the rest of their site, and the plans know nothing of them.
+func (l *lead) offerSplitParts(now time.Duration, plans [][]plan.SitePlan) {
+	if len(l.planners) == len(l.sites) {
+		return
+	}
+	for _, part := range l.planners {
+		if slices.Contains(l.sites, &part.Site) || part.Report.Behind || !part.onTime(now) {
+			continue
+		}
+		for _, summary := range part.Report.Functions {
+			for i, site := range l.sites {
+				at := slices.IndexFunc(plans[i], func(p plan.SitePlan) bool { return p.Function == summary.Function })
+				if at < 0 || site.Name == part.Name || len(summary.Serving) == 0 {
+					continue
+				}
+				p, roundTrip := &plans[i][at], cmp.Or(site.RoundTrips[part.Name], tuning.UnknownRoundTrip)
+				p.Spill = append(p.Spill, route.Site{Nodes: summary.Serving, Weight: route.Standby, RoundTrip: roundTrip})
+				p.Outlook.Unservable = false
+			}
+		}
+	}
+}
+
+func (p *plannerState) onTime(now time.Duration) bool {
+	return now < p.heardAt+p.Report.Next+tuning.SiteSlack
 }
 
 // Reporting counts the nodes whose reports reach this one as the lead.
@@ -130,7 +160,7 @@ func adviceOnly(plans []plan.SitePlan) []plan.SitePlan {
 // those one that is on time, and among those the one that the most nodes follow.
 func (l *lead) chooseSites(now time.Duration) {
 	standing := func(p *plannerState) int {
-		return btoi(!p.Report.Behind)<<30 + p.Report.Nodes*(1+1000*btoi(now < p.heardAt+p.Report.Next+tuning.SiteSlack))
+		return btoi(!p.Report.Behind)<<30 + p.Report.Nodes*(1+1000*btoi(p.onTime(now)))
 	}
 	var sites []*fleet.Site
 	var speaker *plannerState
