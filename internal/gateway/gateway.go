@@ -131,7 +131,7 @@ func (f *Function) SetSnapshotUnreachable(unreachable bool) { f.noSnapshot.Store
 // SetRoutes takes the planner's advice.
 func (f *Function) SetRoutes(table *route.Table) {
 	f.mu.Lock()
-	f.router.SetTable(table, f.gateway.peers.Connect)
+	f.router.SetTable(f.gateway.now(), table, f.gateway.peers.Connect)
 	f.mu.Unlock()
 	if f.pool.Parked() && f.wouldForward() {
 		f.pool.Recheck()

@@ -79,7 +79,7 @@ func (d *deployment) count(counter *uint64) {
 
 func (d *deployment) setRoutes(table *route.Table) {
 	d.routes = table
-	d.router.SetTable(table, d.connect)
+	d.router.SetTable(d.now, table, d.connect)
 	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline).Verdict == route.Forward {
 		d.recheck()
 	}

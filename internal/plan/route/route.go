@@ -48,6 +48,9 @@ type Site struct {
 // connections; the other site evens the load out among its own nodes.
 const entrances = 2
 
+// While none of a site's nodes answers, other nodes' entrances are dialled in turn, each for detourPause.
+const detourPause = 500 * time.Millisecond
+
 // An Origin says how a request came to this node, which limits where it may go.
 type Origin uint8
 
@@ -93,6 +96,10 @@ type Router struct {
 	quotes map[string]*quote
 	toll   toll
 	due    time.Duration // when the request last chosen for should be answered
+
+	shutOut  bool          // some site of the table has no node that answers
+	detour   int           // whose entrances are being dialled too, counted on from rank
+	detourAt time.Duration // when to go on to the next
 }
 
 // A quote is what is known of another node's queue.
@@ -124,18 +131,41 @@ func New(self string, rank int, random *rand.Rand, usable func(node string) bool
 
 // SetTable replaces the table, and calls connect for each node that the router
 // would like to use.
-func (r *Router) SetTable(t *Table, connect func(node string)) {
+func (r *Router) SetTable(now time.Duration, t *Table, connect func(node string)) {
 	r.table = t
 	for _, p := range t.Peers {
 		if p.Node != r.self {
 			connect(p.Node)
 		}
 	}
+	if r.shutOut && now >= r.detourAt {
+		r.detour, r.detourAt = r.detour+1, now+detourPause
+	} else if !r.shutOut {
+		r.detour, r.detourAt = 0, now+2*detourPause
+	}
+	r.shutOut = false
 	for _, s := range t.Sites {
-		for i := range min(entrances, len(s.Nodes)) {
-			connect(s.Nodes[(r.rank*entrances+i)%len(s.Nodes)])
+		dial := func(rank int) {
+			for i := range min(entrances, len(s.Nodes)) {
+				connect(s.Nodes[(rank*entrances+i)%len(s.Nodes)])
+			}
+		}
+		if dial(r.rank); len(s.Nodes) > entrances && r.firstUsable(s, r.rank*entrances) == "" {
+			if r.shutOut = true; r.detour > 0 {
+				dial(r.rank + r.detour)
+			}
 		}
 	}
+}
+
+// firstUsable returns the first of a site's nodes that answers, going round from start, or "".
+func (r *Router) firstUsable(s Site, start int) string {
+	for i := range s.Nodes {
+		if node := s.Nodes[(start+i)%len(s.Nodes)]; r.usable(node) {
+			return node
+		}
+	}
+	return ""
 }
 
 // MaxForwards is how many nodes a request is offered to before it is refused.
@@ -298,11 +328,8 @@ func (r *Router) drawSite(weight func(Site) float64) Choice {
 	for i := range sites {
 		site := sites[(first+i)%len(sites)]
 		// Looking past its own entrances finds the ones it used before the list grew.
-		start := r.rank*entrances + r.random.IntN(entrances)
-		for j := range site.Nodes {
-			if node := site.Nodes[(start+j)%len(site.Nodes)]; r.usable(node) {
-				return Choice{Verdict: Forward, Node: node, Remote: true, RoundTrip: site.RoundTrip}
-			}
+		if node := r.firstUsable(site, r.rank*entrances+r.random.IntN(entrances)); node != "" {
+			return Choice{Verdict: Forward, Node: node, Remote: true, RoundTrip: site.RoundTrip}
 		}
 	}
 	return Choice{}

@@ -10,7 +10,7 @@ import (
 
 func TestSilentPeersAreWaitedForOnlyByANodeWithNoInstance(t *testing.T) {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return false })
-	r.SetTable(&Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
+	r.SetTable(0, &Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
 	r.Sent("peer")
 	r.Replied(0, "peer", 0)
 	for wait, want := range map[time.Duration]Verdict{pool.Never: Park, time.Second: Refuse} {
@@ -25,7 +25,7 @@ const testBudget, testService = 250 * time.Millisecond, 3 * time.Millisecond
 
 func onePeer() *Router {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
-	r.SetTable(&Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
+	r.SetTable(0, &Table{Peers: []Peer{{Node: "peer", Weight: 1}}}, func(string) {})
 	return r
 }
 
@@ -120,7 +120,7 @@ func TestARefusalByANodeWithNoInstanceIsNoOverload(t *testing.T) {
 
 func TestLargeFleetOffersAFarNodeLittleUntilItAnswers(t *testing.T) {
 	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(string) bool { return true })
-	r.SetTable(&Table{Sites: []Site{{Nodes: []string{"peer"}, Weight: 1}}, Export: 1, Senders: 800}, func(string) {})
+	r.SetTable(0, &Table{Sites: []Site{{Nodes: []string{"peer"}, Weight: 1}}, Export: 1, Senders: 800}, func(string) {})
 	first := burst(r, 0)
 	q := Question{Origin: Client, Budget: 5 * time.Second, Wait: pool.Never, Service: testService}
 	if verdict := r.Choose(0, q).Verdict; first != 2 || verdict != Park {
@@ -131,5 +131,22 @@ func TestLargeFleetOffersAFarNodeLittleUntilItAnswers(t *testing.T) {
 	}
 	if second := burst(r, pause); second != 2*first {
 		t.Errorf("after its answers it was offered %d", second)
+	}
+}
+
+func TestAnyNodeOfASiteIsFoundIfItAloneAnswers(t *testing.T) {
+	table := &Table{Sites: []Site{{Nodes: []string{"a", "b", "c", "d", "e"}, Weight: 1}}, Export: 1}
+	for i, answers := range table.Sites[0].Nodes {
+		dialled := map[string]bool{}
+		r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(node string) bool { return node == answers && dialled[node] })
+		for now := time.Duration(0); now < 3*time.Second; now += 25 * time.Millisecond {
+			r.SetTable(now, table, func(node string) { dialled[node] = true })
+		}
+		if got := r.Choose(3*time.Second, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != answers {
+			t.Errorf("only %s answers, and the choice is %+v", answers, got)
+		}
+		if i < entrances && len(dialled) != entrances {
+			t.Errorf("%s is an entrance, yet %v were dialled", answers, dialled)
+		}
 	}
 }
