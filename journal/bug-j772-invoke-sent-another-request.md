@@ -9,3 +9,5 @@
 **Test.** `TestInvokeSendsTheHostAndEveryHeaderThatItIsGiven`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** A node's list of members gains its `--host` and `--domain`. An older node gives neither, so there a host from those flags gets the path with `/function/NAME` before it.
+
+**A regression, mended.** At a function's own host, `/healthz` and `/readyz` got the gateway's answer, and `invoke` exited 0. It now fails there, and the test has that case. `--node` goes by the host flags of the node that listed the members, so it needs all nodes to have the same, as the operations guide asks.

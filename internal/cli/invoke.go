@@ -138,7 +138,7 @@ func addressTo(function string, request manifest.Request, gatewayURL string, nod
 	host := cmp.Or(request.Header.Get("Host"), own.Host)
 	uri, ok := hosts.URI(host, function, request.Path)
 	if !ok {
-		return "", fmt.Errorf("the host %s is not %s's, but another function's; name another with --header 'Host: NAME'", host, function)
+		return "", fmt.Errorf("at the host %s, %s does not get %s: another function or the gateway would answer; name another with --header 'Host: NAME'", host, function, request.Path)
 	}
 	return uri, nil
 }

@@ -37,6 +37,9 @@ func TestInvokeSendsTheHostAndEveryHeaderThatItIsGiven(t *testing.T) {
 	defer echo.Close()
 	specs := map[string]manifest.Function{"shop": {Hosts: []string{"*.shop.test"}}, "admin": {Hosts: []string{"admin.test"}}}
 	node := &apiv1.MembersResponse{Hosts: map[string]string{"flag.test": "shop"}, Domain: "fn.test"}
+	if uri, err := addressTo("shop", manifest.Request{Path: "/healthz", Header: http.Header{"Host": {"flag.test"}}}, echo.URL, node, specs); err == nil {
+		t.Errorf("the gateway would answer %s itself", uri)
+	}
 	for host, uri := range map[string]string{
 		"other.test": "/function/shop/buy?n=1", "paris.shop.test": "/buy?n=1", "flag.test": "/buy?n=1", "shop.fn.test": "/buy?n=1", "admin.test": "",
 	} {

@@ -36,10 +36,11 @@ func (g *Gateway) list(name string, f *Function) {
 	g.directory.Store(d)
 }
 
-// URI returns what to ask a host for, so that a function sees path. It fails if the host is another function's.
+// URI returns what to ask a host for, so that a function sees path. It fails if
+// the host is another function's, or if the gateway would answer that path itself.
 func (h Hosts) URI(host, function, path string) (uri string, ok bool) {
 	for _, uri := range []string{"/function/" + function + path, path} {
-		if found, rest, ok := h.locate(host, uri); ok && found == function && rest == path {
+		if found, rest, ok := h.locate(host, uri); ok && found == function && rest == path && !isHealthCheck(uri) {
 			return uri, true
 		}
 	}
