@@ -295,3 +295,8 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J775](bug-j775-unreadable-copy-counted.md): `status` counted a copy that its node could not open
 - [J776](bug-j776-tie-made-the-canary-main.md): `deploy --traffic 50` made the canary the main revision
 - [J777](bug-j777-copy-on-a-failed-disk.md): a copy on a failed disk counted as stored
+- [J780](bug-j780-node-cut-from-its-own-site.md): a node that was cut from its own site was hidden from all others
+- [J781](bug-j781-only-two-entrances.md): a gateway dialled only two nodes of another site
+- [J782](bug-j782-holder-without-etcd.md): a lost copy was not made again while the other holder lacked etcd
+- [J783](bug-j783-manifest-too-large-to-keep.md): a function with a large sample could be published only twice
+- [J784](bug-j784-backup-with-a-late-second-pass.md): a backup by the recipe could lack the main revision

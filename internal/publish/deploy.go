@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ type Progress func(step string, done, total int64)
 // and then publishes it in one transaction. After an error the function is as
 // it was, unless the error says otherwise.
 func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
-	if err := fn.Validate(); err != nil {
+	if err := cmp.Or(fn.Validate(), catalog.CheckSize(fn)); err != nil {
 		return catalog.Function{}, err
 	}
 	if _, err := p.now(ctx); err != nil {

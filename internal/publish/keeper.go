@@ -2,6 +2,8 @@ package publish
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -15,6 +17,8 @@ import (
 // image, so that a listed node gets about 20 a second from a fleet of any size.
 const standbyPeriodPerMember = 50 * time.Millisecond
 
+var errNoCatalog = errors.New("no copy can be listed without etcd")
+
 // A keeper looks after one published snapshot from one node.
 //
 // A node that the catalog lists as storing it rebuilds its own copy, watches
@@ -26,6 +30,7 @@ type keeper struct {
 	duty
 
 	missing    map[string]absence // listed nodes that lack a copy or do not answer
+	spare      string             // has a copy that could not be listed, if any does
 	nextVerify time.Time
 	nextMove   time.Time
 	movePause  time.Duration // after the last move that failed
@@ -91,10 +96,29 @@ func (k *keeper) keep(ctx context.Context, view *catalog.View, revision catalog.
 		return err
 	}
 	if overdue := k.watch(ctx, view, revision); len(revision.Stored)-len(overdue) < 2 {
-		return k.relist(ctx, revision)
+		err := k.relist(ctx, revision)
+		if errors.Is(err, errNoCatalog) {
+			err = errors.Join(err, k.keepSpare(ctx, view, revision))
+		}
+		return err
 	}
 	k.improve(ctx, view, revision)
 	return nil
+}
+
+// keepSpare makes the second copy though it cannot be listed, since no other node will while this
+// one answers. That copy's node stands by like any holder, and is the first choice once etcd is back.
+func (k *keeper) keepSpare(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
+	if k.spare != "" {
+		if hasCopy, _ := k.probe(ctx, k.spare, k.snapshot); hasCopy {
+			return nil
+		}
+	}
+	spare, err := k.storeOnOne(ctx, revision.Snapshot, candidates(view.Members, k.config.Name, inService, k.spare), nil)
+	if err == nil {
+		k.spare = spare
+	}
+	return err
 }
 
 // improve moves a sound copy that is not where it should be. While no better place
@@ -230,7 +254,7 @@ func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	began := time.Now()
 	// Without a quorum it is probably this node that is cut off.
 	if err := k.withCatalog(ctx, k.config.Catalog.Ping); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errNoCatalog, err)
 	}
 	if !slices.Equal(k.listed(), revision.Stored) {
 		return nil // a deploy or another holder was quicker
@@ -238,12 +262,13 @@ func (k *keeper) relist(ctx context.Context, revision catalog.Revision) error {
 	if err := k.mendOwnCopy(ctx, revision); err != nil {
 		return err
 	}
-	stored, err := k.storeTwice(ctx, revision.Snapshot, nil)
+	stored, err := k.storeTwice(ctx, revision.Snapshot, nil, k.spare)
 	if err == nil {
 		err = k.list(ctx, k.duty, revision.Stored, stored)
 	}
 	if err == nil {
 		clear(k.missing)
+		k.spare = ""
 		k.repaired(k.duty, stored[1], "a node that stored it was lost", began)
 	}
 	return err

@@ -260,6 +260,33 @@ func TestHolderStepsInWhenBothListedNodesAreLost(t *testing.T) {
 	}
 }
 
+func TestHolderWithoutEtcdStillReplacesALostCopy(t *testing.T) {
+	f := newFleet(t, "a1", "a2", "a3", "b1")
+	m := f["a1"].deploy(t).Snapshot
+	f["a1"].timing.catalog = time.Nanosecond
+	f["b1"].frozen.Store(true)
+	f["a1"].run(t)
+	eventually(t, func() error {
+		if got := f.holders(m); len(got) < 3 {
+			return fmt.Errorf("stored on %v", got)
+		}
+		return nil
+	})
+	time.Sleep(20 * f["a1"].timing.tick)
+	if got := f.holders(m); len(got) != 3 {
+		t.Errorf("stored on %v, where one more copy is enough", got)
+	}
+}
+
+func TestManifestThatLaterRevisionsWouldNotFitBesideIsRefused(t *testing.T) {
+	fn := manifest.New("shop")
+	fn.Sample.Body = strings.Repeat("x", 600_000)
+	_, err := newFleet(t, "a1")["a1"].Deploy(t.Context(), fn, nil, catalog.Rollout{}, func(string, int64, int64) {})
+	if err == nil || !strings.Contains(err.Error(), "smaller sample") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestRemovedNodeIsReplacedWithoutWaiting(t *testing.T) {
 	f := newFleet(t, "a1", "a2", "b1")
 	f["a1"].deploy(t)
