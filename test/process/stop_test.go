@@ -11,6 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // keepsItsConnection leaves the connection open in the clone, as a pool does.
@@ -51,4 +52,61 @@ func TestStoppedNodeReturnsItsPartOfAConnectionLimit(t *testing.T) {
 	check(t, syscall.Kill(leaving.PID(), syscall.SIGTERM))
 	clustertest.Eventually(t, func() error { return differs(leaving.Running(), false) })
 	clustertest.Eventually(t, connects(staying))
+}
+
+// startCaller returns a node with the only clone of a server that may call a listener.
+func startCaller(t *testing.T, limit int) (node *local.Node, listener net.Listener, dial string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	t.Cleanup(func() { listener.Close() })
+	port := listener.Addr().(*net.TCPAddr).Port
+	fn, artifact := processtest.Unruly(t)
+	fn.AllowHosts, fn.Quota = []string{fmt.Sprint("localhost:", port)}, 1
+	if limit > 0 {
+		fn.ConnectionLimits = map[string]int{fn.AllowHosts[0]: limit}
+	}
+	cluster := clustertest.Start(t, local.Config{Sites: []int{2}})
+	node = cluster.Node("s0-n1")
+	clustertest.Deploy(t, cluster, fn, artifact, node.Name)
+	_, err = cluster.Client().Scale(t.Context(), trial.Hold(fn.Name, 1, node.Name))
+	check(t, err)
+	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), "answer = 1"), "1") })
+	return node, listener, fmt.Sprintf(`socket.create_connection(("localhost", %d), 20)`, port)
+}
+
+// The server writes until every buffer on the way is full, and the host begins to read only once the node has exited.
+func TestWhatAServerWroteOutlastsItsNodesStop(t *testing.T) {
+	t.Parallel()
+	node, listener, dial := startCaller(t, 0)
+	written := python(t, node.GatewayURL(), `conn, answer = `+dial+`, 0
+conn.settimeout(0.3)
+try:
+    while True: answer += conn.send(bytes(1 << 16))
+except TimeoutError: conn.close()`)
+	host, err := listener.Accept()
+	check(t, err)
+	defer host.Close()
+	check(t, syscall.Kill(node.PID(), syscall.SIGTERM))
+	clustertest.Eventually(t, func() error { return differs(node.Running(), false) })
+	if got, err := io.Copy(io.Discard, host); fmt.Sprint(got) != written || err != nil {
+		t.Errorf("of %s bytes the host got %d, and then %v", written, got, err)
+	}
+}
+
+func TestRestartedNodeKeepsThePlaceOfAConnectionThatItsHostHolds(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J743")
+	node, listener, dial := startCaller(t, 1)
+	connect := "try: " + dial + `.sendall(b"slow query"); answer = "connected"` + "\nexcept OSError: pass"
+	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), connect), "connected") })
+	busy, err := listener.Accept()
+	check(t, err)
+	defer busy.Close()
+	check(t, node.Kill())
+	check(t, node.Restart())
+	check(t, node.WaitReady(t.Context()))
+	clustertest.Eventually(t, func() error { return differs(python(t, node.GatewayURL(), "answer = 1"), "1") })
+	if python(t, node.GatewayURL(), connect) == "connected" {
+		bug.Errorf("the host has two connections under a limit of one")
+	}
 }

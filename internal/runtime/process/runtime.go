@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime"
@@ -33,6 +34,9 @@ type Config struct {
 	Resolver *net.Resolver
 	Permits  egress.Permits
 }
+
+// relayStopTime bounds Close's wait for hosts to take what servers wrote before they ended.
+const relayStopTime = 10 * time.Second
 
 var errClosed = errors.New("the runtime is closed")
 
@@ -68,6 +72,7 @@ func (r *processRuntime) Close() error {
 	r.cancel()
 	r.mu.Unlock()
 	r.running.Wait()
+	r.relay.Flush(relayStopTime)
 	return nil
 }
 

@@ -1,7 +1,9 @@
 package egress
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +19,8 @@ const (
 	hostLinger = time.Second
 	// stalledLinger takes its place if the relay still has bytes for the host, which are then lost.
 	stalledLinger = 30 * time.Second
+	// longestOrphan bounds a connection whose instance has ended, so that a host which never closes it does not keep its permit for good.
+	longestOrphan = time.Hour
 )
 
 // A host that still answers counts the connection until it closes it, as a database does until the
@@ -26,9 +30,8 @@ const probePeriod, missedProbes = 2 * time.Second, 3
 // closeIfAbandoned runs until carried is closed. It counts looks and not time, so that a freeze of the node uses up only one.
 func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 	inside, outside := c.inside.Load(), c.outside.Load()
-	server, route := inside.RemoteAddr().(*net.TCPAddr).AddrPort(), inside.LocalAddr().(*net.TCPAddr).AddrPort()
 	var closed bool
-	var quiet time.Duration
+	var quiet, orphaned time.Duration
 	var acknowledged uint64
 	for ticks := time.Tick(abandonedPeriod); ; {
 		select {
@@ -36,8 +39,11 @@ func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 			return
 		case <-ticks:
 		}
+		if s.ctx.Err() != nil {
+			orphaned += abandonedPeriod
+		}
 		if !closed {
-			if closed = mayBeClosed(inside) && s.config.Network.HasClosed(server, route); !closed {
+			if closed = orphaned > 0 || mayBeClosed(inside) && s.config.Network.HasClosed(addressesOf(inside)); !closed {
 				continue
 			}
 			_ = outside.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: probePeriod, Interval: probePeriod}) // fails only if it is closed
@@ -47,18 +53,35 @@ func (s *Session) closeIfAbandoned(c *connection, carried <-chan struct{}) {
 		if quiet += abandonedPeriod; host.Bytes_acked != acknowledged || c.limited && answers {
 			quiet, acknowledged = 0, host.Bytes_acked
 		}
-		switch host.State {
-		case unix.BPF_TCP_ESTABLISHED, unix.BPF_TCP_CLOSE_WAIT: // the relay has not come to the server's end
-			if quiet >= stalledLinger {
-				reset(outside)
-				reset(inside)
-			}
-		default:
-			if quiet >= hostLinger {
-				c.close() // the kernel goes on sending what it has, as the server's would
-			}
+		switch {
+		case orphaned >= longestOrphan:
+			s.cut(c, fmt.Sprintf("the host still had it %v after the instance ended", longestOrphan))
+			return
+		case !hasEnded(host) && quiet >= stalledLinger:
+			s.cut(c, fmt.Sprintf("the host took nothing for %v, and what the server wrote last is lost", stalledLinger))
+			return
+		case hasEnded(host) && quiet >= hostLinger:
+			c.close() // the kernel goes on sending what it has, as the server's would
 		}
 	}
+}
+
+// cut ends a connection so that its host cannot take what it has got for the whole.
+func (s *Session) cut(c *connection, why string) {
+	reset(c.outside.Load())
+	if inside := c.inside.Load(); inside != nil {
+		reset(inside)
+	}
+	s.sayOnce(fmt.Sprintf("a connection to %s was reset: %s", c.target, why))
+}
+
+// hasEnded reports whether the relay has come to the server's end, and given the kernel all that there is for a host.
+func hasEnded(host unix.TCPInfo) bool {
+	return host.State != unix.BPF_TCP_ESTABLISHED && host.State != unix.BPF_TCP_CLOSE_WAIT
+}
+
+func addressesOf(inside *net.TCPConn) (server, route netip.AddrPort) {
+	return inside.RemoteAddr().(*net.TCPAddr).AddrPort(), inside.LocalAddr().(*net.TCPAddr).AddrPort()
 }
 
 // mayBeClosed is also true while bytes are unread, since the server's end may wait behind them.

@@ -100,9 +100,11 @@ type end struct {
 	*net.TCPConn
 	shut atomic.Bool // the relay has no more to write to it
 	err  error       // of the read that failed, if any
+	soft atomic.Bool // its reset is passed on as a clean end
 }
 
-// carry passes on bytes, clean ends and resets, each as what it is.
+// carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
+// and PostgreSQL counts a connection until its statement ends. So under a limit it gets a clean end, which means the same to it.
 func (c *connection) carry(sent, received func([]byte)) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
@@ -122,7 +124,10 @@ func (c *connection) carry(sent, received func([]byte)) {
 	})
 	if !pour(outside, inside, func(data []byte) error {
 		c.note(func() {
-			c.tls = c.tls || c.taken == 0 && data[0] == tlsHandshake
+			if c.taken == 0 {
+				c.tls = data[0] == tlsHandshake
+				inside.soft.Store(c.limited && beginsPostgres(data))
+			}
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
 		c.follow(func(d *dialogue) { d.sent(data); c.since = time.Now() })
@@ -146,7 +151,7 @@ func pour(to, from *end, write func([]byte) error, ended func(clean bool)) bool 
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := from.Read(buffer)
 		switch from.err = err; {
-		case err == io.EOF && !from.wasReset():
+		case err == io.EOF && !from.wasReset(), err != nil && from.soft.Load() && !errors.Is(err, net.ErrClosed):
 			ended(true)
 			to.shut.Store(true)
 			_ = to.CloseWrite() // if it has been reset, the other direction reads that

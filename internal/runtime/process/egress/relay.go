@@ -30,7 +30,7 @@ const (
 	dialTimeout    = 10 * time.Second
 	// permitWait outlasts the return of another node's idle permit, and not a clone's wait for rest.
 	permitWait = 2 * time.Second
-	// drainTime is for what an instance wrote just before it ended to reach its host.
+	// drainTime is for the last of what one end has sent, once that end is gone.
 	drainTime = 2 * time.Second
 )
 
@@ -48,8 +48,9 @@ type Relay struct {
 	// Closed ends the waits for hosts that are out of reach.
 	Closed <-chan struct{}
 
-	mu    sync.Mutex
-	paces map[string]*rate.Limiter // by host and port
+	mu      sync.Mutex               // guards the rest
+	paces   map[string]*rate.Limiter // by host and port
+	carried map[*connection]*Session // those that have reached their hosts
 }
 
 // turn returns how long a paced dial must wait, unless that is too long.
@@ -151,11 +152,14 @@ type Session struct {
 type ends struct{ from, to netip.AddrPort }
 
 // NewSession returns one that lasts until ctx ends. So does what it has opened before an error.
+// Connections to hosts then go on as any that a server has closed.
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
 	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
 	s.outcomes.news = map[string]bool{}
-	s.afterDrain(func() { s.each((*connection).close) })
+	if config.Tap.StandIn != nil {
+		s.afterDrain(func() { s.each((*connection).close) })
+	}
 	return s, s.open()
 }
 
@@ -261,6 +265,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		}
 		s.outcomes.note(opening, "")
 		c.outside.Store(outside.(*net.TCPConn))
+		defer s.relay.track(c, s)()
 		if c.limited {
 			control(c.outside.Load(), sharePort)
 		}
@@ -274,6 +279,7 @@ func (s *Session) serve(c *connection, g *gate, first syn, target string) {
 		carried := make(chan struct{})
 		defer close(carried)
 		go s.closeIfAbandoned(c, carried)
+		go s.copyTimeouts(c, carried)
 		c.carry(s.config.Tap.watch(target, int(first.from().Port())))
 	}
 }

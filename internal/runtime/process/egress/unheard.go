@@ -31,13 +31,11 @@ func (c *connection) noteResending(outside *net.TCPConn) {
 		return
 	}
 	c.resendPause.Store(int64(time.Duration(info.Rto) * time.Microsecond))
-	control(outside, func(fd int) {
-		const end = 1 // which counts as a byte
-		ended := info.State != unix.BPF_TCP_ESTABLISHED && info.State != unix.BPF_TCP_CLOSE_WAIT
-		if queued, err := unix.IoctlGetInt(fd, unix.SIOCOUTQ); err == nil && ended && queued <= end {
+	if isDelivered(outside) {
+		control(outside, func(fd int) {
 			_ = unix.SetsockoptInt(fd, unix.SOL_TCP, unix.TCP_USER_TIMEOUT, int(hostLinger.Milliseconds()))
-		}
-	})
+		})
+	}
 }
 
 // releaseOnceHeard takes a connection that is closed, and does not wait. The limit bounds its goroutines.

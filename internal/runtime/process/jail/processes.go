@@ -147,6 +147,10 @@ type Descriptor struct{ PID, Number int }
 // EachFile gives use a duplicate of each descriptor that the cell's processes hold,
 // and its name as /proc has it.
 func (c *Cell) EachFile(use func(d Descriptor, duplicate int, name string)) {
+	c.eachFile(func(string) bool { return true }, use)
+}
+
+func (c *Cell) eachFile(wanted func(name string) bool, use func(d Descriptor, duplicate int, name string)) {
 	for pids := children(c.cmd.Process.Pid); len(pids) > 0; pids = append(pids[1:], children(pids[0])...) {
 		process, err := unix.PidfdOpen(pids[0], 0)
 		if err != nil {
@@ -156,6 +160,9 @@ func (c *Cell) EachFile(use func(d Descriptor, duplicate int, name string)) {
 		for _, entry := range list(folder) {
 			number, _ := strconv.Atoi(entry)
 			name, _ := os.Readlink(folder + entry)
+			if !wanted(name) {
+				continue
+			}
 			if fd, err := unix.PidfdGetfd(process, number, 0); err == nil {
 				use(Descriptor{inner, number}, fd, name)
 				unix.Close(fd)

@@ -1,0 +1,61 @@
+package egress
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A server's keep-alive probes and its bytes are acknowledged by the node, whatever has become of the host.
+// So its settings are copied to the connection that can fail. The kernel counts both from when they should
+// have begun. Drivers make them as they connect, and finding a socket takes a search, so looks soon become rare.
+const firstLook, lookGrowth, rarestLook = time.Second, 4, 5 * time.Minute
+
+// timeouts are the options by which a socket finds that its peer is gone.
+type timeouts struct {
+	keepAlive, idleSeconds, intervalSeconds, probes int
+	userMilliseconds                                int
+}
+
+// ownTimeouts are those of a net.Dialer.
+var ownTimeouts = timeouts{keepAlive: 1, idleSeconds: 15, intervalSeconds: 15, probes: 9}
+
+func (t *timeouts) each(f func(level, option int, value *int)) {
+	f(unix.SOL_TCP, unix.TCP_USER_TIMEOUT, &t.userMilliseconds)
+	f(unix.SOL_TCP, unix.TCP_KEEPCNT, &t.probes)
+	f(unix.SOL_TCP, unix.TCP_KEEPINTVL, &t.intervalSeconds)
+	f(unix.SOL_SOCKET, unix.SO_KEEPALIVE, &t.keepAlive)
+	f(unix.SOL_TCP, unix.TCP_KEEPIDLE, &t.idleSeconds) // last, since it sets the timer by how long the socket has been idle
+}
+
+func (t timeouts) patienceSeconds() int { return t.idleSeconds + t.probes*t.intervalSeconds }
+
+// forHost takes a server's. If those would find a dead host later than the node's own, which also free its permit, they are not used.
+func (t timeouts) forHost() timeouts {
+	if t.userMilliseconds > 0 || t.keepAlive != 0 && t.patienceSeconds() < ownTimeouts.patienceSeconds() {
+		return t
+	}
+	return ownTimeouts
+}
+
+// copyTimeouts runs until carried is closed.
+func (s *Session) copyTimeouts(c *connection, carried <-chan struct{}) {
+	server, route := addressesOf(c.inside.Load())
+	for pause, current := firstLook, ownTimeouts; ; pause = min(pause*lookGrowth, rarestLook) {
+		select {
+		case <-carried:
+			return
+		case <-time.After(pause):
+		}
+		wanted := current
+		s.config.Network.WithSocket(server, route, func(fd int) {
+			wanted.each(func(level, option int, value *int) { *value, _ = unix.GetsockoptInt(fd, level, option) })
+		})
+		if wanted = wanted.forHost(); wanted != current {
+			current = wanted
+			control(c.outside.Load(), func(fd int) {
+				current.each(func(level, option int, value *int) { _ = unix.SetsockoptInt(fd, level, option, *value) })
+			})
+		}
+	}
+}
