@@ -287,6 +287,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
 - [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
+- [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
+- [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
+- [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host
+- [J743](bug-j743-restart-forgets-held-connections.md): a restart or a reset frees a place that the host still counts (open)
 - [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
 - [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
 - [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given

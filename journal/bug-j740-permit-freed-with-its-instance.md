@@ -1,0 +1,12 @@
+# J740: an instance that ended freed places that its host still counted
+
+**Seen.** Found by a tester of the clients and connectors. A row was locked for a minute, requests timed out, and their instances were replaced. PostgreSQL came to have 58 connections under a limit of 4.
+
+**Cause.** The relay closed every connection 2 s after its instance ended, which cut short the wait for a host that still answers. A server's reset freed the permit at once, and the kernel sends one for a killed server with unread bytes.
+
+**Fix.** The wait goes on after the instance ([J741](bug-j741-last-bytes-cut-after-an-exit.md)). So that a host which never closes cannot keep a permit for good, the connection is reset and logged after an hour.
+Under a limit, PostgreSQL gets a server's reset as a clean end, so that its own close can be seen. Its messages have lengths, and it treats both alike. Other hosts might take half a stream for the whole, and still get the reset.
+
+**Test.** Both cases of `TestPermitIsKeptWhileAHostHoldsTheConnectionOfAnInstanceThatEnded` failed before. No test waits for the hour.
+
+**Cost.** New instances are refused connections while the database holds the old ones, which is what the limit asks for. [J743](bug-j743-restart-forgets-held-connections.md) is what remains.

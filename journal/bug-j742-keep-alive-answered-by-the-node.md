@@ -1,0 +1,12 @@
+# J742: the node answered a server's keep-alive for a dead host
+
+**Seen.** Found by a tester of the clients and connectors. A price cache followed `LISTEN` on a connection with a keep-alive of 1 s, which then went silent. A plain server sold at the old price for 11 s, and a clone for 148.
+
+**Cause.** A server's probes and bytes are acknowledged by the relay's inner socket. The outer one had Go's defaults.
+
+**Fix.** The relay reads the options of the server's socket, and copies keep-alive and `TCP_USER_TIMEOUT` to the outer one. It looks after 1 s, and then at pauses that grow fourfold up to 5 minutes.
+A keep-alive that is slower than the node's, as libpq's default of two hours is, is not copied unless it comes with a user time-out.
+
+**Test.** `TestServersOwnTimeoutsFindASilentHost` failed before. It also shows that a connection without these options outlasts the silence.
+
+**Cost.** Each look searches the server's descriptors; a connection that lasts under a second has none. An option that is set later applies from the next look. The error is `ECONNRESET` in place of `ETIMEDOUT`.
