@@ -22,3 +22,6 @@ The check is not left behind as a load is: it begins with a sync, which a busy d
 `TestCopyWhoseCheckHangsStopsCounting` failed without this. No real disk was made to hang for it.
 
 A disk that stalls for over 35 s during a check costs a needless copy. One that hangs while nothing reads it is noticed at the next check, six hours apart on average, just as rot is.
+
+**Second reading.** A tester ran the regular check's fix on real nodes, with one holder's reads made to wait (fanotify). `status` named both short revisions within 8 s, both were rebuilt elsewhere after 30 s, and a rollback and a deploy worked.
+The test is stricter than it was: it is no longer an expected failure, and the copy must count again. It passed eight times.

@@ -17,3 +17,8 @@
 **Cost.** Such a minimum may take up to three more copies of the image, and be complete up to 10 s later if a named node cannot get one. An uneven result comes after 2 s. Plans and summaries have three more fields; where a node ignores them, the request fails as before.
 
 **Test.** `TestRequestThatNamesEveryNodeIsMetByAMinimumThatFillsTheQuota` failed in 22 of its 27 cases without the fix, and in 12 with the counting alone. On real nodes the request succeeded in eight runs of eight.
+
+**Second reading.** A tester ran it on four real nodes. With Go functions the request succeeded in six runs of six, and the quota was never seen passed, nor a request refused, while a server's instances were killed and a node restarted.
+Found: the wider start is only tried for. The first server that the nodes had seen ran all 8 instances on the deploying node in seven runs of seven, probably because the others were still at CRIU's first trial, and the request then failed with its reason.
+Later servers failed in none of seven runs, and in two of eight on crowded cores. A named node that cannot run servers did not hold the minimum up. By reading, each new request starts the 10 s again.
+No existing test changed, and the new one passed ten times.

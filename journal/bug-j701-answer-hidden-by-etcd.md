@@ -8,3 +8,5 @@ The attempt ended with etcd's error, so the node's silence did not start again. 
 **Fix.** It looks at the probes first. That costs nothing.
 
 **Test.** `TestNodeThatIsBackIsHeardThoughEtcdFails` failed without it. It was not tried on real nodes.
+
+**Second reading.** Only read. The probes now stop at the same point or earlier, and an answer can only spare the node. No existing test changed, and the new one passed eight times.

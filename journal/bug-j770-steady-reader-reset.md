@@ -9,3 +9,7 @@
 **Test.** `TestSteadyReaderGetsAnAnswerThatTakesLongerThanTheWriteTimeout`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** A slow reader holds its answer's memory for longer: about two minutes for 1 MB. A request must still arrive within 10 s, since it has not run and its 408 says so.
+
+**Second reading.** A tester ran it on real nodes. With the default receive buffer, readers at 8 to 16 KiB a second got whole answers, and those at 4 or less, or stalled for 45 s, were dropped.
+Found: a reader at a steady 9 KiB a second with a receive buffer of 256 to 600 KB was often still reset (eight of ten). Its kernel takes a lump that earns at most 30 s, and takes no more for longer than that.
+A node that is stopped also closes on a reader after 35 s. The new test passed three times, and has wide margins.

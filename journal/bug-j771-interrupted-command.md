@@ -9,3 +9,5 @@
 **Test.** `TestInterruptedCommandSaysThatItMayHaveTakenEffect`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** Commands that only read print the sentence too.
+
+**Second reading.** A tester interrupted a real deploy, which printed the sentence and exited with 130, and `logs -f`, which still ends quietly. The new test has no timing in it.

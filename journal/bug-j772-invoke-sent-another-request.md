@@ -11,3 +11,7 @@
 **Cost.** A node's list of members gains its `--host` and `--domain`. An older node gives neither, so there a host from those flags gets the path with `/function/NAME` before it.
 
 **A regression, mended.** At a function's own host, `/healthz` and `/readyz` got the gateway's answer, and `invoke` exited 0. It now fails there, and the test has that case. `--node` goes by the host flags of the node that listed the members, so it needs all nodes to have the same, as the operations guide asks.
+
+**Second reading.** A tester ran fourteen requests with the old and the new command on real nodes. Hosts and repeated headers arrived, and another function's host was refused.
+Found, and new with the fix: with the function's own host, `/healthz` and `/readyz` were answered by the gateway, and `invoke` exited with 0 though the function had not run. After the mending above, those three requests fail and say why.
+And `--node` goes by the `--host` and `--domain` of the node that answered. Where those differed, another function ran. The new test has no timing in it.

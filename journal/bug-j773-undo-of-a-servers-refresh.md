@@ -9,3 +9,5 @@
 **Test.** `TestServersRefreshNamesTheRevisionThatUndoesIt`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** None.
+
+**Second reading.** A tester ran it on real nodes: two refreshes in a row, one after a rollback, and one with half of the traffic. Each named the right revision. Nothing was found, and the new test passed five times.

@@ -9,3 +9,5 @@
 **Test.** `TestFormerSecretInTheSmallerSideOfASplitIsNamed`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** None.
+
+**Second reading.** A tester changed a secret during a real split, and the function was named for as long as a revision with traffic had the former value. A former value in the canary alone was tried only by the new test, which passed five times. Nothing was found.

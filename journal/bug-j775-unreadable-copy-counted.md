@@ -9,3 +9,6 @@
 **Test.** `TestCopyThatCannotBeOpenedAfterARestartStopsCounting`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** A copy that could not be opened for those seconds counts again only once it is rebuilt, or the node restarts.
+
+**Second reading.** A tester made both holders' files unreadable for 8 s on real nodes. `status` then exited with 1 and named the revision. Once the files were readable they counted again with no restart, and a rollback worked.
+The check at start was only read. The new test passed eight times.

@@ -9,3 +9,5 @@
 **Test.** `TestCanaryWithHalfOfTheTrafficIsNotTheMainRevision`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** None.
+
+**Second reading.** A tester ran two canaries at 50% and then one at 10% on real nodes. The stable revision stayed the main one, and two rollbacks went back in order. Nothing was found, and the new test has no timing in it.

@@ -9,3 +9,6 @@
 **Test.** `TestCopyThatCannotBeOpenedStopsCounting`, with a socket in place of the disk. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** Two more system calls for each look.
+
+**Second reading.** A tester withdrew both copies by a passing lack of permission, on real nodes, and both came back by themselves. No disk was shut down.
+The look now waits if opening the file does. With one node's opens made to hang (fanotify), it went on serving and its copies were rebuilt elsewhere, but `status` showed it as unreachable and its rights as stranded. The new test passed eight times.
