@@ -23,3 +23,8 @@ Nor does the relay refuse a `SET` that new connections lack, since tools for mig
 
 **Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, for a temporary table
 or a custom setting that is not refused, and if a timer replaces the connection in the parent. Such a server loses them at its database's first restart too.
+
+**Second reading.** A tester ran SQLAlchemy and Django on a local cluster, before and after the second fix. A stored function's setting is kept, its lock is refused under TLS, and pools with a heartbeat or a reload still deploy.
+Four faults came with that fix. The parent's settings overwrote what the program's own hook had just set on a clone's new connection, so clones read an old schema. Workers of `gunicorn --preload` all asked on the connection that they had inherited, and hung in 5 of 5 deploys.
+A setting that only a `SECURITY DEFINER` function may make failed each clone's first query. And a program that gave an HTTPS socket the priority 3 was refused for a lock. As before, a setting made after 6,000 uses of the pool is lost with no warning, since the 3 s are spent.
+The changed tests are stricter, and passed 4 runs (Python) and 6 (Ruby). Ruby's agent was otherwise only read.

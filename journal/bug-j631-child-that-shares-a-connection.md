@@ -13,3 +13,7 @@ If that is a child of another holder, its copy is judged as a connection of its 
 
 **Open.** A child that first speaks in a clone has done just what the idle child of J453 has, which must deploy, so no deploy can tell them apart. That is the test's expected failure.
 A child that waits in `select` or `epoll` is not seen either. Both get a failed call.
+
+**Second reading.** A tester ran psycopg2 on a local cluster. A child that spoke just once was refused in 11 of 11 deploys, and an idle or busy pool of `multiprocessing`'s still deploys.
+Found, and older than the fix: if the child replaces its copy and the parent uses its own unchecked, the deploy passes and the parent's queries fail in clones.
+The test now demands the refusal, but its child speaks 20 times where it spoke once, so a single message is no longer tested. That keeps chance out of it, and it passed 6 runs.

@@ -13,3 +13,6 @@ A value that anything else keeps, such as the lock that `extend` returns, is sti
 
 **Open.** Another library's lock may draw its id once and be taken again under it, so its release proves nothing. Clones that share an owner release each other's locks, which is worse than a line in the manifest.
 `TestReleasedLockThatStaysInAGlobalNeedsNoExcuse` is the expected failure.
+
+**Second reading.** A tester ran the real redlock 4 and 5 with Redis on a local cluster, as CommonJS. A released lock deploys. A held or an extended one is refused, and with version 5 so is a held one beside a released one, by its own name.
+Nothing was found. No older test was changed, and the new one passed 6 runs.

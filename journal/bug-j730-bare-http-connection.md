@@ -13,3 +13,6 @@ Its fourth, a timer's reload on such a connection, used to be refused and is now
 **Cost.** One system call for each request on a kept connection. A connection that its host has closed is opened anew too, where plain Python would raise an error.
 
 **Unchanged.** Under TLS on another port, with no protocol named, the deploy still refuses such a connection unless the sample uses it. A program that speaks HTTP on a socket of its own must connect again itself.
+
+**Second reading.** A tester ran it on a local cluster, before and after. A kept `HTTPSConnection` now answers in clones. One fault came with the fix: it also dropped a socket that the program had wrapped in TLS itself and given to an `HTTPConnection`,
+so clones connected again in the clear and sent a token that way. The changed tests have the same checks and pass, and those of cut reloads passed 7 to 21 runs each in their old form too. The new test passed 6 runs.
