@@ -4,7 +4,7 @@
 
 **Cause.** One deadline covered the whole answer. [E4](bug-e4-steady-readers-cut-off.md)'s credit only kept the reader from being shed.
 
-**Fix.** What a reader takes moves the deadline on, at 8 KiB a second, to at most 30 s ahead.
+**Fix.** What a reader takes moves the deadline on, at 8 KiB a second.
 
 **Test.** `TestSteadyReaderGetsAnAnswerThatTakesLongerThanTheWriteTimeout`. The case that first showed it was run again on real nodes, and passed.
 
@@ -13,3 +13,5 @@
 **Second reading.** A tester ran it on real nodes. With the default receive buffer, readers at 8 to 16 KiB a second got whole answers, and those at 4 or less, or stalled for 45 s, were dropped.
 Found: a reader at a steady 9 KiB a second with a receive buffer of 256 to 600 KB was often still reset (eight of ten). Its kernel takes a lump that earns at most 30 s, and takes no more for longer than that.
 A node that is stopped also closes on a reader after 35 s. The new test passed three times, and has wide margins.
+
+**Second fix.** The deadline had been kept within 30 s, which is what cut those readers. It no longer is (`TestWhatAReadersKernelTakesAtOnceEarnsItsTime`). So a client that takes a lump and stalls stays for longer, but is shed as before when memory is short. A node that stops still waits only for its `--drain-timeout`.

@@ -101,8 +101,8 @@ func (a *account) end(moved int, err error) {
 	if a.blocked, a.moved = 0, a.moved+moved; a.credit > 0 {
 		now, earned := time.Now(), time.Duration(moved)*time.Second/steadyRate
 		a.since = now.Add(min(a.since.Sub(now)+earned, a.credit))
-		if wrote { // the function has run, so a steady reader gets all the time that it needs
-			a.deadline = now.Add(min(a.deadline.Sub(now)+earned, writeTimeout))
+		if wrote { // The function has run, so a steady reader gets its time, also for what its kernel takes in a lump.
+			a.deadline = a.deadline.Add(earned)
 			a.SetDeadline(a.deadline)
 		}
 	} else if a.moved >= progressBytes {

@@ -349,3 +349,24 @@ func TestSteadyReaderGetsAnAnswerThatTakesLongerThanTheWriteTimeout(t *testing.T
 		t.Errorf("a steady reader got %v", err)
 	}
 }
+
+// A client's kernel may take in more than it reads in writeTimeout, and then nothing until most of that is read.
+func TestWhatAReadersKernelTakesAtOnceEarnsItsTime(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	go io.Copy(io.Discard, far)
+	a := &account{stream: pipeStream{near}}
+	a.awaitClient(writeTimeout)
+	a.beginTransfer(readingCredit, readingCredit)
+	if _, err := a.Write(make([]byte, largeAnswer)); err != nil {
+		t.Fatal(err)
+	}
+	if left, needs := time.Until(a.deadline), largeAnswer*time.Second/steadyRate; left < needs {
+		t.Errorf("it has %v, and needs %v", left, needs)
+	}
+}
+
+type pipeStream struct{ net.Conn }
+
+func (pipeStream) Await() error      { return nil }
+func (pipeStream) CloseWrite() error { return nil }
