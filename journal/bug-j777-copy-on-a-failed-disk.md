@@ -12,3 +12,5 @@
 
 **Second reading.** A tester withdrew both copies by a passing lack of permission, on real nodes, and both came back by themselves. No disk was shut down.
 The look now waits if opening the file does. With one node's opens made to hang (fanotify), it went on serving and its copies were rebuilt elsewhere, but `status` showed it as unreachable and its rights as stranded. The new test passed eight times.
+
+**Second fix.** An open can hang where `stat` does not, and then held up the node's status. Only the copy's keeper opens it now. So a copy that the catalog does not list is found bad only when it is used.

@@ -6,6 +6,6 @@
 
 **Fix.** The lead adds the serving nodes of each further planner to the other sites' tables, unless that planner is late or behind.
 
-**Test.** `TestOtherSitesSellThroughANodeThatIsCutFromItsOwn`. The case that first showed it was run again on real nodes, and passed.
+**Test.** `TestOtherSitesSellThroughANodeThatIsCutFromItsOwn`, which failed in three runs of four without the fix; why one passed is not known. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** None while no site is split. By reading, that part's rights still cannot move until the cut heals, like those of a node that is out of reach.

@@ -199,7 +199,7 @@ func (k *keeper) standBy(ctx context.Context, view *catalog.View, revision catal
 	return k.relist(ctx, revision)
 }
 
-// mendOwnCopy costs one stat while all is well.
+// mendOwnCopy costs a stat and an open while all is well.
 func (k *keeper) mendOwnCopy(ctx context.Context, revision catalog.Revision) error {
 	began := time.Now()
 	if began.After(k.nextVerify) {

@@ -178,15 +178,19 @@ func TestDrainingNodeThatDiesAtAnyStepLeavesTwoCopiesInTheEnd(t *testing.T) {
 func TestCopyThatCannotBeOpenedStopsCounting(t *testing.T) {
 	t.Parallel()
 	m := newFleet(t, "a1", "b1")["a1"]
-	id := m.deploy(t).Snapshot.ID()
+	stored := m.deploy(t).Snapshot
+	id := stored.ID()
 	// Like a file on a failed disk, a socket can be described but not opened.
 	path := m.config.Depot.Path(id)
 	must(t, os.Remove(path))
 	must(t, unix.Mknod(path, unix.S_IFSOCK|0o600, 0))
 	m.shelf.adopt(id)
-	if m.shelf.sound(id) || !m.shelf.touched(id) {
-		t.Error("it passes for sound")
+	if damage, err := m.shelf.ensure(t.Context(), stored, []string{"b1"}); damage == nil || err != nil {
+		t.Fatalf("the keeper's look found %v, and ended with %v", damage, err)
 	}
+	must(t, m.config.Depot.Verify(id))
+	must(t, os.Remove(path))
+	must(t, unix.Mknod(path, unix.S_IFSOCK|0o600, 0))
 	if err := m.shelf.verify(id); err == nil || len(m.config.Depot.Stored()) > 0 {
 		t.Errorf("it counts after its check, which gave %v", err)
 	}

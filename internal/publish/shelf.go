@@ -41,14 +41,18 @@ func newShelf(d *depot.Depot) *shelf {
 	return &shelf{depot: d, copies: map[snapshot.ID]*copyState{}, pins: map[snapshot.ID]int{}}
 }
 
-// stamp returns the zero stamp for a file that is missing or cannot be opened. The
-// kernel goes on describing the files of a disk that has failed.
-func (s *shelf) stamp(id snapshot.ID) stamp {
-	if file, err := os.OpenFile(s.depot.Path(id), os.O_RDONLY|unix.O_NONBLOCK, 0); err == nil {
+// unreadable opens the file, since the kernel goes on describing those of a disk that has failed.
+// That may hang, so nothing that answers a probe or a status calls it.
+func (s *shelf) unreadable(id snapshot.ID) bool {
+	file, err := os.OpenFile(s.depot.Path(id), os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err == nil {
 		file.Close()
-	} else if snapshot.Unreadable(err) {
-		return stamp{}
 	}
+	return snapshot.Unreadable(err)
+}
+
+// stamp returns the zero stamp for a missing file.
+func (s *shelf) stamp(id snapshot.ID) stamp {
 	var stat unix.Stat_t
 	if unix.Stat(s.depot.Path(id), &stat) != nil {
 		return stamp{}
@@ -140,7 +144,7 @@ func (s *shelf) ensure(ctx context.Context, m snapshot.Manifest, sources []strin
 		return nil, err
 	}
 	defer unlock()
-	if !s.sound(id) {
+	if !s.sound(id) || s.unreadable(id) {
 		if damage = s.verify(id); damage != nil {
 			if err := s.depot.Replicate(ctx, m, sources); err != nil {
 				return damage, err
