@@ -291,6 +291,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
 - [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host
 - [J743](bug-j743-restart-forgets-held-connections.md): a restart or a reset frees a place that the host still counts (open)
+- [J750](bug-j750-settings-for-connections-dropped.md): a call was sent again, and an old host was kept, against its transport's settings
+- [J751](bug-j751-lifetime-of-a-session.md): orders went to the old database, since lifetimes of connections were ignored
+- [J752](bug-j752-http2-with-forbidden-suites.md): a transport with its own cipher suites failed against an HTTP/2 host
+- [J753](bug-j753-process-id-in-a-trial.md): a false warning for a loop whose URL has the process id
 - [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
 - [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
 - [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given

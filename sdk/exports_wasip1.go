@@ -171,7 +171,11 @@ func afterClone(size uint32) {
 	goruntime.Reseed(true)
 	function.identity, function.inTrial = string(host.Take(nil, size)), survey != nil
 	const mostProcessIDs = 1 << 22 // as on Linux
-	goruntime.NameProcess(strings.ReplaceAll(Identity(), "/", "-"), 2+rand.IntN(mostProcessIDs-2))
+	id := 2 + rand.IntN(mostProcessIDs-2)
+	if function.inTrial { // which has one name too
+		id = mostProcessIDs - 1
+	}
+	goruntime.NameProcess(strings.ReplaceAll(Identity(), "/", "-"), id)
 	goruntime.Pin() // no timer fires before it is held or moved
 	host.AllowPreemption(true)
 	goruntime.WatchOnces()

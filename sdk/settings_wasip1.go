@@ -1,11 +1,17 @@
 package sdk
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"net/http/httptrace"
+	"reflect"
+	"slices"
+	"strings"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -22,6 +28,9 @@ func checkSettings(t *http.Transport, r *http.Request) error {
 	}
 	if hasOwnDialer(t) || r.URL.Scheme == "https" && (t.DialTLSContext != nil || t.DialTLS != nil) {
 		return errors.New("the node makes a function's connections, and cannot use the dialer in an http.Transport; to limit where calls go, use allow_hosts in the manifest")
+	}
+	if rest, named := strings.CutPrefix(r.URL.Opaque, "//"); named && !strings.HasPrefix(rest+"/", r.URL.Host+"/") {
+		return errors.New("the request's URL.Opaque names another host than its URL.Host; use URL.RawPath")
 	}
 	if t.Proxy == nil {
 		return nil
@@ -56,7 +65,7 @@ func plainDialer(t *http.Transport) *net.Dialer {
 
 // limitsOf returns the value for abi.LimitsHeader, or "" if t is no stricter than the node.
 func limitsOf(t *http.Transport, r *http.Request) string {
-	const nodesPatience = 10 * time.Second
+	const nodesPatience, nodesIdleTime, nodesConnections = 10 * time.Second, 90 * time.Second, 64
 	millis := func(limit time.Duration) uint16 {
 		if limit <= 0 || limit >= nodesPatience {
 			return 0
@@ -68,7 +77,7 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 		limits.DialMillis = millis(d.Timeout)
 	}
 	limits.HandshakeMillis = millis(t.TLSHandshakeTimeout)
-	if c := t.TLSClientConfig; c != nil && r.URL.Scheme == "https" {
+	if c := t.TLSClientConfig; c != nil {
 		if limits.MaxVersion, limits.CipherSuites = c.MaxVersion, c.CipherSuites; c.MinVersion > tls.VersionTLS12 {
 			limits.MinVersion = c.MinVersion
 		}
@@ -76,10 +85,80 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 			limits.Curves = append(limits.Curves, uint16(curve))
 		}
 	}
-	if int(limits.DialMillis|limits.HandshakeMillis|limits.MinVersion|limits.MaxVersion)+len(limits.CipherSuites)+len(limits.Curves) == 0 {
+	if protocols := protocolsOf(t); protocols != abi.HTTP1|abi.HTTP2 {
+		limits.Protocols = protocols
+	}
+	if t.IdleConnTimeout > 0 && t.IdleConnTimeout < nodesIdleTime {
+		limits.IdleTenths = uint16(max(t.IdleConnTimeout/(time.Second/10), 1))
+	}
+	if t.MaxConnsPerHost > 0 && t.MaxConnsPerHost < nodesConnections {
+		limits.Connections = uint16(t.MaxConnsPerHost)
+	}
+	if t.MaxResponseHeaderBytes > 0 && t.MaxResponseHeaderBytes <= math.MaxUint16 {
+		limits.HeaderBytes = uint16(t.MaxResponseHeaderBytes)
+	}
+	idle := cmp.Or(t.MaxIdleConnsPerHost, http.DefaultMaxIdleConnsPerHost)
+	if t.MaxIdleConns != 0 {
+		idle = min(idle, t.MaxIdleConns)
+	}
+	switch {
+	case t.DisableKeepAlives || r.Close || idle < 0:
+		limits.Flags = abi.SingleUse
+	case idle != http.DefaultMaxIdleConnsPerHost:
+		limits.Resends = uint16(min(idle, nodesConnections))
+	}
+	if r.Body != nil && r.Body != http.NoBody && r.GetBody == nil && isIdempotent(r) {
+		limits.Flags |= abi.NoRewind
+	}
+	if strings.Contains(r.URL.RawQuery, "#") {
+		limits.Flags |= abi.NoFragment
+	}
+	if reflect.ValueOf(&limits).Elem().IsZero() { // which saves most calls the encoding
 		return ""
 	}
 	return limits.String()
+}
+
+// isIdempotent reports whether net/http would send r again after the host may have had it, given its body.
+func isIdempotent(r *http.Request) bool {
+	return slices.Contains([]string{"", http.MethodGet, http.MethodHead, http.MethodOptions, http.MethodTrace}, r.Method) ||
+		r.Header["Idempotency-Key"] != nil || r.Header["X-Idempotency-Key"] != nil
+}
+
+// ownProtocols is the one key in the TLSNextProto that the SDK gives to the default transport, and so to its clones.
+// A program that sets an empty one asks for HTTP/1.1.
+const ownProtocols = "forktree"
+
+// protocolsOf returns what net/http would let t speak.
+func protocolsOf(t *http.Transport) (protocols uint16) {
+	if p := t.Protocols; p != nil {
+		for i, allowed := range []bool{p.HTTP1(), p.HTTP2(), p.UnencryptedHTTP2()} {
+			if allowed {
+				protocols |= abi.HTTP1 << i
+			}
+		}
+		return cmp.Or(protocols, abi.HTTP1)
+	}
+	if _, own := t.TLSNextProto[ownProtocols]; t.TLSNextProto["h2"] != nil || own && t.ForceAttemptHTTP2 {
+		return abi.HTTP1 | abi.HTTP2
+	}
+	return abi.HTTP1
+}
+
+// idleConnections is a transport's map of them. It is nil in a new one, and after CloseIdleConnections.
+var idleConnections, _ = reflect.TypeFor[http.Transport]().FieldByName("idleConn")
+
+// beginUse reports whether t would have no connection yet. The next call is then told that it has, unless undo is called.
+func beginUse(t *http.Transport) (renew bool, undo func()) {
+	if idleConnections.Type == nil || idleConnections.Type.Kind() != reflect.Map {
+		panic("this release of forktree does not work with this Go's http.Transport; upgrade forktree")
+	}
+	idle := (*unsafe.Pointer)(unsafe.Add(unsafe.Pointer(t), idleConnections.Offset))
+	if atomic.LoadPointer(idle) != nil {
+		return false, nil
+	}
+	atomic.StorePointer(idle, reflect.MakeMap(idleConnections.Type).UnsafePointer())
+	return true, func() { atomic.StorePointer(idle, nil) }
 }
 
 // traceSending comes before the call. The node does not say how far a call got, and a

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
@@ -24,7 +25,8 @@ const noSockets = "a WebAssembly function has no sockets: for HTTP give the clie
 func newTransport() http.RoundTripper {
 	goruntime.ExplainSockets(noSockets)
 	t := http.DefaultTransport.(*http.Transport)
-	t.TLSNextProto = map[string]func(string, *tls.Conn) http.RoundTripper{} // HTTP/2 would claim "https"
+	t.TLSNextProto = map[string]func(string, *tls.Conn) http.RoundTripper{ownProtocols: nil} // HTTP/2 would claim "https"
+	beginUse(t)                                                                              // a clone is born with the node's connections
 	t.RegisterProtocol("http", nodeTransport{t})
 	t.RegisterProtocol("https", nodeTransport{t})
 	goruntime.CarrierOf = carrierOf
@@ -75,6 +77,18 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		ctx, cancel = context.WithTimeout(ctx, limit)
 		defer cancel()
 	}
+	if _, timed := r.Context().Deadline(); r.Cancel != nil && !timed { // Client.Timeout sets both
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go func(done <-chan struct{}) {
+			select {
+			case <-r.Cancel:
+				cancel(errors.New("net/http: request canceled"))
+			case <-done:
+			}
+		}(ctx.Done())
+	}
 	method := r.Method
 	if method == "" {
 		method = http.MethodGet
@@ -90,6 +104,9 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var response abi.Response
 	url := r.URL.String()
+	if r.URL.Fragment != "" && strings.Contains(r.URL.RawQuery, "#") {
+		url = url[:strings.LastIndexByte(url, '#')]
+	}
 	var watcher host.Watcher
 	if method == http.MethodGet || method == http.MethodPost {
 		watcher = host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
@@ -106,7 +123,14 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, callError(err.Error())
 	}
 	host.Announce(host.HTTP, payload)
+	renew, undo := beginUse(t.settings)
+	if renew {
+		payload = append([]byte(abi.RenewMark), payload...)
+	}
 	answer, err := host.Call(ctx, host.HTTP, r.URL.Host, payload)
+	if err != nil && renew { // the node may not have heard
+		undo()
+	}
 	if err != nil && ctx.Err() != nil {
 		return nil, context.Cause(ctx) // as net/http does
 	}

@@ -32,12 +32,18 @@ type SessionCall struct {
 	Loan     uint32 // chosen by the guest
 	Database string // as the manifest lists it
 	Data     []byte
+	// A session that is borrowed is no older, and has been idle no longer, than these. A zero asks nothing.
+	LifetimeMillis, IdleMillis uint32
 }
 
 // AppendSessionCall appends the encoded call to dst.
 func AppendSessionCall(dst []byte, c SessionCall) []byte {
 	dst = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, uint32(c.Steps)), c.Loan)
-	return appendString(appendString(dst, c.Database), c.Data)
+	dst = appendString(appendString(dst, c.Database), c.Data)
+	if c.LifetimeMillis|c.IdleMillis == 0 {
+		return dst
+	}
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(dst, c.LifetimeMillis), c.IdleMillis)
 }
 
 // ParseSessionCall decodes a call. Its data points into b.
@@ -45,6 +51,10 @@ func ParseSessionCall(b []byte) (SessionCall, error) {
 	d := decoder{rest: b}
 	c := SessionCall{Steps: Step(d.uint32()), Loan: d.uint32(), Database: string(d.bytes()), Data: d.bytes()}
 	known := c.Steps == Greet || c.Steps == GiveBack || c.Steps&^(Borrow|Send|Receive) == 0
+	if len(d.rest) > 0 {
+		c.LifetimeMillis, c.IdleMillis = d.uint32(), d.uint32()
+		known = known && c.LifetimeMillis|c.IdleMillis != 0
+	}
 	if d.failed || len(d.rest) != 0 || !known {
 		return SessionCall{}, ErrMalformed
 	}

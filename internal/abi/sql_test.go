@@ -10,7 +10,8 @@ func FuzzSQLMessages(f *testing.F) {
 	values := []Value{{Form: Null}, {Text, []byte("7")}}
 	f.Add(AppendSQLCall(nil, SQLCall{Query, "orders", "name", "SELECT $1, $2", values}))
 	f.Add(AppendSQLResult(nil, SQLResult{Message: "SELECT 2", Columns: []Column{{"n", 23}}, Cells: values}))
-	f.Add(AppendSessionCall(nil, SessionCall{Borrow | Send, 7, "orders", []byte("Q")}))
+	f.Add(AppendSessionCall(nil, SessionCall{Borrow | Send, 7, "orders", []byte("Q"), 0, 0}))
+	f.Add(AppendSessionCall(nil, SessionCall{Borrow | Send, 7, "orders", []byte("Q"), 2000, 0}))
 	f.Add([]byte("\x00\x00\x00\x00\x00\x00\x00\x00\xff\xff\xff\xff"))
 	f.Fuzz(func(t *testing.T, message []byte) {
 		if call, err := ParseSQLCall(message); err == nil && !bytes.Equal(AppendSQLCall(nil, call), message) {

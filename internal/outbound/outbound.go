@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/forktree/forktree/internal/abi"
 )
@@ -29,6 +30,8 @@ type Rules struct {
 	MaxBodyBytes int64
 	// Hold, if set, is told of a response's body as it arrives, and may end the call.
 	Hold func(bytes int) error
+	// Renew says that the call came with abi.RenewMark.
+	Renew bool
 }
 
 type heldReader struct {
@@ -52,12 +55,23 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	transport, release, err := p.acquire(rules.Owner, req.Header.Get(abi.LimitsHeader))
-	if req.Header.Del(abi.LimitsHeader); err != nil {
+	limits, ok := abi.ParseLimits(req.Header.Get(abi.LimitsHeader))
+	if req.Header.Del(abi.LimitsHeader); !ok {
+		return nil, fmt.Errorf("the header %s is malformed", abi.LimitsHeader)
+	}
+	if limits.Flags&abi.NoRewind != 0 {
+		req.Body, req.GetBody = io.NopCloser(req.Body), nil // http.NoBody could be sent again
+	}
+	if limits.Flags&abi.NoFragment != 0 {
+		asked, _ := abi.ParseRequest(request)
+		_, req.URL.RawQuery, _ = strings.Cut(asked.URI, "?")
+	}
+	transport, release, err := p.acquire(rules.Owner, limits, rules.Renew)
+	if err != nil {
 		return nil, err
 	}
 	defer release()
-	resp, err := transport.RoundTrip(req)
+	resp, err := transport.roundTrip(req, limits)
 	if err != nil {
 		return nil, err
 	}

@@ -221,3 +221,22 @@ func TestCallsAreAsDefaultTransportMakesThem(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen(t *testing.T) {
+	u := serveHTTP(t, func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		w.WriteHeader(http.StatusNoContent)
+	})
+	u.rules.Renew = true
+	var calls sync.WaitGroup
+	for range 2 * connectionsPerOwner {
+		calls.Go(func() { u.do("POST", u.url("/"), "", nil, "seat") })
+	}
+	calls.Wait()
+	u.do("GET", u.url("/"), "", nil, "")
+	for began, o := time.Now(), u.pool.owners[""]; o.connections.Load() > 1; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatalf("%d connections are still open", o.connections.Load())
+		}
+	}
+}

@@ -106,7 +106,7 @@ func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
 		return nil, err
 	}
 	if pool.lastGreeting() == nil {
-		s, err := c.borrow(ctx, pool, false)
+		s, err := c.borrow(ctx, pool, false, lifespan{})
 		if err != nil {
 			return nil, err
 		}
@@ -115,7 +115,7 @@ func (c *Client) greet(ctx context.Context, database string) ([]byte, error) {
 	return pool.lastGreeting(), nil
 }
 
-func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool) (*slot, error) {
+func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool, span lifespan) (*slot, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.ctx, cancel)()
@@ -124,7 +124,7 @@ func (c *Client) borrow(ctx context.Context, pool *pool, transaction bool) (*slo
 	if c.tenant.warmup != nil {
 		limit = max(limit, c.fn.WarmupTimeout/2)
 	}
-	return pool.borrow(ctx, claim{tenant: c.tenant, client: c, transaction: transaction}, limit)
+	return pool.borrow(ctx, claim{tenant: c.tenant, client: c, transaction: transaction, lifespan: span}, limit)
 }
 
 // open begins the call's loan.
@@ -133,7 +133,8 @@ func (c *Client) open(ctx context.Context, call abi.SessionCall) error {
 	if err != nil {
 		return err
 	}
-	s, err := c.borrow(ctx, pool, beginsTransaction(call.Data))
+	span := lifespan{time.Duration(call.LifetimeMillis) * time.Millisecond, time.Duration(call.IdleMillis) * time.Millisecond}
+	s, err := c.borrow(ctx, pool, beginsTransaction(call.Data), span)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (c *Client) legacyLoanFor(ctx context.Context, call abi.SQLCall) (*legacyLo
 	if err != nil {
 		return nil, err
 	}
-	s, err := c.borrow(ctx, pool, false) // it will never want a second
+	s, err := c.borrow(ctx, pool, false, lifespan{}) // it will never want a second
 	if err != nil {
 		return nil, err
 	}

@@ -112,22 +112,25 @@ func (p *pool) grant(w *waiter) bool {
 		return false
 	}
 	w.slot = s
-	go func() { w.ready <- p.makeReady(s, w.tenant, wasIdle, inherited) }()
+	c := w.claim // which changes under the lock
+	go func() { w.ready <- p.makeReady(s, c, wasIdle, inherited) }()
 	return true
 }
 
 // makeReady gives the slot a session of its tenant, made from the address as it
 // is now. If that fails, the slot is gone.
-func (p *pool) makeReady(s *slot, t tenant, wasIdle time.Duration, inherited bool) error {
+func (p *pool) makeReady(s *slot, c claim, wasIdle time.Duration, inherited bool) error {
 	address, err := p.secret(p.database)
 	if old := s.session; old != nil {
-		if err == nil && !inherited && old.address == string(address) && (wasIdle < disusedAfter || old.alive()) {
+		age := time.Since(old.opened)
+		young := old.lifespan.allows(age, wasIdle) && c.lifespan.allows(age, wasIdle)
+		if err == nil && !inherited && young && old.address == string(address) && (wasIdle < disusedAfter || old.alive()) {
 			return nil
 		}
 		old.close(false)
 	}
 	if err == nil {
-		s.session, err = connect(p.database, string(address), p.application, t.idleLimit)
+		s.session, err = connect(p.database, string(address), p.application, c.tenant.idleLimit)
 	}
 	p.change(func() {
 		if err != nil {

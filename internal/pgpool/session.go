@@ -29,6 +29,7 @@ type session struct {
 	*pgconn.PgConn
 	address  string // the secret's value that it was made from
 	opened   time.Time
+	lifespan lifespan // as the address has it
 	greeting []byte
 	// guard is a statement that tells the server when to give up on an idle
 	// transaction. A node that is frozen or cut off would otherwise hold its
@@ -57,7 +58,7 @@ func connect(database, address, application string, idleLimit time.Duration) (*s
 	if config.RuntimeParams["application_name"] == "" {
 		config.RuntimeParams["application_name"] = application
 	}
-	s := &session{address: address, opened: time.Now()}
+	s := &session{address: address, opened: time.Now(), lifespan: lifespan{parsed.MaxConnLifetime, parsed.MaxConnIdleTime}}
 	config.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error {
 		s.PgConn = conn
 		return s.setUp(ctx, idleLimit)

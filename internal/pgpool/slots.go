@@ -46,6 +46,14 @@ type claim struct {
 	// Until then a busy tenant keeps its idle sessions, or else two releases that
 	// share the traffic would do little but replace each other's.
 	impatient bool
+	lifespan  lifespan
+}
+
+// A lifespan says when a session is no longer lent. A zero is no limit.
+type lifespan struct{ age, idle time.Duration }
+
+func (l lifespan) allows(age, idle time.Duration) bool {
+	return (l.age <= 0 || age <= l.age) && (l.idle <= 0 || idle <= l.idle)
 }
 
 // slots decides who gets which connection to one database.

@@ -1,7 +1,9 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
+	"database/sql"
 	"database/sql/driver"
 	"errors"
 	"strings"
@@ -15,23 +17,27 @@ import (
 type nodeDriver struct{}
 
 func (nodeDriver) Open(database string) (driver.Conn, error) {
-	return connector(database).Connect(context.Background())
+	return (&connector{database: database}).Connect(context.Background())
 }
 
 func (nodeDriver) OpenConnector(database string) (driver.Connector, error) {
-	return connector(database), nil
+	return &connector{database: database}, nil
 }
 
-type connector string
+type connector struct {
+	database string
+	db       *sql.DB // nil unless Open made it
+}
 
-func (connector) Driver() driver.Driver { return nodeDriver{} }
+func (*connector) Driver() driver.Driver { return nodeDriver{} }
 
-func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
+func (c *connector) Connect(ctx context.Context) (driver.Conn, error) {
+	span := lifespanOfDB(cmp.Or(c.db, connectingDB()))
 	config, err := pgx.ParseConfig(noAddress)
 	if err != nil {
 		return nil, err
 	}
-	if err := connectToNode(config, string(c)); err != nil {
+	if err := connectToNode(config, c.database, span); err != nil {
 		return nil, err
 	}
 	never := stdlib.OptionShouldPing(func(context.Context, stdlib.ShouldPingParams) bool { return false }) // the node does

@@ -35,7 +35,7 @@ func (c tracingConnector) Connect(ctx context.Context) (driver.Conn, error) {
 func TestIdleConnectionOfAWrappedDriverHoldsNoSession(t *testing.T) {
 	n := newNode(t, 1)
 	n.fn.Timeout = 20 * time.Second
-	other, db := n.start("r", false), sql.OpenDB(tracingConnector{connector(n.start("r", false).name)})
+	other, db := n.start("r", false), sql.OpenDB(tracingConnector{&connector{database: n.start("r", false).name}})
 	var prepared *sql.Stmt
 	for i, use := range []func() error{
 		db.Ping,

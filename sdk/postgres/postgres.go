@@ -40,10 +40,14 @@ func init() { sql.Register(DriverName, nodeDriver{}) }
 type Error = pgconn.PgError
 
 // Open returns the database that the manifest lists under that name.
-func Open(database string) *sql.DB { return sql.OpenDB(connector(database)) }
+func Open(database string) *sql.DB {
+	c := &connector{database: database}
+	c.db = sql.OpenDB(c)
+	return c.db
+}
 
 // OpenPool is Open for code that uses pgx's own interface. The options may set
-// MaxConns, hooks and a tracer, but nothing of the address. AfterConnect runs at
+// MaxConns, lifetimes, hooks and a tracer, but nothing of the address. AfterConnect runs at
 // every Acquire, since each gets a clean session.
 func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool, error) {
 	config, err := pgxpool.ParseConfig(noAddress)
@@ -53,7 +57,8 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	for _, option := range options {
 		option(config)
 	}
-	if err := connectToNode(config.ConnConfig, database); err != nil {
+	span := lifespanOfPool(config)
+	if err := connectToNode(config.ConnConfig, database, span); err != nil {
 		return nil, err
 	}
 	// The node opens, checks and retires the real connections. Doing so here too
@@ -71,7 +76,7 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 			if c.Host != before.Host || c.Port != before.Port || c.User != before.User || c.Database != before.Database {
 				return errors.New("the node opens the connections, so BeforeConnect cannot change the address that the secret " + database + " holds")
 			}
-			return connectToNode(c, database)
+			return connectToNode(c, database, span)
 		}
 	}
 	config.AfterConnect = nil
@@ -96,7 +101,7 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 // noAddress keeps pgx from looking for files and certificates.
 const noAddress = "host=node user=function sslmode=disable password=none"
 
-func connectToNode(config *pgx.ConnConfig, database string) error {
+func connectToNode(config *pgx.ConnConfig, database string, span lifespan) error {
 	if len(config.RuntimeParams) > 0 {
 		return errors.New("the node opens the connections, so put run-time parameters in the address that the secret " + database + " holds")
 	}
@@ -109,7 +114,7 @@ func connectToNode(config *pgx.ConnConfig, database string) error {
 		if network == (nodeAddress{}).Network() { // pgx has read it from an open socket
 			return nil, errors.New("to cancel a statement, end its context")
 		}
-		return newSocket(database), nil
+		return newSocket(database, span), nil
 	}
 	config.BuildContextWatcherHandler = func(conn *pgconn.PgConn) ctxwatch.Handler {
 		return &pgconn.DeadlineContextWatcherHandler{Conn: conn.Conn()}

@@ -37,6 +37,7 @@ var (
 // and lose no bytes. One that sends and one that receives may be open at once.
 type socket struct {
 	database string
+	lifespan lifespan
 	ctx      context.Context // of its calls; ends at Close
 	cancel   context.CancelFunc
 
@@ -57,8 +58,8 @@ type socket struct {
 	timer     *time.Timer // for the deadline
 }
 
-func newSocket(database string) *socket {
-	s := &socket{database: database}
+func newSocket(database string, span lifespan) *socket {
+	s := &socket{database: database, lifespan: span}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.changed.L = &s.mu
 	return s
@@ -147,7 +148,11 @@ func (s *socket) interrupted() error {
 
 // start needs the lock.
 func (s *socket) start(steps abi.Step, data []byte) {
-	payload := abi.AppendSessionCall(nil, abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data})
+	call := abi.SessionCall{Steps: steps, Loan: s.loan, Database: s.database, Data: data}
+	if steps&abi.Borrow != 0 {
+		call.LifetimeMillis, call.IdleMillis = s.lifespan.millis()
+	}
+	payload := abi.AppendSessionCall(nil, call)
 	if steps&(abi.Greet|abi.Send) != 0 { // a reload could end unseen while the caller connects
 		if err := host.Allow(steps != abi.Greet && !s.harmless); err != nil {
 			s.err = cmp.Or(s.err, err)
@@ -202,6 +207,13 @@ func (s *socket) useOnce() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.singleUse = true
+}
+
+// isSound reports whether nothing that has happened on it is a reason to close it.
+func (s *socket) isSound() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.open == 0 && len(s.unread) == 0 && s.err == nil && !s.singleUse
 }
 
 // giveBack ends the loan, unless something of it would be left in the socket.

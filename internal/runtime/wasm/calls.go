@@ -162,7 +162,7 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 		// A session's calls are small, and one that failed here would leave its loan in doubt.
 		if kind == wire.HTTP || len(payload) > 2*abi.MaxSessionBytes {
 			if err := hold(len(payload)); err != nil {
-				current.noteOutcome(kind, payload, nil, err)
+				current.noteOutcome(kind, bytes.TrimPrefix(payload, []byte(abi.RenewMark)), nil, err)
 				go func() {
 					defer cancel()
 					in.calls.reply(id, nil, err)

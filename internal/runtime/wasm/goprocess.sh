@@ -149,8 +149,11 @@ edit_time() {
 edit_sleep() { change -e 's/<- Now()/<- unwatchedNow()/' "$1"; }
 
 # A driver under a wrapper that hides IsValid is not told that a Conn has been closed. A ping tells it.
+# Nor is a driver told whose connection it makes, and so how long that may last.
 edit_sql() {
-	change -e 's/^.c.dc.releaseConn(err)$/c.dc.pingIfUntold(); &/' "$1"
+	change -e 's/^.c.dc.releaseConn(err)$/c.dc.pingIfUntold(); &/' \
+		-e 's/^.ci, err := db.connector.Connect(ctx)$/connecting = db; &/' "$1"
+	echo 'var connecting *DB'
 	cat <<-'END'
 		func (dc *driverConn) pingIfUntold() {
 			dc.Lock()

@@ -1,6 +1,7 @@
 package wasm
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -69,6 +70,10 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	if kind == wire.Secret {
 		return l.in.lookUpSecret(string(payload))
 	}
+	renew := false
+	if kind == wire.HTTP {
+		payload, renew = bytes.CutPrefix(payload, []byte(abi.RenewMark))
+	}
 	switch t := l.in.transcript; {
 	case kind == wire.Seed:
 		if t.noteSeed(payload) {
@@ -99,7 +104,7 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	switch {
 	case kind == wire.HTTP:
 		rules := l.rules
-		rules.Hold = hold
+		rules.Hold, rules.Renew = hold, renew
 		answer, err = l.in.outbound.Do(ctx, rules, payload)
 	case l.database == nil:
 		err = errors.New("this node has no databases")

@@ -2,11 +2,16 @@ package wasm_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"io"
 	"log"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -41,5 +46,127 @@ func TestNodeConnectsWithinATransportsLimits(t *testing.T) {
 	got := get(t, clone, "/transport?kind=hasty&url=https://"+s.fn.AllowHosts[2])
 	if !strings.Contains(got, "handshake timeout") || time.Since(began) >= 10*time.Second { // the node's own limit
 		t.Errorf("a silent host gave %q after %v", got, time.Since(began))
+	}
+}
+
+// A provider answers with the address of the connection. At /dies it acts, and then hangs up.
+type provider struct {
+	*httptest.Server
+	acts, opened, closed atomic.Int32
+	together             sync.WaitGroup
+	ask                  func(kind, twist, path string) string
+}
+
+func newProvider(t *testing.T) *provider {
+	p := &provider{}
+	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch io.Copy(io.Discard, r.Body); r.URL.Path {
+		case "/dies":
+			p.acts.Add(1)
+			panic(http.ErrAbortHandler)
+		case "/wide/together":
+			p.together.Done()
+			p.together.Wait()
+		case "/query":
+			fmt.Fprint(w, r.URL.RawQuery, " ")
+		case "/silent":
+			select {
+			case <-r.Context().Done():
+			case <-time.After(3 * time.Second):
+			}
+		}
+		io.WriteString(w, r.RemoteAddr)
+	}))
+	p.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			p.opened.Add(1)
+		case http.StateClosed:
+			p.closed.Add(1)
+		}
+	}
+	p.Start()
+	t.Cleanup(p.Close)
+	s := unruly(t)
+	s.fn.AllowHosts = []string{p.Listener.Addr().String()}
+	clone := s.clone(t)
+	p.ask = func(kind, twist, path string) string {
+		return get(t, clone, "/transport?"+url.Values{"kind": {kind}, "twist": {twist}, "url": {p.URL + path}}.Encode())
+	}
+	return p
+}
+
+func TestCallIsSentNoMoreOftenThanByItsOwnTransport(t *testing.T) {
+	p := newProvider(t)
+	for _, c := range []struct {
+		kind, twist string
+		most        int32
+	}{{"once", "", 1}, {"keeps none", "", 1}, {"default", "close", 1}, {"default", "stream", 1}, {"default", "new", 1}, {"keeps one", "", 2}, {"default", "", 3}} {
+		p.ask(c.kind, "", "/")
+		p.together.Add(5)
+		p.ask("default", "five", "/wide") // which leaves idle connections
+		p.acts.Store(0)
+		if p.ask(c.kind, c.twist, "/dies"); p.acts.Load() < 1 || p.acts.Load() > c.most {
+			t.Errorf("%+v: the provider acted %d times", c, p.acts.Load())
+		}
+	}
+}
+
+func TestConnectionLastsOnlyAsItsTransportSays(t *testing.T) {
+	p := newProvider(t)
+	p.ask("impatient", "", "/")
+	for began := time.Now(); p.closed.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 20*time.Second {
+			t.Error("a connection outlasted IdleConnTimeout")
+			break
+		}
+	}
+	before := p.opened.Load()
+	p.ask("narrow", "", "/")
+	if p.ask("narrow", "five", ""); p.opened.Load() != before+1 {
+		t.Errorf("MaxConnsPerHost is 1, and %d were opened", p.opened.Load()-before)
+	}
+	for _, c := range []struct {
+		kind, twist string
+		kept        bool
+	}{{"default", "", true}, {"bare", "", true}, {"once", "", false}, {"default", "close", false}, {"default", "close idle", false}, {"bare", "close idle", false}, {"bare", "new", false}} {
+		if first, second := p.ask(c.kind, c.twist, "/"), p.ask(c.kind, c.twist, "/"); (first == second) != c.kept {
+			t.Errorf("%+v: two calls came from %s and %s", c, first, second)
+		}
+	}
+}
+
+func TestRequestIsSentAsItIsOrFails(t *testing.T) {
+	p := newProvider(t)
+	for _, c := range []struct{ kind, twist, path, says string }{
+		{"default", "hash", "/query", "seat=#7&row=2 "},
+		{"default", "opaque", "/", "URL.Opaque"},
+		{"default", "cancel", "/silent", "request canceled"},
+		{"terse", "", "/", "exceeded 10 bytes"},
+	} {
+		if got := p.ask(c.kind, c.twist, c.path); !strings.Contains(got, c.says) {
+			t.Errorf("%+v: got %q", c, got)
+		}
+	}
+}
+
+func TestNodeOffersHTTP2OnlyIfTheTransportWould(t *testing.T) {
+	offered := make(chan string, 1)
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.TLS = &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		offered <- fmt.Sprint(hello.SupportedProtos)
+		return nil, io.EOF
+	}}
+	server.StartTLS()
+	defer server.Close()
+	s := unruly(t)
+	s.fn.AllowHosts = []string{server.Listener.Addr().String()}
+	clone := s.clone(t)
+	for kind, want := range map[string]bool{"default": true, "bare": true, "copied": true, "pooled": true, "once": true, "choosy": false, "modern": false} {
+		get(t, clone, "/transport?kind="+kind+"&url="+server.URL)
+		if got := <-offered; strings.Contains(got, "h2") != want {
+			t.Errorf("%s: the node offered %s", kind, got)
+		}
 	}
 }

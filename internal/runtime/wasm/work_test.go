@@ -220,7 +220,7 @@ func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
 }
 
 func TestCallThatNamesItsInstanceIsTheSameInEachRound(t *testing.T) {
-	for _, kind := range []string{"heartbeat by name", "heartbeat by the host's name"} {
+	for _, kind := range []string{"heartbeat by name", "heartbeat by the host's name", "heartbeat by process id"} {
 		fn, module := newUpstream(t).function(t, kind)
 		var steps []string
 		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps = append(steps, step) })

@@ -1,6 +1,9 @@
 package wasm_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestClosedConnOfAWrappedDriverHoldsNoSession(t *testing.T) {
 	r := startCallerRig(t)
@@ -20,5 +23,22 @@ func TestClosedConnOfAWrappedDriverHoldsNoSession(t *testing.T) {
 				t.Fatalf("instance %d got %q", i, got)
 			}
 		}
+	}
+}
+
+func TestLifetimeOfADatabaseOpenedByItsDriversNameHolds(t *testing.T) {
+	r := startCallerRig(t)
+	fn := r.function("AGED", "1")
+	fn.DatabaseConnections = 1
+	clone, err := r.deploy(t, fn)
+	if err != nil {
+		t.Fatal(err)
+	}
+	instance, err := clone()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if first, second := get(t, instance, "/"), get(t, instance, "/"); first == second || !strings.HasSuffix(first, "<nil>") || !strings.HasSuffix(second, "<nil>") {
+		t.Errorf("got %q and %q", first, second)
 	}
 }

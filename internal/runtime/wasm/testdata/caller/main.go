@@ -3,17 +3,19 @@
 // START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
 // steps with "|" between them: URLs to get, each perhaps with a header's name and
 // value after spaces, or else statements. SHOP is the URL of a price, and makes it the shop in shop.go.
-// BATCHES and LOCKED make it one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn, and SEED newLottery.
+// BATCHES and LOCKED make it one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn, SEED newLottery, and AGED newAged.
 package main
 
 import (
 	"bytes"
 	"context"
+	"database/sql"
 	"fmt"
 	"net/http"
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/forktree/forktree/sdk"
 	"github.com/forktree/forktree/sdk/postgres"
@@ -57,6 +59,18 @@ func many(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, err)
 }
 
+// newAged answers with the process of a session that must be new.
+func newAged() http.HandlerFunc {
+	aged, _ := sql.Open(postgres.DriverName, "orders")
+	aged.SetConnMaxLifetime(time.Millisecond)
+	return func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(5 * time.Millisecond)
+		var process int
+		err := aged.QueryRow("SELECT pg_backend_pid()").Scan(&process)
+		fmt.Fprint(w, process, " ", err)
+	}
+}
+
 func init() {
 	if text := os.Getenv("START"); text != "" {
 		conn, err := db.Conn(context.Background())
@@ -74,6 +88,8 @@ func init() {
 	})
 	if url := os.Getenv("SHOP"); url != "" {
 		sdk.Handle(newShop(url))
+	} else if os.Getenv("AGED") != "" {
+		sdk.Handle(newAged())
 	} else if os.Getenv("WRAPPED") != "" {
 		sdk.Handle(http.HandlerFunc(useWrappedConn))
 	} else if os.Getenv("CACHE") != "" {

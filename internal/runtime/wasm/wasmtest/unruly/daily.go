@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/forktree/forktree/sdk"
@@ -197,6 +198,9 @@ var dailies = map[string]func(url string){
 	},
 	"heartbeat by the host's name": func(url string) {
 		every(time.Minute, func() { host, _ := os.Hostname(); post(url + "/alive/" + host) })
+	},
+	"heartbeat by process id": func(url string) {
+		every(time.Minute, func() { post(url + "/alive/" + strconv.Itoa(os.Getpid())) })
 	},
 	"heartbeat by name": func(url string) { every(time.Minute, func() { post(url + "/alive/" + sdk.Identity()) }) },
 	"reload and report": func(url string) {

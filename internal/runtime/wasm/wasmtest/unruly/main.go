@@ -197,7 +197,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		}
 		fmt.Fprint(w, err)
 	case "transport":
-		response, err := (&http.Client{Transport: transports[r.FormValue("kind")]}).Get(r.FormValue("url"))
+		response, err := callByTransport(r)
 		fmt.Fprint(w, textOf(response, err), err)
 	case "blab":
 		if secret, err := sdk.Secret("key"); err == nil {

@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -20,15 +22,62 @@ var transports = map[string]*http.Transport{
 		ForceAttemptHTTP2: true,
 		MaxIdleConns:      100,
 	},
-	"proxied": {Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: "127.0.0.1:1"})},
-	"pinned":  {TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}},
-	"renamed": {TLSClientConfig: &tls.Config{ServerName: "shop.example"}},
-	"modern":  {TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13}},
-	"choosy":  {TLSClientConfig: &tls.Config{CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384}}},
-	"curved":  {TLSClientConfig: &tls.Config{CurvePreferences: []tls.CurveID{tls.CurveP521}}},
-	"hidden":  {TLSClientConfig: &tls.Config{EncryptedClientHelloConfigList: []byte{0}}},
-	"hasty":   {TLSHandshakeTimeout: time.Nanosecond},
+	"proxied":    {Proxy: http.ProxyURL(&url.URL{Scheme: "http", Host: "127.0.0.1:1"})},
+	"pinned":     {TLSClientConfig: &tls.Config{RootCAs: x509.NewCertPool()}},
+	"renamed":    {TLSClientConfig: &tls.Config{ServerName: "shop.example"}},
+	"modern":     {TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS13}},
+	"choosy":     {TLSClientConfig: &tls.Config{CipherSuites: []uint16{tls.TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384}}},
+	"curved":     {TLSClientConfig: &tls.Config{CurvePreferences: []tls.CurveID{tls.CurveP521}}},
+	"hidden":     {TLSClientConfig: &tls.Config{EncryptedClientHelloConfigList: []byte{0}}},
+	"hasty":      {TLSHandshakeTimeout: time.Nanosecond},
+	"default":    http.DefaultTransport.(*http.Transport),
+	"once":       {DisableKeepAlives: true},
+	"keeps none": {MaxIdleConnsPerHost: -1},
+	"keeps one":  {MaxIdleConns: 1},
+	"impatient":  {IdleConnTimeout: time.Millisecond},
+	"narrow":     {MaxConnsPerHost: 1},
+	"terse":      {MaxResponseHeaderBytes: 10},
 	"dials": {DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, address)
 	}},
+}
+
+// callByTransport calls ?url= by the transport of that ?kind=, with one ?twist=.
+func callByTransport(r *http.Request) (*http.Response, error) {
+	client := &http.Client{Transport: transports[r.FormValue("kind")]}
+	request, err := http.NewRequest(http.MethodGet, r.FormValue("url"), nil)
+	if err != nil {
+		return nil, err
+	}
+	switch r.FormValue("twist") {
+	case "close":
+		request.Close = true
+	case "close idle":
+		client.CloseIdleConnections()
+	case "new":
+		client.Transport = transports[r.FormValue("kind")].Clone()
+	case "stream":
+		request.Method, request.Body = http.MethodPost, io.NopCloser(strings.NewReader("cents=9500"))
+		request.Header.Set("Idempotency-Key", "7")
+	case "hash":
+		request.URL.RawQuery, request.URL.Fragment = "seat=#7&row=2", "top"
+	case "opaque":
+		request.URL.Opaque = "//elsewhere.example/"
+	case "cancel":
+		cancel := make(chan struct{})
+		request.Cancel = cancel
+		close(cancel)
+	case "five":
+		done := make(chan struct{})
+		for range 5 {
+			go func() {
+				client.Get(r.FormValue("url") + "/together")
+				done <- struct{}{}
+			}()
+		}
+		for range 5 {
+			<-done
+		}
+	}
+	return client.Do(request)
 }

@@ -1,0 +1,28 @@
+# J750: a call was sent again, and an old host was kept, against its transport's settings
+
+**How it showed.** Found by a tester of the clients and connectors. With `DisableKeepAlives`, a call whose provider died before answering was acted on three times, and once by the same code outside forktree. After a switchover the old host went on answering, also with `Request.Close`. The tester's lead was right too: a `#` in `URL.RawQuery` cut the query.
+
+**Cause.** The node makes the connections, and heard of none of these. It could always rewind a body, and net/http tries once more for each idle connection, of which the node keeps 64 and a program two.
+
+**Fix.** Each field of `http.Transport` and `http.Request` was gone through.
+
+| | |
+|---|---|
+| `DisableKeepAlives`, `Close`, a negative number of idle connections | the call has a connection of its own |
+| `MaxIdleConns`, `MaxIdleConnsPerHost` | bound the tries on kept connections; the last is on a new one |
+| no `GetBody` | the body is sent once |
+| `IdleConnTimeout`, `MaxConnsPerHost`, `MaxResponseHeaderBytes`, `Protocols`, `TLSNextProto`, `ForceAttemptHTTP2` | go to the node's transport |
+| `CloseIdleConnections`, a new transport | the next call replaces the node's transport |
+| `URL.RawQuery`, `Cancel` | are honoured; an `Opaque` that names another host fails the call |
+| dialers, proxies and their hooks, certificates, trailers | failed the call already |
+| buffer sizes, `HTTP2`, `ExpectContinueTimeout`, `TransferEncoding` | change only timing and framing |
+| `Proto`, `Form`, `RemoteAddr`, `TLS`, `Pattern`, `Response` | a transport does not read them |
+
+The new limits follow a dot in `Forktree-Limits`, so earlier modules work as they did. The request for new connections is a mark outside the call, which the checks at deploy never see, or a loop's first round would differ from its others.
+
+**Tests.** `TestCallIsSentNoMoreOftenThanByItsOwnTransport`, `TestConnectionLastsOnlyAsItsTransportSays` and `TestRequestIsSentAsItIsOrFails`, seen to fail.
+
+**What failed.** Replacing the transport at each mark took a burst of calls past the release's 512 connections. It now waits while many calls are on replaced ones (`TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen`).
+
+**Cost.** A life whose own transport was not used before the snapshot opens new connections, as a new replica would, and so do the calls that shared them. Idle ones last 90 s, not five minutes. An earlier node fails a call that has the new limits or the mark.
+`Transport.CancelRequest`, and `Request.Cancel` beside a deadline, still cancel nothing: `Client.Timeout` sets that channel too, and each such call would need a goroutine.
