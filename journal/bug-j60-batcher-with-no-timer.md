@@ -79,3 +79,6 @@ The fifth is a `sync.Map`, whose inner locks had been noticed all along. `atomic
 
 **What failed.** A loop that calls no function cannot be interrupted, so its life gets no flush hook. Built with `GOEXPERIMENT=preemptibleloops`, such a handler still left the node unanswered, and another request's receipt was not sent.
 Letting a handler that never returns run on beside later requests was weighed and not built: nothing would stop it.
+
+**A regression, mended.** A tester found that a request with millions of atomics of its own took 50 times as long and ten times the memory, since each address was noted. After 8,192 in one request the life now counts as keeping work, and notes no more
+(`TestRequestsOwnAtomicsTakeLittleMemoryToFollow`). On real nodes three million then took 55 ms and 17 MB, against 2 s and 161 MB. That tester also found [J785](bug-j785-hang-up-before-the-first-reload.md).

@@ -52,3 +52,6 @@ Run: a life that begins in that minute runs it at once, where a new replica woul
   Now the tries are sent once work is offered to that `select`, or a request sends on a lasting channel, or a lock is taken (`TestRefusedLoopStillDoesItsOtherWork`). Then the job does run (`TestDailyJobThatTriesAgainBesideOtherWorkIsNotRunByANewLife`, an expected failure).
 
 **Its cost.** One more trial clone for a function with such a lone write, for 20 s at most, and a look at a channel's marks in each send and close. A daily reload that reports first has [J710](bug-j710-reload-that-reports-first.md) in more cases: after a login, and in a batch.
+
+**A regression, mended.** A tester found that a heartbeat with a report on each thousandth tick was refused, since that came in the same round of both trials. The second now begins three minutes later in the day, which moves a job's round and not a count's
+(a case of `TestRareWriteBesideAHeartbeatNeedsNoExcuse`). The tester's program then deployed.

@@ -283,9 +283,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
-- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
-- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
-- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
@@ -295,6 +292,9 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J751](bug-j751-lifetime-of-a-session.md): orders went to the old database, since lifetimes of connections were ignored
 - [J752](bug-j752-http2-with-forbidden-suites.md): a transport with its own cipher suites failed against an HTTP/2 host
 - [J753](bug-j753-process-id-in-a-trial.md): a false warning for a loop whose URL has the process id
+- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
+- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
+- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
 - [J770](bug-j770-steady-reader-reset.md): a buyer who read a large answer steadily was reset after 30 s
 - [J771](bug-j771-interrupted-command.md): an interrupted command hid that it may have taken effect
 - [J772](bug-j772-invoke-sent-another-request.md): `invoke` sent another request than it was given
@@ -308,3 +308,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J782](bug-j782-holder-without-etcd.md): a lost copy was not made again while the other holder lacked etcd
 - [J783](bug-j783-manifest-too-large-to-keep.md): a function with a large sample could be published only twice
 - [J784](bug-j784-backup-with-a-late-second-pass.md): a backup by the recipe could lack the main revision
+- [J785](bug-j785-hang-up-before-the-first-reload.md): a request that was hung up on paid the deploy's price

@@ -20,8 +20,10 @@ type collector struct {
 	nextLook uintptr // the size of memory at which to decide again, or 0
 
 	uses      map[use]bool       // of locks and atomics that outlast a request
-	newLocks  map[uintptr]uint32 // the request in which each of the life's own was first seen; the budget bounds it
+	newLocks  map[uintptr]uint32 // the request in which each of the life's own was first seen; the budget bounds it between requests
 	request   uint32             // counts them
+	latest    uint32             // the last to add to newLocks
+	ofLatest  int                // how many it has added
 	keepsWork bool
 	isOn      bool
 
@@ -90,6 +92,13 @@ func (c *collector) outlastsARequest(lock uintptr) bool {
 	first, seen := c.newLocks[lock]
 	if !seen {
 		c.newLocks[lock] = c.request
+		if c.latest != c.request {
+			c.latest, c.ofLatest = c.request, 0
+		}
+		// To follow so many would cost more than to collect.
+		const mostOfARequest = 8192
+		c.ofLatest++
+		c.keepsWork = c.keepsWork || c.ofLatest > mostOfARequest
 	}
 	return seen && first != c.request
 }

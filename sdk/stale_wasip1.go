@@ -2,6 +2,7 @@ package sdk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"hash/maphash"
@@ -137,7 +138,7 @@ func (s *startUpReads) await(ctx context.Context, ended chan struct{}) {
 func (s *startUpReads) staleError() error {
 	return fmt.Errorf("the request was failed, since it may have used data from the time of the deploy: a goroutine had not yet reloaded that from %s; "+
 		"reload it in sdk.AfterClone too, or with a ticker, or say `idempotent: true` if requests may be run twice; "+
-		"if the program keeps nothing from there that must be new, list it under stale_hosts", s.from)
+		"if the program keeps nothing from there that must be new, list it under stale_hosts", cmp.Or(s.from, "its host"))
 }
 
 // A freshness is what is known of the data that one request has used.
@@ -198,7 +199,9 @@ func (s *server) checkData(writes bool) error {
 	if !inHandler && (s.data != f || goruntime.GoroutineID() <= f.earlier || creator() != s.goroutine) {
 		return nil // it does another's work
 	}
-	if startUp.await(f.ctx, ended); startUp.news != news && s.data == f && !f.isSample() { // no client sees a sample's answer
+	startUp.await(f.ctx, ended)
+	cutShort := f.ctx.Err() != nil && startUp.open > 0                      // by a hang-up or the timeout, which a handler may ignore
+	if (cutShort || startUp.news != news) && s.data == f && !f.isSample() { // no client sees a sample's answer
 		f.stale = startUp.staleError()
 	}
 	f.wrote = f.wrote || writes && f.stale == nil

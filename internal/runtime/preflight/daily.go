@@ -98,14 +98,16 @@ func (s *CallSet) LoneWrites() map[[sha256.Size]byte]int {
 	return lone
 }
 
-// ConfirmLoneWrites takes those of an earlier trial. One that came in the same minute of both did not come by chance.
-func (s *CallSet) ConfirmLoneWrites(earlier map[[sha256.Size]byte]int) {
+// ConfirmLoneWrites takes those of an earlier trial, whose rounds began late minutes sooner in the day. One that
+// came in the same minute of both came neither by chance nor by a count of rounds.
+func (s *CallSet) ConfirmLoneWrites(earlier map[[sha256.Size]byte]int, late int) {
+	const minutes = 24 * 60
 	lone := s.LoneWrites()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, round := range lone {
 		before, came := earlier[key]
-		s.kinds[key].isJobLike = came && (round == before || round == before-1) // this trial began later
+		s.kinds[key].isJobLike = came && (before-late-round+2*minutes)%minutes <= 1 // the clock has moved on between them
 	}
 }
 

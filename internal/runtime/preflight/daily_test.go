@@ -33,7 +33,7 @@ func TestWriteBesideAHeartbeatIsAJobOnlyInTheSameMinuteOfTwoTrials(t *testing.T)
 		dayOf(&earlier, c.first)
 		dayOf(&days.Years, c.second)
 		dayOf(&days.Hours, nil)
-		days.Years.ConfirmLoneWrites(earlier.LoneWrites())
+		days.Years.ConfirmLoneWrites(earlier.LoneWrites(), 0)
 		if jobs := days.Jobs(manifest.Function{}); len(jobs) > 0 != c.isJob {
 			t.Errorf("%s: the jobs are %v", name, jobs)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -196,6 +197,12 @@ func TestTotalWithNoLockOutlastsTheGarbage(t *testing.T) {
 		if sellAmidGarbage(t, clone, "/", 60); get(t, clone, "/count?with="+kind) != "2" {
 			t.Errorf("%s: a sale was forgotten", kind)
 		}
+	}
+}
+
+func TestRequestsOwnAtomicsTakeLittleMemoryToFollow(t *testing.T) {
+	if mb, err := strconv.Atoi(get(t, unruly(t).clone(t), "/count?with=marks")); err != nil || mb > 8 {
+		t.Errorf("4 MB of them took %d: %v", mb, err)
 	}
 }
 

@@ -48,10 +48,11 @@ func (w *warmup) checkDailyJobs() error {
 	if err := w.compareWithHalfADay(answers, step, w.days.Rounds); err != nil {
 		return err
 	}
-	rounds := w.goThroughADay(answers, 3*time.Second)
+	rounds := w.goThroughADay(answers, 0, 3*time.Second)
 	if lone := w.days.Years.LoneWrites(); len(lone) > 0 {
-		if rounds = w.goThroughADay(answers, 20*time.Second); rounds > minutesOfADay { // or else it may come every few hours
-			w.days.Years.ConfirmLoneWrites(lone)
+		const late = 3                                                                       // minutes
+		if rounds = w.goThroughADay(answers, late, 20*time.Second); rounds > minutesOfADay { // or else it may come every few hours
+			w.days.Years.ConfirmLoneWrites(lone, late)
 		}
 	}
 	w.days.Rounds = math.MaxInt // a call may name the day in most of these, so its route must do
@@ -60,14 +61,15 @@ func (w *warmup) checkDailyJobs() error {
 
 const minutesOfADay = 24 * 60
 
-// goThroughADay has a round for each minute, after the first.
-func (w *warmup) goThroughADay(answers *transcript, patience time.Duration) (rounds int) {
+// goThroughADay has a round for each minute, after the first. It passes over so many at the beginning.
+func (w *warmup) goThroughADay(answers *transcript, late int, patience time.Duration) (rounds int) {
 	rounds = 1
 	w.tryWith(answers, func(in *instance) {
 		for began := time.Now(); rounds <= minutesOfADay && time.Since(began) < patience; rounds++ {
-			if w.days.Years.NextRound(); in.skip(time.Minute) != nil {
+			if w.days.Years.NextRound(); in.skip(time.Duration(1+late)*time.Minute) != nil {
 				return
 			}
+			late = 0
 		}
 	})
 	return rounds

@@ -90,7 +90,8 @@ func TestJobInOneMinuteBesideAHeartbeatIsRefused(t *testing.T) {
 }
 
 func TestRareWriteBesideAHeartbeatNeedsNoExcuse(t *testing.T) {
-	for _, kind := range []string{"heartbeat and a report after hours", "heartbeat and a report in each third hour", "heartbeat and the weekday's report"} {
+	for _, kind := range []string{"heartbeat and a report after hours", "heartbeat and a report in each third hour", "heartbeat and the weekday's report",
+		"heartbeat and a report of each thousand"} {
 		t.Run(kind, func(t *testing.T) {
 			fn, module := newUpstream(t).function(t, kind)
 			fn.RepeatingJobs = nil

@@ -1,6 +1,7 @@
 package wasm_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testenv"
@@ -205,5 +207,26 @@ func TestCacheThatLooksLikeATokenGivesNoOldData(t *testing.T) {
 				return string(response.Body) == "200"
 			})
 		})
+	}
+}
+
+func TestRequestThatIsHungUpOnBeforeTheFirstReloadEndsPaysNoOldPrice(t *testing.T) {
+	var isDeployed, paid atomic.Bool
+	ctx, hangUp := context.WithCancel(t.Context())
+	u := &upstream{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/pay" {
+			paid.Store(true)
+		} else if isDeployed.Load() {
+			hangUp()
+			time.Sleep(time.Second)
+		}
+		fmt.Fprint(w, isDeployed.Load())
+	}))}
+	t.Cleanup(u.Close)
+	clone := u.subject(t, "cache").clone(t)
+	isDeployed.Store(true)
+	_, _ = clone.Invoke(ctx, nil, abi.AppendRequest(nil, "GET", "/quote?reload=1&pay=1", "test", nil, nil)) // it may fail
+	if paid.Load() {
+		t.Error("the deploy's price was paid")
 	}
 }

@@ -104,6 +104,15 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { post(url + "/alive") })
 		whenever(url+"/report", func(now time.Time) bool { return now.Hour()%3 == 0 && now.Minute() == 17 })
 	},
+	"heartbeat and a report of each thousand": func(url string) {
+		beats := 0
+		every(time.Minute, func() {
+			post(url + "/alive")
+			if beats++; beats%1000 == 0 {
+				post(url + "/report")
+			}
+		})
+	},
 	"heartbeat and the weekday's report": func(url string) {
 		every(time.Minute, func() { post(url + "/alive"); post(url + "/" + time.Now().Weekday().String()) })
 	},

@@ -6,6 +6,7 @@ import (
 	"log"
 	"net/http"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strconv"
@@ -108,4 +109,18 @@ func count(w http.ResponseWriter, r *http.Request) {
 	defer lateTally.Unlock()
 	lateTally.sales++
 	fmt.Fprint(w, lateTally.sales)
+}
+
+func init() {
+	// It answers with the MB that it takes to mark a million seats, which themselves take 4.
+	tallies["marks"] = func() int {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		seats := make([]int32, 1<<20)
+		for i := range seats {
+			atomic.StoreInt32(&seats[i], 1)
+		}
+		runtime.ReadMemStats(&after)
+		return int(after.TotalAlloc-before.TotalAlloc) >> 20
+	}
 }
