@@ -18,11 +18,20 @@ In Python the connection that replaces it in a clone is given its settings and r
 
 **Cost.** One more query in the parent for each connection that comes back, for at most 3 s in each process, after which nothing is known. One more in a clone for each replaced connection that had a setting.
 
+**What the second fix broke.** A tester of it found four harmless servers that had been right before. Each now has a case, in that test or in `TestBareHTTPConnectionIsLeftToAProgramThatConnectsAgain`, which failed first.
+
+- The parent's settings overwrote those that a connect hook had just made, so clones read the schema of the deploy's day. The parent now asks also once the hooks have run, and only what has changed since is restored.
+  That costs it one more query for each new connection, out of the same 3 s, and a clone one for each setting.
+- Workers of `gunicorn --preload` all asked at once on the socket that they had from the fork, and hung. Only the process that opened a connection asks now.
+- A superuser's setting that a stored function had made failed each clone's first call. A setting or role that PostgreSQL refuses is now left out, and so lost, as it was before.
+- A program's own `SO_PRIORITY` of 3 was taken for the mark of a lock. The mark now has an unusual `TCP_LINGER2` too.
+
 **Options that were turned down,** by reasoning. A temporary table that PostgreSQL reports is not refused: one that is left from loading data is harmless, and a missing one usually fails its call.
 Nor does the relay refuse a `SET` that new connections lack, since tools for migrations leave such settings on the pools of harmless servers, and it cannot read TLS.
 
 **Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, for a temporary table
-or a custom setting that is not refused, and if a timer replaces the connection in the parent. Such a server loses them at its database's first restart too.
+or a custom setting that is not refused, and if a timer replaces the connection in the parent. Settings are lost too if a hook leaves its transaction open, on a connection from a fork, and once the 3 s are used up, which 6,000 checkouts did; in the last two a lock goes unseen as well. A `RESET` of a hook's setting is not repeated.
+Such a server loses them at its database's first restart too.
 
 **Second reading.** A tester ran SQLAlchemy and Django on a local cluster, before and after the second fix. A stored function's setting is kept, its lock is refused under TLS, and pools with a heartbeat or a reload still deploy.
 Four faults came with that fix. The parent's settings overwrote what the program's own hook had just set on a clone's new connection, so clones read an old schema. Workers of `gunicorn --preload` all asked on the connection that they had inherited, and hung in 5 of 5 deploys.

@@ -17,3 +17,4 @@ A child that waits in `select` or `epoll` is not seen either. Both get a failed 
 **Second reading.** A tester ran psycopg2 on a local cluster. A child that spoke just once was refused in 11 of 11 deploys, and an idle or busy pool of `multiprocessing`'s still deploys.
 Found, and older than the fix: if the child replaces its copy and the parent uses its own unchecked, the deploy passes and the parent's queries fail in clones.
 The test now demands the refusal, but its child speaks 20 times where it spoke once, so a single message is no longer tested. That keeps chance out of it, and it passed 6 runs.
+A tester of the fix found the reverse too, which was so before it: the child replaces its copy, and the parent uses its own unchecked. Only children are noted, since every parent has spoken on its connection before the fork. The test has that case as well.

@@ -4,7 +4,7 @@
 
 **Cause.** These clients ask their loop whether a connection has ended, and a loop that has not run does not know. They were excused all the same, aiohttp since [J680](bug-j680-redis-py-excused-other-hosts.md).
 
-**Fix.** Python's agent has the check of each pool ask the kernel too, as in [J730](bug-j730-bare-http-connection.md). The pool then replaces the connection in its usual way, and nothing is sent twice.
+**Fix.** Python's agent has the check of each pool ask the kernel too. The pool then replaces the connection in its usual way, and nothing is sent twice.
 Withdrawing the excuse would have refused servers that can be right, and left aiohttp failing in the clear and on port 443. httpx asks the kernel by itself.
 
 **Test.** The two cases of `TestPythonsClientsVouchForTheirOwnPorts` with such a loop, which failed first, and the tester's programs on a cluster. They ran with redis-py 4.3 and aiohttp 3.8; newer versions were not tried.

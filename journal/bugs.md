@@ -284,6 +284,10 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
+- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
+- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
+- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
+- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones (open)
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
 - [J742](bug-j742-keep-alive-answered-by-the-node.md): the node answered a server's keep-alive for a dead host

@@ -32,7 +32,6 @@ func TestRefusedServerIsRightOnceItFollowsTheAdvice(t *testing.T) {
 		"a scheduler that skips": reloads("APScheduler", `loaded = compile("", "/app/apscheduler/schedulers/base.py", "exec")`),
 		"a reload on a dead connection": reloads("did not make the call again", `import http.client
 kept = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1])
-kept.connect(); kept.auto_open = False  # or the agent would have it connect again
 def reload(): kept.request("GET", "/price"); globals().update(price=kept.getresponse().read().decode())
 reload(); every(3600, reload)`),
 		"a worker under TLS": func(t *testing.T) {

@@ -32,6 +32,9 @@ type heldConnection struct {
 // PostgreSQL has said to hold an advisory lock. No type of service stands for either number.
 const pooledPriority, lockedPriority = 5, 3
 
+// lockedLinger is the TCP_LINGER2, in seconds, that goes with lockedPriority, which a program may choose too.
+const lockedLinger = 47
+
 func bytesSent(fd int) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.SOL_TCP, unix.TCP_INFO)
 	if err != nil {
@@ -46,6 +49,9 @@ func heldConnections(cell *jail.Cell, routes []egress.Route) (held []heldConnect
 		peer, _ := unix.Getpeername(fd)
 		if i := slices.IndexFunc(routes, func(r egress.Route) bool { return r.Inside == jail.AddressOf(peer) }); i >= 0 {
 			priority, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_PRIORITY) // 0 on failure
+			if linger, _ := unix.GetsockoptInt(fd, unix.SOL_TCP, unix.TCP_LINGER2); priority == lockedPriority && linger != lockedLinger {
+				priority = 0
+			}
 			held = append(held, heldConnection{d, int(jail.AddressOf(own).Port()), routes[i], name, bytesSent(fd), priority})
 		}
 	})

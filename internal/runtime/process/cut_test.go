@@ -32,7 +32,7 @@ def reload():
     while True:
         late = due.wait(%v) and os.path.exists(os.environ["FORKTREE_WARMUP"]); due.clear()
         try:
-            conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect(); conn.auto_open = False
+            conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect()
             conn.request("GET", "/price?slow" if late and os.path.exists(os.environ["FORKTREE_WARMUP"]) else "/price")
             cut = cut or late and os.path.exists(os.environ["FORKTREE_WARMUP"])
             price = conn.getresponse().read().decode()
@@ -76,7 +76,7 @@ func TestReloadThatEveryCheckpointFindsConnectingGivesNoOldData(t *testing.T) {
 	var price atomic.Int64
 	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, price.Load()) })
 	s, _, err := deployShop(t, feed, `import http.client
-def connect(): conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect(); conn.auto_open = False; return conn
+def connect(): conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect(); return conn
 price, late = fetch("/price"), False
 def reload():
     global price, late

@@ -8,9 +8,7 @@ import (
 	"net/http/httptest"
 	"os/exec"
 	"path/filepath"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -91,32 +89,43 @@ def price(): return wait(store.echo(70))`, ""),
 	})
 }
 
+const bareHTTP = `import http.client, socket
+host, context = %q, ssl._create_unverified_context(); context.set_alpn_protocols(["http/1.1"])
+def call(): kept.request("POST", "/", "seat"); return kept.getresponse().read().decode()
+def caller():
+    try: return call()
+    except (OSError, http.client.HTTPException): return recover()
+`
+
 // A deploy lets HTTP's connections through, and http.client does not look whether its own is still open.
 func TestBareHTTPConnectionFromStartUpIsOpenedAnew(t *testing.T) {
-	works := func(start func(*httptest.Server), open string) func(*testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J730")
+	p := newProvider(t, underTLS, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "sold") })
+	s := mustDeployShop(t, p, fmt.Sprintf(bareHTTP, p.host)+`recover = lambda: "it failed"
+kept = http.client.HTTPSConnection(host, context=context); call()`)
+	if got := ask(t, s.clone(s.whole()), python("answer = caller()")); got != "sold" {
+		bug.Errorf("a clone's first call: %s", got)
+	}
+}
+
+// Only the program knows all that it does to a new connection.
+func TestBareHTTPConnectionIsLeftToAProgramThatConnectsAgain(t *testing.T) {
+	works := func(connect string) func(*testing.T) {
 		return func(t *testing.T) {
-			p := newProvider(t, start, func(w http.ResponseWriter, r *http.Request) { io.WriteString(w, r.RemoteAddr) })
-			s := mustDeployShop(t, p, fmt.Sprintf(`import http.client
-host, context = %q, ssl._create_unverified_context(); context.set_alpn_protocols(["http/1.1"])
-def caller(): kept.request("POST", "/", "seat"); return kept.getresponse().read()
-kept = http.client.`, p.host)+open)
-			expect(t, s.clone(s.whole()), "answer = caller() == caller()", "True")
+			p := newProvider(t, underTLS, func(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "sold") })
+			s := mustDeployShop(t, p, fmt.Sprintf(bareHTTP, p.host)+`def recover():
+    global kept, prepared
+    `+connect+`
+    prepared = kept.sock
+    return call()
+recover()`)
+			expect(t, s.clone(s.whole()), "answer = caller(), kept.sock is prepared", "('sold', True)")
 		}
 	}
 	inParallel(t, map[string]func(*testing.T){
-		"in the clear":   works(inTheClear, "HTTPConnection(host); caller()"),
-		"under TLS":      works(underTLS, "HTTPSConnection(host, context=context); caller()"),
-		"only connected": works(underTLS, "HTTPSConnection(host, context=context); kept.connect()"),
-		"a timer's reload": func(t *testing.T) {
-			var price atomic.Int64
-			feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, price.Load()) })
-			s := mustDeployShop(t, feed, fmt.Sprintf(`import http.client
-kept = http.client.HTTPConnection(%q)
-def reload(): kept.request("GET", "/price"); globals().update(price=kept.getresponse().read().decode())
-reload(); every(5, reload)`, feed.host))
-			price.Store(80)
-			time.Sleep(5 * time.Second)
-			expect(t, s.clone(s.whole()), "answer = price", "80")
-		},
+		"a socket of its own": works(`kept = http.client.HTTPConnection(host); kept.sock = context.wrap_socket(socket.create_connection((kept.host, kept.port)))`),
+		"a login":             works(`kept = http.client.HTTPSConnection(host, context=context); call()`),
+		"a priority":          works(`kept = http.client.HTTPSConnection(host, context=context); kept.connect(); kept.sock.setsockopt(socket.SOL_SOCKET, socket.SO_PRIORITY, 3)`),
 	})
 }

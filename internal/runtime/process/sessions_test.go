@@ -53,6 +53,7 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 	t.Cleanup(db.Stop)
 	must(db.Exec(t.Context(), `CREATE ROLE clerk ROLE shop;
 		CREATE FUNCTION go_east() RETURNS text LANGUAGE sql AS $$SELECT set_config('TimeZone', 'Asia/Tokyo', false)$$;
+		CREATE FUNCTION quiet() RETURNS text SECURITY DEFINER LANGUAGE sql AS $$SELECT set_config('log_min_duration_statement', '250', false)$$;
 		CREATE FUNCTION take(n int) RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_lock(n)'`))
 	pinging := strings.Replace(alchemySession, `/postgres"`, `/postgres", pool_pre_ping=True`, 1)
 	deploy := func(t *testing.T, code string) (*subject, error) {
@@ -85,7 +86,40 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 			expect(t, s.clone(s.whole()), "answer = "+question, "Asia/Tokyo")
 		}
 	}
+	loses := func(code, question string) func(*testing.T) {
+		return func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J630")
+			s, err := deploy(t, code)
+			if err != nil {
+				t.Fatal(err)
+			} else if ask(t, s.clone(s.whole()), python("answer = "+question)) != "Asia/Tokyo" {
+				bug.Errorf("a clone has lost the setting")
+			}
+		}
+	}
+	const moving = `now = lambda: "set time zone 'Europe/Oslo'" if os.path.exists(os.environ["FORKTREE_WARMUP"]) else setting
+`
 	inParallel(t, map[string]func(*testing.T){
+		"a hook's setting that has changed": works(alchemySession+moving+`
+sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute(now()) or raw.commit())
+run(show)`, "run(show)"),
+		"so too in Django": works(djangoSession+moving+`
+def prepare(**_): execute(now())
+django.db.backends.signals.connection_created.connect(prepare); run(show)`, "run(show)"),
+		"a hook's setting that start-up changed": works(alchemySession+`
+sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute("set time zone 'Europe/Oslo'") or raw.commit())
+run("select go_east()")`, "run(show)"),
+		"one beside a superuser's": works(alchemySession+`run("select quiet(), go_east()")`, "run(show)"),
+		"a child that leaves its copy alone": works(djangoSession+`
+last = lambda: run(f"select query from pg_stat_activity where pid = {backend}")
+backend = execute("select pg_backend_pid()")
+if os.fork() == 0: django.db.close_old_connections(); os._exit(0)
+os.wait(); assert last() == "select pg_backend_pid()", last()
+django.db.connection.close()`, "run(setting, show)"),
+		"a superuser's setting": loses(alchemySession+`run("select quiet()")`, `run("show log_min_duration_statement") == "250ms" and "Asia/Tokyo"`),
+		"a setting after the time for asking": loses(alchemySession+`agent = sqlalchemy.pool.impl.QueuePool._do_get.__globals__
+while agent["_asking_seconds"] > 0: run(show)
+run("select go_east()")`, "run(show)"),
 		"SQLAlchemy with a setting":     refused(alchemySession + `run(setting); run(show)`),
 		"with a temporary table":        refused(alchemySession + `run("CREATE TEMP TABLE seats AS SELECT 7")`),
 		"Django with a setting":         refused(djangoSession + `on_worker(execute, setting); run(show)`),
@@ -147,6 +181,23 @@ delegate = lambda: mine.send(b"?") and mine.recv(1).decode()
 	inParallel(t, map[string]func(*testing.T){
 		"it reads its answer": refused("None"),
 		"it polls for it":     refused("60"),
+		"the parent's copy is the unchecked one": func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J631")
+			store, clients := newStore(t)
+			s, _, err := deployShop(t, store, clients+checkingPool+`mine, its = socket.socketpair()
+if os.fork() == 0:
+    while its.recv(1): checked(None); its.send(b"+")
+route("/", lambda _: mine.send(b"?") and mine.recv(1) and 200)
+def own():
+    try: query(pool[0]); return "+"
+    except OSError: return "-"
+assert own() == "+"`)
+			if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
+				t.Fatal(err)
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = own()")) != "+" {
+				bug.Errorf("the parent's query failed in a clone")
+			}
+		},
 		"only in a clone": func(t *testing.T) {
 			bug := testenv.KnownBug(t, "J631")
 			store, clients := newStore(t)

@@ -43,7 +43,10 @@ module Forktree
         began = Process.clock_gettime(Process::CLOCK_MONOTONIC)
         holder = connection.exec(HOLDER) { |rows| rows.values.flatten.first.to_i }
         @asking_seconds -= Process.clock_gettime(Process::CLOCK_MONOTONIC) - began
-        connection.socket_io.setsockopt(:SOCKET, :PRIORITY, 3) if holder == connection.backend_pid # a pooler's is another
+        return unless holder == connection.backend_pid # a pooler's is another
+
+        connection.socket_io.setsockopt(:SOCKET, :PRIORITY, 3)
+        connection.socket_io.setsockopt(:TCP, :LINGER2, 47)
       rescue StandardError # no note is worth the program's call
         nil
       end

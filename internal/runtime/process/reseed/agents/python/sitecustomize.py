@@ -119,7 +119,7 @@ def _watch_generators():
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
                 "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
-                "sqlalchemy.pool.base": _watch_records, "http.client": _watch_bare_http,
+                "sqlalchemy.pool.base": _watch_records,
                 **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports),
                 "redis.asyncio.connection": _watch_async_redis, "aiohttp.client_proto": _watch_aiohttp}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
@@ -360,53 +360,49 @@ def _watch_aiohttp(module, *_):
         cls.is_connected = lambda self: is_connected(self) and not _has_ended(self.transport)
 
 
-def _watch_bare_http(module, *_):
-    """Has http.client connect again if a connection has ended since its last request, as the parent's have."""
-    import functools
-
-    begin = module.HTTPConnection.putrequest
-
-    @functools.wraps(begin)
-    def putrequest(self, *args, **kwargs):
-        result = begin(self, *args, **kwargs)  # it sends nothing yet
-        if self.auto_open and _has_ended(getattr(self, "sock", None)):
-            self.sock.close()
-            self.sock = None
-        return result
-
-    module.HTTPConnection.putrequest = putrequest
-
-
-def _ask_about_session(holder, connection):
-    """Has PostgreSQL say what an idle connection of the parent's holds, whoever left it there."""
+def _read_session(connection):
+    """Has PostgreSQL say whether an idle connection has a lock, and which statements make its settings. It gives None if that is not known."""
     global _asking_seconds
-    if not _in_parent or not os.path.exists(_WARMUP):
-        return
     import time
 
-    holder._forktree_locked, holder._forktree_settings, began = False, None, time.monotonic()
+    began = time.monotonic()
     try:
         is_psycopgs = any(cls.__module__.startswith("psycopg") for cls in connection.__class__.__mro__)
         if _asking_seconds > 0 and is_psycopgs and connection.info.transaction_status == 0:
             row = _run(connection, _SESSION_QUERY)
             pid, locked, settings = row.values() if isinstance(row, dict) else row
             if pid == connection.info.backend_pid:  # behind a pooler the session may be another client's
-                holder._forktree_locked, holder._forktree_settings = locked, settings
+                return locked, list(settings or ())
     except Exception:  # no note is worth the program's call
         pass
-    _asking_seconds -= time.monotonic() - began
+    finally:
+        _asking_seconds -= time.monotonic() - began
+
+
+def _ask_about_session(holder, connection):
+    """Notes what an idle connection of the parent's has been given since its hooks ran, whoever left it there.
+    Only the process that opened it asks, since others that have it from a fork might all speak at once."""
+    if not _in_parent or not os.path.exists(_WARMUP):
+        return
+    opener, first = vars(holder).get("_forktree_opened", (None, None))
+    now = _read_session(connection) if opener == os.getpid() else None
+    holder._forktree_locked = now and now[0]
+    holder._forktree_settings = now and first and [setting for setting in now[1] if setting not in first[1]]
 
 
 def _restore_settings(holder, connection):
-    """Takes a new connection. A trial clone whose calls are held back must get as far as the program's own."""
+    """Takes a new connection whose hooks have run. A trial clone whose calls are held back must get as far as the program's own."""
     vars(holder).pop("_forktree_locked", None)
+    if _in_parent and os.path.exists(_WARMUP):
+        holder._forktree_opened = os.getpid(), _read_session(connection)
     settings = vars(holder).pop("_forktree_due", None)
     if settings and not os.path.exists("/dev/forktree/pools-rest"):
-        try:
-            _run(connection, settings)
-        except Exception:
-            connection.close()  # or it would be used without them
-            raise
+        for setting in settings:
+            try:
+                _run(connection, setting)
+            except Exception:  # PostgreSQL may refuse one, such as a superuser's that a stored function made
+                if connection.closed:
+                    raise
 
 
 def _run(connection, statement):
@@ -452,6 +448,8 @@ def _is_inherited(holder, connection, notes, idle):
         blocks, sock = os.get_blocking(fd), _socket.socket(fileno=fd)
         try:
             sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, priority)
+            if priority == 3:
+                sock.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_LINGER2, 47)
         finally:
             os.set_blocking(sock.detach(), blocks)  # a default timeout changes that
     except Exception:  # it is closed, or its driver hides the socket, and trial clones must show the replacement
@@ -483,13 +481,11 @@ _LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepa
             r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
 _SESSION, _habits, _in_parent = "_forktree_session", set(), True
 _asking_seconds = 3  # that are left, since start-up may give back a connection very often
-# It gives the session's process, whether that has a lock, and a statement that makes its settings. Those that are
+# It gives the session's process, whether that has a lock, and a statement for each of its settings. Those that are
 # left out are the driver's, or name one connection. The comment tells the node that this loads nothing.
 _SESSION_QUERY = """/* forktree */ select pg_backend_pid() as pid,
     exists(select 1 from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()) as locked,
-    'do ' || quote_literal('begin ' || string_agg(format(
-        'if current_setting(%1$L, true) is distinct from %2$L then perform set_config(%1$L, %2$L, false); end if;',
-        name, current_setting(name)), ' ' order by name = 'role') || ' end') as settings
+    array_agg(format('/* forktree */ select set_config(%L, %L, false)', name, current_setting(name)) order by name = 'role') as settings
 from (select name from pg_settings where source = 'session' and name !~ '^(application_name|client_encoding|transaction_)'
     union select 'role' where current_setting('role') <> 'none') as changed"""
 # These look whether a pooled connection has been closed before they use it. Each module has a class,
