@@ -55,3 +55,7 @@ Run: a life that begins in that minute runs it at once, where a new replica woul
 
 **A regression, mended.** A tester found that a heartbeat with a report on each thousandth tick was refused, since that came in the same round of both trials. The second now begins three minutes later in the day, which moves a job's round and not a count's
 (a case of `TestRareWriteBesideAHeartbeatNeedsNoExcuse`). The tester's program then deployed.
+
+**Second reading of the third fix.** A tester deployed five heartbeats on three nodes. The job in one minute was refused. So was a harmless summary on each 1,000th tick, which had deployed before: the trial of half a day has too few ticks for it.
+In a test with a day-old snapshot, a `select` whose one timer a request resets had that request's order refused after the job's write, with no log line of its own and nothing counted; before the fix it was sent. Logins, batches and copies were only read.
+The changed tests are as strict, by reading. `TestJobInOneMinuteBesideAHeartbeatIsRefused` passed three times under load, in about 2 s. It would fail, as the check would miss the job, where a day's rounds take over 20 s.
