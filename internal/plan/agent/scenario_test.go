@@ -55,6 +55,7 @@ type toyFleet struct {
 	mail    []toyLetter
 	ramps   map[string]toyRamp
 	spills  map[string]float64
+	cut     func(from, to string) bool // nil if no link is
 	history strings.Builder
 	events  []event.Event
 }
@@ -207,7 +208,7 @@ func (w *toyFleet) run(duration time.Duration) string {
 		mail := w.mail
 		w.mail = nil
 		for _, letter := range mail {
-			if to := w.node(letter.To); !to.dead {
+			if to := w.node(letter.To); !to.dead && (w.cut == nil || !w.cut(letter.from, letter.To)) {
 				message, _ := plan.Decode(plan.Encode(letter.Message))
 				to.Receive(w.now, letter.from, message)
 			}

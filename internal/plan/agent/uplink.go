@@ -99,7 +99,8 @@ type sender struct {
 }
 
 // relay passes a message on, or takes it if it has arrived. One for this node's
-// own leader goes the way that this node's own messages do.
+// own leader goes the way that this node's own messages do. A member cannot know whether
+// it reaches the lead, so a probe for that also goes by way of its planner.
 func (a *Agent) relay(now time.Duration, from string, r *plan.Relayed) {
 	back := append([]string{from}, r.Back...)
 	switch last := len(back) - 1; {
@@ -113,9 +114,18 @@ func (a *Agent) relay(now time.Duration, from string, r *plan.Relayed) {
 				ahead = append(slices.Clone(u.via()), ahead[0])
 			}
 		}
-		if a.fleet.Has(ahead[0]) && ahead[0] != a.self {
-			a.out.Send = append(a.out.Send, Envelope{ahead[0], &plan.Message{Relayed: &plan.Relayed{Back: back, Ahead: ahead[1:], Message: r.Message}}})
+		a.passOn(back, ahead, r.Message)
+		probe, planner := r.Message.Probe, a.Planner()
+		seeksLead := probe != nil && probe.For == plan.Lead && !probe.Answer && last == 0 && len(r.Ahead) == 1
+		if seeksLead && planner != a.self && planner != from && planner != r.Ahead[0] {
+			a.passOn(back, slices.Concat(a.member.uplink.via(), []string{planner}, r.Ahead), r.Message)
 		}
+	}
+}
+
+func (a *Agent) passOn(back, ahead []string, m *plan.Message) {
+	if a.fleet.Has(ahead[0]) && ahead[0] != a.self {
+		a.out.Send = append(a.out.Send, Envelope{ahead[0], &plan.Message{Relayed: &plan.Relayed{Back: back, Ahead: ahead[1:], Message: m}}})
 	}
 }
 
