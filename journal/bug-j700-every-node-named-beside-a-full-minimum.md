@@ -8,7 +8,7 @@
 
 - The part of such a minimum that is not yet running waits for the named nodes, for up to 10 s from the request.
 - With no right to spare, instances above a named node's share count, once every named node has one. That is what `--nodes` asks for. They do not if a window could be what keeps them, since they would move when it closed.
-- A minimum that fills the quota starts on enough nodes for each to run a quarter at most.
+- A minimum that fills the quota starts on enough nodes for each to run a quarter at most, if they have reported the function by then.
 
 **What failed.** Counting alone: a node was often left with no instance. With the wider start as well, that still happened in two of six runs, since not every node had reported when the minimum was placed.
 
@@ -20,5 +20,5 @@
 
 **Second reading.** A tester ran it on four real nodes. With Go functions the request succeeded in six runs of six, and the quota was never seen passed, nor a request refused, while a server's instances were killed and a node restarted.
 Found: the wider start is only tried for. The first server that the nodes had seen ran all 8 instances on the deploying node in seven runs of seven, probably because the others were still at CRIU's first trial, and the request then failed with its reason.
-Later servers failed in none of seven runs, and in two of eight on crowded cores. A named node that cannot run servers did not hold the minimum up. By reading, each new request starts the 10 s again.
+Later servers failed in none of seven runs, and in two of eight on crowded cores. A named node that cannot run servers did not hold the minimum up. By reading, each new request starts the 10 s again. Those are [J802](bug-j802-first-server-starts-on-one-node.md) and [J801](bug-j801-minimum-waits-for-a-slow-named-node.md).
 No existing test changed, and the new one passed ten times.

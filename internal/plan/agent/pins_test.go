@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/plan"
+	"github.com/forktree/forktree/internal/plan/tuning"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The lead brings a site only as many rights as a hold asks of it. Demand on
@@ -38,5 +40,42 @@ func nameUnderLoad(t *testing.T, named []string, rateA, rateB float64, slowSite 
 			t.Errorf("%d were asked of %v, at %v and %v requests a second:\n%s", asked, named, rateA, rateB, w.show())
 			return
 		}
+	}
+}
+
+// The minimum fills the quota, and the named node's image takes a minute.
+func TestRepeatedRequestsDoNotProlongAMinimumsWait(t *testing.T) {
+	const quota = 4
+	for _, sites := range []string{"3", "2 1"} {
+		w := toyFleetOf(t, sites, "a0 a1", quota)
+		slow := w.nodes[2]
+		slow.suffer(t, "slow-copy")
+		w.run(3 * time.Second)
+		slow.functions[0].Min = quota
+		for until := w.now + tuning.ImagePatience + 3*time.Second; w.now < until; w.run(time.Second) {
+			w.node("a0").Hold(w.now, plan.Hold{Function: "f", Order: int64(w.now), Instances: quota, Nodes: []string{slow.self}, Remaining: time.Minute})
+		}
+		if w.node("a0").local.Ready+w.node("a1").local.Ready != quota {
+			t.Errorf("the minimum of %d still waits:\n%s", quota, w.show())
+		}
+	}
+}
+
+// All nodes but the deploying one report the function a second late, as they do their first server.
+func TestMinimumThatFillsTheQuotaStartsOnNodesThatReportItLate(t *testing.T) {
+	bug := testenv.KnownBug(t, "J802")
+	const quota = 8
+	w := toyFleetOf(t, "4", "a0", quota)
+	w.node("a0").functions[0].Min = quota
+	for _, n := range w.nodes[1:] {
+		n.local.Function = ""
+	}
+	w.run(time.Second)
+	for _, n := range w.nodes[1:] {
+		n.local.Function = "f"
+	}
+	w.run(3 * time.Second)
+	if slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready == 0 }) {
+		bug.Errorf("a request that names every node could not be met:\n%s", w.show())
 	}
 }

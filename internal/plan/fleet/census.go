@@ -27,6 +27,7 @@ type function struct {
 	awaitingSince  time.Duration // the floor has been short, with images on their way
 	pinnedOrder    int64         // of the latest hold that names nodes
 	pinnedAt       time.Duration // when that was first seen
+	minimumMetAt   time.Duration // or when the function was first seen
 }
 
 // A census is one function in the whole fleet during one step.

@@ -23,7 +23,9 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 	}
 	// A right that a minimum which fills the quota uses elsewhere never comes back. So what
 	// it still lacks waits for the named nodes' images, as long as it would for any others.
-	patient := c.fn.Min >= c.fn.Quota && c.Now <= c.pinnedAt+tuning.ImagePatience
+	// A further request does not prolong that. Then it goes where instances can start.
+	overdue := c.Now > c.minimumMetAt+tuning.ImagePatience
+	patient := c.fn.Min >= c.fn.Quota && c.Now <= c.pinnedAt+tuning.ImagePatience && !overdue
 	running, startable, unnamed := 0, 0, 0
 	for _, s := range c.counted {
 		s.plan.Outlook.Floor = max(0, bySite[s.name]-s.Pins.Unplaced)
@@ -41,6 +43,8 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 	for _, tier := range []func(*counted) int{
 		(*counted).unnamed,
 		func(s *counted) int { return s.Live - s.Pins.Running },
+		func(s *counted) int { return (min(s.Limit, s.Spendable) - s.Pins.Startable) * btoi(overdue) },
+		func(s *counted) int { return (s.Spendable - s.Pins.Startable) * btoi(overdue) },
 		func(s *counted) int { return s.Limit - s.Pins.Startable },
 		func(s *counted) int { return s.Room },
 	} {
@@ -57,7 +61,7 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 	for _, s := range sites {
 		s.plan.Outlook.NoSpare, s.plan.Outlook.Uneven = spare == 0 && unnamed >= rest, uneven
 		if s.plan.Outlook.Floor += s.plan.Unpinned; s.plan.Unpinned > 0 {
-			s.plan.Prepare = int(tuning.FloorHeadroom * float64(s.plan.Outlook.Floor))
+			s.plan.Prepare, s.plan.Overdue = int(tuning.FloorHeadroom*float64(s.plan.Outlook.Floor)), overdue
 		}
 	}
 }

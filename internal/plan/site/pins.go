@@ -43,6 +43,19 @@ func (s *survey) startable(n *surveyed) int {
 // site keeps its part of the minimum, in ready ones as far as it can. Those that only
 // demand calls for are not kept, or their rights could never go to a named node.
 func (s *survey) keepPins(minimum int) {
+	claims := s.divideUnpinned()
+	stocks := make([]share.Stock, len(s.members))
+	for i, n := range s.members {
+		stocks[i] = share.Stock{Planned: min(s.pins[n.Name], n.lasting()) + claims[i].Floor, Lasting: n.lasting(), Kept: n.kept()}
+	}
+	for i, keep := range share.Keep(minimum, stocks) {
+		s.members[i].keep = new(max(keep, s.pins[s.members[i].Name]))
+	}
+}
+
+// divideUnpinned shares out the part of the minimum that the hold does not name, as the
+// floors of claims that are in the order of the members.
+func (s *survey) divideUnpinned() []share.Claim {
 	claims := make([]share.Claim, len(s.members))
 	for _, tier := range []func(*surveyed) int{
 		func(n *surveyed) int { return min(n.target, n.lasting()) },
@@ -55,12 +68,13 @@ func (s *survey) keepPins(minimum int) {
 			claims[i].Floor = count
 		}
 	}
-	stocks := make([]share.Stock, len(s.members))
-	for i, n := range s.members {
-		stocks[i] = share.Stock{Planned: min(s.pins[n.Name], n.lasting()) + claims[i].Floor, Lasting: n.lasting(), Kept: n.kept()}
-	}
-	for i, keep := range share.Keep(minimum, stocks) {
-		s.members[i].keep = new(max(keep, s.pins[s.members[i].Name]))
+	return claims
+}
+
+// favourMinimum lets a minimum that has long been short take the rights of named nodes that cannot start yet.
+func (s *survey) favourMinimum(accounts []quota.Account) {
+	for i, claim := range s.divideUnpinned() {
+		accounts[i].First += claim.Floor * btoi(s.members[i].Serving)
 	}
 }
 

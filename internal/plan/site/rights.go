@@ -63,7 +63,9 @@ func (s *survey) moveRights() {
 		accounts[i], byName[n.Name] = a, n
 	}
 	if s.pins != nil && !destroying {
-		s.favourPins(accounts)
+		if s.favourPins(accounts); s.plan.Overdue {
+			s.favourMinimum(accounts)
+		}
 	}
 	moves := quota.Rebalance(accounts, quota.Retaining(s.leaving, s.total(usable), s.retained))
 	for _, move := range moves {

@@ -1,0 +1,14 @@
+# J801: a minimum waited for as long as a named node's image took
+
+**How it showed.** A tester of [J700's fix](bug-j700-every-node-named-beside-a-full-minimum.md) read that each new `scale --nodes` started its 10 s wait again. The test that was written for that showed more:
+even after one request, a minimum of 4 had 2 instances, or none, 30 s later.
+
+**Cause.** The wait counted from the latest request. During it the rights went to the named node, and nothing brought them back: the lead put the minimum where the rights lay, and a site gave it no claim before that node's.
+
+**Fix** (`plan/fleet/pins.go`, `plan/site/pins.go`). The wait ends once the minimum has been short for 10 s. It then goes to sites and nodes that have the image, and has the first claim on rights there.
+
+**What failed.** Ending the wait alone: the rights stayed where they were.
+
+**Test.** `TestRepeatedRequestsDoNotProlongAMinimumsWait`, with the named node in the holders' site and in another. It was not run on real nodes.
+
+**Cost.** If the minimum fills the quota, a named node whose image takes over 10 s gets no instance, and the request fails with its reason.
