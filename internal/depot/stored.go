@@ -290,6 +290,16 @@ func (d *Depot) Files() ([]snapshot.ID, error) { return d.store.List() }
 // Path returns where a snapshot's stored copy is, or would be.
 func (d *Depot) Path(id snapshot.ID) string { return d.store.Path(id) }
 
+// StoredManifest reads the manifest in a snapshot's file.
+func (d *Depot) StoredManifest(id snapshot.ID) (snapshot.Manifest, error) {
+	file, err := d.store.Open(id)
+	if err != nil {
+		return snapshot.Manifest{}, err
+	}
+	defer file.Close()
+	return file.Manifest(), nil
+}
+
 func (d *Depot) listCopies(verified bool) []snapshot.ID {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -91,6 +91,8 @@ type Publisher struct {
 	warming chan struct{}
 	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
 	moving [handOverLanes]chan struct{}
+	// owners is purge's own; see noteOwners.
+	owners map[snapshot.ID]snapshot.ID
 }
 
 // New returns a publisher. Stored copies are looked after only while Run runs.
