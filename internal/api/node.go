@@ -26,6 +26,7 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		StandbyBytes: stats.StandbyBytes, StandbyLimitBytes: state.StandbyLimit,
 		Draining:    state.Draining,
 		Unconfirmed: !s.config.Catalog.Registered(),
+		WithoutEtcd: s.config.Catalog.CutOff(),
 		Now:         timestamppb.Now(),
 		Functions:   map[string]*apiv1.FunctionState{},
 		Depot:       describeDepot(stats),

@@ -163,6 +163,8 @@ func printTroubles(w io.Writer, status *apiv1.StatusResponse) {
 	for _, node := range status.Nodes {
 		if node.Unconfirmed {
 			fmt.Fprintf(w, "%s started without etcd, and only forwards requests until it reaches it.\n", node.Name)
+		} else if node.WithoutEtcd && status.CatalogError == "" {
+			fmt.Fprintf(w, "%s does not reach etcd, so no quota moves to or from it. If the voters have new addresses, restart it with those.\n", node.Name)
 		}
 		if reason := node.Depot.GetLazyUnsupported(); reason != "" {
 			fmt.Fprintf(w, "%s makes only full forks: %s\n", node.Name, reason)

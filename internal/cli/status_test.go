@@ -56,3 +56,11 @@ func TestStatusFailsWhileANodeStaysBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusNamesANodeThatAloneLacksEtcd(t *testing.T) {
+	var said strings.Builder
+	printTroubles(&said, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{{Name: "a"}, {Name: "d", WithoutEtcd: true}}})
+	if !strings.HasPrefix(said.String(), "d does not reach etcd") {
+		t.Errorf("status says:\n%s", &said)
+	}
+}

@@ -107,7 +107,9 @@ type NodeStatusResponse struct {
 	// By the node's own clock.
 	Now *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=now,proto3" json:"now,omitempty"`
 	// It started without etcd, and uses no right until etcd has confirmed it.
-	Unconfirmed   bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// It has lost etcd, and has the catalog from other nodes.
+	WithoutEtcd   bool `protobuf:"varint,80,opt,name=without_etcd,json=withoutEtcd,proto3" json:"without_etcd,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +315,13 @@ func (x *NodeStatusResponse) GetNow() *timestamppb.Timestamp {
 func (x *NodeStatusResponse) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *NodeStatusResponse) GetWithoutEtcd() bool {
+	if x != nil {
+		return x.WithoutEtcd
 	}
 	return false
 }
@@ -1849,7 +1858,7 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xce\b\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xf1\b\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1879,7 +1888,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\x13standby_limit_bytes\x18\x12 \x01(\x03R\x11standbyLimitBytes\x12\x1a\n" +
 	"\bdraining\x18\x1e \x01(\bR\bdraining\x12,\n" +
 	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
-	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x1aX\n" +
+	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12!\n" +
+	"\fwithout_etcd\x18P \x01(\bR\vwithoutEtcd\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
 	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\"\x8d\x02\n" +
