@@ -59,3 +59,6 @@ Run: a life that begins in that minute runs it at once, where a new replica woul
 **Second reading of the third fix.** A tester deployed five heartbeats on three nodes. The job in one minute was refused. So was a harmless summary on each 1,000th tick, which had deployed before: the trial of half a day has too few ticks for it.
 In a test with a day-old snapshot, a `select` whose one timer a request resets had that request's order refused after the job's write, with no log line of its own and nothing counted; before the fix it was sent. Logins, batches and copies were only read.
 The changed tests are as strict, by reading. `TestJobInOneMinuteBesideAHeartbeatIsRefused` passed three times under load, in about 2 s. It would fail, as the check would miss the job, where a day's rounds take over 20 s.
+
+**Another, mended.** The same tester showed, in a test, that a request's order was refused too if the request woke the refused loop by resetting its timer. That now ends the refusal, like other work (a case of `TestRefusedLoopStillDoesItsOtherWork`).
+The job's own tries are then sent. By reading, a timer that another loop resets is not noticed.

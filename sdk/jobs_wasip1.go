@@ -28,7 +28,7 @@ type jobGuard struct {
 	daily    map[hostcall.Place]bool // whether each loop is, during a catch-up
 
 	// A job may try again after the catch-up. A goroutine that waits for nothing but its timer
-	// can have no other work before its next round, and any other none until some is offered.
+	// can have no other work unless a request resets that, and any other none until some is offered.
 	// From then on its tries are sent, and under a lock too, or that work would wait behind them.
 	onlyTicks map[uint64]bool
 	refused   map[uint64]int64 // until when
@@ -96,7 +96,7 @@ func (g *jobGuard) judge(to, verb, path string) (allowed, triesAgain bool) {
 		g.startUp[writeRoute{to, verb, isLogin(path)}] = true
 	}
 	caller := goruntime.GoroutineID()
-	triesAgain = g.isRefused(caller) && (g.onlyTicks[caller] || !goruntime.WorkOffered() && goruntime.Locks() <= g.locks)
+	triesAgain = g.isRefused(caller) && !goruntime.TimerMoved && (g.onlyTicks[caller] || !goruntime.WorkOffered() && goruntime.Locks() <= g.locks)
 	if !g.daily[hostcall.Place(goruntime.Family())] && !triesAgain ||
 		g.startUp[writeRoute{to, verb, false}] || g.startUp[writeRoute{to, verb, true}] && mayRenewLogin(path) || host.MayRepeat(to) {
 		return true, false

@@ -201,6 +201,8 @@ edit_chan() {
 		func noteReceipt(c *hchan, received bool) { if received && c.marks&carries != 0 { getg().holds = true } }
 		var workOffered bool
 		func noteOffer(c *hchan) { if c != nil && c.marks&watched != 0 { workOffered = true } }
+		var timerMoved bool
+		func noteReset(t *timer) { if gp := getg(); t.isChan && t.hchan().marks&lasting != 0 && (gp.ofRequest || gp.holds) { timerMoved = true } }
 		func watchSelectOf(gp *g) {
 			timers := 0
 			for s := gp.waiting; s != nil; s = s.waitlink {
@@ -302,7 +304,7 @@ edit_type() {
 
 # The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
 edit_timers() {
-	change -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
+	change -e 's/^func resetTimer(.*{$/& noteReset(\&t.timer)/' -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
 		-e 's/^func (t \*timer) init(.*{$/& t.labels = getg().labels/' \
 		-e 's/^.f(arg, seq, delay)$/firingLabels = t.labels; &; firingLabels = nil/' "$1"
 	echo 'var firingLabels unsafe.Pointer'

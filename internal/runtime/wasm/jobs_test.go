@@ -98,7 +98,7 @@ func TestDailyJobInASelectThatTriesAgainIsNotRunByANewLife(t *testing.T) {
 
 func TestRefusedLoopStillDoesItsOtherWork(t *testing.T) {
 	for kind, path := range map[string]string{"select that is woken after its tries": "/wake", "select that waits for a timer, until it succeeds": "/wake",
-		"select that another loop wakes": "/want", "select that tries under a lock": "/ledger"} {
+		"select that another loop wakes": "/want", "select that tries under a lock": "/ledger", "select whose timer requests reset": "/want"} {
 		t.Run(kind, func(t *testing.T) {
 			s, posts := withAJobDue(t, kind, false)
 			clone := s.clone(t)

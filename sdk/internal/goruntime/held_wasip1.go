@@ -84,6 +84,11 @@ func WatchSelect(goroutine uint64) {
 // cannot be watched, or a request has sent on a channel that no request made.
 func WorkOffered() bool { return workOffered || watchSelect == nil }
 
+// TimerMoved is set once a request has reset a timer that no request made, and so may have woken its loop.
+//
+//go:linkname TimerMoved runtime.timerMoved
+var TimerMoved bool
+
 //go:linkname locksTaken internal/sync.taken
 var locksTaken int
 

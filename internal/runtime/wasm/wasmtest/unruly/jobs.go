@@ -78,6 +78,22 @@ var guarded = map[string]func(url string){
 			}
 		})
 	},
+	"select whose timer requests reset": func(url string) {
+		call(url + "/due")
+		timer := time.NewTimer(24 * time.Hour)
+		tasks["want"] = func(*http.Request, time.Duration) { isWanted.Store(true); timer.Reset(50 * time.Millisecond) }
+		go func() {
+			for ; ; timer.Reset(24 * time.Hour) {
+				select {
+				case <-wakes:
+				case <-timer.C:
+				}
+				if isWanted.Swap(false) || read(url+"/due") != "" {
+					tryToPost(url, 1)
+				}
+			}
+		}()
+	},
 	"select that is woken after its tries": func(url string) { ifDueOrWoken(url, func() { tryToPost(url, 1) }) },
 
 	"reload that reports before it stores": func(url string) {
