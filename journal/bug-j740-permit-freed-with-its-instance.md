@@ -10,3 +10,7 @@ Under a limit, PostgreSQL gets a server's reset as a clean end, so that its own 
 **Test.** Both cases of `TestPermitIsKeptWhileAHostHoldsTheConnectionOfAnInstanceThatEnded` failed before. No test waits for the hour.
 
 **Cost.** New instances are refused connections while the database holds the old ones, which is what the limit asks for. [J743](bug-j743-restart-forgets-held-connections.md) is what remains.
+
+**Second reading.** A tester reran the first case, which stayed at 4. Four deploys and five rounds of scale-in under a limit left no connection or descriptor behind. The test passed four times on overloaded cores; the hour was only read.
+A statement that sent two notices after its instance had ended was still reset, and lost its place: PostgreSQL had 8 connections under a limit of 2, as before the fix.
+One cost is new: a node that stopped during statements of 25 s kept their places, and the fleet was still refused 40 s after they had ended.

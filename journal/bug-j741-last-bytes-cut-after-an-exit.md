@@ -11,3 +11,7 @@ sends it without the node. It also waits up to 10 s for hosts that are taking it
 **Tests.** `TestWhatAServerWroteOutlastsItsInstance` and `TestWhatAServerWroteOutlastsItsNodesStop` failed before. `TestWhatAStopMustCutIsResetAndLogged` shows the bound.
 
 **Cost.** A stop can take 10 s longer, so the systemd unit allows 75 s in place of 60. An ended instance's network lasts as long as its connections. A node that is killed still loses what it had.
+
+**Second reading.** A tester reran the node's stop, and got all 10,000 lines three times. After an exit and after a stop, 2 MB also reached slow hosts, with and without a limit, and one that had closed its own half.
+A host that stalled for 45 s after an exit was reset, and that was logged; under a limit it got everything. Only read: a stop neither waits for nor logs a host that has taken nothing for a second, once the kernel has all the bytes.
+The tests passed four times on overloaded cores. By its code the first could fail by chance, since its 0.3 s for a write also bound its `connect`.

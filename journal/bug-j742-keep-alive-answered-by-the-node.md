@@ -10,3 +10,7 @@ A keep-alive that is slower than the node's, as libpq's default of two hours is,
 **Test.** `TestServersOwnTimeoutsFindASilentHost` failed before. It also shows that a connection without these options outlasts the silence.
 
 **Cost.** Each look searches the server's descriptors; a connection that lasts under a second has none. An option that is set later applies from the next look. The error is `ECONNRESET` in place of `ETIMEDOUT`.
+
+**Second reading.** A tester reran the price cache, which was stale for 11 s in both. An IPv6 socket's options are copied too, and the test passed five times on overloaded cores. The fix as first made brought two bugs.
+When the time-out ended a blocked write, the relay took the host to have heard, and freed the permit: three cuts of 10 s left PostgreSQL with 21 connections under a limit of 8, where it had kept to 8.
+And libpq's `tcp_user_timeout` alone put two hours in place of the node's keep-alive, so an idle connection to a dead host kept its place beyond the 200 s of the run, where 149 s had found it.
