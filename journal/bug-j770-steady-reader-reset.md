@@ -15,3 +15,5 @@ Found: a reader at a steady 9 KiB a second with a receive buffer of 256 to 600 K
 A node that is stopped also closes on a reader after 35 s. The new test passed three times, and has wide margins.
 
 **Second fix.** The deadline had been kept within 30 s, which is what cut those readers. It no longer is (`TestWhatAReadersKernelTakesAtOnceEarnsItsTime`). So a client that takes a lump and stalls stays for longer, but is shed as before when memory is short. A node that stops still waits only for its `--drain-timeout`.
+
+**Third reading.** On real nodes, fifteen readers at 8.2 to 12 KiB a second all got whole answers, with the receive buffers that had failed. Those at 2 and 4, and one that stalled for 110 s, were dropped; one that stalled for 45 s no longer was. Shedding was only read. The new test passed ten times, and fails without the fix.

@@ -9,3 +9,6 @@
 **Test.** `TestHolderWithoutEtcdStillReplacesALostCopy`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** A site that is cut off for over 10 s makes one more copy of each revision that it stores. That stays while the revision is kept.
+
+**Second reading.** On real nodes a tester killed the other holder, then the node with the unlisted copy, then the holder that lacked etcd. Each time there were two copies again within 30 s, of a revision without traffic. The new test passed 40 times, and fails without the fix.
+Found, in two runs of two: if the disk of the unlisted copy fails, that copy still counts, since [no keeper opens it](bug-j777-copy-on-a-failed-disk.md). It is not replaced, and `status` no longer names the revision as short of copies. A deleted file is replaced.

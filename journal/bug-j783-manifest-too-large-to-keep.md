@@ -9,3 +9,5 @@
 **Test.** `TestManifestThatLaterRevisionsWouldNotFitBesideIsRefused`. The case that first showed it was run again, and its first deploy was refused.
 
 **Cost.** A manifest of up to some 500 KB that was never split or refreshed used to work, and must now be smaller. One that is deployed already stays as it is.
+
+**Second reading.** On real nodes a sample of 257 KiB was refused. One of 255 KiB passed deploys, refreshes and splits with five kept revisions, a rollback, a restart and a delete. Nothing was found. The new test passed 40 times, and fails without the fix.

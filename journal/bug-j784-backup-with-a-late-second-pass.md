@@ -9,3 +9,5 @@
 **Test.** Only the recipe changed, so no test fails without it. `TestBackupHoldsEveryKeptRevision` follows it, and so did the tester's run that passed.
 
 **Cost.** A slow backup may need another pass. Nothing checks that the operator kept to the ten minutes; `status` fails after a restore that lacks a revision.
+
+**Second reading.** A tester only read this one, against every place that removes a stored copy. A listed copy counts as wanted until its revision stops being kept, so it has the full ten minutes. A patch or an unlisted copy may go a minute sooner, and a restore needs neither. Nothing was found.
