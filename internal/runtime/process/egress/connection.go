@@ -19,6 +19,9 @@ const (
 	tlsHandshake             = 0x16 // a client's first byte
 )
 
+// mostDiscarded bounds what PostgreSQL may send to a server that has gone. More is a result that it is still writing, so a reset stops it.
+const mostDiscarded = 64 << 10
+
 // A connection is the server's to the node, and the node's to the real host.
 type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
@@ -105,10 +108,13 @@ type end struct {
 
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
 // and PostgreSQL counts a connection until its statement ends. So under a limit it gets a clean end, which means the same to it.
+// Nor is it reset for the notices that it sends meanwhile.
 func (c *connection) carry(sent, received func([]byte)) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
 	var refused atomic.Bool
+	var discarded int
+	var writeErr error // of the last write to the host
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
 			c.follow(func(d *dialogue) { d.received(data, c.report); c.outcomes.answered(c.target, d) })
@@ -116,6 +122,10 @@ func (c *connection) carry(sent, received func([]byte)) {
 			received(data)
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
+			if inside.soft.Load() && isReset(err) && discarded < mostDiscarded {
+				discarded += len(data)
+				return nil
+			}
 			return err
 		}, func(clean bool) { c.follow(func(d *dialogue) { d.hostEnded(clean, c.report) }) }) {
 			refused.Store(true)
@@ -132,8 +142,8 @@ func (c *connection) carry(sent, received func([]byte)) {
 		})
 		c.follow(func(d *dialogue) { d.sent(data); c.since = time.Now() })
 		sent(data)
-		_, err := outside.Write(data)
-		return err
+		_, writeErr = outside.Write(data)
+		return writeErr
 	}, func(bool) { c.note(func() { c.dialogue.left = true }) }) {
 		refused.Store(true)
 	}
@@ -142,8 +152,14 @@ func (c *connection) carry(sent, received func([]byte)) {
 		reset(inside.TCPConn)
 		reset(outside.TCPConn)
 	}
-	c.unheard = outside.err != nil && outside.err != io.EOF && !errors.Is(outside.err, unix.ECONNRESET)
+	// The kernel reports a time-out to one call alone. A write that found the socket closed says nothing of the host.
+	c.unheard = isUnheard(outside.err) || isUnheard(writeErr) && !errors.Is(writeErr, net.ErrClosed)
 }
+
+func isReset(err error) bool { return errors.Is(err, unix.ECONNRESET) || errors.Is(err, unix.EPIPE) }
+
+// isUnheard reports whether a call failed for a reason that did not come from the peer.
+func isUnheard(err error) bool { return err != nil && err != io.EOF && !isReset(err) }
 
 // pour copies one direction, and reports whether to took all of it. It calls ended
 // before to can know that from has ended.

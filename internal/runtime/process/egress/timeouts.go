@@ -28,14 +28,25 @@ func (t *timeouts) each(f func(level, option int, value *int)) {
 	f(unix.SOL_TCP, unix.TCP_KEEPIDLE, &t.idleSeconds) // last, since it sets the timer by how long the socket has been idle
 }
 
-func (t timeouts) patienceSeconds() int { return t.idleSeconds + t.probes*t.intervalSeconds }
+// patienceSeconds is how long keep-alive takes to find a dead host. With a user time-out the kernel
+// ignores the count of probes, and gives up after the first, once that time-out has passed too.
+func (t timeouts) patienceSeconds() int {
+	if t.userMilliseconds > 0 {
+		return t.idleSeconds + t.intervalSeconds
+	}
+	return t.idleSeconds + t.probes*t.intervalSeconds
+}
 
-// forHost takes a server's. If those would find a dead host later than the node's own, which also free its permit, they are not used.
+// forHost takes a server's. Its keep-alive is used only if it finds a dead host sooner than the node's own, which also frees its permit.
 func (t timeouts) forHost() timeouts {
-	if t.userMilliseconds > 0 || t.keepAlive != 0 && t.patienceSeconds() < ownTimeouts.patienceSeconds() {
+	patience := ownTimeouts.patienceSeconds()
+	if t.keepAlive != 0 && t.patienceSeconds() < patience {
 		return t
 	}
-	return ownTimeouts
+	own := ownTimeouts
+	own.userMilliseconds = t.userMilliseconds
+	own.idleSeconds += patience - own.patienceSeconds() // so that a user time-out does not end an idle connection sooner
+	return own
 }
 
 // copyTimeouts runs until carried is closed.
