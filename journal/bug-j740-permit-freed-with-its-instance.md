@@ -14,3 +14,8 @@ Under a limit, PostgreSQL gets a server's reset as a clean end, so that its own 
 **Second reading.** A tester reran the first case, which stayed at 4. Four deploys and five rounds of scale-in under a limit left no connection or descriptor behind. The test passed four times on overloaded cores; the hour was only read.
 A statement that sent two notices after its instance had ended was still reset, and lost its place: PostgreSQL had 8 connections under a limit of 2, as before the fix.
 One cost is new: a node that stopped during statements of 25 s kept their places, and the fleet was still refused 40 s after they had ended.
+They come back when it restarts, or with `forktree node remove`. To return them at the stop would exceed the limit.
+
+**Second fix.** The relay could not pass the second notice on, and so reset the connection. Under a limit it now discards what PostgreSQL sends to a server that has gone, and waits for its close; the tester's count stays at 2.
+After 64 KiB it still resets the connection, which stops a large result at its next write. `TestPostgresThatWritesToAServerThatHasGoneIsWaitedFor` failed before.
+The cost is that such a statement runs on, with its locks, as a silent one does. On a plain server its third notice would end it.

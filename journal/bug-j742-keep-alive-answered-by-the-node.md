@@ -5,7 +5,7 @@
 **Cause.** A server's probes and bytes are acknowledged by the relay's inner socket. The outer one had Go's defaults.
 
 **Fix.** The relay reads the options of the server's socket, and copies keep-alive and `TCP_USER_TIMEOUT` to the outer one. It looks after 1 s, and then at pauses that grow fourfold up to 5 minutes.
-A keep-alive that is slower than the node's, as libpq's default of two hours is, is not copied unless it comes with a user time-out.
+A keep-alive that is slower than the node's, as libpq's default of two hours is, is not copied.
 
 **Test.** `TestServersOwnTimeoutsFindASilentHost` failed before. It also shows that a connection without these options outlasts the silence.
 
@@ -14,3 +14,9 @@ A keep-alive that is slower than the node's, as libpq's default of two hours is,
 **Second reading.** A tester reran the price cache, which was stale for 11 s in both. An IPv6 socket's options are copied too, and the test passed five times on overloaded cores. The fix as first made brought two bugs.
 When the time-out ended a blocked write, the relay took the host to have heard, and freed the permit: three cuts of 10 s left PostgreSQL with 21 connections under a limit of 8, where it had kept to 8.
 And libpq's `tcp_user_timeout` alone put two hours in place of the node's keep-alive, so an idle connection to a dead host kept its place beyond the 200 s of the run, where 149 s had found it.
+
+**Both regressions are fixed.**
+
+- The kernel reports a time-out to one call alone, and the relay looked only at the read's error. It now looks at the write's too, and the tester's count stays at 8. `TestHostHasNotHeardOfATimeoutThatOnlyAWriteMet` failed before.
+- A user time-out no longer brings the server's slow keep-alive with it, and the dead host was found after 153 s. With a user time-out the kernel gives up after one probe, so that is sent after 135 s in place of 15.
+  `TestUserTimeoutDoesNotPutOffTheNodesProbes` failed before. The cost is that one lost probe ends such an idle connection, and that a user time-out of over 150 s puts the end off until it has passed.
