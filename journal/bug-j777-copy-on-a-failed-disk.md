@@ -13,8 +13,10 @@
 **Second reading.** A tester withdrew both copies by a passing lack of permission, on real nodes, and both came back by themselves. No disk was shut down.
 The look now waits if opening the file does. With one node's opens made to hang (fanotify), it went on serving and its copies were rebuilt elsewhere, but `status` showed it as unreachable and its rights as stranded. The new test passed eight times.
 
-**Second fix.** An open can hang where `stat` does not, and then held up the node's status. Only the copy's keeper opens it now. So a copy that the catalog does not list is found bad only when it is used.
+**Second fix.** An open can hang where `stat` does not, and then held up the node's status. Only the copy's keeper opens it now.
 
 **Third reading.** A tester shut down a holder's file system again, and the copy was made anew. With one node's opens made to hang, `status` answered and a rollback worked. As before either fix, those copies stayed listed, and that node had not stopped 80 s after SIGTERM.
 Found: the unlisted copy of [J782](bug-j782-holder-without-etcd.md) is one that no keeper opens, so it counts on a failed disk.
 The changed test asks less than before, as the fix intends: the keeper's look must find the damage, and a probe need not. It passed ten times, and fails if that look does not open the file.
+
+**Third fix.** The keeper of a copy that is not listed, such as [J782](bug-j782-holder-without-etcd.md)'s, opens it too (`TestUnlistedCopyThatCannotBeOpenedStopsCounting`). The tester's case then held on real nodes.

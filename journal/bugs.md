@@ -283,10 +283,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J700](bug-j700-every-node-named-beside-a-full-minimum.md): a request that named every node failed where `min` was the quota
 - [J701](bug-j701-answer-hidden-by-etcd.md): an error from etcd hid that a silent node had answered
 - [J710](bug-j710-reload-that-reports-first.md): a daily reload that reports before it stores keeps old data (open)
-- [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up failed in clones
-- [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
-- [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
-- [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
 - [J730](bug-j730-bare-http-connection.md): a bare HTTP connection from start-up fails in clones (open)
 - [J740](bug-j740-permit-freed-with-its-instance.md): an instance that ended freed places that its host still counted
 - [J741](bug-j741-last-bytes-cut-after-an-exit.md): what a server wrote before it exited was cut off, with a clean end
@@ -313,6 +309,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J783](bug-j783-manifest-too-large-to-keep.md): a function with a large sample could be published only twice
 - [J784](bug-j784-backup-with-a-late-second-pass.md): a backup by the recipe could lack the main revision
 - [J785](bug-j785-hang-up-before-the-first-reload.md): a request that was hung up on paid the deploy's price
+- [J786](bug-j786-only-three-nearest-sites.md): a gateway knows only the three nearest sites that serve (open)
 - [J800](bug-j800-relay-that-is-cut-from-the-lead.md): a gateway sold nothing if its one link led to a member that was cut from the lead
 - [J801](bug-j801-minimum-waits-for-a-slow-named-node.md): a minimum waited for as long as a named node's image took
 - [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes (open)

@@ -195,3 +195,21 @@ func TestCopyThatCannotBeOpenedStopsCounting(t *testing.T) {
 		t.Errorf("it counts after its check, which gave %v", err)
 	}
 }
+
+func TestUnlistedCopyThatCannotBeOpenedStopsCounting(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, "a1", "a2", "b1")
+	stored, spare := f["a1"].deploy(t).Snapshot, f["a2"]
+	must(t, spare.Store(t.Context(), stored, []string{"a1"}))
+	path := spare.config.Depot.Path(stored.ID())
+	must(t, os.Remove(path))
+	must(t, unix.Mknod(path, unix.S_IFSOCK|0o600, 0))
+	spare.shelf.adopt(stored.ID())
+	spare.run(t)
+	eventually(t, func() error {
+		if spare.HasCopy(stored.ID()) || len(spare.Copies()) > 0 {
+			return errors.New("it still counts")
+		}
+		return nil
+	})
+}

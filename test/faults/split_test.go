@@ -12,6 +12,7 @@ import (
 
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // nineNodes has three sites. The service time is long and spent asleep, so the
@@ -121,6 +122,26 @@ func TestOtherSitesSellThroughANodeThatIsCutFromItsOwn(t *testing.T) {
 	sell(t, tr, 4, 40, tr.Names("s0", "s1")...)
 	heal()
 	awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+}
+
+// Of four sites that serve, one is not among the three nearest.
+func TestGatewaySellsThroughAnySiteThatItAloneReaches(t *testing.T) {
+	bug := testenv.KnownBug(t, "J786")
+	const gateway, patience = "s0-n1", 5 * time.Second
+	tr := start(t, fleet(2, 1, 1, 1, 1), trial.Function{Name: checkout, Quota: 4})
+	sellers := tr.Names("s1", "s2", "s3", "s4")
+	tr.Deploy(checkout, "s0-n0")
+	tr.Scale(trial.Hold(checkout, len(sellers), sellers...))
+	for i, reached := range sellers {
+		awaitReadiness(t, tr, http.StatusOK, tr.Names()...)
+		heal := tr.CutNodesApart([]string{gateway}, slices.Delete(slices.Clone(sellers), i, i+1))
+		time.Sleep(patience)
+		response, _ := clustertest.Get(t, tr.Node(gateway).GatewayURL()+"/readyz")
+		if heal(); response.StatusCode != http.StatusOK {
+			bug.Errorf("%s reaches %s, and its check gives %s", gateway, reached, response.Status)
+			return
+		}
+	}
 }
 
 // The sale needs its own site's room and more, and that site has no copy.

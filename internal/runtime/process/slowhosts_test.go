@@ -20,7 +20,8 @@ func TestWhatAServerWroteOutlastsItsInstance(t *testing.T) {
 	listener, host, port := upstream(t)
 	s := warmUnruly(t, "", host)
 	in := s.clone(s.whole())
-	written := ask(t, in, python(fmt.Sprintf(`conn, answer = socket.create_connection(("localhost", %d), 0.3), 0
+	written := ask(t, in, python(fmt.Sprintf(`conn, answer = socket.create_connection(("localhost", %d), 20), 0
+conn.settimeout(0.3)
 try:
     while True: answer += conn.send(bytes(1 << 16))
 except TimeoutError: conn.close()`, port)))
