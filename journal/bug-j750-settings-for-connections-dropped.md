@@ -26,3 +26,9 @@ The new limits follow a dot in `Forktree-Limits`, so earlier modules work as the
 
 **Cost.** A life whose own transport was not used before the snapshot opens new connections, as a new replica would, and so do the calls that shared them. Idle ones last 90 s, not five minutes. An earlier node fails a call that has the new limits or the mark.
 `Transport.CancelRequest`, and `Request.Cancel` beside a deadline, still cancel nothing: `Client.Timeout` sets that channel too, and each such call would need a goroutine.
+
+**Second reading.** A tester ran this fix and the code before it, with 16 lives on two nodes. The first case now passes, no connection leaked, and earlier modules sold through a rolling upgrade from 0.1. It found four faults, of which the last three are new with the fix.
+Calls made side by side with the marked one overtake it, and reached the old host in 51 of 100 requests. Two transports with an equal `MaxConnsPerHost` share one bound, so a call by one timed out behind those of the other.
+Requests with 120 calls each to five or six hosts failed at 512 connections where they had queued, with a new transport for each request or with `DisableKeepAlives` beside the default.
+A new transport for each request used up the ports to one host in about 28,000 requests, and in one run of two the default transport then failed too.
+The tests that changed are as strict as before. The new ones passed 12 to 60 times each on busy processors.

@@ -10,3 +10,7 @@
 **Tests.** `TestSessionLastsOnlyAsTheProgramOrTheAddressSays`, `TestPoolThatIsResetGetsNewSessions` and `TestLifetimeOfADatabaseOpenedByItsDriversNameHolds`, seen to fail.
 
 **Cost.** The statement that meets an aged session waits for a new one. A session's call has two optional numbers, which an earlier node refuses. A `*sql.DB` or a pool that is opened anew may still get old sessions, within its limits; otherwise clones could share none.
+
+**Second reading.** A tester ran the first case, which now passes, and counters under locks of transactions and of sessions, with 16 lives and lifetimes down to none. No update was lost, `database_connections` held, and limits of minutes replaced no session.
+With `SetMaxIdleConns(0)`, requests fell to a third. It found that `Reset` holds only if the pool has an idle connection: an old session was lent in each new life, in 35 of 37 tries while the connection was acquired, and in 13 of 55 straight after a statement.
+Before the fix it always was. The test of `Reset` waits for the close, and so misses that. The tests that changed are as strict as before, and the new ones passed 12 to 40 times each on busy processors.

@@ -9,3 +9,5 @@
 **Test.** `TestNodeOffersHTTP2OnlyIfTheTransportWould`, seen to fail.
 
 **Cost.** Such transports now use HTTP/1.1, as they do elsewhere.
+
+**Second reading.** A tester read the fix and ran its test 12 times on busy processors, but called no HTTP/2 host from a real node. It found nothing.

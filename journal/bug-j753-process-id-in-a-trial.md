@@ -9,3 +9,5 @@
 **Test.** `TestCallThatNamesItsInstanceIsTheSameInEachRound` has the case, seen to fail.
 
 **Cost.** None.
+
+**Second reading.** A tester read the fix and ran its test 12 times on busy processors, but made no such deploy. It found nothing. The test only gained a case.
