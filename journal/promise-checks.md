@@ -36,9 +36,22 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 97e1421 | `faults`, `external`, one at a time, to try [J670](bug-j670-fenced-after-its-cut-healed.md)'s fix on the seed that showed it | 270602 | 26 to 149, median 73 | held: 114,236 requests, 80 faults, 235 commands. No node was powered off or reached the last second of probes, so this did not exercise the fix |
 | 97e1421 | `faults`, `external`, `skew`, one at a time | 270604 | 24 to 171, median 46 | the judge passed 170,738 requests, 99 faults and 356 commands, but `external` **broke P46,** which it excuses near a cut: a node that had sold 235 times in its last 2 s was powered off 5.2 s into a cut from all other nodes, 2.8 s before that healed. That is [J7](bug-j7-a-node-that-only-buyers-reach.md), which is open. Earlier J670's probes spared the same node as a cut healed |
 | 97e1421 | `faults`, `external`, four at once | 270606, 270608 | 43 to 171, median 138 | held: 218,646 requests, 136 faults, 505 commands. Four nodes were powered off, each dead or frozen for 5 s or more |
+| cf49c94 | all 36, two at a time | 270702 | 13 to 51, median 31 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `faults`, `churn` and `skew` **broke P46,** which it excuses near a cut: nodes that had sold 38, 32 and 279 times in their last 2 s were powered off while cut from their sites (J7, open). P52 and P70 were not exercised; 348,213 requests, 257 faults, 817 commands |
+| cf49c94 | a tester's `deaddisk`, `nofork`, `entrances`, `named`, `bigsample` | 270711 | 21 to 26 | `deaddisk` **broke P4** (J777). The rest held; in these first versions `entrances` had instances on only two nodes, and `bigsample` 400 KB; 33 requests, 4 faults, 27 commands |
+| cf49c94 | a tester's `plain`, `cuts` | 270712, 270713 | 12 to 23, median 18 | `cuts` 270713 **broke P33** in 1 of 18 random partitions (J780). `plain` 270712 was judged to break P2, wrongly: the other site's only node was drained; 7,210 requests, 65 faults, 135 commands |
+| cf49c94 | a tester's `deaddisk`, `noforkbusy`, `deafholder`, `entrances`, `bigsample` | 270714 | 15 to 25, median 17 | **broke P4 and P5** (`deaddisk`), **P4** (`deafholder`, J782), **P33** (`entrances`, J781) and **P69** (`bigsample`, J783). `noforkbusy` held; 5,951 requests, 9 faults, 22 commands |
+| cf49c94 | a tester's `splitsite`, `powerloss` | 270715 | 18 to 35 | `splitsite` **broke P33** (J780). `powerloss` held: all four nodes lost their unsynced writes on ext4, 28 times; 2,659 requests, 114 faults, 30 commands |
+| cf49c94 | `deaddisk`, `deafholder`, `entrances`, `splitsite`, `bigsample`, without their triggers | 270716 | 34 to 36 | held; 135 requests, 10 faults, 24 commands |
+| cf49c94 | `deafholder`, `entrances`, `splitsite`, `bigsample` | 270717 | 23 to 42, median 30 | **broke P4, P33, P33 and P69** again; 895 requests, 10 faults, 17 commands |
+| cf49c94 | `plain`, under load | 270718, 270719 | 13 to 20, median 15 | held; 22,222 requests, 21 faults, 137 commands |
+| cf49c94 | `cuts`, `grey` | 270720, 270721 | 15 to 30, median 20 | `grey` held. `cuts` **broke P33** in 3 of 33 partitions: two have the shape of J780, and one is J800; 28,814 requests, 51 faults, 98 commands |
+| cf49c94 | a tester's `onelink` | 270722, 270723 | 22 to 27 | both **broke P33** (J800); 180 requests, 4 faults, 6 commands |
+| cf49c94 | `onelink`, without its trigger | 270724, 270725 | 27 to 27 | held; 20 requests, 2 faults, 6 commands |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
-A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off.
+A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.
+
+The tester's scenarios at cf49c94 were added to a copy of the checker, with a second judge for P46.
 
 A cluster needs about three cores, and the first run with seed 270601 gave three clusters four, beside builds and the simulator; the checker itself stalled four times. Starvation is taken to be the cause, which the second run fits but does not prove.
 The closed connections that were looked at had been open for 8 to 12 s with no answer. No answer was wrong.
