@@ -51,3 +51,7 @@ then sent nothing. It was not kept, and no other fix is known.
 **Reading of the rule for tokens.** The last rule in `sdk/receipt.go` was only read, and its tests run. Nothing new was found: a list that is wrapped in an object, and has `expires_in`, passes for a token, as any data beside a whole token does.
 
 **Tokens, run.** A cache of a lone token, and one of a price beside a whole token, each gave the deploy's value until its first reload was done (`TestCacheThatLooksLikeATokenGivesNoOldData`, an expected failure). There was no time to try a fix.
+
+**Two more, from a tester of [J785](bug-j785-hang-up-before-the-first-reload.md)'s fix.** A charge that a goroutine of the handler's goroutine made went out at the old price. All of a request's descendants now wait, as its children did; a module from plain `go build` still knows only those.
+That is a case of `TestRequestThatOvertakesTheFirstReloadGetsNoOldData`.
+And a request that sleeps until the reload has ended answers with the old price. Counting every reload since the request began mended that, but failed requests that wait for their own fetch and use its answer (`TestRequestThatWaitsForWhatStartUpReadTooIsAnswered`), so it was undone. It is a case of the first expected failure.

@@ -145,10 +145,13 @@ func (s *startUpReads) staleError() error {
 type freshness struct {
 	ctx      context.Context
 	earlier  uint64 // no goroutine up to this one is the request's
+	descent  uint64 // of the request's goroutines
 	isSample func() bool
 	wrote    bool
 	stale    error
 }
+
+func (f *freshness) isParentOf(descent uint64) bool { return descent != 0 && descent == f.descent }
 
 // watchData needs a caller that is pinned. It returns nil if the life has none of the snapshot's reads left.
 func watchData(ctx context.Context, request []byte) *freshness {
@@ -167,6 +170,10 @@ func watchData(ctx context.Context, request []byte) *freshness {
 func (s *server) handleFreshly(request []byte) {
 	const mostRuns = 4 // each may find one more cache
 	for run := 1; ; run++ {
+		if f := s.data; f != nil {
+			*goruntime.Descent()++
+			f.descent = *goruntime.Descent()
+		}
 		s.buffer = handle(s.ctx, s.cancel, function.handler, request, s.buffer[:0])
 		err := s.checkData(false)
 		if err == nil {
@@ -196,7 +203,7 @@ func (s *server) checkData(writes bool) error {
 	}
 	news, ended := startUp.news, startUp.ended
 	host.Yield() // a goroutine that the handler has started gets as far as its call
-	if !inHandler && (s.data != f || goruntime.GoroutineID() <= f.earlier || creator() != s.goroutine) {
+	if !inHandler && (s.data != f || goruntime.GoroutineID() <= f.earlier || !f.isParentOf(*goruntime.Descent()) && creator() != s.goroutine) {
 		return nil // it does another's work
 	}
 	startUp.await(f.ctx, ended)

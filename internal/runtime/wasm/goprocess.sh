@@ -173,7 +173,7 @@ edit_transport() {
 # A value that a request sends on a channel is followed until it may have left the program. The
 # goroutine that receives it holds it until it calls, sends, wakes or starts another, unlocks, or prints.
 # The SDK can also watch the channels of a goroutine's select, to learn when it may have other work.
-edit_runtime2() { change -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds, forwards bool/' "$1"; }
+edit_runtime2() { change -e 's/^.valgrindStackID uintptr$/&; ofRequest, holds, forwards bool; descent uint64/' "$1"; }
 
 edit_chan() {
 	change -e 's/^.elemsize uint16$/&; marks uint8/' \
@@ -216,9 +216,11 @@ edit_chan() {
 		var notePassedOn func()
 		var markRequest func(bool) bool
 		var watchSelect func(uint64)
+		var descent func() *uint64
 		var heldValues func(func(uint64, uintptr, bool)) int
 		func init() {
 			notePassedOn = passOn
+			descent = func() *uint64 { return &getg().descent }
 			watchSelect = func(id uint64) { forEachGRace(func(gp *g) { if gp.goid == id { watchSelectOf(gp) } }) }
 			markRequest = func(is bool) (was bool) { gp := getg(); was, gp.ofRequest = gp.ofRequest, is; return was }
 			heldValues = func(holder func(uint64, uintptr, bool)) (queued int) {
@@ -238,7 +240,7 @@ edit_select() {
 edit_proc() {
 	change -e 's/^func goready(.*{$/& passOn()/' \
 		-e 's/^func os_beforeExit(.*{$/& if noteExit != nil { noteExit(); Goexit() }/' \
-		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
+		-e 's/^.newg.parentGoid = callergp.goid$/&; newg.descent = callergp.descent; newg.ofRequest, newg.holds, newg.forwards, callergp.holds, newg.labels = callergp.ofRequest, false, false, false, firingLabels/' "$1"
 }
 
 # Pages that the collector has freed go back to the host, as they do to an operating system. Go clears them before their next use.

@@ -56,7 +56,7 @@ func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
 				t.Errorf("before the change the price was %q", got)
 			}
 			price.Store(200)
-			for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1", "/quote?reload=1&pay=aside"} {
+			for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1", "/quote?reload=1&pay=aside", "/quote?reload=1&pay=nested"} {
 				clone := s.clone(t)
 				if response, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrBadResponse) || paid.Load() {
 					t.Errorf("%s: got %q and %v; paid: %v", uri, response.Body, err, paid.Load())
@@ -171,7 +171,7 @@ func TestReloadThatWaitsFirstOrFollowsAWriteGivesNoOldData(t *testing.T) {
 	bug := testenv.KnownBug(t, "J61")
 	s, price, _ := cachedPrice(t, "cache")
 	price.Store(200)
-	for _, uri := range []string{"/quote?reload=later", "/quote?reserve=write&reload=1"} {
+	for _, uri := range []string{"/quote?reload=later", "/quote?reserve=write&reload=1", "/quote?reload=1&pay=rested"} {
 		if response, _ := wasmtest.Get(s.clone(t), uri); string(response.Body) == "100" {
 			bug.Errorf("%s: a new life quoted the deploy's price", uri)
 		}

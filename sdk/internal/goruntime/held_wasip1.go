@@ -16,6 +16,17 @@ var heldValues func(holder func(goroutine uint64, entry uintptr, forwards bool))
 // MarkRequest says whether the caller, and the goroutines that it will start, work for a request.
 func MarkRequest(is bool) (was bool) { return markRequest != nil && markRequest(is) }
 
+//go:linkname descent runtime.descent
+var descent func() *uint64
+
+// Descent is a number of the caller's, which the goroutines that it starts inherit. It does not last in a module from plain go build.
+func Descent() *uint64 {
+	if descent == nil {
+		return new(uint64)
+	}
+	return descent()
+}
+
 // PassOn says that what the caller has received may now leave the program.
 func PassOn() {
 	if notePassedOn != nil {

@@ -60,7 +60,8 @@ func textOf(response *http.Response, err error) string {
 	return string(body)
 }
 
-// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1, aside or later.
+// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
+// With ?pay=rested it only sleeps.
 // With ?live=1 it fetches the price beside another call, and waits for both.
 func quote(w http.ResponseWriter, r *http.Request) {
 	url := os.Getenv("URL")
@@ -92,6 +93,10 @@ func quote(w http.ResponseWriter, r *http.Request) {
 	case "later":
 		to := r.FormValue("to")
 		time.AfterFunc(time.Second, func() { post(to + "?buyers=" + quoted) })
+	case "nested":
+		steps.Go(func() { steps.Go(func() { post(url + "/pay?price=" + quoted) }) })
+	case "rested":
+		time.Sleep(time.Second)
 	case "aside":
 		steps.Go(func() { post(url + "/pay?price=" + quoted) })
 	}
