@@ -11,7 +11,8 @@
 | `DisableKeepAlives`, `Close`, a negative number of idle connections | the call has a connection of its own |
 | `MaxIdleConns`, `MaxIdleConnsPerHost` | bound the tries on kept connections; the last is on a new one |
 | no `GetBody` | the body is sent once |
-| `IdleConnTimeout`, `MaxConnsPerHost`, `MaxResponseHeaderBytes`, `Protocols`, `TLSNextProto`, `ForceAttemptHTTP2` | go to the node's transport |
+| `IdleConnTimeout`, `MaxResponseHeaderBytes`, `Protocols`, `TLSNextProto`, `ForceAttemptHTTP2` | go to the node's transport |
+| `MaxConnsPerHost` | the SDK makes calls wait, unless the host may choose HTTP/2 ([J820](bug-j820-bound-on-connections-with-http2.md)) |
 | `CloseIdleConnections`, a new transport | the next call replaces the node's transport |
 | `URL.RawQuery`, `Cancel` | are honoured; an `Opaque` that names another host fails the call |
 | dialers, proxies and their hooks, certificates, trailers | failed the call already |
@@ -32,3 +33,20 @@ Calls made side by side with the marked one overtake it, and reached the old hos
 Requests with 120 calls each to five or six hosts failed at 512 connections where they had queued, with a new transport for each request or with `DisableKeepAlives` beside the default.
 A new transport for each request used up the ports to one host in about 28,000 requests, and in one run of two the default transport then failed too.
 The tests that changed are as strict as before. The new ones passed 12 to 60 times each on busy processors.
+
+## After the second reading
+
+All four are fixed, and the tester's cases pass. Each test was seen to fail.
+
+- **Two transports shared one bound, which was new.** With `MaxConnsPerHost` of 2 on each, a payment timed out behind the other client's two reports. The node has one transport for equal settings, and for all instances.
+  It no longer hears of the bound. The SDK keeps it for each transport and host, and the wait is no part of `ResponseHeaderTimeout`. `TestTransportsWithEqualBoundsDoNotWaitForEachOther`.
+- **Calls side by side overtook the mark.** After `CloseIdleConnections`, one of four calls reached the old host in 51 of 100 requests. Only the first has the mark, and the node gave each a goroutine before it looked.
+  It now acts on the mark as it reads the call. `TestNoCallSideBySideUsesAConnectionFromBeforeCloseIdleConnections`.
+- **Wide bursts failed at the release's 512 connections, which was new** for as few as four hosts: replaced transports and single-use connections each have their own 64 for a host.
+  A connection now waits for room as long as its call lasts, and idle ones are closed meanwhile. It looks every 20 ms, so those that wait are served in no order. `TestConnectionOverTheBoundWaitsForRoom`.
+- **A new transport for each request used up the node's ports, which was new.** After 28,000 requests within a minute every call to that host failed, since each closed connection held its port in `TIME_WAIT`.
+  A transport that is replaced within a second of being made now closes its idle connections with a reset, which a host may log. `TestConnectionsThatAreReplacedAtOnceHoldNoPort`.
+
+**What remains.** Such a function still opens a connection for each request, as it would anywhere, and so do its other transports with the same settings.
+A connection with `DisableKeepAlives` is closed plainly and holds its port for a minute, so about 470 such calls a second to one address are a node's limit, as they are any machine's.
+Under HTTP/2, calls with `DisableKeepAlives` used to share a connection, and now have one each. More than 512 of them at once on one node failed; the rest now wait, and fail only if their own time runs out.

@@ -14,3 +14,8 @@
 **Second reading.** A tester ran the first case, which now passes, and counters under locks of transactions and of sessions, with 16 lives and lifetimes down to none. No update was lost, `database_connections` held, and limits of minutes replaced no session.
 With `SetMaxIdleConns(0)`, requests fell to a third. It found that `Reset` holds only if the pool has an idle connection: an old session was lent in each new life, in 35 of 37 tries while the connection was acquired, and in 13 of 55 straight after a statement.
 Before the fix it always was. The test of `Reset` waits for the close, and so misses that. The tests that changed are as strict as before, and the new ones passed 12 to 40 times each on busy processors.
+
+**Fixed since.** The SDK heard of `Reset` only when the pool closed an idle connection, which it does in a goroutine.
+Each loan now reads the pool's count of resets, by reflection. `TestResetHoldsThoughThePoolHasNoIdleConnection`, seen to fail. A `Reset` at start-up that no statement follows makes each life replace the sessions that it meets, once.
+
+The same tester's finds in HTTP calls are on [J750's page](bug-j750-settings-for-connections-dropped.md), among them that only 512 `DisableKeepAlives` calls run at once on one node, under HTTP/2 too, and the rest wait. Sessions do not count towards those 512.

@@ -91,9 +91,6 @@ func limitsOf(t *http.Transport, r *http.Request) string {
 	if t.IdleConnTimeout > 0 && t.IdleConnTimeout < nodesIdleTime {
 		limits.IdleTenths = uint16(max(t.IdleConnTimeout/(time.Second/10), 1))
 	}
-	if t.MaxConnsPerHost > 0 && t.MaxConnsPerHost < nodesConnections {
-		limits.Connections = uint16(t.MaxConnsPerHost)
-	}
 	if t.MaxResponseHeaderBytes > 0 && t.MaxResponseHeaderBytes <= math.MaxUint16 {
 		limits.HeaderBytes = uint16(t.MaxResponseHeaderBytes)
 	}

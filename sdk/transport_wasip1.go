@@ -72,11 +72,6 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		header.Set(abi.LimitsHeader, limits)
 	}
 	ctx := r.Context()
-	if limit := t.settings.ResponseHeaderTimeout; limit > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, limit)
-		defer cancel()
-	}
 	if _, timed := r.Context().Deadline(); r.Cancel != nil && !timed { // Client.Timeout sets both
 		var cancel context.CancelCauseFunc
 		ctx, cancel = context.WithCancelCause(ctx)
@@ -123,6 +118,16 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		return nil, callError(err.Error())
 	}
 	host.Announce(host.HTTP, payload)
+	release, err := awaitConnection(ctx, t.settings, r)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	if limit := t.settings.ResponseHeaderTimeout; limit > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, limit)
+		defer cancel()
+	}
 	renew, undo := beginUse(t.settings)
 	if renew {
 		payload = append([]byte(abi.RenewMark), payload...)

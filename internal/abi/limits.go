@@ -21,7 +21,6 @@ type Limits struct {
 
 	Protocols   uint16 // a sum of HTTP1, HTTP2 and UnencryptedHTTP2
 	IdleTenths  uint16 // of a second
-	Connections uint16 // to one host
 	HeaderBytes uint16 // of a response
 
 	// These are about one call, and not about the connections that it shares.
@@ -44,7 +43,7 @@ const (
 )
 
 func (l *Limits) later() []*uint16 {
-	return []*uint16{&l.Protocols, &l.IdleTenths, &l.Connections, &l.HeaderBytes, &l.Flags, &l.Resends}
+	return []*uint16{&l.Protocols, &l.IdleTenths, &l.HeaderBytes, &l.Flags, &l.Resends}
 }
 
 // String is the header's value: 16-bit numbers in hexadecimal, with the number of cipher suites before the lists.

@@ -30,8 +30,6 @@ type Rules struct {
 	MaxBodyBytes int64
 	// Hold, if set, is told of a response's body as it arrives, and may end the call.
 	Hold func(bytes int) error
-	// Renew says that the call came with abi.RenewMark.
-	Renew bool
 }
 
 type heldReader struct {
@@ -51,7 +49,7 @@ func (r heldReader) Read(into []byte) (int, error) {
 // returns as soon as ctx ends. It follows no redirect: a guest that wants to must
 // ask again, and be checked again.
 func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, error) {
-	req, err := rules.prepare(ctx, request)
+	req, err := rules.prepare(context.WithValue(ctx, callEnded{}, ctx.Done()), request)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +64,7 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 		asked, _ := abi.ParseRequest(request)
 		_, req.URL.RawQuery, _ = strings.Cut(asked.URI, "?")
 	}
-	transport, release, err := p.acquire(rules.Owner, limits, rules.Renew)
+	transport, release, err := p.acquire(rules.Owner, limits)
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +89,22 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 		resp.Header.Set(abi.UncompressedHeader, "1")
 	}
 	return abi.AppendResponse(nil, resp.StatusCode, resp.Header, body), nil
+}
+
+// Renew acts on abi.RenewMark. It does not block, so that it can be called before any later call begins.
+func (p *Pool) Renew(owner string, request []byte) {
+	asked, err := abi.ParseRequest(request)
+	limits, ok := abi.ParseLimits(headerOf(asked.Header).Get(abi.LimitsHeader))
+	if err != nil || !ok { // Do refuses it
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if o := p.owners[owner]; o != nil {
+		if t, found := o.transports.Load(keyOf(limits)); found {
+			t.(*transport).due = true
+		}
+	}
 }
 
 // prepare checks a request, and returns it as it is to be sent.

@@ -37,7 +37,9 @@ type Pool struct {
 // one request for the next, or tie a login to the connection.
 type owner struct {
 	transports  sync.Map // by their limits
+	retired     sync.Map // its keys are the replaced transports that still have calls
 	connections atomic.Int32
+	swept       atomic.Pointer[time.Time] // when idle connections were last closed for room
 
 	// The pool's lock guards these.
 	calls    int // in flight
@@ -60,15 +62,18 @@ func (p *Pool) Close() {
 // A transport has an owner's connections that keep to one set of limits.
 type transport struct {
 	kept, singleUse *http.Transport
+	made            time.Time
+	abrupt          atomic.Bool // its connections are closed with a reset
 
 	// The pool's lock guards these.
 	calls   int  // in flight
 	due     bool // to be replaced once there is room
 	retired bool // another has taken its place
+	brief   bool // and did so within a second
 }
 
 // acquire returns an owner's transport for one call.
-func (p *Pool) acquire(name string, limits abi.Limits, renew bool) (t *transport, release func(), err error) {
+func (p *Pool) acquire(name string, limits abi.Limits) (t *transport, release func(), err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	o := p.owners[name]
@@ -81,7 +86,7 @@ func (p *Pool) acquire(name string, limits abi.Limits, renew bool) (t *transport
 		o = &owner{}
 		p.owners[name] = o
 	}
-	if t, err = o.transportFor(limits, renew); err != nil {
+	if t, err = o.transportFor(limits); err != nil {
 		return nil, nil, err
 	}
 	o.calls++
@@ -93,23 +98,32 @@ func (p *Pool) acquire(name string, limits abi.Limits, renew bool) (t *transport
 		if t.calls--; t.retired {
 			o.draining--
 		}
-		t.closeIfDone()
+		o.closeIfDone(t)
 	}, nil
 }
 
 // closeIfDone waits for the last call, since net/http can fail one whose connection it has just taken
 // for idle. Closing a TLS connection can block.
-func (t *transport) closeIfDone() {
+func (o *owner) closeIfDone(t *transport) {
 	if t.retired && t.calls == 0 {
+		o.retired.Delete(t)
+		// A port is held for a minute after a plain close, so a function that makes a transport
+		// for each request would use up the node's. Nothing is left to send.
+		t.abrupt.Store(t.brief)
 		go t.kept.CloseIdleConnections()
 		time.AfterFunc(time.Second, t.kept.CloseIdleConnections) // an HTTP/2 stream can outlast its call
 	}
 }
 
-// transportFor needs the pool's lock.
-func (o *owner) transportFor(limits abi.Limits, renew bool) (*transport, error) {
+// keyOf leaves out what is about one call.
+func keyOf(limits abi.Limits) string {
 	limits.Flags, limits.Resends = 0, 0
-	key := limits.String()
+	return limits.String()
+}
+
+// transportFor needs the pool's lock.
+func (o *owner) transportFor(limits abi.Limits) (*transport, error) {
+	key := keyOf(limits)
 	stored, found := o.transports.Load(key)
 	t, _ := stored.(*transport)
 	switch {
@@ -117,18 +131,19 @@ func (o *owner) transportFor(limits abi.Limits, renew bool) (*transport, error) 
 		return nil, fmt.Errorf("the function already has transports with %d sets of limits and TLS settings; share one", transportsPerOwner)
 	case !found:
 		o.kinds++
-	case !renew && !t.due:
+	case !t.due:
 		return t, nil
 	case o.draining >= connectionsPerOwner/4 || o.draining > 0 && o.connections.Load() >= connectionsPerOwner/2:
 		// Each transport has its own bound for a host, so with one more, calls could fail that now queue.
-		t.due = true
 		return t, nil
 	default:
-		t.retired = true
+		t.retired, t.brief = true, time.Since(t.made) < time.Second
 		o.draining += t.calls
-		t.closeIfDone()
+		o.retired.Store(t, nil)
+		o.closeIfDone(t)
 	}
-	t = &transport{kept: o.newTransport(limits), singleUse: o.newTransport(limits)}
+	t = &transport{made: time.Now()}
+	t.kept, t.singleUse = o.newTransport(limits, &t.abrupt), o.newTransport(limits, nil)
 	t.kept.Proxy, t.singleUse.DisableKeepAlives = countTry, true
 	o.transports.Store(key, t)
 	return t, nil
@@ -169,9 +184,12 @@ func (o *owner) closeIdleConnections() {
 	for _, t := range o.transports.Range {
 		t.(*transport).kept.CloseIdleConnections()
 	}
+	for t := range o.retired.Range {
+		t.(*transport).kept.CloseIdleConnections()
+	}
 }
 
-func (o *owner) newTransport(limits abi.Limits) *http.Transport {
+func (o *owner) newTransport(limits abi.Limits, abrupt *atomic.Bool) *http.Transport {
 	within := func(millis uint16) time.Duration {
 		return min(cmp.Or(time.Duration(millis)*time.Millisecond, patience), patience)
 	}
@@ -187,14 +205,18 @@ func (o *owner) newTransport(limits abi.Limits) *http.Transport {
 	protocols.SetUnencryptedHTTP2(wanted&abi.UnencryptedHTTP2 != 0)
 	return &http.Transport{
 		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
-			return o.dial(ctx, network, address, within(limits.DialMillis))
+			conn, err := o.dial(ctx, network, address, within(limits.DialMillis))
+			if err == nil {
+				conn.(*countedConn).abrupt = abrupt
+			}
+			return conn, err
 		},
 		TLSClientConfig:        config,
 		TLSHandshakeTimeout:    within(limits.HandshakeMillis),
 		ExpectContinueTimeout:  time.Second,
 		Protocols:              &protocols,
 		HTTP2:                  &http.HTTP2Config{SendPingTimeout: 30 * time.Second}, // one dead connection would take every call
-		MaxConnsPerHost:        min(cmp.Or(int(limits.Connections), connectionsPerHost), connectionsPerHost),
+		MaxConnsPerHost:        connectionsPerHost,
 		MaxIdleConnsPerHost:    connectionsPerHost,
 		MaxIdleConns:           connectionsPerOwner / 2,
 		IdleConnTimeout:        min(cmp.Or(time.Duration(limits.IdleTenths)*time.Second/10, idleTime), idleTime),
@@ -202,27 +224,68 @@ func (o *owner) newTransport(limits abi.Limits) *http.Transport {
 	}
 }
 
-func (o *owner) dial(ctx context.Context, network, address string, limit time.Duration) (net.Conn, error) {
-	release := sync.OnceFunc(func() { o.connections.Add(-1) })
-	if o.connections.Add(1) > connectionsPerOwner {
-		release()
-		o.closeIdleConnections() // so that a later call finds room
-		return nil, fmt.Errorf("the function already has %d connections from this node; call fewer hosts at once", connectionsPerOwner)
+// takeRoom counts one more connection, unless that is over the bound.
+func (o *owner) takeRoom() bool {
+	for {
+		n := o.connections.Load()
+		if n >= connectionsPerOwner {
+			return false
+		}
+		if o.connections.CompareAndSwap(n, n+1) {
+			return true
+		}
 	}
+}
+
+// callEnded is the key to a call's Done channel. A dial has its call's values, but does not end with it.
+type callEnded struct{}
+
+// awaitRoom lets a dial queue for as long as its call lasts. Replaced transports and single-use connections
+// have bounds of their own for a host, so together they can reach the owner's with only a few hosts.
+func (o *owner) awaitRoom(ctx context.Context) bool {
+	const pause, betweenSweeps = 20 * time.Millisecond, 250 * time.Millisecond
+	ended, _ := ctx.Value(callEnded{}).(<-chan struct{})
+	for ended != nil {
+		if last := o.swept.Load(); (last == nil || time.Since(*last) > betweenSweeps) && o.swept.CompareAndSwap(last, new(time.Now())) {
+			o.closeIdleConnections()
+		}
+		select {
+		case <-ended:
+			return false
+		case <-ctx.Done():
+			return false
+		case <-time.After(pause):
+		}
+		if o.takeRoom() {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *owner) dial(ctx context.Context, network, address string, limit time.Duration) (net.Conn, error) {
+	if !o.takeRoom() && !o.awaitRoom(ctx) {
+		return nil, fmt.Errorf("the function already has %d connections from this node; make fewer calls at once", connectionsPerOwner)
+	}
+	release := sync.OnceFunc(func() { o.connections.Add(-1) })
 	conn, err := (&net.Dialer{Timeout: limit}).DialContext(ctx, network, address)
 	if err != nil {
 		release()
 		return nil, err
 	}
-	return &countedConn{conn, release}, nil
+	return &countedConn{Conn: conn, release: release}, nil
 }
 
 type countedConn struct {
 	net.Conn
 	release func()
+	abrupt  *atomic.Bool // may be nil
 }
 
 func (c *countedConn) Close() error {
 	defer c.release()
+	if tcp, ok := c.Conn.(*net.TCPConn); ok && c.abrupt != nil && c.abrupt.Load() {
+		_ = tcp.SetLinger(0) // it fails only if the connection is closed
+	}
 	return c.Conn.Close()
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -227,16 +229,76 @@ func TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen(t *testing.T) {
 		time.Sleep(20 * time.Millisecond)
 		w.WriteHeader(http.StatusNoContent)
 	})
-	u.rules.Renew = true
+	do := func(method, body string) {
+		u.pool.Renew("", abi.AppendRequest(nil, method, u.url("/"), "", nil, nil))
+		u.do(method, u.url("/"), "", nil, body)
+	}
 	var calls sync.WaitGroup
 	for range 2 * connectionsPerOwner {
-		calls.Go(func() { u.do("POST", u.url("/"), "", nil, "seat") })
+		calls.Go(func() { do("POST", "seat") })
 	}
 	calls.Wait()
-	u.do("GET", u.url("/"), "", nil, "")
+	do("GET", "")
 	for began, o := time.Now(), u.pool.owners[""]; o.connections.Load() > 1; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
 			t.Fatalf("%d connections are still open", o.connections.Load())
 		}
+	}
+}
+
+func TestConnectionOverTheBoundWaitsForRoom(t *testing.T) {
+	u := serveHTTP(t, func(http.ResponseWriter, *http.Request) {})
+	o := &owner{}
+	u.pool.owners[""] = o
+	o.connections.Store(connectionsPerOwner)
+	request := abi.AppendRequest(nil, "GET", u.url("/"), "", nil, nil)
+	short, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	if _, err := u.pool.Do(short, u.rules, request); err == nil {
+		t.Error("a call was made over the bound")
+	}
+	time.AfterFunc(100*time.Millisecond, func() { o.connections.Add(-1) })
+	if _, err := u.pool.Do(t.Context(), u.rules, request); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestConnectionsThatAreReplacedAtOnceHoldNoPort(t *testing.T) {
+	const calls = 20
+	ended := make(chan error, calls)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				http.ReadRequest(bufio.NewReader(conn))
+				io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+				_, err := conn.Read(make([]byte, 1))
+				ended <- err
+			}()
+		}
+	}()
+	pool, address := NewPool(), listener.Addr().String()
+	defer pool.Close()
+	request := abi.AppendRequest(nil, "GET", "http://"+address, "", nil, nil)
+	for range calls {
+		pool.Renew("", request)
+		if _, err := pool.Do(t.Context(), Rules{AllowHosts: []string{address}}, request); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// A reset leaves no TIME_WAIT. A busy machine can make a few outlast their second.
+	resets := 0
+	for range calls - 1 {
+		if errors.Is(<-ended, syscall.ECONNRESET) {
+			resets++
+		}
+	}
+	if resets < calls/2 {
+		t.Errorf("%d of %d connections were closed with a reset", resets, calls-1)
 	}
 }

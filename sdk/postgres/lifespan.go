@@ -42,10 +42,15 @@ func lifespanOfDB(db *sql.DB) lifespan {
 	}
 }
 
-// lifespanOfPool also has config note when the pool gives up a sound connection, as Reset does.
-// No session from before then is borrowed again.
-func lifespanOfPool(config *pgxpool.Config) lifespan {
+// lifespanOfPool also notes when the pool is reset or gives up a sound connection. No session from before then
+// is borrowed again. Give watch the pool before its first use: Reset calls no hook unless a connection is idle.
+func lifespanOfPool(config *pgxpool.Config) (_ lifespan, watch func(*pgxpool.Pool)) {
 	var reset atomic.Pointer[time.Time]
+	var resets reflect.Value
+	var seen atomic.Int64
+	watch = func(pool *pgxpool.Pool) {
+		resets = reflect.ValueOf(pool).Elem().FieldByName("p").Elem().FieldByName("resetCount")
+	}
 	maxAge, maxIdle, own := config.MaxConnLifetime, config.MaxConnIdleTime, config.BeforeClose
 	config.BeforeClose = func(conn *pgx.Conn) {
 		if !conn.IsClosed() && !conn.PgConn().IsBusy() && conn.PgConn().TxStatus() == 'I' && socketOf(conn).isSound() {
@@ -56,9 +61,13 @@ func lifespanOfPool(config *pgxpool.Config) lifespan {
 		}
 	}
 	return func() (age, idle time.Duration) {
+		if resets.CanInt() && resets.Int() != seen.Load() {
+			reset.Store(new(time.Now()))
+			seen.Store(resets.Int())
+		}
 		if at := reset.Load(); at != nil {
 			return min(cmp.Or(max(maxAge, 0), time.Hour), max(time.Since(*at), 1)), maxIdle
 		}
 		return maxAge, maxIdle
-	}
+	}, watch
 }

@@ -75,3 +75,25 @@ func TestPoolThatIsResetGetsNewSessions(t *testing.T) {
 		t.Error("the session outlasted Reset")
 	}
 }
+
+func TestResetHoldsThoughThePoolHasNoIdleConnection(t *testing.T) {
+	for _, state := range []string{"empty", "acquired"} {
+		t.Run(state, func(t *testing.T) {
+			l := newNode(t, 2).start("r", false)
+			pool, err := OpenPool(l.name)
+			must(t, err)
+			defer pool.Close()
+			before, after := ask(t, l, "SELECT pg_backend_pid()::text"), ""
+			if state == "acquired" {
+				conn, err := pool.Acquire(t.Context())
+				must(t, err)
+				defer conn.Release()
+			}
+			time.Sleep(5 * time.Millisecond) // ages are in milliseconds
+			pool.Reset()
+			if must(t, pool.QueryRow(t.Context(), "SELECT pg_backend_pid()::text").Scan(&after)); after == before {
+				t.Error("the session outlasted Reset")
+			}
+		})
+	}
+}

@@ -57,7 +57,7 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	for _, option := range options {
 		option(config)
 	}
-	span := lifespanOfPool(config)
+	span, watch := lifespanOfPool(config)
 	if err := connectToNode(config.ConnConfig, database, span); err != nil {
 		return nil, err
 	}
@@ -95,7 +95,11 @@ func OpenPool(database string, options ...func(*pgxpool.Config)) (*pgxpool.Pool,
 	config.AfterRelease = func(conn *pgx.Conn) bool {
 		return (own.AfterRelease == nil || own.AfterRelease(conn)) && giveBack(conn)
 	}
-	return pgxpool.NewWithConfig(context.Background(), config)
+	pool, err := pgxpool.NewWithConfig(context.Background(), config)
+	if err == nil {
+		watch(pool)
+	}
+	return pool, err
 }
 
 // noAddress keeps pgx from looking for files and certificates.

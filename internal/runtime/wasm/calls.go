@@ -158,11 +158,15 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 			break
 		}
 		payload := message[wire.CallIDBytes+wire.TimeoutBytes:]
+		if request, marked := bytes.CutPrefix(payload, []byte(abi.RenewMark)); marked && kind == wire.HTTP {
+			payload = request
+			in.outbound.Renew(current.rules.Owner, request) // here, or the goroutines of later calls could overtake it
+		}
 		hold, release := in.calls.account(&in.fn)
 		// A session's calls are small, and one that failed here would leave its loan in doubt.
 		if kind == wire.HTTP || len(payload) > 2*abi.MaxSessionBytes {
 			if err := hold(len(payload)); err != nil {
-				current.noteOutcome(kind, bytes.TrimPrefix(payload, []byte(abi.RenewMark)), nil, err)
+				current.noteOutcome(kind, payload, nil, err)
 				go func() {
 					defer cancel()
 					in.calls.reply(id, nil, err)

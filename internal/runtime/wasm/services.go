@@ -1,7 +1,6 @@
 package wasm
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -70,10 +69,6 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	if kind == wire.Secret {
 		return l.in.lookUpSecret(string(payload))
 	}
-	renew := false
-	if kind == wire.HTTP {
-		payload, renew = bytes.CutPrefix(payload, []byte(abi.RenewMark))
-	}
 	switch t := l.in.transcript; {
 	case kind == wire.Seed:
 		if t.noteSeed(payload) {
@@ -104,7 +99,7 @@ func (l *life) call(ctx context.Context, kind wire.Kind, payload []byte, hold fu
 	switch {
 	case kind == wire.HTTP:
 		rules := l.rules
-		rules.Hold, rules.Renew = hold, renew
+		rules.Hold = hold
 		answer, err = l.in.outbound.Do(ctx, rules, payload)
 	case l.database == nil:
 		err = errors.New("this node has no databases")

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 func TestNodeConnectsWithinATransportsLimits(t *testing.T) {
@@ -54,11 +56,14 @@ type provider struct {
 	*httptest.Server
 	acts, opened, closed atomic.Int32
 	together             sync.WaitGroup
+	pair                 chan struct{}
+	alone                atomic.Bool // a call met no other at /pair
+	noted                sync.Map    // the addresses of calls to /noted
 	ask                  func(kind, twist, path string) string
 }
 
 func newProvider(t *testing.T) *provider {
-	p := &provider{}
+	p := &provider{pair: make(chan struct{})}
 	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch io.Copy(io.Discard, r.Body); r.URL.Path {
 		case "/dies":
@@ -67,6 +72,16 @@ func newProvider(t *testing.T) *provider {
 		case "/wide/together":
 			p.together.Done()
 			p.together.Wait()
+		case "/pair/together":
+			select {
+			case p.pair <- struct{}{}:
+			case <-p.pair:
+			case <-r.Context().Done():
+			case <-time.After(3 * time.Second):
+				p.alone.Store(true)
+			}
+		case "/noted/together":
+			p.noted.Store(r.RemoteAddr, true)
 		case "/query":
 			fmt.Fprint(w, r.URL.RawQuery, " ")
 		case "/silent":
@@ -132,6 +147,52 @@ func TestConnectionLastsOnlyAsItsTransportSays(t *testing.T) {
 	}{{"default", "", true}, {"bare", "", true}, {"once", "", false}, {"default", "close", false}, {"default", "close idle", false}, {"bare", "close idle", false}, {"bare", "new", false}} {
 		if first, second := p.ask(c.kind, c.twist, "/"), p.ask(c.kind, c.twist, "/"); (first == second) != c.kept {
 			t.Errorf("%+v: two calls came from %s and %s", c, first, second)
+		}
+	}
+}
+
+func TestTransportsWithEqualBoundsDoNotWaitForEachOther(t *testing.T) {
+	p := newProvider(t)
+	if p.ask("narrow", "beside its twin", "/pair"); p.alone.Load() {
+		t.Error("one transport's call waited for the other's")
+	}
+}
+
+func TestBoundOnConnectionsHoldsWhereHTTP2IsOffered(t *testing.T) {
+	bug := testenv.KnownBug(t, "J820")
+	var shaking atomic.Int32
+	var crowded atomic.Bool
+	server := httptest.NewUnstartedServer(nil)
+	server.Config.ErrorLog = log.New(io.Discard, "", 0)
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		defer shaking.Add(-1)
+		if shaking.Add(1) > 1 {
+			crowded.Store(true)
+		}
+		time.Sleep(100 * time.Millisecond)
+		return nil, io.EOF
+	}}
+	server.StartTLS()
+	defer server.Close()
+	s := unruly(t)
+	s.fn.AllowHosts = []string{server.Listener.Addr().String()}
+	if get(t, s.clone(t), "/transport?kind=narrow&twist=five&url="+server.URL); crowded.Load() {
+		bug.Errorf("MaxConnsPerHost is 1, and more were open at once")
+	}
+}
+
+func TestNoCallSideBySideUsesAConnectionFromBeforeCloseIdleConnections(t *testing.T) {
+	p := newProvider(t)
+	for round := range 60 {
+		p.noted.Clear()
+		before := p.opened.Load()
+		p.ask("default", "close idle, five", "/noted")
+		used := int32(0)
+		for range p.noted.Range {
+			used++
+		}
+		if opened := p.opened.Load() - before; used > opened {
+			t.Fatalf("round %d used %d connections, and opened %d", round, used, opened)
 		}
 	}
 }

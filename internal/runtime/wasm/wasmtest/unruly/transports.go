@@ -67,6 +67,20 @@ func callByTransport(r *http.Request) (*http.Response, error) {
 		cancel := make(chan struct{})
 		request.Cancel = cancel
 		close(cancel)
+	case "beside its twin": // which has the same settings, and a slow call open
+		twin := &http.Client{Transport: &http.Transport{MaxConnsPerHost: transports[r.FormValue("kind")].MaxConnsPerHost}}
+		twin.Get(r.FormValue("url"))
+		client.Get(r.FormValue("url"))
+		done := make(chan struct{})
+		go func() {
+			twin.Get(r.FormValue("url") + "/together")
+			close(done)
+		}()
+		client.Get(r.FormValue("url") + "/together")
+		<-done
+	case "close idle, five":
+		client.CloseIdleConnections()
+		fallthrough
 	case "five":
 		done := make(chan struct{})
 		for range 5 {
