@@ -86,3 +86,5 @@ Letting a handler that never returns run on beside later requests was weighed an
 **Second reading of the last three fixes.** A tester ran them on three nodes, and found those two. With up to 70 MB of garbage a request, in heaps of 200 and 500 MB, no life ended in 1,765 requests, and no kept or new byte was wrong. One clone was lazy, but its fetch ended in half a second.
 Lives did end once a goroutine held 60 MB for a moment too. Amid 289 time-outs, some with paused workers, none of 8,856 answers was another request's or came late, and no count began again; one paused instance was replaced. Dispatch's races were only read.
 With a collection put back after the time-out, `TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff` fails with its new timings as with its old. Five of the new or changed tests passed three times under load. By reading, those that outlast a time-out fail if a worker gets no processor for a second.
+
+**Second reading of that bound.** On real nodes a tester found requests with one to ten million atomics of their own about as fast and as large as before the regression (ten million: 190 ms and 72 MB, against 155 ms and 71 MB). Its test passed three times under load.

@@ -62,3 +62,7 @@ The changed tests are as strict, by reading. `TestJobInOneMinuteBesideAHeartbeat
 
 **Another, mended.** The same tester showed, in a test, that a request's order was refused too if the request woke the refused loop by resetting its timer. That now ends the refusal, like other work (a case of `TestRefusedLoopStillDoesItsOtherWork`).
 The job's own tries are then sent. By reading, a timer that another loop resets is not noticed.
+
+**Second reading of the later trial and the reset timer.** On real nodes a tester saw the report on each thousandth tick deploy, and jobs in loops of 1, 2, 5 and 10 minutes refused, as was one that was due within three minutes of the deploy.
+A job in a loop of 3 minutes deployed in 7 of 7 tries, and was refused before that change; so did one of 150 s. By reading, the second trial's first step of four minutes moves such a loop's rounds. One of 90 s deployed before and after, in one try.
+The reset timer was only read, since it needs a snapshot that is 12 hours old. The changed tests passed three times under load.

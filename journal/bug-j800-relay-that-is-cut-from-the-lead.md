@@ -9,3 +9,5 @@
 **Test.** `TestPlannerFindsTheLeadThroughAMemberThatDoesNotReachIt`. The case that first showed it was run again on real nodes, and passed.
 
 **Cost.** Two more small messages for such a probe, only while a lead is sought. After its first search a planner still tries relays at random, one for each better candidate every half second, so in a large fleet it can take minutes to find its only link.
+
+**Second reading.** A tester read the fix, and ran the first case once more on seven real nodes, where it held. No other cuts were tried. The new test passed 20 times.

@@ -9,3 +9,6 @@
 **Test.** `TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept`.
 
 **Cost.** One reading of the head of each file that nothing refers to. The history has 16 revisions, so the files of still older ones wait for the collection, as before.
+
+**Second reading.** A tester refreshed two functions of one program seven times each on three real nodes, under load. Four seconds after one was deleted, its 15 files were gone and the other had all of its own, and could be rolled back.
+The name could be deployed again, and deleting both left no file. A deletion during a deploy was only read. The new test passed 20 times.

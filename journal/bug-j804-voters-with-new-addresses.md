@@ -10,3 +10,6 @@
 **Test.** `TestStatusNamesANodeThatAloneLacksEtcd`. The case that first showed it was run again on real nodes, and both were named.
 
 **Cost.** One more field in a node's status. Older nodes do not set it.
+
+**Second reading.** A tester cut one of three real nodes from an external etcd. `status` named it within 3 s, and no longer 3 s after the cut had ended. It named no node while etcd was dead for all, nor as etcd came back.
+The instructions for moving a voter were only read.
