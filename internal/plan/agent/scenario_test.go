@@ -304,7 +304,7 @@ func (w *toyFleet) give(n *toyNode) {
 	if n.gift == nil {
 		n.gift = map[string]int{}
 		for _, to := range w.nodes {
-			n.gift[to.self] = max(0, min(order.Give[to.self], l.Rights-n.leaving-l.Live*btoi(!order.Recall)))
+			n.gift[to.self] = max(0, min(order.Give[to.self], l.Rights-n.leaving-max(l.Live, order.Instances)*btoi(!order.Recall)))
 			n.leaving += n.gift[to.self]
 		}
 		n.gift[quota.Nobody] = min(order.Give[quota.Nobody], l.Rights-n.leaving)

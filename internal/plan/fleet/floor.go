@@ -15,7 +15,11 @@ import (
 // goes where instances can start without one.
 func (c *census) divideFloor(hold plan.Hold) {
 	overdue := c.imagesOverdue(hold)
-	if c.outlook.FleetReady >= min(c.fn.Min, c.fn.Quota) || c.minimumMetAt == 0 {
+	ready := c.outlook.FleetReady
+	for _, s := range c.counted {
+		ready += s.Elsewhere
+	}
+	if ready >= min(c.fn.Min, c.fn.Quota) || c.minimumMetAt == 0 {
 		c.minimumMetAt = c.Now
 	}
 	if pins := hold.Pinned(func(string) bool { return true }); pins != nil {

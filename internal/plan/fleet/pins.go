@@ -59,9 +59,9 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 	admitPins(sites, spare)
 	uneven := c.uneven(hold, len(pins))
 	for _, s := range sites {
-		s.plan.Outlook.NoSpare, s.plan.Outlook.Uneven = spare == 0 && unnamed >= rest, uneven
+		s.plan.Outlook.NoSpare, s.plan.Outlook.Uneven, s.plan.Overdue = spare == 0 && unnamed >= rest, uneven, overdue
 		if s.plan.Outlook.Floor += s.plan.Unpinned; s.plan.Unpinned > 0 {
-			s.plan.Prepare, s.plan.Overdue = int(tuning.FloorHeadroom*float64(s.plan.Outlook.Floor)), overdue
+			s.plan.Prepare = int(tuning.FloorHeadroom * float64(s.plan.Outlook.Floor))
 		}
 	}
 }

@@ -53,7 +53,8 @@ func (s *survey) assignInstances() {
 	if s.pins != nil {
 		floor = s.plan.Unpinned
 		for _, n := range nodes {
-			n.target, floor = max(n.target, s.pins[n.Name]), floor+s.pins[n.Name]
+			pins := s.pins[n.Name] * btoi(n.Serving || !s.plan.Overdue) // a node gives up no right that its target needs
+			n.target, floor = max(n.target, pins), floor+pins
 		}
 	}
 	if s.onlyPinned() {
