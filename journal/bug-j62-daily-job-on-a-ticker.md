@@ -66,3 +66,6 @@ The job's own tries are then sent. By reading, a timer that another loop resets 
 **Second reading of the later trial and the reset timer.** On real nodes a tester saw the report on each thousandth tick deploy, and jobs in loops of 1, 2, 5 and 10 minutes refused, as was one that was due within three minutes of the deploy.
 A job in a loop of 3 minutes deployed in 7 of 7 tries, and was refused before that change; so did one of 150 s. By reading, the second trial's first step of four minutes moves such a loop's rounds. One of 90 s deployed before and after, in one try.
 The reset timer was only read, since it needs a snapshot that is 12 hours old. The changed tests passed three times under load.
+
+**And one of that mending.** A tester found that the late beginning shifted a three-minute loop's rounds, so its job was no longer refused. Any round from one to seven sooner now counts (a case of `TestJobInOneMinuteBesideAHeartbeatIsRefused`).
+By reading, a report on a count of a slower heartbeat's ticks that comes once in 12 to 24 hours is still refused needlessly.

@@ -107,7 +107,9 @@ func (s *CallSet) ConfirmLoneWrites(earlier map[[sha256.Size]byte]int, late int)
 	defer s.mu.Unlock()
 	for key, round := range lone {
 		before, came := earlier[key]
-		s.kinds[key].isJobLike = came && (before-late-round+2*minutes)%minutes <= 1 // the clock has moved on between them
+		// The clock has moved on between them, and beginning late may have shifted a slow loop's rounds.
+		sooner := (before - round + minutes) % minutes
+		s.kinds[key].isJobLike = came && sooner >= min(late, 1) && sooner <= 2*late+1
 	}
 }
 

@@ -84,9 +84,11 @@ func TestDailyTransactionIsRefusedThoughStartUpHadOne(t *testing.T) {
 }
 
 func TestJobInOneMinuteBesideAHeartbeatIsRefused(t *testing.T) {
-	fn, module := newUpstream(t).function(t, "in one minute beside a heartbeat")
-	fn.RepeatingJobs = nil
-	wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("repeating_jobs: [%q]", fn.AllowHosts[0]))
+	for _, kind := range []string{"in one minute beside a heartbeat", "in three minutes of a slow heartbeat"} {
+		fn, module := newUpstream(t).function(t, kind)
+		fn.RepeatingJobs = nil
+		wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("repeating_jobs: [%q]", fn.AllowHosts[0]))
+	}
 }
 
 func TestRareWriteBesideAHeartbeatNeedsNoExcuse(t *testing.T) {

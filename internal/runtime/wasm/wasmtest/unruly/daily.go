@@ -96,6 +96,15 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { post(url + "/alive") })
 		inOneMinute(func() { post(url + "/settle") })
 	},
+	"in three minutes of a slow heartbeat": func(url string) {
+		at := time.Now().Add(15 * time.Hour)
+		every(3*time.Minute, func() {
+			post(url + "/alive")
+			if past := time.Since(at.Round(0)); past >= 0 && past%(24*time.Hour) < 3*time.Minute {
+				post(url + "/settle")
+			}
+		})
+	},
 	"heartbeat and a report after hours": func(url string) {
 		every(time.Minute, func() { post(url + "/alive") })
 		every(10*time.Hour, func() { post(url + "/report") })
