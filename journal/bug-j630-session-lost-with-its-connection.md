@@ -37,3 +37,7 @@ Such a server loses them at its database's first restart too.
 Four faults came with that fix. The parent's settings overwrote what the program's own hook had just set on a clone's new connection, so clones read an old schema. Workers of `gunicorn --preload` all asked on the connection that they had inherited, and hung in 5 of 5 deploys.
 A setting that only a `SECURITY DEFINER` function may make failed each clone's first query. And a program that gave an HTTPS socket the priority 3 was refused for a lock. As before, a setting made after 6,000 uses of the pool is lost with no warning, since the 3 s are spent.
 The changed tests are stricter, and passed 4 runs (Python) and 6 (Ruby). Ruby's agent was otherwise only read.
+
+**Third reading.** A tester ran the four harmless servers again on a local cluster, and they deploy and are right. So are a hook that runs at checkout, a lock that was released, and a database that denies `pg_locks` to SQLAlchemy, Django and Active Record.
+One needless refusal came with the second fix: a connect hook whose stored function takes a lock on every new connection, which clones did hold before. As before, a setting of a `first_connect` hook is lost.
+The changed tests are stricter, and passed one run. Reading them showed no likely failure by chance.

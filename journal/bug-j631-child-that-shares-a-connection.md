@@ -18,3 +18,6 @@ A child that waits in `select` or `epoll` is not seen either. Both get a failed 
 Found, and older than the fix: if the child replaces its copy and the parent uses its own unchecked, the deploy passes and the parent's queries fail in clones.
 The test now demands the refusal, but its child speaks 20 times where it spoke once, so a single message is no longer tested. That keeps chance out of it, and it passed 6 runs.
 A tester of the fix found the reverse too, which was so before it: the child replaces its copy, and the parent uses its own unchecked. Only children are noted, since every parent has spoken on its connection before the fork. The test has that case as well.
+
+**Third reading.** After the later changes to the agents, a tester ran two of these programs again on a local cluster. The child that speaks once is refused, and the pool of `multiprocessing`'s deploys, as do Puma and gunicorn with `--preload`.
+The test passed one run, and both of its expected failures showed. Nothing new was found.

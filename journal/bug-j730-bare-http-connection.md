@@ -14,3 +14,6 @@ The old bug is an error that any host can cause by closing an idle connection, w
 **Tests.** `TestBareHTTPConnectionFromStartUpIsOpenedAnew` is the expected failure. `TestBareHTTPConnectionIsLeftToAProgramThatConnectsAgain` failed with that fix. The tests of reloads that it had changed are as they were.
 
 **Open.** The program must connect again after an error. A timer that does not is refused. So is such a connection under TLS on another port, with no protocol named, unless the sample uses it.
+
+**Second reading.** A tester ran the undoing on a local cluster. A program with a socket of its own connects again and sends nothing in the clear, and a bare connection that the sample uses is refused.
+The tests of reloads are again what they were before the fix. The new tests passed one run, and the expected failure showed. Nothing was found.

@@ -11,3 +11,7 @@ The port remains only as a guess for a host that a timer calls and the parent ne
 **Test.** `TestMySQLIsKnownOnAnyPort`, whose lock and job both passed the deploy before. The tester's program is refused on both ports. The warning was run by hand; HikariCP and SQLAlchemy were not run against MySQL.
 
 **Cost.** A server on another port now needs the same lines in its manifest as on 3306. MySQL inside a tunnel that begins with TLS is not recognised on any port.
+
+**Second reading.** A tester ran MariaDB on another port on a local cluster, before and after the fix. HikariCP, Active Record, and SQLAlchemy with PyMySQL or mysqlclient deploy and answer as before.
+The cost showed once: a timer that only checks a pinging pool had a warning, and is now refused until `background_hosts` lists the host, as on 3306.
+The changed tests are as strict as before. They passed one run, and reading them showed no likely failure by chance.

@@ -10,3 +10,6 @@ Withdrawing the excuse would have refused servers that can be right, and left ai
 **Test.** The two cases of `TestPythonsClientsVouchForTheirOwnPorts` with such a loop, which failed first, and the tester's programs on a cluster. They ran with redis-py 4.3 and aiohttp 3.8; newer versions were not tried.
 
 **Cost.** One system call each time that such a pool checks a connection.
+
+**Second reading.** A tester ran aiohttp, httpx and two of redis-py's asyncio pools in one server on a local cluster, with five calls at once on a loop that stands still.
+A clone's first request failed before the fix, and is right with it. The check of a subscription was only read. Nothing was found, and the test's older cases are unchanged.

@@ -9,3 +9,7 @@
 **Test.** A second host with the same port in `TestPythonsClientsVouchForTheirOwnPorts` and `TestRubysRedisClientVouchesForItsOwnConnections`. Both deployed before. The tester's program is refused.
 
 **Cost.** A client that is given one name and led to another host, as by a resolver of its own, needs a sample that uses it, or `checked_connections`.
+
+**Second reading.** A tester ran Python's and Ruby's clients on a local cluster, before and after the fix. Names in capitals, with a last dot or under a wildcard, an address that the program looked up, and a list of hosts for `pg` all still deploy.
+Two faults came with the fix, both for a connection of `pg`'s that has a `hostaddr` and another `host`, whose note led to no host. Active Record alone was refused for a lock that it never took, even with a sample that uses it.
+And beside Active Record's own note, a lock on such a connection passed the deploy, so that a clone led without it. The changed tests only gain cases, and passed one run.
