@@ -13,3 +13,5 @@
 **Second reading.** A tester ran Python's and Ruby's clients on a local cluster, before and after the fix. Names in capitals, with a last dot or under a wildcard, an address that the program looked up, and a list of hosts for `pg` all still deploy.
 Two faults came with the fix, both for a connection of `pg`'s that has a `hostaddr` and another `host`, whose note led to no host. Active Record alone was refused for a lock that it never took, even with a sample that uses it.
 And beside Active Record's own note, a lock on such a connection passed the deploy, so that a clone led without it. The changed tests only gain cases, and passed one run.
+
+**Both mended.** A note on a connection of `pg`'s now has the address that it went to (two cases of `TestActiveRecordVouchesForItsOwnConnections`). The tester's programs were then refused and deployed rightly.

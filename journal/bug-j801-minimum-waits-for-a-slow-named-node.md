@@ -17,6 +17,5 @@ even after one request, a minimum of 4 had 2 instances, or none, 30 s later.
 The planner did order the rights back. But the named node still had its target, and a real node keeps that many rights, which the test's node does not. In a trial build that took the target away too, a window was met after 10 s.
 The simulator's random schedules passed on 3,000 new seeds, from 7,000,000. The new test passed 20 times.
 
-
 **Second fix.** On real nodes the first did nothing, as a tester found with a link of 16 Mbit/s: a node gives up no right that its target needs, and the named node's target still had its pins. A window was starved in the same way.
 Once the minimum is overdue, a named node that cannot start has no target for them. The test's nodes now keep their targets as real ones do, and it failed without this. The tester's two cases then had all four instances.

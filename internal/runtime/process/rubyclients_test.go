@@ -141,6 +141,9 @@ func TestActiveRecordVouchesForItsOwnConnections(t *testing.T) {
 		"on MySQL with a lock":             deploy(onMySQL+`lend { |c| c.get_advisory_lock('leader') }`, "takes an advisory lock"),
 		"on MySQL beside a bare one":       deploy(onMySQL+bareMySQL, "did not replace them all"),
 		"on PostgreSQL beside MySQL's own": deploy(activeRecord+bareMySQL, "did not replace them all"),
+		"with a hostaddr":                  deploy(`ENV['DATABASE'] = ENV['DATABASE'].sub('localhost', 'primary.internal') + '&hostaddr=127.0.0.1'`+"\n"+activeRecord, ""),
+		"beside a lock with a hostaddr": deploy(activeRecord+`LEAD = PG.connect(ENV['DATABASE'].sub('localhost', 'primary.internal') + '&hostaddr=127.0.0.1')
+LEAD.exec('select pg_try_advisory_lock(1)')`, "advisory lock"),
 		"with a LISTEN": deploy(activeRecord+`Thread.new { loop { lend { |c| c.execute('LISTEN prices'); c.raw_connection.wait_for_notify } rescue sleep 0.1 } }`,
 			"misses every notification"),
 	})

@@ -53,7 +53,11 @@ module Forktree
 
       # @unchecked keeps nothing alive, so this is a symbol, which @notes holds too.
       def target_of(connection)
-        return :"#{connection.host}:#{connection.port.to_i.nonzero? || 5432}" if connection.respond_to?(:port)
+        if connection.respond_to?(:port)
+          # With a hostaddr, the host is only the name on the certificate.
+          address = connection.hostaddr.to_s[/\A[\d.]+\z/] if connection.respond_to?(:hostaddr)
+          return :"#{address || connection.host}:#{connection.port.to_i.nonzero? || 5432}"
+        end
 
         options = connection.query_options
         :"#{options[:host] || options[:hostname]}:#{options[:port].to_i.nonzero? || 3306}"
