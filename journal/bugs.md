@@ -292,7 +292,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J751](bug-j751-lifetime-of-a-session.md): orders went to the old database, since lifetimes of connections were ignored
 - [J752](bug-j752-http2-with-forbidden-suites.md): a transport with its own cipher suites failed against an HTTP/2 host
 - [J753](bug-j753-process-id-in-a-trial.md): a false warning for a loop whose URL has the process id
-- [J820](bug-j820-bound-on-connections-with-http2.md): `MaxConnsPerHost` does not hold where the host may choose HTTP/2 (open)
 - [J760](bug-j760-mysql-on-another-port.md): MySQL was known only by port 3306
 - [J761](bug-j761-loop-that-stands-still.md): asyncio's clients failed in clones if their loop stood still between requests
 - [J762](bug-j762-hosts-that-share-a-port.md): a client vouched for other hosts with the same port
@@ -316,3 +315,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes (open)
 - [J803](bug-j803-patch-outlived-its-function.md): an old revision's patch outlived `delete`
 - [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
+- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2
