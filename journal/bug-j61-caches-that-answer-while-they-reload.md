@@ -55,3 +55,7 @@ then sent nothing. It was not kept, and no other fix is known.
 **Two more, from a tester of [J785](bug-j785-hang-up-before-the-first-reload.md)'s fix.** A charge that a goroutine of the handler's goroutine made went out at the old price. All of a request's descendants now wait, as its children did; a module from plain `go build` still knows only those.
 That is a case of `TestRequestThatOvertakesTheFirstReloadGetsNoOldData`.
 And a request that sleeps until the reload has ended answers with the old price. Counting every reload since the request began mended that, but failed requests that wait for their own fetch and use its answer (`TestRequestThatWaitsForWhatStartUpReadTooIsAnswered`), so it was undone. It is a case of the first expected failure.
+
+**Reading of the rule for descendants.** On real nodes a tester saw a nested charge stopped, and found two regressions. A nested goroutine's earlier write, such as a metric, now ended the request's checks, so the old price was charged in 3 of 3 runs, where it had been refused.
+And a handler with no cache, under `http.TimeoutHandler`, that fetches what start-up read beside a write now got 502 after a change, as one without that wrapper did already.
+The new case of the test failed in 31 of 314 runs under load, and in none of 163 with a host that took 100 ms: the reload can end before the nested goroutine runs.

@@ -69,3 +69,6 @@ The reset timer was only read, since it needs a snapshot that is 12 hours old. T
 
 **And one of that mending.** A tester found that the late beginning shifted a three-minute loop's rounds, so its job was no longer refused. Any round from one to seven sooner now counts (a case of `TestJobInOneMinuteBesideAHeartbeatIsRefused`).
 By reading, a report on a count of a slower heartbeat's ticks that comes once in 12 to 24 hours is still refused needlessly.
+
+**Reading of that.** On real nodes a tester saw jobs in loops of 90, 100, 170 and 200 s and of 1, 2, 3, 4, 7 and 10 minutes refused. One in a single round of a 150 s loop deployed in 4 of 4 tries, as did those of 45 and 130 s, once each; by reading, a trial's whole minutes can step over that round.
+A report on a count of a 2, 5 or 10 minute heartbeat's ticks was refused needlessly; those of 2 and 5 minutes were tried before the rule for lone writes too, and deployed. The changed test passed three times under load.

@@ -19,3 +19,5 @@ They come back when it restarts, or with `forktree node remove`. To return them 
 **Second fix.** The relay could not pass the second notice on, and so reset the connection. Under a limit it now discards what PostgreSQL sends to a server that has gone, and waits for its close; the tester's count stays at 2.
 After 64 KiB it still resets the connection, which stops a large result at its next write. `TestPostgresThatWritesToAServerThatHasGoneIsWaitedFor` failed before.
 The cost is that such a statement runs on, with its locks, as a silent one does. On a plain server its third notice would end it.
+
+**Reading of the second fix.** A tester reran the statement with notices on real nodes, and the count stayed at 2. The bound of 64 KiB was only read, and nothing new was found. The new test passed 15 times under load.

@@ -20,3 +20,6 @@ And libpq's `tcp_user_timeout` alone put two hours in place of the node's keep-a
 - The kernel reports a time-out to one call alone, and the relay looked only at the read's error. It now looks at the write's too, and the tester's count stays at 8. `TestHostHasNotHeardOfATimeoutThatOnlyAWriteMet` failed before.
 - A user time-out no longer brings the server's slow keep-alive with it, and the dead host was found after 153 s. With a user time-out the kernel gives up after one probe, so that is sent after 135 s in place of 15.
   `TestUserTimeoutDoesNotPutOffTheNodesProbes` failed before. The cost is that one lost probe ends such an idle connection, and that a user time-out of over 150 s puts the end off until it has passed.
+
+**Reading of those fixes.** A tester reran both cases on real nodes: the count stayed at 8, and the dead host was found after 150 s. The new tests passed 15 times under load.
+Found: probes also keep a firewall from forgetting a connection. Behind one that forgets after 100 s, an idle connection with `tcp_user_timeout` was lost in 2 of 2 runs, even with `keepalives_idle=80`, which saves a plain client. Before J742's first fix it lasted.

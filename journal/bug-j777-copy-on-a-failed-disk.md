@@ -20,3 +20,5 @@ Found: the unlisted copy of [J782](bug-j782-holder-without-etcd.md) is one that 
 The changed test asks less than before, as the fix intends: the keeper's look must find the damage, and a probe need not. It passed ten times, and fails if that look does not open the file.
 
 **Third fix.** The keeper of a copy that is not listed, such as [J782](bug-j782-holder-without-etcd.md)'s, opens it too (`TestUnlistedCopyThatCannotBeOpenedStopsCounting`). The tester's case then held on real nodes.
+
+**Fourth reading.** A tester shut down the file system of an unlisted copy on real nodes, and the copy was made anew. An open that hangs there was only read, and nothing was found. The new test passed 15 times under load.

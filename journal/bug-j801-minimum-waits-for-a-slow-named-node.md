@@ -19,3 +19,6 @@ The simulator's random schedules passed on 3,000 new seeds, from 7,000,000. The 
 
 **Second fix.** On real nodes the first did nothing, as a tester found with a link of 16 Mbit/s: a node gives up no right that its target needs, and the named node's target still had its pins. A window was starved in the same way.
 Once the minimum is overdue, a named node that cannot start has no target for them. The test's nodes now keep their targets as real ones do, and it failed without this. The tester's two cases then had all four instances.
+
+**Reading of the second fix.** On real nodes a window and a minimum of 3 were met after 10 s. Killed instances were replaced at once, a named node beside a minimum that lacked room started as before, and no count passed the quota. Nothing was found.
+The planner's tests are as strict: the test's node keeps what `BeginGift` keeps, they pass with the old node too, and the old planner fails with the new one. None of the scenarios fails if `Elsewhere` is left out of the minimum's count.
