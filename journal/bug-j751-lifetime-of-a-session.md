@@ -19,3 +19,5 @@ Before the fix it always was. The test of `Reset` waits for the close, and so mi
 Each loan now reads the pool's count of resets, by reflection. `TestResetHoldsThoughThePoolHasNoIdleConnection`, seen to fail. A `Reset` at start-up that no statement follows makes each life replace the sessions that it meets, once.
 
 The same tester's finds in HTTP calls are on [J750's page](bug-j750-settings-for-connections-dropped.md), among them that only 512 `DisableKeepAlives` calls run at once on one node, under HTTP/2 too, and the rest wait. Sessions do not count towards those 512.
+
+**Third reading.** A tester ran `Reset` on a local cluster with the pool empty, idle, just used and with a connection acquired, and no old session was lent in 92 tries. A counter stayed exact through an upgrade node by node, and the new test passed 15 times on busy processors.

@@ -15,3 +15,5 @@ Two faults came with the fix, both for a connection of `pg`'s that has a `hostad
 And beside Active Record's own note, a lock on such a connection passed the deploy, so that a clone led without it. The changed tests only gain cases, and passed one run.
 
 **Both mended.** A note on a connection of `pg`'s now has the address that it went to (two cases of `TestActiveRecordVouchesForItsOwnConnections`). The tester's programs were then refused and deployed rightly.
+
+**Third reading.** A tester ran Active Record on a local cluster, with a `hostaddr`, names, a wildcard, a list of hosts and workers, and found no fault. Seven harmless programs deployed and answered, and six with a lock on a bare connection were refused. The new test cases were only read.
