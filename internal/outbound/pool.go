@@ -64,6 +64,7 @@ type transport struct {
 	kept, singleUse *http.Transport
 	made            time.Time
 	abrupt          atomic.Bool // its connections are closed with a reset
+	hadBody         atomic.Bool // some call had more than goes out with its header
 
 	// The pool's lock guards these.
 	calls   int  // in flight
@@ -108,8 +109,8 @@ func (o *owner) closeIfDone(t *transport) {
 	if t.retired && t.calls == 0 {
 		o.retired.Delete(t)
 		// A port is held for a minute after a plain close, so a function that makes a transport
-		// for each request would use up the node's. Nothing is left to send.
-		t.abrupt.Store(t.brief)
+		// for each request would use up the node's. But a reset cuts off a body that its host answered before reading.
+		t.abrupt.Store(t.brief && !t.hadBody.Load())
 		go t.kept.CloseIdleConnections()
 		time.AfterFunc(time.Second, t.kept.CloseIdleConnections) // an HTTP/2 stream can outlast its call
 	}
@@ -154,6 +155,10 @@ func (o *owner) transportFor(limits abi.Limits) (*transport, error) {
 func (t *transport) roundTrip(req *http.Request, limits abi.Limits) (*http.Response, error) {
 	if limits.Flags&abi.SingleUse != 0 {
 		return t.singleUse.RoundTrip(req)
+	}
+	const withHeader = 1 << 10
+	if req.ContentLength > withHeader || req.ContentLength < 0 {
+		t.hadBody.Store(true)
 	}
 	left := cmp.Or(int(limits.Resends), http.DefaultMaxIdleConnsPerHost)
 	resp, err := t.kept.RoundTrip(req.WithContext(context.WithValue(req.Context(), triesLeft{}, &left)))

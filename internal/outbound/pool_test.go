@@ -302,3 +302,41 @@ func TestConnectionsThatAreReplacedAtOnceHoldNoPort(t *testing.T) {
 		t.Errorf("%d of %d connections were closed with a reset", resets, calls-1)
 	}
 }
+
+func TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport(t *testing.T) {
+	const size = 50_000
+	replaced, read := make(chan struct{}), make(chan error, 1)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	go func() {
+		conn, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer conn.Close()
+		http.ReadRequest(bufio.NewReader(conn))
+		time.Sleep(100 * time.Millisecond) // for the kernel to take the body
+		io.WriteString(conn, "HTTP/1.1 202 Accepted\r\nContent-Length: 0\r\n\r\n")
+		<-replaced
+		_, err = io.Copy(io.Discard, conn)
+		read <- err
+	}()
+	pool, rules := NewPool(), Rules{AllowHosts: []string{listener.Addr().String()}, MaxBodyBytes: size}
+	defer pool.Close()
+	request := abi.AppendRequest(nil, "POST", "http://"+rules.AllowHosts[0], "", nil, make([]byte, size))
+	if _, err := pool.Do(t.Context(), rules, request); err != nil {
+		t.Fatal(err)
+	}
+	pool.Renew("", request)
+	_, release, err := pool.acquire("", abi.Limits{})
+	if close(replaced); err != nil {
+		t.Fatal(err)
+	}
+	defer release()
+	if err := <-read; err != nil {
+		t.Errorf("the host's reading ended with %v", err)
+	}
+}
