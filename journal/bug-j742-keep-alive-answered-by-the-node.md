@@ -23,3 +23,6 @@ And libpq's `tcp_user_timeout` alone put two hours in place of the node's keep-a
 
 **Reading of those fixes.** A tester reran both cases on real nodes: the count stayed at 8, and the dead host was found after 150 s. The new tests passed 15 times under load.
 Found: probes also keep a firewall from forgetting a connection. Behind one that forgets after 100 s, an idle connection with `tcp_user_timeout` was lost in 2 of 2 runs, even with `keepalives_idle=80`, which saves a plain client. Before J742's first fix it lasted.
+
+**Third fix.** With a user time-out, a tester's idle connection was silent for 135 s though its server had asked for probes after 80, and a firewall forgot it. The server's shorter time now holds (a case of `TestUserTimeoutDoesNotPutOffTheNodesProbes`).
+One with a user time-out and no such time is still silent for 135 s, where it had been for 15; on a plain server it is for two hours.

@@ -46,6 +46,9 @@ func (t timeouts) forHost() timeouts {
 	own := ownTimeouts
 	own.userMilliseconds = t.userMilliseconds
 	own.idleSeconds += patience - own.patienceSeconds() // so that a user time-out does not end an idle connection sooner
+	if t.keepAlive != 0 && t.userMilliseconds > 0 {     // its probes may be what keeps a firewall from forgetting the connection
+		own.idleSeconds = min(own.idleSeconds, t.idleSeconds)
+	}
 	return own
 }
 
