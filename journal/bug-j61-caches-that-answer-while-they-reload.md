@@ -59,3 +59,6 @@ And a request that sleeps until the reload has ended answers with the old price.
 **Reading of the rule for descendants.** On real nodes a tester saw a nested charge stopped, and found two regressions. A nested goroutine's earlier write, such as a metric, now ended the request's checks, so the old price was charged in 3 of 3 runs, where it had been refused.
 And a handler with no cache, under `http.TimeoutHandler`, that fetches what start-up read beside a write now got 502 after a change, as one without that wrapper did already.
 The new case of the test failed in 31 of 314 runs under load, and in none of 163 with a host that took 100 ms: the reload can end before the nested goroutine runs.
+
+**A regression of that, mended.** A tester found that a nested goroutine's report then counted as the request's write, which ended its checks, so the old price was charged. Such a write waits, but no longer counts; it is one more case of that test.
+What that fix costs: [J350](bug-j350-one-failed-request-in-each-life.md)'s needless 502 now also comes when the fetch and a write are in nested goroutines, as under `http.TimeoutHandler`.

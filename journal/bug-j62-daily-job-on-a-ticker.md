@@ -72,3 +72,5 @@ By reading, a report on a count of a slower heartbeat's ticks that comes once in
 
 **Reading of that.** On real nodes a tester saw jobs in loops of 90, 100, 170 and 200 s and of 1, 2, 3, 4, 7 and 10 minutes refused. One in a single round of a 150 s loop deployed in 4 of 4 tries, as did those of 45 and 130 s, once each; by reading, a trial's whole minutes can step over that round.
 A report on a count of a 2, 5 or 10 minute heartbeat's ticks was refused needlessly; those of 2 and 5 minutes were tried before the rule for lone writes too, and deployed. The changed test passed three times under load.
+
+A tester then ran that, and it is a case of [J382](bug-j382-frequent-loop-that-reads-the-date.md). The refusal was kept, since it is loud and a missed job is worse. A job in a loop of 45, 130 or 150 s was still deployed, as before this fix; the trial's clock moves by whole minutes.

@@ -1,4 +1,4 @@
-# J820: MaxConnsPerHost does not hold where the host may choose HTTP/2
+# J820: MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)
 
 **How it showed.** Left by the second reading of [J750](bug-j750-settings-for-connections-dropped.md), in which a tester found that two transports shared one bound. A transport that offers HTTP/2 can have more connections to an `https` host than it allows, up to the node's 64, as in every earlier release.
 

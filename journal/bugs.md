@@ -315,4 +315,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes (open)
 - [J803](bug-j803-patch-outlived-its-function.md): an old revision's patch outlived `delete`
 - [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
-- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2
+- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)

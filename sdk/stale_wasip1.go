@@ -211,7 +211,8 @@ func (s *server) checkData(writes bool) error {
 	if (cutShort || startUp.news != news) && s.data == f && !f.isSample() { // no client sees a sample's answer
 		f.stale = startUp.staleError()
 	}
-	f.wrote = f.wrote || writes && f.stale == nil
+	// A write from further down is more likely a report than the request's own, and must not end its checks.
+	f.wrote = f.wrote || writes && f.stale == nil && (inHandler || creator() == s.goroutine)
 	return f.stale
 }
 

@@ -56,8 +56,14 @@ func TestDailyJobThatTriesAgainIsNoFrequentLoop(t *testing.T) {
 }
 
 func TestLoopThatCallsOnlyInOpeningHoursNeedsNoExcuse(t *testing.T) {
+	for _, kind := range []string{"report in opening hours", "slow heartbeat and a report of each two hundred"} {
+		t.Run(kind, func(t *testing.T) { checkHarmlessLoop(t, kind) })
+	}
+}
+
+func checkHarmlessLoop(t *testing.T, kind string) {
 	bug := testenv.KnownBug(t, "J382")
-	fn, module := newUpstream(t).function(t, "report in opening hours")
+	fn, module := newUpstream(t).function(t, kind)
 	fn.RepeatingJobs, fn.Env["AT"] = nil, time.Now().Add(5*time.Hour).Format(time.RFC3339)
 	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, nil)
 	switch {

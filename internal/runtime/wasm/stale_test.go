@@ -56,7 +56,7 @@ func TestRequestThatOvertakesTheFirstReloadGetsNoOldData(t *testing.T) {
 				t.Errorf("before the change the price was %q", got)
 			}
 			price.Store(200)
-			for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1", "/quote?reload=1&pay=aside", "/quote?reload=1&pay=nested"} {
+			for _, uri := range []string{"/quote?reload=1", "/quote?reload=1&pay=1", "/quote?reload=1&pay=aside", "/quote?reload=1&pay=nested", "/quote?reserve=report&reload=1&pay=1"} {
 				clone := s.clone(t)
 				if response, err := wasmtest.Get(clone, uri); !errors.Is(err, runtime.ErrBadResponse) || paid.Load() {
 					t.Errorf("%s: got %q and %v; paid: %v", uri, response.Body, err, paid.Load())

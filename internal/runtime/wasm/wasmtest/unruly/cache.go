@@ -60,7 +60,7 @@ func textOf(response *http.Response, err error) string {
 	return string(body)
 }
 
-// quote answers with the price. It takes the steps ?reserve=1 or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
+// quote answers with the price. It takes the steps ?reserve=1, report or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
 // With ?pay=rested it only sleeps.
 // With ?live=1 it fetches the price beside another call, and waits for both.
 func quote(w http.ResponseWriter, r *http.Request) {
@@ -69,6 +69,9 @@ func quote(w http.ResponseWriter, r *http.Request) {
 	switch r.FormValue("reserve") {
 	case "1":
 		call(url + "/reserve")
+	case "report":
+		steps.Go(func() { steps.Go(func() { post(url + "/report") }) })
+		steps.Wait()
 	case "write":
 		post(url + "/reserve")
 	}

@@ -113,15 +113,8 @@ var dailies = map[string]func(url string){
 		every(time.Minute, func() { post(url + "/alive") })
 		whenever(url+"/report", func(now time.Time) bool { return now.Hour()%3 == 0 && now.Minute() == 17 })
 	},
-	"heartbeat and a report of each thousand": func(url string) {
-		beats := 0
-		every(time.Minute, func() {
-			post(url + "/alive")
-			if beats++; beats%1000 == 0 {
-				post(url + "/report")
-			}
-		})
-	},
+	"heartbeat and a report of each thousand":         func(url string) { reportEach(url, time.Minute, 1000) },
+	"slow heartbeat and a report of each two hundred": func(url string) { reportEach(url, 5*time.Minute, 200) },
 	"heartbeat and the weekday's report": func(url string) {
 		every(time.Minute, func() { post(url + "/alive"); post(url + "/" + time.Now().Weekday().String()) })
 	},
@@ -316,4 +309,14 @@ var dailies = map[string]func(url string){
 			}
 		})
 	},
+}
+
+func reportEach(url string, period time.Duration, count int) {
+	beats := 0
+	every(period, func() {
+		post(url + "/alive")
+		if beats++; beats%count == 0 {
+			post(url + "/report")
+		}
+	})
 }
