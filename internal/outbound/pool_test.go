@@ -238,6 +238,9 @@ func TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen(t *testing.T) {
 		calls.Go(func() { do("POST", "seat") })
 	}
 	calls.Wait()
+	if u.pool.owners[""].swept.Load() != nil {
+		t.Error("the replaced transports took all the room")
+	}
 	do("GET", "")
 	for began, o := time.Now(), u.pool.owners[""]; o.connections.Load() > 1; time.Sleep(10 * time.Millisecond) {
 		if time.Since(began) > 30*time.Second {
