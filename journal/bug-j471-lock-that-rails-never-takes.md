@@ -14,4 +14,4 @@ Single objects are extended, since a module in front of the class would loop wit
 
 **Second reading.** Run: a `LISTEN` by way of Active Record is refused, and Rails on MySQL was still refused for its lock, which is [J621](bug-j621-rails-on-mysql.md). Only read: a `SET`, or a lock that a stored function takes, on a connection that has gone back to the pool is lost unseen, as it is when Active Record closes an idle connection.
 
-**Open.** That lock was run: the server deploys, and its clone holds none, while a server that keeps using the connection keeps it. It is listed under [J630](bug-j630-session-lost-with-its-connection.md) (`TestLockThatAStoredFunctionTookIsKeptOrRefused`). That lock is now refused; a `SET` is still lost.
+**Open.** That lock was run: the server deployed, and its clone held none, while a server that keeps using the connection keeps it. It went under [J630](bug-j630-session-lost-with-its-connection.md) (`TestLockThatAStoredFunctionTookIsKeptOrRefused`). That lock is now refused; a `SET` is still lost, which that known issue covers.

@@ -63,3 +63,4 @@ The new case of the test failed in 31 of 314 runs under load, and in none of 163
 **A regression of that, mended.** A tester found that a nested goroutine's report then counted as the request's write, which ended its checks, so the old price was charged. Such a write waits, but no longer counts; it is one more case of that test.
 What that fix costs: [J350](bug-j350-one-failed-request-in-each-life.md)'s needless 502 now also comes when the fetch and a write are in nested goroutines, as under `http.TimeoutHandler`.
 The nested case also failed by chance, in 32 runs of 72 on crowded cores: a quick reload ended before that goroutine had run at all. A reload over HTTP now lets the others have their turns before it ends. The test is unchanged.
+By a reviewer's reading, that wait cannot hang, and a reload from a database does not have it.

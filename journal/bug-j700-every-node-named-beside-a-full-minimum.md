@@ -1,6 +1,6 @@
 # J700: a request that named every node failed where `min` was the quota
 
-**How it showed.** Found by rerunning the case of an older fencing bug. With `min` and `quota` both 8, `scale 8 --nodes` with all four nodes failed with 6 ready, and blamed "other nodes". It worked before [J540's fix](bug-j540-named-nodes-take-a-minimums-instances.md).
+**How it showed.** Found by the [promise check](promise-checks.md) that reran the case of an older fencing bug. With `min` and `quota` both 8, `scale 8 --nodes` with all four nodes failed with 6 ready, and blamed "other nodes". It worked before [J540's fix](bug-j540-named-nodes-take-a-minimums-instances.md).
 
 **Cause.** Only two instances counted on each node, and the minimum had put three or four on some. To move one takes a spare right, or a dip. And the minimum took the rights of named nodes whose images were still on their way.
 

@@ -1,6 +1,6 @@
 # J730: a bare HTTP connection from start-up fails in clones (open)
 
-**Showed.** Found by reading the fix of [J680](bug-j680-redis-py-excused-other-hosts.md), and then run. A Python server that kept an `http.client.HTTPSConnection` to port 443 deployed, and a clone's first call on it failed.
+**Showed.** Found by a reader of the fix of [J680](bug-j680-redis-py-excused-other-hosts.md), and then run. A Python server that kept an `http.client.HTTPSConnection` to port 443 deployed, and a clone's first call on it failed.
 So did one on any port, in the clear or with HTTP named in its handshake.
 
 **Cause.** A deploy excuses HTTP's connections, since their clients expect a host to close an idle one. `http.client` does not look.

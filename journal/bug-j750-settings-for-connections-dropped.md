@@ -49,7 +49,7 @@ All four are fixed, and the tester's cases pass. Each test was seen to fail.
 
 **Third reading.** A tester ran these fixes on a local cluster, with unclosed bodies, cancelled calls, wide bursts and an upgrade node by node, and no call hung, kept its place or was doubled.
 It found that the reset cuts off a large body whose host answers before reading it, and that background calls which queue for `MaxConnsPerHost` can outlast `grace` (23 of 60 arrived). Both are new. The new tests passed 15 to 40 times each.
-`TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen` became less strict: since calls wait for room, it passed without the rule that puts off a replacement.
+`TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen` became less strict: since calls wait for room, it passed without the rule that puts off a replacement. It now fails if any call had to wait for room.
 
 **What remains.** Such a function still opens a connection for each request, as it would anywhere, and so do its other transports with the same settings.
 A connection with `DisableKeepAlives` is closed plainly and holds its port for a minute, so about 470 such calls a second to one address are a node's limit, as they are any machine's.

@@ -40,8 +40,8 @@ func limitFlags(l *nodeLimits) *pflag.FlagSet {
 	flags.Int64Var(&l.memoryMB, "memory-limit-mb", 0, "most memory for a node's images and instances; 0 is no limit")
 	flags.Int64Var(&l.standbyMB, "standby-mb", standby.DefaultMB, "most memory to keep filled with the images of functions that the node is not running")
 	// A reserve spares the copies made ahead of demand; what that saves was not measured. It is off because a spike must
-	// then copy first: on 32 machines a burst lost 22 to 26%, and nothing with standby. Use it where idle nodes must not
-	// fetch images, or to measure that case. See journal/standby.md and journal/touched-memory.md.
+	// then copy first: on 32 machines a burst lost 22 to 26% with the image evicted, and nothing with standby. Use it where
+	// idle nodes must not fetch images, or to measure that case. See journal/standby.md and journal/touched-memory.md.
 	flags.Int64Var(&l.reserveMB, "reserve-mb", -1, "in place of --standby-mb: copy no image ahead of demand, and keep this much memory touched for the next; 0 keeps none")
 	flags.Lookup("reserve-mb").DefValue = "0" // so that the help shows no default
 	// This stands in for a slower fabric. It is off because it only delays lazy clones, and has no gain to measure. Use it

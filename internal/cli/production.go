@@ -26,9 +26,9 @@ func productionFlags(c *node.Config, logFormat *string) *pflag.FlagSet {
 	// journal/draining.md has the cost. Both are off because the names are the operator's. Set one to serve browsers.
 	flags.StringToStringVar(&c.Hosts.Functions, "host", nil, "serve a function at a host name, as `HOST=FUNCTION`; may be repeated")
 	flags.StringVar(&c.Hosts.Domain, "domain", "", "serve every function at its own name under this domain")
-	// This lets admission tell a balancer's buyers from its bots: a flood then cost under 1% of buyers, and 28 to 98% with
-	// no fair admission. It is off because anyone in that network can claim any address. Name every balancer. See
-	// journal/fair-admission.md.
+	// This lets admission tell a balancer's buyers from its bots; its own gain was not measured. A flood cost 28 to 98% of
+	// buyers with no fair admission, and under 1% with it, also behind a balancer; runs on starved nodes lost up to 36%.
+	// It is off because anyone in that network can claim any address. Name every balancer. See journal/fair-admission.md.
 	flags.Func("trusted-proxy", "`network` of load balancers that are believed about their clients, as in 10.0.0.0/24; may be repeated", func(text string) error {
 		network, err := netip.ParsePrefix(text)
 		c.TrustedProxies.Networks = append(c.TrustedProxies.Networks, network)

@@ -37,6 +37,8 @@ type Function struct {
 	Module  string            `json:"module,omitempty"` // a ready-made module; empty means build the folder's Go package
 	Env     map[string]string `json:"env,omitempty"`
 
+	// With a name a function's links work in a browser. That was not measured apart; journal/draining.md has the cost.
+	// There is none by default because the names are the author's. List one to serve browsers.
 	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
 
 	// A limit holds one client back even with no overload; the gain was not measured. It is off because buyers may share an
@@ -53,7 +55,7 @@ type Function struct {
 	EverySite bool `json:"every_site,omitempty"` // keep the image in every site, traffic or not
 
 	Deadline      time.Duration `json:"deadline"` // what admission aims at
-	Timeout       time.Duration `json:"timeout"`  // a longer run is killed
+	Timeout       time.Duration `json:"timeout"`  // a longer run gets 504, and may cost its instance
 	Idle          time.Duration `json:"idle"`     // time without traffic before scaling to Min
 	WarmupTimeout time.Duration `json:"warmup_timeout"`
 	Grace         time.Duration `json:"grace"` // how long an ending instance may finish its work

@@ -15,6 +15,8 @@ import (
 	"github.com/forktree/forktree/internal/testenv"
 )
 
+// Set this to look at the page after changing it. It is off because no check needs the picture. It has no measurement or
+// journal page.
 var boxOfficeShot = flag.String("boxoffice-screenshot", "", "write a picture of the box office's page to this file")
 
 type css = chromedp.CSS

@@ -18,6 +18,8 @@ import (
 	"github.com/forktree/forktree/internal/clustertest"
 )
 
+// Set this to look at the dashboard after changing it. It is off because no check needs the pictures. It has no
+// measurement or journal page.
 var screenshots = flag.String("screenshots", "", "write pictures of the dashboard to this folder")
 
 // A browser is Chromium with one page open. The test fails if that page throws,

@@ -22,6 +22,7 @@ const FlagName = "lab"
 
 // CrashAtVariable names an environment variable. The node kills itself on
 // reaching the step of publishing that it holds the label of.
+// It and the next only plant a fault, so there is no gain to measure, and only a test sets them. See journal/publishing.md.
 const CrashAtVariable = "FORKTREE_LAB_CRASH_AT"
 
 // StallAtVariable names another, which counts only beside that one. Whatever reaches its step goes no further.

@@ -20,6 +20,8 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
+// Set this to look at the pages after changing them. It is off because no check needs the files. It has no measurement or
+// journal page.
 var samples = flag.String("samples", "", "a folder in which to leave pages drawn from made-up runs, to look at")
 
 const ms = time.Millisecond

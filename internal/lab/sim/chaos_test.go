@@ -23,6 +23,8 @@ import (
 	"github.com/forktree/forktree/internal/lab/scenario"
 )
 
+// With -keep a failed schedule can be run again by itself. It is off so that the suite leaves no files; use it to look
+// into a failure. It has no measurement or journal page.
 var (
 	seeds     = flag.Uint64("seeds", 300, "how many random fault schedules to run")
 	firstSeed = flag.Uint64("first-seed", 1, "the first of them")

@@ -61,8 +61,9 @@ type Costs struct {
 	Exit      time.Duration `yaml:"exit"`     // from a kill until the right is free
 	PrivateMB float64       `yaml:"private_mb"`
 	// Servers says that the clones are ordinary servers', which nodes fork more sparingly.
-	// That took a simulated Java on-sale's loss from 0.127% to 0.006%. It is off because a Go function's forks are cheap.
-	// Turn it on with a server's costs. See journal/fast-clones.md.
+	// That took a simulated Java on-sale's loss from 0.127% to 0.006% with standby, and from 0.57% to 0.79% with the image
+	// evicted. It is off because a Go function's forks are cheap. Turn it on with a server's costs.
+	// See journal/fast-clones.md.
 	Servers bool `yaml:"servers,omitempty"`
 
 	// An image is its heap, OverheadMB of other memory and CodeMB of code. The
