@@ -21,3 +21,5 @@ A tester of the fix found the reverse too, which was so before it: the child rep
 
 **Third reading.** After the later changes to the agents, a tester ran two of these programs again on a local cluster. The child that speaks once is refused, and the pool of `multiprocessing`'s deploys, as do Puma and gunicorn with `--preload`.
 The test passed one run, and both of its expected failures showed. Nothing new was found.
+
+The case of a single message is back in that test, in its former shape.

@@ -8,4 +8,4 @@ Found by a tester of [J781](bug-j781-only-two-entrances.md)'s fix. The code befo
 **Why it is open.** No fix was written. To list every site would make each node's table, which is sent up to 40 times a second, grow with the fleet. A node would have to ask for more, which is a change of protocol.
 The refusals are explicit, and the node fails `/readyz`.
 
-**Test.** `TestGatewaySellsThroughAnySiteThatItAloneReaches`, an expected failure. It showed in two runs of three, since distances on one machine change by chance.
+**Test.** `TestGatewaySellsThroughAnySiteThatItAloneReaches`, an expected failure. It showed in two runs of four, since distances on one machine change by chance.

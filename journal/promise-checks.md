@@ -48,6 +48,7 @@ Every run known when this was written is here, failed ones too. The machine had 
 | cf49c94 | a tester's `onelink` | 270722, 270723 | 22 to 27 | both **broke P33** (J800); 180 requests, 4 faults, 6 commands |
 | cf49c94 | `onelink`, without its trigger | 270724, 270725 | 27 to 27 | held; 20 requests, 2 faults, 6 commands |
 | 6593a5d | all 36, three at a time | 270802 | 11 to 94, median 23 | held: 351,317 requests, 298 faults, 800 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records. Seven nodes were powered off; by a second judge that excuses no cut, none had sold in its last 2 s |
+| 6593a5d | 80 of the 133 reproductions, four at a time | none | 11 to 48, median 19 | all of C to F, and G1 to G15, found the right behaviour at their first try. Time ran out before the others |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
 A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.

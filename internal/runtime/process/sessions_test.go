@@ -198,6 +198,17 @@ assert own() == "+"`)
 				bug.Errorf("the parent's query failed in a clone")
 			}
 		},
+		// The parent may miss a single message.
+		"once": func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J631")
+			store, clients := newStore(t)
+			s, _, err := deployShop(t, store, clients+fmt.Sprintf(child, "None")+`assert delegate() == "+"`)
+			if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
+				t.Fatal(err)
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = delegate()")) != "+" {
+				bug.Errorf("the child's query failed in a clone")
+			}
+		},
 		"only in a clone": func(t *testing.T) {
 			bug := testenv.KnownBug(t, "J631")
 			store, clients := newStore(t)

@@ -181,6 +181,27 @@ func TestBoundOnConnectionsHoldsWhereHTTP2IsOffered(t *testing.T) {
 	}
 }
 
+func TestCallsThatWaitForTheirBoundAreCountedWhenCutOff(t *testing.T) {
+	bug := testenv.KnownBug(t, "J821")
+	over := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/later" {
+			<-over
+		}
+	}))
+	defer server.Close()
+	defer close(over)
+	s := unruly(t)
+	s.fn.AllowHosts, s.fn.Grace = []string{server.Listener.Addr().String()}, 2*time.Second
+	clone := s.clone(t)
+	get(t, clone, "/transport?kind=narrow&twist=three+for+later&url="+server.URL)
+	if cutOff := stop(t, clone); cutOff == "" {
+		t.Error("nothing was reported as cut off")
+	} else if !strings.Contains(cutOff, "3 x") {
+		bug.Errorf("three calls were lost, and it says %q", cutOff)
+	}
+}
+
 func TestNoCallSideBySideUsesAConnectionFromBeforeCloseIdleConnections(t *testing.T) {
 	p := newProvider(t)
 	for round := range 60 {

@@ -78,6 +78,11 @@ func callByTransport(r *http.Request) (*http.Response, error) {
 		}()
 		client.Get(r.FormValue("url") + "/together")
 		<-done
+	case "three for later":
+		for range 3 {
+			go client.Get(r.FormValue("url") + "/later")
+		}
+		return http.DefaultClient.Do(request)
 	case "close idle, five":
 		client.CloseIdleConnections()
 		fallthrough
