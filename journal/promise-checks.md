@@ -49,6 +49,8 @@ Every run known when this was written is here, failed ones too. The machine had 
 | cf49c94 | `onelink`, without its trigger | 270724, 270725 | 27 to 27 | held; 20 requests, 2 faults, 6 commands |
 | 6593a5d | all 36, three at a time | 270802 | 11 to 94, median 23 | held: 351,317 requests, 298 faults, 800 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records. Seven nodes were powered off; by a second judge that excuses no cut, none had sold in its last 2 s |
 | 6593a5d | 80 of the 133 reproductions, four at a time | none | 11 to 48, median 19 | all of C to F, and G1 to G15, found the right behaviour at their first try. Time ran out before the others |
+| 3b68b2f | all 36, five at a time on 16 cores | 270902 | 2 to 199, median 70 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `churn` and `external` **broke P46,** which it excuses near a cut. Two nodes that had sold 41 and 57 times in their last 2 s were powered off while cut from all other nodes (J7, open). A third, with 447 sales, was cut only from the lead and from the one other node of its site, which is [J840](bug-j840-fenced-though-other-sites-reach-it.md), also open. P52 and P70 were not exercised; 349,223 requests, 278 faults, 750 commands |
+| 3b68b2f | 79 of the 133 reproductions, beside that run | none | the same | all of A to D, H and I, and G16 to G21, found the right behaviour at their first try. The others were not run, for lack of time |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
 A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.
@@ -70,7 +72,7 @@ on a crowded machine it presumably waits longer for its exec. The whole run at 3
 
 ## Orders and charges
 
-P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 and 270402 in the last two rows. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
+P70 is left to `forktree soak`, here with its defaults and seed 270102, or 270203 and 270402 in the last two rows of the first table. No run doubled or lost an order or a charge, gave a wrong answer or broke another promise.
 
 | Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -83,6 +85,17 @@ P70 is left to `forktree soak`, here with its defaults and seed 270102, or 27020
 
 The second to fourth were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
 So the machine was starved. Only the fifth began on an idle machine; why two of its rounds did not recover was not looked into.
+
+The last code, with seed 270903:
+
+| Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
+|---|---|---|---|---|---|---|---|
+| 3b68b2f, on 6 cores | 3 min | 14 to 199 | 13% | 127,991 | 22% | 0 of 12 | **failed:** too few recovered |
+| 3b68b2f, on 16 cores | 3 min | 44 to 76 | 6% | 429,451 | 75% | 11 of 12 | passed |
+| f2e8121, on the same 6 cores | 90 s | 37 to 64 | 9% | 78,761 | 27% | 0 of 6 | **failed:** too few recovered |
+
+The last two were run once each, to find the cause of the first's failure. Its six cores were 90% busy. With 16 the same seed used 11.4 cores and recovered, and f2e8121, which once recovered in 10 of 12 rounds,
+failed on six too. So six cores starve the soak. The first reported no doubled or lost order or charge, no wrong answer and no breach of another promise.
 
 ## Has a promise become weaker?
 
