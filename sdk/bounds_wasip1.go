@@ -62,3 +62,14 @@ func awaitConnection(ctx context.Context, t *http.Transport, r *http.Request) (r
 		return nil, context.Cause(ctx)
 	}
 }
+
+// waitingCalls counts those that have not been sent, since others hold their bound or their slots.
+func waitingCalls() int {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	calls := host.WaitingCalls()
+	for _, b := range bounds {
+		calls += b.calls - len(b.open)
+	}
+	return calls
+}

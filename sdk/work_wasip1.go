@@ -191,6 +191,10 @@ func describeWork(withTimers bool) string {
 	const mostKinds = 8
 	stacks := sync.OnceValue(allStacks)
 	counts := map[string]int{"open call": host.OpenCalls(), "flush hook": int(flushing.Load()), unsettled: 1}
+	if waiting := waitingCalls(); waiting > 0 {
+		counts[fmt.Sprintf("call (%d not yet sent)", waiting)] = counts["open call"] + waiting
+		delete(counts, "open call")
+	}
 	if delete(counts, ""); goruntime.OthersRunnable() {
 		counts["running goroutine"] = 1
 	}

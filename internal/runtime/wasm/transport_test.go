@@ -182,7 +182,6 @@ func TestBoundOnConnectionsHoldsWhereHTTP2IsOffered(t *testing.T) {
 }
 
 func TestCallsThatWaitForTheirBoundAreCountedWhenCutOff(t *testing.T) {
-	bug := testenv.KnownBug(t, "J821")
 	over := make(chan struct{})
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/later" {
@@ -193,12 +192,15 @@ func TestCallsThatWaitForTheirBoundAreCountedWhenCutOff(t *testing.T) {
 	defer close(over)
 	s := unruly(t)
 	s.fn.AllowHosts, s.fn.Grace = []string{server.Listener.Addr().String()}, 2*time.Second
-	clone := s.clone(t)
-	get(t, clone, "/transport?kind=narrow&twist=three+for+later&url="+server.URL)
-	if cutOff := stop(t, clone); cutOff == "" {
-		t.Error("nothing was reported as cut off")
-	} else if !strings.Contains(cutOff, "3 x") {
-		bug.Errorf("three calls were lost, and it says %q", cutOff)
+	for ask, want := range map[string]string{
+		"kind=narrow&twist=three+for+later":    "3 x call (2 not yet sent)",
+		"kind=default&twist=hundred+for+later": "100 x call (36 not yet sent)",
+	} {
+		clone := s.clone(t)
+		get(t, clone, "/transport?"+ask+"&url="+server.URL)
+		if cutOff := stop(t, clone); !strings.Contains(cutOff, want) {
+			t.Errorf("%s: it says %q, and not %q", ask, cutOff, want)
+		}
 	}
 }
 

@@ -43,6 +43,9 @@ var (
 // OpenCalls counts the calls that the node has not replied to.
 func OpenCalls() int { return len(openCalls) }
 
+// WaitingCalls counts those that wait for a slot. The caller is pinned.
+func WaitingCalls() int { return callSlots.waiting() }
+
 func call(ctx context.Context, service Service, to string, payload []byte) ([]byte, error) {
 	goruntime.Pin()
 	lane, turn := callSlots.take(to)

@@ -33,6 +33,13 @@ func (s *slots) take(to string) (l *lane, turn chan struct{}) {
 	return l, turn
 }
 
+func (s *slots) waiting() (calls int) {
+	for _, l := range s.lanes {
+		calls += len(l.waiting)
+	}
+	return calls
+}
+
 func (s *slots) admit(l *lane) bool {
 	if l.open >= s.free {
 		return false

@@ -83,6 +83,12 @@ func callByTransport(r *http.Request) (*http.Response, error) {
 			go client.Get(r.FormValue("url") + "/later")
 		}
 		return http.DefaultClient.Do(request)
+	case "hundred for later":
+		defer func() {
+			for range 100 {
+				go client.Get(r.FormValue("url") + "/later")
+			}
+		}()
 	case "close idle, five":
 		client.CloseIdleConnections()
 		fallthrough
