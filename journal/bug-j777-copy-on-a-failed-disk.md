@@ -22,3 +22,5 @@ The changed test asks less than before, as the fix intends: the keeper's look mu
 **Third fix.** The keeper of a copy that is not listed, such as [J782](bug-j782-holder-without-etcd.md)'s, opens it too (`TestUnlistedCopyThatCannotBeOpenedStopsCounting`). The tester's case then held on real nodes.
 
 **Fourth reading.** A tester shut down the file system of an unlisted copy on real nodes, and the copy was made anew. An open that hangs there was only read, and nothing was found. The new test passed 15 times under load.
+
+The open that hangs is [J860](bug-j860-open-that-hangs.md).

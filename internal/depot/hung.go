@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -94,14 +96,29 @@ func (d *Depot) setAside(c *storedCopy, ended <-chan error) {
 	}()
 }
 
-// checkCopy verifies a stored copy. If the disk hangs, the copy stops counting, so that its
-// keepers make another. The check goes on waiting, since the disk may only be slow.
-func (d *Depot) checkCopy(ctx context.Context, c *storedCopy) error {
+// NeedsVerifying opens a copy's file, since the kernel goes on describing those of a disk that has failed, and reports
+// whether that failed or hung. It waits as long as the disk does, so nothing that answers a probe or a status calls it.
+func (d *Depot) NeedsVerifying(id snapshot.ID) bool {
+	c := d.copyOf(id)
+	if c == nil {
+		return true
+	}
+	hung, err := d.checkCopy(c, func(func()) error {
+		file, err := os.OpenFile(d.Path(id), os.O_RDONLY|unix.O_NONBLOCK, 0)
+		if err == nil {
+			file.Close()
+		}
+		return err
+	})
+	return hung || snapshot.Unreadable(err)
+}
+
+// checkCopy runs a check, which calls step whenever the disk has answered. If the disk hangs, the copy stops counting until
+// it has been verified, so that its keepers make another. The check goes on waiting, since the disk may only be slow.
+func (d *Depot) checkCopy(c *storedCopy, check func(step func()) error) (hung bool, err error) {
 	var steps atomic.Int64
 	var watching sync.WaitGroup
 	ended := make(chan struct{})
-	defer watching.Wait()
-	defer close(ended)
 	watching.Go(func() {
 		looks := time.NewTicker(diskLook)
 		defer looks.Stop()
@@ -117,10 +134,13 @@ func (d *Depot) checkCopy(ctx context.Context, c *storedCopy) error {
 			}
 		}
 		d.mu.Lock()
-		c.hung = true
+		c.hung, hung = true, true
 		d.mu.Unlock()
 		d.config.Log.Warn("a stored copy does not count until its check ends", "snapshot", c.id.Short(), "err", errDiskHung)
 		d.config.Changed()
 	})
-	return d.store.VerifyInSteps(ctx, c.id, func() { steps.Add(1) })
+	err = check(func() { steps.Add(1) })
+	close(ended)
+	watching.Wait()
+	return hung, err
 }

@@ -323,7 +323,7 @@ func (d *Depot) verify(ctx context.Context, id snapshot.ID) error {
 	if c == nil {
 		return ErrNotStored
 	}
-	if err := d.checkCopy(ctx, c); err != nil {
+	if _, err := d.checkCopy(c, func(step func()) error { return d.store.VerifyInSteps(ctx, id, step) }); err != nil {
 		d.condemn(c, err)
 		return err
 	}

@@ -346,7 +346,12 @@ func (dr *drainer) moveCopies(ctx context.Context, handOver func(context.Context
 			}
 		}
 	}()
-	if err := handOver(ctx); err != nil && len(dr.depot.Stored()) > 0 {
+	moved := make(chan error, 2)
+	go func() { moved <- handOver(ctx) }()
+	context.AfterFunc(ctx, func() { // the hand-over ends at once then, unless it waits for the disk
+		time.AfterFunc(time.Second, func() { moved <- errors.New("the disk does not answer") })
+	})
+	if err := <-moved; err != nil && len(dr.depot.Stored()) > 0 {
 		dr.log.Warn("stopping with stored copies that may be needed, so keep this node's disk", "err", err)
 	}
 }

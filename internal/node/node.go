@@ -98,14 +98,14 @@ func Run(ctx context.Context, config Config) error {
 	if n.catalog, err = n.join(ctx); err != nil {
 		return err
 	}
-	defer n.catalog.Close()
+	defer n.closeOrLeave("the catalog", n.catalog)
 
 	n.clock.Follow(ctx, wallclock.Config{Others: n.otherMembers, Dial: n.dialer(wallclock.Protocol), Log: n.Log})
 	n.loop = newLoop(n)
 	if n.depot, err = n.openDepot(); err != nil {
 		return err
 	}
-	defer n.depot.Close()
+	defer n.closeOrLeave("the stored copies", n.depot)
 	secrets := secrets{n.catalog, identity.NewSealer(n.Token)}
 	services := wasm.Services{Secret: secrets.Read, Output: n.output.Add}
 	n.databases = pgpool.New(n.Name, services.Secret)

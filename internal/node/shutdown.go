@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"io"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// lastWordTime is for the errors of requests that outlast a stop to reach their
 	// clients, and for the rights that they held to move.
 	lastWordTime = 2 * time.Second
+	// diskPatience is how long a node that has done all else waits for a part that uses the disk.
+	diskPatience = 10 * time.Second
 )
 
 // shutDown finishes or explicitly fails all that the node has accepted.
@@ -84,5 +87,17 @@ func (n *node) failRequests() {
 	n.mesh.Close()
 	for _, f := range *n.loop.functions.Load() {
 		f.pool.Abort()
+	}
+}
+
+// closeOrLeave closes a part that may be waiting for a disk that hangs, which nothing can interrupt.
+// The process is about to end, and what such a part stores outlasts a crash at any point.
+func (n *node) closeOrLeave(what string, part io.Closer) {
+	closed := make(chan error, 1)
+	go func() { closed <- part.Close() }()
+	select {
+	case <-closed:
+	case <-time.After(diskPatience):
+		n.Log.Warn("stopping without closing "+what+"; the disk may hang", "waited", diskPatience)
 	}
 }

@@ -193,7 +193,7 @@ func InOneSite(view *catalog.View, nodes []string) bool {
 }
 
 func (k *keeper) standBy(ctx context.Context, view *catalog.View, revision catalog.Revision) error {
-	if k.shelf.sound(k.snapshot) && k.shelf.unreadable(k.snapshot) {
+	if k.shelf.sound(k.snapshot) && k.config.Depot.NeedsVerifying(k.snapshot) {
 		k.shelf.verify(k.snapshot) // a copy that is not listed counts too, until this withdraws it
 	}
 	if overdue := k.watch(ctx, view, revision); len(overdue) < len(revision.Stored) {

@@ -3,7 +3,6 @@ package publish
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -39,16 +38,6 @@ type stamp struct {
 
 func newShelf(d *depot.Depot) *shelf {
 	return &shelf{depot: d, copies: map[snapshot.ID]*copyState{}, pins: map[snapshot.ID]int{}}
-}
-
-// unreadable opens the file, since the kernel goes on describing those of a disk that has failed.
-// That may hang, so nothing that answers a probe or a status calls it.
-func (s *shelf) unreadable(id snapshot.ID) bool {
-	file, err := os.OpenFile(s.depot.Path(id), os.O_RDONLY|unix.O_NONBLOCK, 0)
-	if err == nil {
-		file.Close()
-	}
-	return snapshot.Unreadable(err)
 }
 
 // stamp returns the zero stamp for a missing file.
@@ -144,7 +133,7 @@ func (s *shelf) ensure(ctx context.Context, m snapshot.Manifest, sources []strin
 		return nil, err
 	}
 	defer unlock()
-	if !s.sound(id) || s.unreadable(id) {
+	if !s.sound(id) || s.depot.NeedsVerifying(id) {
 		if damage = s.verify(id); damage != nil {
 			if err := s.depot.Replicate(ctx, m, sources); err != nil {
 				return damage, err
