@@ -8,6 +8,8 @@
 decide alike. Sparing it in the second means never fencing a dead machine, which is the default, with no command set. The node could stop selling by itself, but its buyers would lose the same.
 Only the load balancer knows, and the operator's command can ask it. The quota holds either way, and no answer is wrong.
 
+The same goes for a node that only members cut from the lead still reach, since the lead [asks those that it can dial](bug-j840-fenced-though-other-sites-reach-it.md). To ask through others would narrow that, and was not tried.
+
 **Test.** `TestNodeThatOnlyBuyersStillReachIsSpared`, an expected failure.
 
 **Second reading.** Only read. The two histories are alike to every other node, so the argument holds.

@@ -1,10 +1,16 @@
-# J840: a node was powered off though other sites still reached it (open)
+# J840: a node was powered off though other sites still reached it
 
 **How it showed.** Found by the last [run of the promise checker](promise-checks.md), once. A node lost its links to the lead and to the one other node of its site, and was powered off 4.8 s later.
 In its last 2 s it had sold 447 times, and had exchanged requests with four other nodes. The quota held, and no answer was wrong.
 
 **Cause,** by reading. `Fencer.choose` hears only the lead's probes, and those of witnesses in the node's own site. Unlike in [J7](bug-j7-a-node-that-only-buyers-reach.md), another node could have told it from a dead one.
 
-**Why it is open.** No fix was tried: there was no time left to check one. The lead should also ask some nodes of other sites, and take any answer to show that the node is alive.
+**Fix.** In the second before the command, the lead asks every other member to try both of the node's ports. Any answer spares it and starts its silence again.
+Later rounds ask only the member that it answered. The nodes that one round would power off share one such canvass. A lead that was held up for a second meanwhile runs no command, and tries again after 5 s.
 
-**Test.** `TestNodeThatIsCutOnlyFromTheLeadsSiteAndItsOwnIsSpared`, an expected failure, showed it in three runs of three.
+**Test.** `TestNodeThatIsCutOnlyFromTheLeadsSiteAndItsOwnIsSpared` failed without the fix. `TestAnyMemberThatReachesEitherPortSpeaksForANode` covers each port alone, and `plan/fencing/testdata/spared.txt` the rule.
+
+**Cost.** One connection from the lead to each member for each round that leads to a command, and two probes from each member for each node, of which there are at most 64. It was not run on 800 nodes.
+The command starts one handshake later, or up to 2 s later if a member is slow. The witnesses' protocol has a new kind of URL, for a peer port. An older witness calls that unanswered, and still tries the gateway.
+
+**Limit.** A member that the lead cannot dial is not heard. That is part of [J7](bug-j7-a-node-that-only-buyers-reach.md).

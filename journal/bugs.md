@@ -320,3 +320,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J830](bug-j830-loopback-under-both-names.md): a server that may call loopback under both its names fails its deploy (open)
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it (open)
 - [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
+- [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
@@ -59,6 +60,9 @@ type watcher struct {
 	born    time.Time
 	fencer  fencing.Fencer
 	sweptAt time.Time
+	// reachedBy names, for a suspect, the member whose word has spared it. Later
+	// rounds ask that one, so that the whole fleet is not asked again.
+	reachedBy map[string]string
 }
 
 // An outcome is how a decision to fence a node has ended.
@@ -75,7 +79,7 @@ func Run(ctx context.Context, config Config) {
 	if config.Commands == (Commands{}) {
 		return
 	}
-	w := &watcher{Config: config, done: make(chan outcome), born: time.Now()}
+	w := &watcher{Config: config, done: make(chan outcome), born: time.Now(), reachedBy: map[string]string{}}
 	w.fencer = fencing.Fencer{Patience: config.Patience, CanPowerOff: config.PowerOff != "", CanConfirm: config.Confirm != ""}
 	go w.watchNeighbours(ctx)
 	ticker := time.NewTicker(lookPeriod)
@@ -85,7 +89,11 @@ func Run(ctx context.Context, config Config) {
 		select {
 		case <-ticker.C:
 		case ended := <-w.done:
-			if w.fencer.Done(w.now(), ended.node); ended.err == errBack {
+			var reached reachedError
+			if w.fencer.Done(w.now(), ended.node); errors.As(ended.err, &reached) {
+				w.reachedBy[ended.node] = reached.by
+			}
+			if ended.err == errBack || reached.by != "" {
 				w.fencer.Heard(ended.node)
 			}
 		case <-ctx.Done():
@@ -116,14 +124,31 @@ func (w *watcher) round(ctx context.Context) error {
 	}
 	began := w.now()
 	suspects := w.probe(ctx, w.candidates(holdings), holdings)
-	for _, decision := range w.fencer.Review(began, w.now(), w.reach(), w.Supplies(), suspects) {
+	decisions := w.fencer.Review(began, w.now(), w.reach(), w.Supplies(), suspects)
+	known := w.fencer.Suspects()
+	maps.DeleteFunc(w.reachedBy, func(node, _ string) bool { return !slices.Contains(known, node) })
+	canvass := sync.OnceValue(func() map[string]string { return w.canvassFleet(ctx, decisions, known) })
+	for _, decision := range decisions {
 		if decision.Action == fencing.Spare {
 			w.tell(event.NotFenced, decision.Suspect, decision.Reason, 0)
 		} else {
-			go w.carryOut(ctx, decision)
+			go w.carryOut(ctx, decision, canvass)
 		}
 	}
 	return nil
+}
+
+// canvassFleet asks every member that may answer, once, about all the nodes that a round would power off.
+func (w *watcher) canvassFleet(ctx context.Context, decisions []fencing.Decision, suspects []string) map[string]string {
+	var members, accused []catalog.Member
+	for _, m := range w.Catalog.View().Members {
+		if slices.ContainsFunc(decisions, func(d fencing.Decision) bool { return d.Node == m.Name && d.Action == fencing.PowerOff }) {
+			accused = append(accused, m)
+		} else if !m.Fenced && m.Name != w.Name && !slices.Contains(suspects, m.Name) {
+			members = append(members, m)
+		}
+	}
+	return w.canvass(ctx, members, accused)
 }
 
 func (w *watcher) reach() fencing.Reach {
@@ -161,9 +186,9 @@ func (w *watcher) candidates(holdings map[string]catalog.Holding) []string {
 	return known
 }
 
-func (w *watcher) carryOut(ctx context.Context, d fencing.Decision) {
+func (w *watcher) carryOut(ctx context.Context, d fencing.Decision, canvass func() map[string]string) {
 	began := time.Now()
-	err := w.fence(ctx, d)
+	err := w.fence(ctx, d, canvass)
 	if err != nil {
 		w.tell(event.NotFenced, d.Suspect, err.Error(), time.Since(began))
 	} else {
@@ -178,9 +203,16 @@ func (w *watcher) carryOut(ctx context.Context, d fencing.Decision) {
 var (
 	errMovedOn = errors.New("it has restarted, or another node has taken its rights")
 	errBack    = errors.New("it answers again")
+	errHeldUp  = errors.New("the lead was held up, and may have missed an answer")
 )
 
-func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
+// A reachedError spares a node that the lead does not reach, and another member does.
+type reachedError struct{ by string }
+
+func (e reachedError) Error() string { return "it still answers " + e.by }
+
+// fence carries out a decision. canvass is canvassFleet, shared by the decisions of one round.
+func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() map[string]string) error {
 	member, listed := w.Catalog.View().Member(d.Node)
 	if !listed {
 		return errMovedOn
@@ -191,9 +223,20 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision) error {
 	defer stopLooking(nil)
 	if d.Action == fencing.PowerOff {
 		go w.keepProbing(looking, member, func() { stopLooking(errBack) })
+		began := time.Now()
+		go canvass()
 		// Counting the pauses keeps this node's own freeze from passing for the wait.
 		for range probePatience / lookPeriod {
 			poll.Sleep(looking, lookPeriod)
+		}
+		if looking.Err() == nil {
+			heldUp := time.Since(began) > 2*probePatience
+			if by := canvass()[d.Node]; by != "" {
+				return reachedError{by}
+			}
+			if heldUp && looking.Err() == nil {
+				return errHeldUp
+			}
 		}
 	}
 	// This also shows that etcd has a quorum now, and not only before the probes.

@@ -3,6 +3,7 @@ package fence
 import (
 	"errors"
 	"log/slog"
+	"maps"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,8 @@ import (
 	"github.com/forktree/forktree/internal/catalog/catalogtest"
 	"github.com/forktree/forktree/internal/plan/fencing"
 )
+
+func nobodyReaches() map[string]string { return nil }
 
 // The decision rests on probes that were sent into a cut, and waited there until they timed out.
 func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
@@ -58,7 +61,7 @@ func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
 				Commands: Commands{PowerOff: command},
 				Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
 			}}
-			err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff})
+			err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
 			_, ran := os.Stat(command + ".ran")
 			if alive := errors.Is(ran, os.ErrNotExist); alive != c.wantAlive || (err != nil) != c.wantAlive {
 				t.Errorf("spared: %t, want %t; fencing ended with %v", alive, c.wantAlive, err)
@@ -82,7 +85,40 @@ func TestNodeThatIsBackIsHeardThoughEtcdFails(t *testing.T) {
 		Commands: Commands{PowerOff: "/bin/false"},
 		Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
 	}}
-	if err := w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect"}, Action: fencing.PowerOff}); err != errBack {
+	if err := w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect"}, Action: fencing.PowerOff}, nobodyReaches); err != errBack {
 		t.Errorf("fencing ended with %v", err)
+	}
+}
+
+// One suspect answers on each port. The third is dead, as is one of those that are asked.
+func TestAnyMemberThatReachesEitherPortSpeaksForANode(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(gateway.Close)
+	nodes := catalogtest.Start(t,
+		catalog.Member{Name: "lead", Site: "oslo"},
+		catalog.Member{Name: "far", Site: "lima"},
+		catalog.Member{Name: "by-peer-port", Site: "rome"},
+		catalog.Member{Name: "by-gateway", Site: "rome", GatewayURL: gateway.URL},
+		catalog.Member{Name: "dead", Site: "rome"},
+		catalog.Member{Name: "gone", Site: "lima"})
+	for _, n := range nodes[:3] {
+		n.Transport.Handle(Protocol, (&Witness{Transport: n.Transport}).Serve)
+	}
+	for _, n := range nodes[3:] {
+		n.Transport.Close()
+	}
+	var decisions []fencing.Decision
+	for _, n := range nodes[2:5] {
+		decisions = append(decisions, fencing.Decision{Suspect: fencing.Suspect{Node: n.Self.Name}, Action: fencing.PowerOff})
+	}
+
+	w := &watcher{Config: Config{Name: "lead", Catalog: nodes[0].Catalog, Transport: nodes[0].Transport}}
+	got, want := w.canvassFleet(t.Context(), decisions, nil), map[string]string{"by-peer-port": "far", "by-gateway": "far"}
+	if !maps.Equal(got, want) {
+		t.Errorf("reached by: %v, want %v", got, want)
+	}
+	// This is what an older witness does with every URL.
+	if reply := probeGateway(t.Context(), peerScheme+nodes[1].Self.PeerAddr+"/far"); reply != fencing.Silent {
+		t.Errorf("a peer port, taken for a gateway, gives %v", reply)
 	}
 }

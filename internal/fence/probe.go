@@ -16,12 +16,17 @@ import (
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan/fencing"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/transport"
 )
 
-// On Protocol the lead sends gateways' URLs, and gets a fencing.Reply for each,
+// On Protocol the lead sends the URLs of ports, and gets a fencing.Reply for each,
 // both as JSON. A node speaks it from its first moment, so that one which is
 // still starting is not taken for dead.
 const Protocol = "witness"
+
+// peerScheme begins the URL of a peer port, whose path is the node's name. An
+// older witness takes that for a gateway which does not answer.
+const peerScheme = "peer://"
 
 const (
 	// probePatience covers a TLS handshake between the furthest sites.
@@ -59,7 +64,8 @@ func replyOf(err error) fencing.Reply {
 }
 
 // probe returns the candidates that do not answer on their peer ports. Those that
-// were suspects before are also shown to their neighbours and the voters, at the same time.
+// were suspects before are also shown to their neighbours, the voters and any member
+// that last reached them, at the same time.
 func (w *watcher) probe(ctx context.Context, candidates []string, holdings map[string]catalog.Holding) []fencing.Suspect {
 	view, known := w.Catalog.View(), w.fencer.Suspects()
 	found := map[string]*fencing.Suspect{}
@@ -72,18 +78,21 @@ func (w *watcher) probe(ctx context.Context, candidates []string, holdings map[s
 		}
 		s := &fencing.Suspect{Node: node, Incarnation: holdings[node].Incarnation, Rights: holdings[node].Rights}
 		found[node] = s
-		probes.Go(func() { s.Peer = w.probePeer(ctx, member) })
+		probes.Go(func() { s.Peer = probePeer(ctx, w.Transport, member.Name, member.PeerAddr) })
 		if slices.Contains(known, node) {
 			bySite[member.Site] = append(bySite[member.Site], member)
 			probes.Go(func() { s.Gateway = probeGateway(ctx, member.GatewayURL) })
 			probes.Go(func() { s.EtcdNeeds = w.etcdNeeds(ctx, node) })
+			if other, listed := view.Member(w.reachedBy[node]); listed {
+				probes.Go(func() { s.ReachedBy = w.canvass(ctx, []catalog.Member{other}, []catalog.Member{member})[node] })
+			}
 		}
 	}
 	var mu sync.Mutex // guards every Witnesses
 	for site, accused := range bySite {
 		for _, witness := range w.witnessesIn(view, site, known) {
 			probes.Go(func() {
-				replies := w.askWitness(ctx, witness, accused)
+				replies := w.askWitness(ctx, witness, gatewayURLs(accused))
 				mu.Lock()
 				defer mu.Unlock()
 				for i, reply := range replies {
@@ -111,18 +120,18 @@ func (w *watcher) keepProbing(ctx context.Context, member catalog.Member, answer
 		}
 	}
 	for pause := time.Duration(0); poll.Sleep(ctx, pause); pause = lookPeriod {
-		go func() { note(w.probePeer(ctx, member)) }()
+		go func() { note(probePeer(ctx, w.Transport, member.Name, member.PeerAddr)) }()
 		go func() { note(probeGateway(ctx, member.GatewayURL)) }()
 		if neighbours := w.witnessesIn(w.Catalog.View(), member.Site, []string{member.Name, w.Name}); len(neighbours) > 0 {
-			go func() { note(w.askWitness(ctx, neighbours[0], []catalog.Member{member})...) }()
+			go func() { note(w.askWitness(ctx, neighbours[0], []string{member.GatewayURL})...) }()
 		}
 	}
 }
 
-func (w *watcher) probePeer(ctx context.Context, member catalog.Member) fencing.Reply {
+func probePeer(ctx context.Context, peers *transport.Transport, name, addr string) fencing.Reply {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
-	conn, err := w.Transport.Dial(ctx, member.Name, member.PeerAddr, Protocol)
+	conn, err := peers.Dial(ctx, name, addr, Protocol)
 	if err == nil {
 		conn.Close()
 	}
@@ -146,12 +155,41 @@ func (w *watcher) witnessesIn(view *catalog.View, site string, suspects []string
 	return others[:min(len(others), witnesses)]
 }
 
-// askWitness returns a reply for each of the accused, or none.
-func (w *watcher) askWitness(ctx context.Context, witness catalog.Member, accused []catalog.Member) (replies []fencing.Reply) {
-	var urls []string
+// canvass has each of the members try both ports of all the accused. For each
+// that answers, it names one of the members that it answered.
+func (w *watcher) canvass(ctx context.Context, members, accused []catalog.Member) map[string]string {
+	urls := gatewayURLs(accused)
 	for _, m := range accused {
+		urls = append(urls, peerScheme+m.PeerAddr+"/"+m.Name)
+	}
+	var mu sync.Mutex // guards reachedBy
+	reachedBy := map[string]string{}
+	var asking sync.WaitGroup
+	for _, member := range members {
+		asking.Go(func() {
+			replies := w.askWitness(ctx, member, urls)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, reply := range replies {
+				if reply == fencing.Answered {
+					reachedBy[accused[i%len(accused)].Name] = member.Name
+				}
+			}
+		})
+	}
+	asking.Wait()
+	return reachedBy
+}
+
+func gatewayURLs(members []catalog.Member) (urls []string) {
+	for _, m := range members {
 		urls = append(urls, m.GatewayURL)
 	}
+	return urls
+}
+
+// askWitness returns a reply for each URL, or none.
+func (w *watcher) askWitness(ctx context.Context, witness catalog.Member, urls []string) (replies []fencing.Reply) {
 	if witness.Name == w.Name {
 		return w.Witness.testify(ctx, urls)
 	}

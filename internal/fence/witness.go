@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"io"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/plan/fencing"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/transport"
 )
 
 const (
@@ -22,9 +24,11 @@ const (
 	hiddenAfter = time.Minute
 )
 
-// A Witness tells the lead whether its site's gateways answer. It calls one
-// silent only if it has seen it answer. The zero value has seen none.
+// A Witness tells the lead whether other nodes' ports answer. It calls only a
+// gateway of its own site silent, and only if it has seen it answer.
 type Witness struct {
+	Transport *transport.Transport
+
 	seen sync.Map // of gateways' URLs
 }
 
@@ -43,7 +47,12 @@ func (w *Witness) testify(ctx context.Context, urls []string) []fencing.Reply {
 	var probes sync.WaitGroup
 	for i, url := range urls {
 		probes.Go(func() {
-			replies[i] = probeGateway(ctx, url)
+			if peer, ok := strings.CutPrefix(url, peerScheme); ok {
+				addr, name, _ := strings.Cut(peer, "/")
+				replies[i] = probePeer(ctx, w.Transport, name, addr)
+			} else {
+				replies[i] = probeGateway(ctx, url)
+			}
 			if _, seen := w.seen.Load(url); !seen && replies[i] != fencing.Answered {
 				replies[i] = fencing.Unseen
 			}
@@ -97,7 +106,7 @@ func (w *watcher) watchGateway(ctx context.Context, m catalog.Member) {
 		}
 		pause, searchPause = searchPause, min(2*searchPause, lastSearchPause)
 		switch {
-		case w.probePeer(ctx, m) != fencing.Answered:
+		case probePeer(ctx, w.Transport, m.Name, m.PeerAddr) != fencing.Answered:
 			hiddenSince = time.Time{}
 		case hiddenSince.IsZero(): // once may be a busy moment
 			hiddenSince = time.Now()

@@ -93,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer n.transport.Close()
+	n.witness.Transport = n.transport
 	n.transport.Handle(fence.Protocol, n.witness.Serve)
 	n.transport.Handle(wallclock.Protocol, wallclock.Serve)
 	if n.catalog, err = n.join(ctx); err != nil {

@@ -25,8 +25,7 @@ func TestNodeThatIsCutOnlyFromTheLeadsSiteAndItsOwnIsSpared(t *testing.T) {
 	if !testenv.Isolated(t) {
 		return
 	}
-	bug := testenv.KnownBug(t, "J840")
-	checkSpared(t, bug.Errorf, []int{2, 2, 2}, "s2-n1", "s0-n0", "s0-n1", "s2-n0")
+	checkSpared(t, t.Errorf, []int{2, 2, 2}, "s2-n1", "s0-n0", "s0-n1", "s2-n0")
 }
 
 // checkSpared cuts a node that sells from others, whose buyers need its rights.

@@ -65,6 +65,7 @@ type Suspect struct {
 
 	Peer, Gateway Reply   // what the lead got from its two ports
 	Witnesses     []Reply // what nodes of its own site got from its gateway
+	ReachedBy     string  // another member that it answers on either port, if one is known
 	EtcdNeeds     string  // why etcd cannot do without it, if so
 }
 
@@ -185,7 +186,7 @@ func (f *Fencer) track(began time.Duration, suspects []Suspect) {
 }
 
 func (s Suspect) selling() bool {
-	return s.Gateway == Answered || slices.Contains(s.Witnesses, Answered)
+	return s.Gateway == Answered || s.ReachedBy != "" || slices.Contains(s.Witnesses, Answered)
 }
 
 // choose does not take silence from afar as a sign of death: the node's site may
@@ -194,6 +195,8 @@ func (s Suspect) selling() bool {
 func (f *Fencer) choose(s Suspect, reach Reach) (_ Action, reason string) {
 	seenDown := slices.Contains(s.Witnesses, Silent) || slices.Contains(s.Witnesses, Refused) || s.Peer == Refused && s.Gateway == Refused
 	switch {
+	case s.ReachedBy != "":
+		return Spare, "it still answers " + s.ReachedBy
 	case s.selling():
 		return Spare, "it still answers buyers"
 	case s.EtcdNeeds != "":

@@ -15,7 +15,7 @@ import (
 //	new commands=(off,confirm) [patience=DURATION]
 //	supply [minted=N] [quota=N] [held=N] [room=N] [wanted=N]
 //	probe [rounds=N] [each=DURATION] [reporting=N]    of 10 members, with a line for each suspect:
-//	    NODE RIGHTS [incarnation=N] [peer=R] [gateway=R] [witness=R]... [etcd=WHY]
+//	    NODE RIGHTS [incarnation=N] [peer=R] [gateway=R] [witness=R]... [reached-by=NODE] [etcd=WHY]
 //	done node=NODE
 //	heard node=NODE
 func TestScenarios(t *testing.T) {
@@ -82,6 +82,8 @@ func parseSuspects(input string) (suspects []Suspect) {
 				s.Gateway = replies[value]
 			case "witness":
 				s.Witnesses = append(s.Witnesses, replies[value])
+			case "reached-by":
+				s.ReachedBy = value
 			case "etcd":
 				s.EtcdNeeds = value
 			}
