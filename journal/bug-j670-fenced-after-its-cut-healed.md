@@ -10,7 +10,7 @@
 
 **Cost.** Fencing takes a second longer. The simulator does not model that second.
 
-**Limit.** A node that returns in the last 100 ms and one handshake, or while the command runs, is still powered off. No packet of its has reached the lead when the command starts, as in [J7](bug-j7-a-node-that-only-buyers-reach.md).
+**Limit.** A node that returns in the last 100 ms and one handshake is still powered off. No packet of its has reached the lead when the command starts. [J7](bug-j7-a-node-that-only-buyers-reach.md) has what is done while the command runs.
 
 **Second reading.** Only read. Such an answer did not start the node's silence again, so with a `--fence-after` above 5 s it could be fenced too soon; now it does (`testdata/heard.txt` in `plan/fencing`). With 64 suspects the lead dials up to 1,900 times in that second.
 A tester then cut one node of three off 20 times, for 3 to 9 s. It was fenced four times, each before its cut had healed, once by only 0.1 s, and spared five times by the fresh probes. Nothing was found.

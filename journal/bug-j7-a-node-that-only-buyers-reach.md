@@ -10,6 +10,10 @@ Only the load balancer knows, and the operator's command can ask it. The quota h
 
 The same goes for a node that only members cut from the lead still reach, since the lead [asks those that it can dial](bug-j840-fenced-though-other-sites-reach-it.md). To ask through others would narrow that, and was not tried.
 
+**A node that comes back** was also powered off if it did so at any time while the command ran. The lead now tries its peer port every 100 ms meanwhile, and kills the command on an answer
+(`TestCommandIsKilledIfItsNodeComesBack`, which failed without that). What remains is the last 100 ms and one handshake before the command acts, and an order that it has already given.
+That costs ten dials a second for each command. If a killed command's order takes effect after all, the rights wait for a second command, some 6 s later.
+
 **Test.** `TestNodeThatOnlyBuyersStillReachIsSpared`, an expected failure.
 
 **Second reading.** Only read. The two histories are alike to every other node, so the argument holds.

@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) {
 			if w.fencer.Done(w.now(), ended.node); errors.As(ended.err, &reached) {
 				w.reachedBy[ended.node] = reached.by
 			}
-			if ended.err == errBack || reached.by != "" {
+			if errors.Is(ended.err, errBack) || reached.by != "" {
 				w.fencer.Heard(ended.node)
 			}
 		case <-ctx.Done():
@@ -254,14 +254,38 @@ func (w *watcher) fence(ctx context.Context, d fencing.Decision, canvass func() 
 		return errMovedOn
 	}
 	w.Log.Warn("running the fencing command", "on", d.Node, "to", d.Action, "rights", d.Rights)
-	if err := w.run(ctx, d.Action, member); err != nil {
-		return fmt.Errorf("the command to %s failed: %w", d.Action, err)
+	if err := w.runWhileSilent(ctx, d.Action, member); err != nil {
+		return err
 	}
 	// The command's word holds for good, so this may wait out any outage of etcd.
 	if err = w.Catalog.Reclaim(ctx, d.Node, incarnation); errors.Is(err, catalog.ErrConflict) {
 		return errMovedOn
 	}
 	return err
+}
+
+// runWhileSilent kills a command to power off if the node answers again, since it may not have acted yet.
+// Only the peer port counts, where no machine that has taken the address over can answer for the node.
+func (w *watcher) runWhileSilent(ctx context.Context, action fencing.Action, member catalog.Member) error {
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for action == fencing.PowerOff && poll.Sleep(running, lookPeriod) {
+			go func() {
+				if probePeer(running, w.Transport, member.Name, member.PeerAddr) == fencing.Answered {
+					stop(errBack)
+				}
+			}()
+		}
+	}()
+	err := w.run(running, action, member)
+	switch {
+	case err == nil:
+		return nil
+	case context.Cause(running) == errBack:
+		return fmt.Errorf("the command to %s was killed, since %w", action, errBack)
+	}
+	return fmt.Errorf("the command to %s failed: %w", action, err)
 }
 
 func (w *watcher) tell(kind event.Kind, s fencing.Suspect, reason string, took time.Duration) {

@@ -11,10 +11,12 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/catalog/catalogtest"
 	"github.com/forktree/forktree/internal/plan/fencing"
+	"github.com/forktree/forktree/internal/poll"
 )
 
 func nobodyReaches() map[string]string { return nil }
@@ -120,5 +122,37 @@ func TestAnyMemberThatReachesEitherPortSpeaksForANode(t *testing.T) {
 	// This is what an older witness does with every URL.
 	if reply := probeGateway(t.Context(), peerScheme+nodes[1].Self.PeerAddr+"/far"); reply != fencing.Silent {
 		t.Errorf("a peer port, taken for a gateway, gives %v", reply)
+	}
+}
+
+// The command takes three seconds to log in, and the node is back once it has started.
+func TestCommandIsKilledIfItsNodeComesBack(t *testing.T) {
+	nodes := catalogtest.Start(t, catalog.Member{Name: "lead", Site: "oslo"}, catalog.Member{Name: "suspect", Site: "oslo"})
+	lead, suspect := nodes[0], nodes[1]
+	command := filepath.Join(t.TempDir(), "command")
+	if err := os.WriteFile(command, []byte("#!/bin/sh\ntouch \"$0.began\"\nsleep 3\ntouch \"$0.ran\"\n"), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	incarnation, err := lead.Catalog.Incarnation(t.Context(), "suspect")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { // until it handles the protocol, every probe fails
+		for poll.Sleep(t.Context(), 10*time.Millisecond) {
+			if _, err := os.Stat(command + ".began"); err == nil {
+				suspect.Transport.Handle(Protocol, new(Witness).Serve)
+				return
+			}
+		}
+	}()
+
+	w := &watcher{Config: Config{
+		Commands: Commands{PowerOff: command},
+		Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
+	}}
+	err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
+	_, began := os.Stat(command + ".began")
+	if _, ran := os.Stat(command + ".ran"); began != nil || ran == nil || !errors.Is(err, errBack) {
+		t.Errorf("the command began: %t, and acted: %t; fencing ended with %v", began == nil, ran == nil, err)
 	}
 }
