@@ -1,9 +1,11 @@
-# J830: a server that may call loopback under both its names fails its deploy (open)
+# J830: a server that might call loopback under both its names failed its deploy
 
 **How it showed.** With `localhost:P` and `127.0.0.1:P` both in `allow_hosts`, the deploy failed with "address already in use". Found by a tester of [J762](bug-j762-hosts-that-share-a-port.md)'s fix. The code before that had it too.
 
-**Cause,** by reading. Each name gets a route, and both listen at one address.
+**Cause.** Each name got a route, and both listened at one address.
 
-**Why it is open.** No fix was tried, for lack of time. One route would have to answer to both names in `connection_limits` and in the excuses. Either name alone lets the server call both.
+**Fix.** They share one route. It has the name with the lower of `connection_limits`, so that no limit is lost, or else the name that is listed first.
 
-**Test.** `TestLoopbackUnderBothItsNamesNeedsOneListener`, an expected failure. It looks at the routes, and deploys nothing.
+**Tests.** `TestServerMayCallLoopbackUnderBothItsNames` failed with that error. It and `TestLoopbackUnderBothItsNamesKeepsTheLowerLimit` replace an expected failure that only looked at the routes.
+
+**Cost.** An excuse counts only under the route's name, which a refusal gives. Places are shared with other functions under that name too.

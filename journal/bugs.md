@@ -317,7 +317,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
 - [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)
 - [J821](bug-j821-queued-calls-not-counted.md): calls that wait for MaxConnsPerHost were not counted when they were cut off
-- [J830](bug-j830-loopback-under-both-names.md): a server that may call loopback under both its names fails its deploy (open)
+- [J830](bug-j830-loopback-under-both-names.md): a server that might call loopback under both its names failed its deploy
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it (open)
 - [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it

@@ -2,6 +2,7 @@ package process_test
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -149,6 +150,14 @@ func TestBareConnectionBesideOneThatTheHookReplacesIsRefused(t *testing.T) {
 	if err == nil && ask(t, s.clone(s.whole()), python("query(bare); answer = 7")) != "7" {
 		bug.Errorf("the deploy passed, and a clone's first use of the bare connection fails")
 	}
+}
+
+func TestServerMayCallLoopbackUnderBothItsNames(t *testing.T) {
+	t.Parallel()
+	store, clients := newStore(t)
+	_, port, _ := net.SplitHostPort(store.host)
+	s := mustDeployShop(t, store, clients, func(fn *manifest.Function) { fn.AllowHosts = []string{"localhost:" + port, "127.0.0.1:" + port} })
+	expect(t, s.clone(s.whole()), `query(connect()); query(socket.create_connection(("127.0.0.1", `+port+`))); answer = 7`, "7")
 }
 
 // leadingGo leaves no copy of its statement on the heap, as happens once the collector has run.

@@ -18,6 +18,8 @@ import (
 // those that its wildcards allow, and for their gates.
 const namedNet, wildcardNet, asideNet = 70, 71, 72
 
+var localhost = netip.MustParseAddr("127.0.0.1")
+
 // A Route leads from an address in the function's network to a real host.
 type Route struct {
 	Inside netip.AddrPort
@@ -30,7 +32,7 @@ func (r Route) Target() string { return net.JoinHostPort(r.Host, fmt.Sprint(r.In
 // Routes returns those for the hosts that a manifest's allow_hosts names in full. They
 // depend on nothing else, so an address that the parent has looked up is right in every clone.
 func Routes(allowed []string) (routes []Route) {
-	addresses := map[string]netip.Addr{"localhost": netip.MustParseAddr("127.0.0.1")}
+	addresses := map[string]netip.Addr{"localhost": localhost}
 	next := netip.AddrFrom4([4]byte{127, namedNet, 0, 1})
 	for _, pattern := range allowed {
 		host := (&url.URL{Host: pattern}).Hostname()

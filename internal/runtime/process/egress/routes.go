@@ -1,8 +1,10 @@
 package egress
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 )
@@ -25,7 +27,7 @@ type Network interface {
 
 // open makes the routes that are known from the start, and the name server.
 func (s *Session) open() error {
-	routes := Routes(s.config.Allowed)
+	routes := mergeLoopback(Routes(s.config.Allowed), s.config.Limits)
 	for i, name := range s.config.Names {
 		routes = append(routes, wildcardRoutes(s.config.Allowed, name, i)...)
 	}
@@ -45,6 +47,21 @@ func (s *Session) open() error {
 		}
 		return s.serveDNS()
 	})
+}
+
+// mergeLoopback leaves one route for a port that is allowed under both localhost and 127.0.0.1, which the
+// server cannot tell apart. It has the name with the lower limit, or else the one that is listed first.
+func mergeLoopback(routes []Route, limits map[string]int) (merged []Route) {
+	limit := func(r Route) int { return cmp.Or(LimitOf(limits, r.Target()), math.MaxInt) }
+	for _, route := range routes {
+		twin := slices.IndexFunc(merged, func(r Route) bool { return r.Inside == route.Inside && r.Inside.Addr() == localhost })
+		if twin < 0 {
+			merged = append(merged, route)
+		} else if limit(route) < limit(merged[twin]) {
+			merged[twin] = route
+		}
+	}
+	return merged
 }
 
 // wildcardRoutes are those of the nth name that a wildcard has allowed.
