@@ -185,7 +185,7 @@ func (w *warmup) checksConnections(host string, known egress.Host) bool {
 	if watched, checked, _ := w.rubysNotes(host); watched {
 		return checked && !slices.Contains(w.libraries, otherPools)
 	}
-	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL begin in the clear
+	if known.Protocol == egress.Redis || known.Protocol == egress.Unknown && known.TLS { // PostgreSQL and MySQL are known under TLS too
 		return w.pythonChecks(host)
 	}
 	has := func(library string) bool { return slices.Contains(w.libraries, library) }

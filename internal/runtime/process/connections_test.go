@@ -190,6 +190,19 @@ def lead(*_):
 			store, clients := newStore(t)
 			expectRefusal(t, "takes an advisory lock", store, clients+leader+"lead()")
 		},
+		"with TLS from the first byte": func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "takes an advisory lock", store, clients+leader+`import ssl
+context, hello = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT), ssl.MemoryBIO(); context.set_alpn_protocols(["postgresql"])
+try: context.wrap_bio(ssl.MemoryBIO(), hello, server_hostname="localhost").do_handshake()
+except ssl.SSLWantReadError: hello = hello.read()
+connect_with_tls = lambda: say(dial(), hello)
+def checked(*_):
+    global session
+    try: say(session, b"\x17\x03\x03 is it alive?")
+    except OSError: session = connect_with_tls()
+lead(); route("/", checked)`)
+		},
 		"a constant of a compiled program": func(t *testing.T) {
 			store, _ := newStore(t)
 			_, err := deploySource(t, "main.go", leadingGo, "CGO_ENABLED=0 go build -o server main.go", []string{"./server", store.host}, func(fn *manifest.Function) { fn.AllowHosts = []string{store.host} })

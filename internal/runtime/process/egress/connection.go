@@ -19,7 +19,7 @@ const (
 	tlsHandshake             = 0x16 // a client's first byte
 )
 
-// mostDiscarded bounds what PostgreSQL may send to a server that has gone. More is a result that it is still writing, so a reset stops it.
+// mostDiscarded bounds what a database may send to a server that has gone. More is a result that it is still writing, so a reset stops it.
 const mostDiscarded = 64 << 10
 
 // A connection is the server's to the node, and the node's to the real host.
@@ -107,18 +107,24 @@ type end struct {
 }
 
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
-// and PostgreSQL counts a connection until its statement ends. So under a limit it gets a clean end, which means the same to it.
-// Nor is it reset for the notices that it sends meanwhile.
+// and PostgreSQL and MySQL count a connection until its statement ends. So under a limit they get a clean end, which means the same to them.
+// Nor are they reset for the notices that they send meanwhile.
 func (c *connection) carry(sent, received func([]byte)) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
 	var refused atomic.Bool
+	var heard bool // from the host
 	var discarded int
 	var writeErr error // of the last write to the host
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
 			c.follow(func(d *dialogue) { d.received(data, c.report); c.outcomes.answered(c.target, d) })
-			c.note(func() { c.asked, c.delivering = false, true })
+			c.note(func() {
+				if c.limited && !heard && c.taken == 0 && greetsAsMySQL(data) {
+					inside.soft.Store(true)
+				}
+				heard, c.asked, c.delivering = true, false, true
+			})
 			received(data)
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
@@ -136,7 +142,9 @@ func (c *connection) carry(sent, received func([]byte)) {
 		c.note(func() {
 			if c.taken == 0 {
 				c.tls = data[0] == tlsHandshake
-				inside.soft.Store(c.limited && beginsPostgres(data))
+				if c.limited && (beginsPostgres(data) || offersPostgres(data)) {
+					inside.soft.Store(true)
+				}
 			}
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})

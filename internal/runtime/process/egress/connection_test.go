@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
 	"testing"
@@ -93,6 +94,49 @@ func TestPostgresThatWritesToAServerThatHasGoneIsWaitedFor(t *testing.T) {
 			}
 			if end(host); !endsWithin(carried, time.Minute) {
 				t.Fatal("the connection goes on")
+			}
+		})
+	}
+}
+
+func TestOnlyADatabaseGetsAServersResetAsACleanEnd(t *testing.T) {
+	t.Parallel()
+	offers := func(protocol string) func(server, host *net.TCPConn) {
+		return func(server, _ *net.TCPConn) {
+			_ = server.SetReadDeadline(time.Now()) // so it only says hello
+			_ = tls.Client(server, &tls.Config{ServerName: "db", NextProtos: []string{protocol}}).Handshake()
+		}
+	}
+	greets := func(greeting string) func(server, host *net.TCPConn) {
+		return func(server, host *net.TCPConn) {
+			_, _ = io.WriteString(host, greeting)
+			_, _ = io.ReadFull(server, make([]byte, len(greeting)))
+			_, _ = io.WriteString(server, "a login")
+		}
+	}
+	for name, c := range map[string]struct {
+		begin func(server, host *net.TCPConn)
+		clean bool
+	}{
+		"PostgreSQL with direct TLS": {offers("postgresql"), true},
+		"HTTPS":                      {offers("http/1.1"), false},
+		"MySQL":                      {greets("\x4a\x00\x00\x00\x0a8.4.0\x00"), true},
+		"SMTP":                       {greets("220 ready\r\n"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, server, host, carried := carryLimited(t)
+			c.begin(server, host)
+			_, _ = host.Read(make([]byte, 1))
+			reset(server)
+			if _, err := io.ReadAll(host); (err == nil) != c.clean {
+				t.Fatalf("the host's reading ended with %v", err)
+			}
+			if c.clean && endsWithin(carried, 200*time.Millisecond) {
+				t.Error("the relay has let go of a connection that the host still has")
+			}
+			if host.Close(); !endsWithin(carried, time.Minute) {
+				t.Error("the connection goes on")
 			}
 		})
 	}

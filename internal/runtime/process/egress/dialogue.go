@@ -46,6 +46,10 @@ var (
 // mySQLGreeting follows the first byte of a host's first packet: the rest of its length, its number and the protocol's version.
 const mySQLGreeting = "\x00\x00\x00\x0a"
 
+func greetsAsMySQL(data []byte) bool {
+	return len(data) > 0 && bytes.HasPrefix(data[1:], []byte(mySQLGreeting))
+}
+
 // Subject returns the method and path of the HTTP request that sent begins with, if any.
 func Subject(sent []byte) string {
 	if found := httpRequest.FindSubmatch(sent); found != nil {
@@ -75,6 +79,8 @@ func (d *dialogue) begin(data []byte) {
 	case d.protocol == MySQL:
 	case beginsPostgres(data):
 		d.protocol, d.postgres = Postgres, &postgresDialogue{prepared: map[string]string{}}
+	case offersPostgres(data):
+		d.protocol = Postgres
 	case redisCommand.Match(data):
 		d.protocol, d.redis = Redis, &redisDialogue{}
 	case Subject(data) != "", d.tls && (bytes.Contains(data, []byte("\x08http/1.1")) || bytes.Contains(data, []byte("\x00\x03\x02h2"))): // its ALPN
@@ -107,7 +113,7 @@ type reporter func(subject, failure string)
 
 func (d *dialogue) received(data []byte, report reporter) {
 	if missing := 1 + len(mySQLGreeting) - len(d.greeting); !d.begun && missing > 0 {
-		if d.greeting = append(d.greeting, data[:min(len(data), missing)]...); len(data) >= missing && string(d.greeting[1:]) == mySQLGreeting {
+		if d.greeting = append(d.greeting, data[:min(len(data), missing)]...); greetsAsMySQL(d.greeting) {
 			d.protocol = MySQL
 		}
 	}

@@ -30,6 +30,11 @@ func beginsPostgres(data []byte) bool {
 	return len(data) >= 8 && data[0] == 0 && data[1] == 0 && (data[4] == 4 || data[4] == 0 && data[5] == 3)
 }
 
+// offersPostgres reports whether data is the hello of a client that begins with TLS, as PostgreSQL 17 allows. That must name it, and nothing else, by ALPN.
+func offersPostgres(data []byte) bool {
+	return data[0] == tlsHandshake && bytes.Contains(data, []byte("\x00\x10\x00\x0d\x00\x0b\x0apostgresql"))
+}
+
 // A postgresStream splits one direction into messages.
 type postgresStream struct {
 	start []byte // of the present message
