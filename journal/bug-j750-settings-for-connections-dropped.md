@@ -56,5 +56,5 @@ A connection with `DisableKeepAlives` is closed plainly and holds its port for a
 Under HTTP/2, calls with `DisableKeepAlives` used to share a connection, and now have one each. More than 512 of them at once on one node failed; the rest now wait, and fail only if their own time runs out.
 
 **Third fix.** A tester found that the reset cut off a large body which its host had answered before reading: of 30 confirmed calls one was stored. A transport that has carried a body of over 1 KiB now closes plainly
-(`TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport`). So a function that makes a transport for each such call can use up the node's ports to its host, at about 470 a second, as it would its own on a server.
+(`TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport`). So a function that makes a transport for each such call can use up the node's ports to its host, at about 470 a second, as it would its own on a server ([J861](bug-j861-transport-for-each-large-post.md)).
 One more cost: background calls that still wait for `MaxConnsPerHost` when `grace` ends are lost. That was logged as the open call alone ([J821](bug-j821-queued-calls-not-counted.md)).

@@ -322,3 +322,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it
 - [J862](bug-j862-postgres-with-direct-tls.md): PostgreSQL with direct TLS was not known for PostgreSQL
+- [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports (open)

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // An upstream is a server, and a pool that may call it.
@@ -341,5 +343,30 @@ func TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport(t *testing.T) 
 	defer release()
 	if err := <-read; err != nil {
 		t.Errorf("the host's reading ended with %v", err)
+	}
+}
+
+// The network has few ports, and holds loopback's after a close as it would any other host's.
+func TestTransportForEachLargePostLeavesTheNodeItsPorts(t *testing.T) {
+	if !testenv.Isolated(t) {
+		return
+	}
+	bug := testenv.KnownBug(t, "J861")
+	for name, value := range map[string]string{"ip_local_port_range": "40000 40063", "tcp_tw_reuse": "0"} {
+		testenv.Need(t, os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0) == nil, "a network whose settings can be changed")
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }))
+	defer server.Close()
+	pool, rules := NewPool(), Rules{AllowHosts: []string{server.Listener.Addr().String()}, MaxBodyBytes: 2 << 10}
+	defer pool.Close()
+	request := abi.AppendRequest(nil, "POST", server.URL, "", nil, make([]byte, rules.MaxBodyBytes))
+	for call := range 200 {
+		pool.Renew("", request)
+		if _, err := pool.Do(t.Context(), rules, request); errors.Is(err, syscall.EADDRNOTAVAIL) {
+			bug.Errorf("call %d: %v", call, err)
+			return
+		} else if err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -1,0 +1,14 @@
+# J861: a transport for each large POST uses up the node's ports (open)
+
+**How it shows.** A Go function makes a new `http.Transport` for each request, and sends bodies of over 1 KiB. At about 470 a second on one node, every new connection from that node to that host fails with
+"cannot assign requested address", also those of other functions. Such a call is not sent. It is what remains of [J750](bug-j750-settings-for-connections-dropped.md).
+
+**Cause.** The node closes those connections plainly, and each then holds its port for a minute. A server would use up its own ports too, but a node's are shared.
+
+**Tried.** A reset in place of the close, if the kernel has nothing left to send (`SIOCOUTQ`) and the answer is complete. That only shows that the host's kernel has the body, not that the host has read it.
+A host that answered first still had its reading end with a reset, and `TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport` failed five times of five. A lost body is worse than a failed call, so it was not kept.
+
+**Options, not built.** Asking the host to close first changes the request, and ends the reuse of connections within a transport.
+Binding a port again once the host has closed would keep the function going, but only after a search of all ports for each call, and servers on that node would still find none.
+
+**Test.** `TestTransportForEachLargePostLeavesTheNodeItsPorts`, an expected failure, in a network of 64 ports.
