@@ -138,6 +138,13 @@ func (f *Function) SetRoutes(table *route.Table) {
 	}
 }
 
+// Lost is route.Router.Lost.
+func (f *Function) Lost() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.router.Lost(f.gateway.now())
+}
+
 // Counters count requests since the node started.
 type Counters struct {
 	Entered                   uint64 // from clients

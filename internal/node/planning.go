@@ -31,7 +31,7 @@ func (l *loop) observe() plan.Observation {
 			Standby: f.use.Holding(l.now(), f.copy == plan.Whole, f.filling, l.keeps(f)),
 			Serving: status.Serving, Slow: status.Slow, Speed: status.Speed, Ready: status.Ready, Outgoing: status.Outgoing, Live: status.Live,
 			Rights: status.Rights, Leaving: status.Leaving, Limit: status.Limit, Capacity: status.Capacity,
-			Service: status.Service, StartTime: status.StartTime,
+			Service: status.Service, StartTime: status.StartTime, Lost: f.front.Lost(),
 			Entered: counters.Entered, FromOtherSites: counters.FromOtherSites, Urgent: f.takeover.Urgent(l.now()),
 		})
 		if f.canary != nil {
@@ -77,7 +77,10 @@ func (l *loop) obey(f *function, order plan.Order) {
 		f.pool.SetTarget(order.Instances)
 	}
 	f.routes = order.Routes
-	f.front.SetRoutes(order.Routes)
+	wasLost := f.front.Lost()
+	if f.front.SetRoutes(order.Routes); !wasLost && f.front.Lost() {
+		l.agent.Stir(l.now())
+	}
 	if len(order.Routes.Peers)+len(order.Routes.Sites) > 0 {
 		l.markOrdered()
 	}

@@ -38,6 +38,7 @@ func (l *loop) reachesInstances(f *function) bool {
 	if f.routes == nil || len(f.routes.Peers)+len(f.routes.Sites) == 0 {
 		return true
 	}
+	answers := func(s route.Site) bool { return slices.ContainsFunc(s.Nodes, l.mesh.Usable) }
 	return slices.ContainsFunc(f.routes.Peers, func(p route.Peer) bool { return p.Node == l.Name || l.mesh.Usable(p.Node) }) ||
-		slices.ContainsFunc(f.routes.Sites, func(s route.Site) bool { return slices.ContainsFunc(s.Nodes, l.mesh.Usable) })
+		slices.ContainsFunc(f.routes.Sites, answers) || slices.ContainsFunc(f.routes.Further, answers)
 }

@@ -103,6 +103,7 @@ type Local struct {
 	// Checking says that it does not yet know whether it fits the snapshot, or that it alone
 	// lacks etcd and can take no rights, so Ceiling may soon rise.
 	Checking bool `cbor:",omitempty"`
+	Lost     bool `cbor:",omitempty"` // see route.Router.Lost
 
 	Service   time.Duration // 0 if unknown
 	StartTime time.Duration
@@ -207,6 +208,7 @@ type SiteSummary struct {
 	Outdated     bool   // some node serves an older snapshot
 	Refusal      string `cbor:",omitempty"` // as in Outlook
 	Checking     bool   `cbor:",omitempty"` // some node is
+	Lost         bool   `cbor:",omitempty"` // some node is
 
 	Entry     demand.Trend
 	Sustained bool // requests have kept coming for a good while
@@ -261,6 +263,7 @@ type SitePlan struct {
 	Keep     *int `cbor:",omitempty"` // ready instances that the floor counts on; nil if the lead cannot tell
 	Unpinned int  `cbor:",omitempty"` // under a hold that names nodes, the part of the floor that any node may run
 	Spill    []route.Site
+	Further  []route.Site `cbor:",omitempty"` // the other sites that serve, while a node is Lost
 	// Expecting says that images are moving somewhere in the fleet.
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/forktree/forktree/internal/clustertest"
 	"github.com/forktree/forktree/internal/lab/trial"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // nineNodes has three sites. The service time is long and spent asleep, so the
@@ -126,7 +125,6 @@ func TestOtherSitesSellThroughANodeThatIsCutFromItsOwn(t *testing.T) {
 
 // Of four sites that serve, one is not among the three nearest.
 func TestGatewaySellsThroughAnySiteThatItAloneReaches(t *testing.T) {
-	bug := testenv.KnownBug(t, "J786")
 	const gateway, patience = "s0-n1", 5 * time.Second
 	tr := start(t, fleet(2, 1, 1, 1, 1), trial.Function{Name: checkout, Quota: 4})
 	sellers := tr.Names("s1", "s2", "s3", "s4")
@@ -138,7 +136,7 @@ func TestGatewaySellsThroughAnySiteThatItAloneReaches(t *testing.T) {
 		time.Sleep(patience)
 		response, _ := clustertest.Get(t, tr.Node(gateway).GatewayURL()+"/readyz")
 		if heal(); response.StatusCode != http.StatusOK {
-			bug.Errorf("%s reaches %s, and its check gives %s", gateway, reached, response.Status)
+			t.Errorf("%s reaches %s, and its check gives %s", gateway, reached, response.Status)
 			return
 		}
 	}

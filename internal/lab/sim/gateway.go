@@ -79,7 +79,10 @@ func (d *deployment) count(counter *uint64) {
 
 func (d *deployment) setRoutes(table *route.Table) {
 	d.routes = table
-	d.router.SetTable(d.now, table, d.connect)
+	wasLost := d.router.Lost(d.now)
+	if d.router.SetTable(d.now, table, d.connect); !wasLost && d.router.Lost(d.now) {
+		d.agent.Stir(d.age())
+	}
 	if d.state().Parked() && d.choose(route.Client, d.now+d.Scenario.Deadline).Verdict == route.Forward {
 		d.recheck()
 	}

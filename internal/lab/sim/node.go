@@ -261,7 +261,7 @@ func (n *node) observe() plan.Observation {
 			Standby: d.use.Holding(n.age(), d.copy == plan.Whole, d.filling(), d.keeps()),
 			Serving: serving, Slow: serving && !d.source.whole, Speed: d.sizer.Speed(), Ready: d.ready, Outgoing: d.remixer.Outgoing(), Live: len(d.instances),
 			Rights: d.purse.Held(), Leaving: d.purse.Held() - d.purse.Usable(), Limit: d.allowed(), Capacity: d.sizer.Capacity(d.state()),
-			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(),
+			Service: d.sizer.Service(), StartTime: d.sizer.StartTime(), Lost: d.router.Lost(d.now),
 			Entered: d.entered, FromOtherSites: d.fromOtherSites, Urgent: d.takeover.Urgent(n.age()),
 		}
 		if n.lacksLedger { // a gift would not reach it

@@ -103,6 +103,7 @@ func (l *lead) step(now time.Duration) bool {
 		} else {
 			message.Functions = adviceOnly(plans[at])
 		}
+		l.listFurther(p, message.Functions)
 		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
 	}
 	return len(l.planners) > 0
@@ -127,6 +128,29 @@ func (l *lead) offerSplitParts(now time.Duration, plans [][]plan.SitePlan) {
 				p, roundTrip := &plans[i][at], cmp.Or(site.RoundTrips[part.Name], tuning.UnknownRoundTrip)
 				p.Spill = append(p.Spill, route.Site{Nodes: summary.Serving, Weight: route.Standby, RoundTrip: roundTrip})
 				p.Outlook.Unservable = false
+			}
+		}
+	}
+}
+
+// listFurther names every other site that serves, for each function that has a lost node under this planner.
+func (l *lead) listFurther(p *plannerState, plans []plan.SitePlan) {
+	for _, asking := range p.Report.Functions {
+		if !asking.Lost {
+			continue
+		}
+		at := slices.IndexFunc(plans, func(p plan.SitePlan) bool { return p.Function == asking.Function })
+		if at < 0 {
+			continue
+		}
+		for _, site := range l.sites {
+			for _, s := range site.Report.Functions {
+				listed := func(near route.Site) bool { return near.Nodes[0] == s.Serving[0] }
+				if s.Function != asking.Function || site.Name == p.Name || len(s.Serving) == 0 || slices.ContainsFunc(plans[at].Spill, listed) {
+					continue
+				}
+				roundTrip := cmp.Or(p.RoundTrips[site.Name], site.RoundTrips[p.Name], tuning.UnknownRoundTrip)
+				plans[at].Further = append(plans[at].Further, route.Site{Nodes: s.Serving, Weight: route.Standby, RoundTrip: roundTrip})
 			}
 		}
 	}

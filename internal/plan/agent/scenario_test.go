@@ -14,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/heat"
 	"github.com/forktree/forktree/internal/plan/quota"
+	"github.com/forktree/forktree/internal/plan/route"
 )
 
 // The scenarios in testdata run real agents on toy nodes: messages and local
@@ -84,6 +85,7 @@ type toyNode struct {
 	dead, staleHeat     bool
 	active              bool // it has traffic
 	outlook             plan.Outlook
+	routes              *route.Table
 	memory              int64 // free, in bytes
 	catalog             plan.CatalogVersion
 	offline             bool
@@ -278,7 +280,7 @@ func (w *toyFleet) step(n *toyNode, elapsed time.Duration) {
 
 func (w *toyFleet) obey(n *toyNode, order plan.Order, elapsed time.Duration) {
 	l := &n.local
-	n.target, n.outlook = order.Instances, order.Outlook
+	n.target, n.outlook, n.routes = order.Instances, order.Outlook, order.Routes
 	switch {
 	case order.Fetch == nil || l.Copy != plan.None:
 	case n.room == 0:

@@ -26,6 +26,8 @@ type Table struct {
 	Expecting bool
 	// Senders is how many nodes may turn to the same node of another site at once.
 	Senders int `cbor:",omitempty"`
+	// Further are the other sites that serve. Only a node that is Lost is sent them.
+	Further []Site `cbor:",omitempty"`
 }
 
 // A Peer is a node of the same site that can serve.
@@ -100,6 +102,7 @@ type Router struct {
 	shutOut  bool          // some site of the table has no node that answers
 	detour   int           // whose entrances are being dialled too, counted on from rank
 	detourAt time.Duration // when to go on to the next
+	search   search
 }
 
 // A quote is what is known of another node's queue.
@@ -132,6 +135,7 @@ func New(self string, rank int, random *rand.Rand, usable func(node string) bool
 // SetTable replaces the table, and calls connect for each node that the router
 // would like to use.
 func (r *Router) SetTable(now time.Duration, t *Table, connect func(node string)) {
+	t = r.widen(now, t, connect)
 	r.table = t
 	for _, p := range t.Peers {
 		if p.Node != r.self {
@@ -145,16 +149,18 @@ func (r *Router) SetTable(now time.Duration, t *Table, connect func(node string)
 	}
 	r.shutOut = false
 	for _, s := range t.Sites {
-		dial := func(rank int) {
-			for i := range min(entrances, len(s.Nodes)) {
-				connect(s.Nodes[(rank*entrances+i)%len(s.Nodes)])
-			}
-		}
-		if dial(r.rank); len(s.Nodes) > entrances && r.firstUsable(s, r.rank*entrances) == "" {
+		if s.dial(r.rank, connect); len(s.Nodes) > entrances && r.firstUsable(s, r.rank*entrances) == "" {
 			if r.shutOut = true; r.detour > 0 {
-				dial(r.rank + r.detour)
+				s.dial(r.rank+r.detour, connect)
 			}
 		}
+	}
+}
+
+// dial connects to the entrances of the node with the given rank.
+func (s Site) dial(rank int, connect func(node string)) {
+	for i := range min(entrances, len(s.Nodes)) {
+		connect(s.Nodes[(rank*entrances+i)%len(s.Nodes)])
 	}
 }
 

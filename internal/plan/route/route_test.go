@@ -1,6 +1,7 @@
 package route
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -147,6 +148,64 @@ func TestAnyNodeOfASiteIsFoundIfItAloneAnswers(t *testing.T) {
 		}
 		if i < entrances && len(dialled) != entrances {
 			t.Errorf("%s is an entrance, yet %v were dialled", answers, dialled)
+		}
+	}
+}
+
+func TestAnyNodeOfAFurtherSiteIsFoundIfItAloneAnswers(t *testing.T) {
+	const step = 25 * time.Millisecond
+	near := &Table{Sites: []Site{{Nodes: []string{"near"}, Weight: 1}}, Export: 1}
+	for sites := 1; sites <= 7; sites++ {
+		wide, all := *near, []string{"near"}
+		for site := range sites {
+			var nodes []string
+			for node := range 5 {
+				nodes = append(nodes, fmt.Sprint(site, "-", node))
+			}
+			wide.Further, all = append(wide.Further, Site{Nodes: nodes, Weight: Standby}), append(all, nodes...)
+		}
+		for _, answers := range all {
+			dialled := map[string]bool{}
+			r := New("self", 3, rand.New(rand.NewPCG(1, 2)), func(node string) bool { return node == answers && dialled[node] })
+			now := time.Minute
+			for until := now + 15*time.Second; now < until; now += step {
+				table, before := near, len(dialled)
+				if r.Lost(now) {
+					table = &wide
+				}
+				if r.SetTable(now, table, func(node string) { dialled[node] = true }); len(dialled) > before+furtherAtOnce*entrances {
+					t.Fatalf("%d nodes were dialled at once", len(dialled)-before)
+				}
+			}
+			if got := r.Choose(now, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != answers {
+				t.Errorf("only %s answers, and the choice is %+v", answers, got)
+			}
+			if lost := r.Lost(now); lost != (answers != "near") {
+				t.Errorf("only %s answers, and lost is %t", answers, lost)
+			}
+		}
+	}
+}
+
+func TestOnlySiteThatAnswersIsKeptWhenItCeasesToBeNear(t *testing.T) {
+	sites := func(names ...string) (sites []Site) {
+		for _, name := range names {
+			sites = append(sites, Site{Nodes: []string{name}, Weight: Standby})
+		}
+		return sites
+	}
+	r := New("self", 0, rand.New(rand.NewPCG(1, 2)), func(node string) bool { return node == "a" })
+	for now := time.Duration(0); now < 4*time.Second; now += 500 * time.Millisecond {
+		table := &Table{Sites: sites("a", "b", "c"), Further: sites("d"), Export: 1}
+		if now >= 3*time.Second {
+			table.Sites, table.Further = sites("b", "c", "d"), sites("a")
+		}
+		if !r.Lost(now) {
+			table.Further = nil
+		}
+		r.SetTable(now, table, func(string) {})
+		if got := r.Choose(now, Question{Origin: Client, Budget: testBudget, Wait: pool.Never, Service: testService}); got.Node != "a" {
+			t.Fatalf("at %v the choice is %+v", now, got)
 		}
 	}
 }

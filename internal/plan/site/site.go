@@ -29,7 +29,7 @@ type Planner struct {
 func New(policy plan.Policy, random *rand.Rand, inherited []plan.Order) *Planner {
 	p := &Planner{policy: policy, random: random, states: map[string]*function{}}
 	for _, last := range inherited {
-		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites}
+		p.state(last.Function).plan = plan.SitePlan{Outlook: last.Outlook, Spill: last.Routes.Sites, Further: last.Routes.Further}
 	}
 	return p
 }
@@ -120,7 +120,8 @@ func (p *Planner) HearReport(now time.Duration, before, after *plan.Report) (pre
 func (p *Planner) HearPlan(next plan.SitePlan) (pressing, changed bool) {
 	f := p.state(next.Function)
 	pressing = next.Outlook.Floor != f.plan.Outlook.Floor || next.Unpinned != f.plan.Unpinned || len(next.Import) > len(f.plan.Import) || len(next.Doors) > len(f.plan.Doors)
-	changed = next.Outlook != f.plan.Outlook || len(next.Give) > 0 || len(next.Spill) != len(f.plan.Spill) || !slices.EqualFunc(next.Import, f.plan.Import, slices.Equal)
+	changed = next.Outlook != f.plan.Outlook || len(next.Give) > 0 || len(next.Spill) != len(f.plan.Spill) || len(next.Further) != len(f.plan.Further) ||
+		!slices.EqualFunc(next.Import, f.plan.Import, slices.Equal)
 	if len(next.Give) > 0 {
 		f.leaving, f.recalled, f.retained = next.Give, next.Recall, next.Retain
 	}

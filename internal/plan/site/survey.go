@@ -196,8 +196,13 @@ func (s *survey) decide(orders [][]plan.Order) {
 	s.assignKeeps()
 	s.moveRights()
 	s.trackScaleOut()
-	routes := s.routes()
+	common := s.routes()
 	for _, n := range s.members {
+		routes := common
+		if n.Lost {
+			wider := *common
+			wider.Further, routes = s.plan.Further, &wider
+		}
 		orders[n.index] = append(orders[n.index], plan.Order{
 			Function: s.fn.Name, Instances: n.target, Keep: n.keep, Fetch: n.pending, Follow: n.follow, Give: n.give, Recall: n.recall && n.give != nil, Retain: n.retain,
 			Routes: routes, Outlook: s.plan.Outlook, ScaleOut: s.scaleOut,
@@ -231,6 +236,7 @@ func (s *survey) summary() plan.SiteSummary {
 			sum.Refusal = n.Name + ": " + n.Refusal
 		}
 		sum.Capacity += float64(n.Capacity) * n.worth()
+		sum.Lost = sum.Lost || n.Lost
 		sum.Outdated = sum.Outdated || n.runs() && !n.complete()
 		if n.expected() {
 			sum.Useful += s.useful(n)
