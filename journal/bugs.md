@@ -309,7 +309,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J783](bug-j783-manifest-too-large-to-keep.md): a function with a large sample could be published only twice
 - [J784](bug-j784-backup-with-a-late-second-pass.md): a backup by the recipe could lack the main revision
 - [J785](bug-j785-hang-up-before-the-first-reload.md): a request that was hung up on paid the deploy's price
-- [J786](bug-j786-only-three-nearest-sites.md): a gateway knows only the three nearest sites that serve (open)
+- [J786](bug-j786-only-three-nearest-sites.md): a gateway knows only the three nearest sites that serve
 - [J800](bug-j800-relay-that-is-cut-from-the-lead.md): a gateway sold nothing if its one link led to a member that was cut from the lead
 - [J801](bug-j801-minimum-waits-for-a-slow-named-node.md): a minimum waited for as long as a named node's image took
 - [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes (open)
