@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// heirs finds the processes of a parent that speak on a connection which they have from a fork. The kernel
+// heirs finds the processes of a parent that speak on a connection which a fork has left to several. The kernel
 // does not say who sent a message. But while the relay holds it back, its sender waits for the answer.
 type heirs struct {
 	mu       sync.Mutex // guards all
@@ -43,18 +43,24 @@ func (h *heirs) look(port int) {
 		h.pids, h.held = pids, heldConnections(cell, h.parent.calls.Routes())
 	}
 	holders := slices.DeleteFunc(slices.Clone(h.held), func(c heldConnection) bool { return c.port != port })
-	for more := slices.ContainsFunc(holders, func(c heldConnection) bool { return c.PID != holders[0].PID }); more; time.Sleep(senderPeriod) {
-		more = false
+	if !slices.ContainsFunc(holders, func(c heldConnection) bool { return c.PID != holders[0].PID }) {
+		return
+	}
+	forkedFrom := map[int]int{}
+	for _, c := range holders {
+		if parent := cell.Process(c.PID).Parent; slices.ContainsFunc(holders, func(other heldConnection) bool { return other.PID == parent }) {
+			forkedFrom[c.PID] = parent
+		}
+	}
+	for ; ; time.Sleep(senderPeriod) {
+		var found, more bool
 		for _, c := range holders {
-			waits, running := cell.Awaits(c.Descriptor, c.socket)
-			if !waits {
-				more = more || running && time.Now().Before(until)
-				continue
-			}
-			parent := cell.Process(c.PID).Parent
-			if slices.ContainsFunc(holders, func(other heldConnection) bool { return other.PID == parent }) && !slices.ContainsFunc(h.speakers, c.isSame) {
+			waits, running := cell.Awaits(c.Descriptor, c.socket, forkedFrom[c.PID])
+			if found, more = found || waits, more || running; waits && !slices.ContainsFunc(h.speakers, c.isSame) {
 				h.speakers = append(h.speakers, c)
 			}
+		}
+		if found || !more || time.Now().After(until) {
 			return
 		}
 	}
