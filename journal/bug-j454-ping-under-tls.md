@@ -1,4 +1,4 @@
-# J454: a timer that only pings under TLS is refused (open but for Node.js)
+# J454: a timer that only pings under TLS is refused (open but for Node.js and redis-py)
 
 **Seen.** node-redis with `pingInterval` and TLS needs its host under `background_hosts` and `stale_hosts`. With those it sold rightly.
 
@@ -11,3 +11,8 @@ A timer that pings and then reloads, or takes a job, shows the same one record, 
 
 **Second reading.** Fixed for Node.js, whose agent sees the text before TLS does: in a trial clone whose calls are held back it answers `PING` itself, so a command that follows is still seen and refused (`TestNodesPingUnderTLSNeedsNoExcuse`, seen to fail first).
 Other languages keep the expected failure; there was no time for their agents.
+
+**Fixed for redis-py too,** in the same way, with and without asyncio. Two cases of `TestPythonsClientsVouchForTheirOwnPorts` failed first, and two more show that a command after the ping is still refused.
+
+**Given up** on a fix for every client, after a run. Letting a record of that length through cured the expected failure, and also passed a timer that pings and then sends a command, which is refused today. Both show that one record.
+Each further client would need a patch of its own, and none was built.

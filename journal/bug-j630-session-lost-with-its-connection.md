@@ -29,8 +29,8 @@ In Python the connection that replaces it in a clone is given its settings and r
 **Options that were turned down,** by reasoning. A temporary table that PostgreSQL reports is not refused: one that is left from loading data is harmless, and a missing one usually fails its call.
 Nor does the relay refuse a `SET` that new connections lack, since tools for migrations leave such settings on the pools of harmless servers, and it cannot read TLS.
 
-**Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, for a temporary table
-or a custom setting that is not refused, and if a timer replaces the connection in the parent. Settings are lost too if a hook leaves its transaction open, on a connection from a fork, and once the 3 s are used up, which 6,000 checkouts did; in the last two a lock goes unseen as well. A `RESET` of a hook's setting is not repeated.
+**Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, and for a temporary table
+or a custom setting that is not refused. Settings are lost too on a connection from a fork, and once the 3 s are used up, which 6,000 checkouts did; in the last two a lock goes unseen as well.
 Such a server loses them at its database's first restart too.
 
 **Second reading.** A tester ran SQLAlchemy and Django on a local cluster, before and after the second fix. A stored function's setting is kept, its lock is refused under TLS, and pools with a heartbeat or a reload still deploy.
@@ -41,3 +41,21 @@ The changed tests are stricter, and passed 4 runs (Python) and 6 (Ruby). Ruby's 
 **Third reading.** A tester ran the four harmless servers again on a local cluster, and they deploy and are right. So are a hook that runs at checkout, a lock that was released, and a database that denies `pg_locks` to SQLAlchemy, Django and Active Record.
 One needless refusal came with the second fix: a connect hook whose stored function takes a lock on every new connection, which clones did hold before. As before, a setting of a `first_connect` hook is lost.
 The changed tests are stricter, and passed one run. Reading them showed no likely failure by chance.
+
+**Third fix.** Three more ways to lose a setting are closed, each with a case that failed first.
+
+- A hook's setting or role that start-up has reset is reset on the new connection too.
+- If a hook leaves its transaction open, the parent reads the settings with `SHOW`, which leaves that transaction as it is. A failure would end it, so this is done only with PostgreSQL 14 or later.
+  A clone that has settings to restore commits the hook's transaction first, even if the parent had rolled it back.
+- A connection that the parent finds ended, as a timer does after the node has closed it, hands its settings on as it would in a clone.
+
+That costs the parent two statements for each new connection whose hook does not commit.
+
+**Given up** on the rest. Three attempts were built and run, and failed.
+
+- A child kept what its parent had known at the fork. That restored the parent's setting, and also one that the child had reset. To let children ask is what hung gunicorn.
+- A clone restored every setting that its new connection lacked. That kept a `first_connect` hook's, and made a clone read-only whose hook had rightly stopped doing that.
+- With no limit on asking, 3,000 checkouts took 9 to 10 s in place of 1.5 s, so a start-up with 40,000 would run out of time.
+
+The test has the first two's programs, both the lost setting and the harmless one. For other pools and drivers, poolers, temporary tables, custom settings and a superuser's nothing was built, and no proof is claimed.
+The argument is above: the relay cannot read TLS, and what a migration leaves on a connection looks like what a program needs there.

@@ -239,7 +239,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J451](bug-j451-clone-serves-while-reconnecting.md): a clone served while its client was reconnecting
 - [J452](bug-j452-pool-without-a-listener.md): a pg pool with no listener for errors failed the deploy
 - [J453](bug-j453-connection-inherited-by-a-child.md): a connection that a child had only inherited refused the deploy
-- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open but for Node.js)
+- [J454](bug-j454-ping-under-tls.md): a timer that only pings under TLS is refused (open but for Node.js and redis-py)
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
 - [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload

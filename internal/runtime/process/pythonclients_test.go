@@ -64,7 +64,21 @@ async def fetch():
         return await store.echo(await answer.read())
 def price(): return wait(fetch())`
 	const stillLoop = "asyncio.set_event_loop(asyncio.new_event_loop()); wait = asyncio.get_event_loop().run_until_complete\n"
+	const beating = underTLS + `import time
+def price(): return store.echo(70)
+def beat():
+    while True: time.sleep(3600); %s
+threading.Thread(target=beat, daemon=True).start()`
+	const beatingOnAsyncio = `store = redis.asyncio.Redis(host='localhost', port=TLS, ssl=True, ssl_cert_reqs='none')
+def price(): return wait(store.echo(70))
+async def beat():
+    while True: await asyncio.sleep(3600); await store.ping()
+task = asyncio.run_coroutine_threadsafe(beat(), loop)`
 	inParallel(t, map[string]func(*testing.T){
+		"a timer that only pings":     deploy(fmt.Sprintf(beating, "store.ping()"), ""),
+		"one on asyncio":              deploy(beatingOnAsyncio, ""),
+		"one that pings, then works":  deploy(fmt.Sprintf(beating, "store.ping() and store.incr('jobs')"), "background_hosts: ["),
+		"one that does in a pipeline": deploy(fmt.Sprintf(beating, "store.pipeline().ping().incr('jobs').execute()"), "background_hosts: ["),
 		"a bare connection to another host with the same port": deploy(underTLS+`import socket
 kept = ssl._create_unverified_context().wrap_socket(socket.create_connection(('127.0.0.2', TLS)))
 def price():

@@ -133,7 +133,7 @@ session = lambda: worker.submit(view).result()
 	})
 }
 
-// Only Node's agent can see that it is a ping.
+// Only an agent that knows the client can see that it is a ping.
 func TestClientThatOnlyPingsUnderTLSNeedsNoExcuse(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J454")

@@ -99,7 +99,32 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 	}
 	const moving = `now = lambda: "set time zone 'Europe/Oslo'" if os.path.exists(os.environ["FORKTREE_WARMUP"]) else setting
 `
+	const openHook = `sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute(%s))
+`
 	inParallel(t, map[string]func(*testing.T){
+		"a hook's setting that start-up has reset": works(alchemySession+`
+sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute("set lock_timeout = 7; set role clerk") or raw.commit())
+run("reset lock_timeout", "reset role")`, `run("select current_user || current_setting('lock_timeout')") == "shop0" and run(setting, show)`),
+		"one beside a hook that does not commit": works(alchemySession+fmt.Sprintf(openHook, `"set lock_timeout = 7; set role clerk"`)+
+			`run("set transaction isolation level serializable", "select quiet(), go_east()")`,
+			`run("select current_user || current_setting('lock_timeout')") == "clerk7ms" and run(show)`),
+		"such a hook's own that has changed": works(alchemySession+moving+fmt.Sprintf(openHook, "now()")+`run(show)`, "run(show)"),
+		"one on a connection that the parent replaces": works(pinging+`run("select go_east()")
+import select
+end = select.poll(); raw = engine.raw_connection(); end.register(raw.fileno(), select.POLLRDHUP); raw.close()
+threading.Thread(target=lambda: end.poll() and run("select 1"), daemon=True).start()`, "run(show)"),
+		"a first connection's hook": loses(alchemySession+`
+sqlalchemy.event.listen(engine, "first_connect", lambda raw, _: raw.cursor().execute(setting) or raw.commit())
+assert run(show) == "Asia/Tokyo"`, "run(show)"),
+		"a hook that no longer makes its setting": works(alchemySession+`closed = lambda: os.path.exists(os.environ["FORKTREE_WARMUP"])
+sqlalchemy.event.listen(engine, "connect", lambda raw, _: closed() and raw.cursor().execute("set default_transaction_read_only = on") or raw.commit())
+run(show)`, `run("show transaction_read_only") == "off" and run(setting, show)`),
+		"a setting on a connection from a fork": loses(alchemySession+`run("select go_east()")
+if os.fork(): os.wait()
+run(show)`, "run(show)"),
+		"one that the child has undone": works(alchemySession+`run("select go_east()")
+if os.fork(): os.wait()
+raw = engine.raw_connection(); raw.cursor().execute("reset all"); raw.commit(); raw.close()`, `run(show) != "Asia/Tokyo" and run(setting, show)`),
 		"a hook's setting that has changed": works(alchemySession+moving+`
 sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute(now()) or raw.commit())
 run(show)`, "run(show)"),
@@ -178,25 +203,40 @@ delegate = lambda: mine.send(b"?") and mine.recv(1).decode()
 			expectRefusal(t, "checked_connections: [", store, clients+fmt.Sprintf(child, timeout)+`for _ in range(20): assert delegate() == "+"`)
 		}
 	}
+	waitsWith := func(selector string) func(*testing.T) {
+		return func(t *testing.T) {
+			store, clients := newStore(t)
+			expectRefusal(t, "checked_connections: [", store, clients+`import selectors
+def say(conn, data):
+    conn.sendall(data)
+    with selectors.`+selector+`() as events: events.register(conn, selectors.EVENT_READ); events.select()
+    if not conn.recv(99): raise OSError()
+    return conn
+`+fmt.Sprintf(child, "None")+`for _ in range(20): assert delegate() == "+"`)
+		}
+	}
 	inParallel(t, map[string]func(*testing.T){
 		"it reads its answer": refused("None"),
 		"it polls for it":     refused("60"),
+		"with select":         waitsWith("SelectSelector"),
+		"with epoll":          waitsWith("EpollSelector"),
 		"the parent's copy is the unchecked one": func(t *testing.T) {
-			bug := testenv.KnownBug(t, "J631")
 			store, clients := newStore(t)
-			s, _, err := deployShop(t, store, clients+checkingPool+`mine, its = socket.socketpair()
+			expectRefusal(t, "checked_connections: [", store, clients+checkingPool+`mine, its = socket.socketpair()
 if os.fork() == 0:
     while its.recv(1): checked(None); its.send(b"+")
 route("/", lambda _: mine.send(b"?") and mine.recv(1) and 200)
-def own():
-    try: query(pool[0]); return "+"
-    except OSError: return "-"
-assert own() == "+"`)
-			if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
-				t.Fatal(err)
-			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = own()")) != "+" {
-				bug.Errorf("the parent's query failed in a clone")
-			}
+for _ in range(20): query(pool[0])`)
+		},
+		"an idle child that has its parent's epoll": func(t *testing.T) {
+			store, clients := newStore(t)
+			mustDeployShop(t, store, clients+checkingPool+`import select
+route("/", checked)
+events = select.epoll(); events.register(pool[0], select.EPOLLPRI | select.EPOLLET)
+if os.fork() == 0:
+    while True: events.poll()
+def query(conn): conn.sendall(b"Q\0\0\0\x0dselect 7\0"); time.sleep(0.01); say(conn, b"")
+for _ in range(20): query(pool[0])`)
 		},
 		// The parent may miss a single message.
 		"once": func(t *testing.T) {

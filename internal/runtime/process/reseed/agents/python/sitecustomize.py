@@ -119,7 +119,7 @@ def _watch_generators():
 
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
                 "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
-                "sqlalchemy.pool.base": _watch_records,
+                "sqlalchemy.pool.base": _watch_records, "redis.client": _watch_pings, "redis.asyncio.client": _watch_pings,
                 **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports),
                 "redis.asyncio.connection": _watch_async_redis, "aiohttp.client_proto": _watch_aiohttp}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
@@ -352,6 +352,29 @@ def _watch_async_redis(module, *_):
             setattr(cls, name, asking(getattr(cls, name)))
 
 
+def _watch_pings(module, *_):
+    """Under TLS a deploy cannot tell Redis's PING from a reload. So a trial clone whose calls
+    are held back answers that itself, and whatever the program would send next is seen."""
+    import functools
+
+    cls = getattr(module, "Redis", None)
+    ping = getattr(cls, "ping", None)
+    if ping is None or not hasattr(cls, "execute_command"):
+        return
+
+    async def pong():
+        return True
+
+    @functools.wraps(ping)
+    def ping_unless_held_back(self, *args, **kwargs):
+        # A pipeline has a method of its own, which only queues the command.
+        if type(self).execute_command is cls.execute_command and os.path.exists(_POOLS_REST):
+            return pong() if "asyncio" in module.__name__ else True
+        return ping(self, *args, **kwargs)
+
+    cls.ping = ping_unless_held_back
+
+
 def _watch_aiohttp(module, *_):
     """Its pool drops a connection that is no longer connected."""
     cls = getattr(module, "ResponseHandler", None)
@@ -360,23 +383,49 @@ def _watch_aiohttp(module, *_):
         cls.is_connected = lambda self: is_connected(self) and not _has_ended(self.transport)
 
 
-def _read_session(connection):
-    """Has PostgreSQL say whether an idle connection has a lock, and which statements make its settings. It gives None if that is not known."""
+def _ask(connection, question):
+    """Gives None unless the connection is psycopg's, and there is time left for the question."""
     global _asking_seconds
     import time
 
     began = time.monotonic()
     try:
-        is_psycopgs = any(cls.__module__.startswith("psycopg") for cls in connection.__class__.__mro__)
-        if _asking_seconds > 0 and is_psycopgs and connection.info.transaction_status == 0:
-            row = _run(connection, _SESSION_QUERY)
-            pid, locked, settings = row.values() if isinstance(row, dict) else row
-            if pid == connection.info.backend_pid:  # behind a pooler the session may be another client's
-                return locked, list(settings or ())
+        if _asking_seconds > 0 and any(cls.__module__.startswith("psycopg") for cls in connection.__class__.__mro__):
+            return question(connection)
     except Exception:  # no note is worth the program's call
         pass
     finally:
         _asking_seconds -= time.monotonic() - began
+
+
+def _read_session(connection):
+    """Has PostgreSQL say whether an idle connection has a lock, and what its settings are; see _SESSION_QUERY."""
+    if connection.info.transaction_status == _IDLE:
+        pid, locked, settings = _columns(_run(connection, _SESSION_QUERY))
+        if pid == connection.info.backend_pid:  # behind a pooler the session may be another client's
+            return locked, {name: rest for name, *rest in settings or ()}
+
+
+def _read_new_session(connection):
+    """A hook may have left its transaction open. Unlike a query, SHOW leaves that free to choose its isolation.
+    A failure would end it, so only PostgreSQL itself is asked, which names the parameter below from version 14 on."""
+    if connection.info.transaction_status != _IN_TRANSACTION or connection.info.parameter_status("in_hot_standby") is None:
+        return _read_session(connection)
+    with connection.cursor() as cursor:
+        cursor.execute("/* forktree */ show all")
+        values = {name: (value, None, None) for name, value, _ in map(_columns, cursor.fetchall())}
+        cursor.execute("/* forktree */ show role")
+        return None, {**values, "role": (*_columns(cursor.fetchone()), None, None)}
+
+
+def _columns(row):
+    return row.values() if isinstance(row, dict) else row
+
+
+def _changes(first, now):
+    """Gives the statements that lead from one set of settings to another. A role is left first, and taken last."""
+    resets = [reset for name, (_, _, reset) in first.items() if reset and name not in now]
+    return resets[::-1] + [make for name, (value, make, _) in now.items() if name not in first or first[name][0] != value]
 
 
 def _ask_about_session(holder, connection):
@@ -385,18 +434,24 @@ def _ask_about_session(holder, connection):
     if not _in_parent or not os.path.exists(_WARMUP):
         return
     opener, first = vars(holder).get("_forktree_opened", (None, None))
-    now = _read_session(connection) if opener == os.getpid() else None
+    now = _ask(connection, _read_session) if opener == os.getpid() else None
     holder._forktree_locked = now and now[0]
-    holder._forktree_settings = now and first and [setting for setting in now[1] if setting not in first[1]]
+    holder._forktree_settings = now and first and _changes(first[1], now[1])
+
+
+def _hand_on_settings(holder):
+    if "_forktree_settings" in vars(holder):
+        holder._forktree_due = vars(holder).pop("_forktree_settings")
 
 
 def _restore_settings(holder, connection):
     """Takes a new connection whose hooks have run. A trial clone whose calls are held back must get as far as the program's own."""
     vars(holder).pop("_forktree_locked", None)
     if _in_parent and os.path.exists(_WARMUP):
-        holder._forktree_opened = os.getpid(), _read_session(connection)
+        holder._forktree_opened = os.getpid(), _ask(connection, _read_new_session)
     settings = vars(holder).pop("_forktree_due", None)
-    if settings and not os.path.exists("/dev/forktree/pools-rest"):
+    if settings and not os.path.exists(_POOLS_REST):
+        connection.commit()  # or a setting that is refused would take a hook's with it
         for setting in settings:
             try:
                 _run(connection, setting)
@@ -436,8 +491,7 @@ def _is_inherited(holder, connection, notes, idle):
     if connection is None:  # the program has closed it
         vars(holder).pop("_forktree_settings", None)
     if not os.path.exists(_WARMUP):
-        if "_forktree_settings" in vars(holder):
-            holder._forktree_due = vars(holder).pop("_forktree_settings")
+        _hand_on_settings(holder)
         return vars(holder).pop("_forktree_parents", False)
     holder._forktree_parents = notes.get(_SESSION, _habits) <= _habits
     priority = 0 if not idle else 3 if vars(holder).get("_forktree_locked") else 5 if holder._forktree_parents else 0
@@ -447,6 +501,8 @@ def _is_inherited(holder, connection, notes, idle):
         fd = getattr(connection, "_sock", connection).fileno()  # the former is PyMySQL's
         blocks, sock = os.get_blocking(fd), _socket.socket(fileno=fd)
         try:
+            if _has_ended(sock):  # the node has closed it, and a timer is about to replace it
+                _hand_on_settings(holder)
             sock.setsockopt(_socket.SOL_SOCKET, _socket.SO_PRIORITY, priority)
             if priority == 3:
                 sock.setsockopt(_socket.IPPROTO_TCP, _socket.TCP_LINGER2, 47)
@@ -475,17 +531,19 @@ class _AfterImport:
         return spec
 
 
-_WARMUP = "/etc/forktree-warmup"
+_WARMUP, _POOLS_REST = "/etc/forktree-warmup", "/dev/forktree/pools-rest"
 _REMOTE = "postgresql", "mysql", "mariadb"  # a database in the server's own memory would end with its connection
 _LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepare\s|create\s+(\w+\s+)?temp(orary)?\s(?!.*on commit drop))"
             r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
 _SESSION, _habits, _in_parent = "_forktree_session", set(), True
 _asking_seconds = 3  # that are left, since start-up may give back a connection very often
-# It gives the session's process, whether that has a lock, and a statement for each of its settings. Those that are
-# left out are the driver's, or name one connection. The comment tells the node that this loads nothing.
+_IDLE, _IN_TRANSACTION = 0, 2  # as libpq has them
+# It gives the session's process, whether that has a lock, and each setting's name and value with statements that make and reset it.
+# Those that are left out are the driver's, or name one connection. The comment tells the node that this loads nothing.
 _SESSION_QUERY = """/* forktree */ select pg_backend_pid() as pid,
     exists(select 1 from pg_locks where locktype = 'advisory' and pid = pg_backend_pid()) as locked,
-    array_agg(format('/* forktree */ select set_config(%L, %L, false)', name, current_setting(name)) order by name = 'role') as settings
+    array_agg(array[name, current_setting(name), format('/* forktree */ select set_config(%L, %L, false)', name, current_setting(name)),
+        format('/* forktree */ select set_config(%L, null, false)', name)] order by name = 'role') as settings
 from (select name from pg_settings where source = 'session' and name !~ '^(application_name|client_encoding|transaction_)'
     union select 'role' where current_setting('role') <> 'none') as changed"""
 # These look whether a pooled connection has been closed before they use it. Each module has a class,
