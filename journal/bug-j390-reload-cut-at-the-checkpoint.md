@@ -30,3 +30,12 @@ by reading, a first load after start-up that always takes over 4 s looks the sam
 **Third reading,** of the waits for polls and logins. Run: a load after start-up that always takes 4.2 s passed for a long poll, and a clone served the deploy's price (`TestSlowReloadThatTheCheckpointCutsGivesNoOldData`, which failed before).
 Only answers with no body now count as no news, so a poller that is answered `[]` pays 5 s in each clone again. A rare reload that start-up did not make, and that the last try finds logging in, still leaves old data
 (`TestCutLoginOfAReloadThatStartUpDidNotMakeGivesNoOldData`, an expected failure): refusing it would refuse each busy server whose sample reads from that database.
+
+**A reload's own URL.** If the parent had made the cut call with just those numbers and that query before, it is no fresh cursor, and a clone now waits for that very call (`TestCutReloadWithItsUsualURLBesideALikeCallGivesNoOldData`, which failed before).
+If the first trial clone does not make it in 20 s, nothing is refused, and clones wait as they did. Otherwise they wait for twice as long as that clone did, and 2 s, since a URL with the date in it never comes again.
+The state has the new fields `Exact` and `ExactLimit`, which earlier nodes ignore.
+
+That costs a server that is always calling numbered paths in turn, since each may be a reload. With 20 paths in 8 s its clones started in 12.7 s in place of 5.0 s. The deploy warns, and `stale_hosts` lifts it. A deploy can take 20 s longer.
+
+**Given up** on the rest. For the cut login an attempt was built and run: refusing each read that the trial clone does not make again stopped the test's server, and also one whose cut login was a heartbeat's and that keeps no data.
+For a cut call with a new query there is only an argument: a poll's next cursor and another loop's call are both the same path with another query. Nothing was built for calls that cannot be read.

@@ -36,7 +36,7 @@ func (w *warmup) weigh(clone *instance) error {
 	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, w.concurrency
 	p.Reconnects, p.Spared = w.reconnects, w.sparedHosts()
 	w.sources.allow(clone.polls)
-	p.Sources, p.Seeds, p.Twisters, p.Cut = w.sources, w.seeds, w.twisters, w.cuts.kinds
+	p.Sources, p.Seeds, p.Twisters, p.Cut, p.ExactLimit = w.sources, w.seeds, w.twisters, w.cuts.kinds, w.cuts.exactLimit
 	w.state, err = json.Marshal(p)
 	return err
 }

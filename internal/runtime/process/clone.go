@@ -91,7 +91,7 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	in.letClientsReconnect(ctx, t)
 	err := in.afterClone(ctx, supervised)
 	if err == nil {
-		err = in.awaitCutReloads(ctx, t.cut)
+		err = in.awaitCutReloads(ctx, t.cut, t.exactLimit)
 	}
 	if err == nil {
 		err = in.catchUp(ctx)

@@ -20,6 +20,7 @@ import (
 
 // A call that the checkpoint cuts fails in every clone, whose timer then starts a whole period anew. If that
 // was a reload, the clone has the deploy's data until the next. So it serves only once it has made the call again.
+// Numbers and a query may be a cursor. They count only if the parent had sent the same before, and a trial clone does too.
 
 // againLimit outlasts the pause between two usual calls; see routine.
 const againLimit = 20 * time.Second
@@ -31,6 +32,7 @@ type cuts struct {
 	kinds              []egress.Kind
 	guessed            []egress.Kind // those among them that a connection which was opening may have been for, and that refuse nothing
 	first              []string      // the hosts of its new connections, if it had none at rest
+	exactLimit         time.Duration // see awaitCutReloads
 	judged             bool
 }
 
@@ -53,7 +55,7 @@ func (w *warmup) noteCuts(parent *instance) {
 		w.cuts.silent = slices.DeleteFunc(heldConnections(parent.cell, parent.calls.Routes()), func(c heldConnection) bool { return c.sent > 0 })
 		known := len(w.cuts.kinds)
 		w.addCuts(slices.DeleteFunc(slices.Collect(maps.Keys(w.cuts.succeeded)), func(k egress.Kind) bool {
-			return k.Effect != egress.Read || !slices.Contains(connecting, k.Target)
+			return k.Effect != egress.Read || k.Exact != "" || !slices.Contains(connecting, k.Target)
 		}))
 		w.cuts.guessed = slices.DeleteFunc(slices.Clone(w.cuts.kinds[known:]), func(k egress.Kind) bool {
 			return w.cuts.startUp[k] && w.cuts.isFirstToDatabase(k.Target, w.hosts)
@@ -95,18 +97,25 @@ func (w *warmup) findCuts(ctx context.Context, t *template) {
 }
 
 // awaitCutReloads returns once the clone has made each of those calls again, or after againLimit.
-// One that is still open is left to catchUp, which tells a long poll from a reload.
-func (in *instance) awaitCutReloads(ctx context.Context, cut []egress.Kind) error {
+// One that is still open is left to catchUp, which tells a long poll from a reload. Exact kinds have
+// only exactLimit, unless that is 0: one with the date in it never comes again after the deploy's day.
+func (in *instance) awaitCutReloads(ctx context.Context, cut []egress.Kind, exactLimit time.Duration) error {
 	if len(cut) == 0 {
 		return nil
 	}
 	began := time.Now()
 	for in.notReloaded = slices.Clone(cut); ; {
 		waiting, succeeded := in.calls.Waiting(), in.calls.Succeeded()
-		in.notReloaded = slices.DeleteFunc(in.notReloaded, func(k egress.Kind) bool { return succeeded[k] || slices.Contains(waiting, k) })
-		if in.reloadedAfter = time.Since(began); len(in.notReloaded) == 0 {
+		left, waited := len(in.notReloaded), time.Since(began)
+		in.notReloaded = slices.DeleteFunc(in.notReloaded, func(k egress.Kind) bool {
+			return succeeded[k] || slices.Contains(waiting, k) || k.Exact != "" && exactLimit > 0 && waited > exactLimit
+		})
+		if len(in.notReloaded) < left {
+			in.reloadedAfter = waited
+		}
+		if len(in.notReloaded) == 0 {
 			break
-		} else if in.reloadedAfter > againLimit {
+		} else if waited > againLimit {
 			fmt.Fprintf(in.output, "forktree: this clone goes on although it has not made a call to %s again that its checkpoint had cut\n", in.notReloaded[0].Target)
 			break
 		} else if in.cell.Err() != nil || !poll.Sleep(ctx, readyPeriod) {
@@ -124,13 +133,16 @@ func (w *warmup) judgeCutReloads(t *template, clone *instance) error {
 	}
 	w.cuts.judged = true
 	for _, kind := range clone.notReloaded {
-		if kind.Effect == egress.Read && w.fn.AfterClone == "" && !slices.Contains(w.cuts.guessed, kind) && (w.cuts.startUp[kind] || w.checkpoints >= criu.Tries) {
+		if kind.Effect == egress.Read && kind.Exact == "" && w.fn.AfterClone == "" && !slices.Contains(w.cuts.guessed, kind) && (w.cuts.startUp[kind] || w.checkpoints >= criu.Tries) {
 			return fmt.Errorf("%w. A trial clone did not make that call to %s again within %v, and so had the deploy's data.\n%s", errCalledTooLate, kind.Target, againLimit,
 				preflight.Excuse("If the server keeps no data from there", "stale_hosts", w.fn.StaleHosts, kind.Target))
 		}
 	}
 	w.cuts.kinds = slices.DeleteFunc(w.cuts.kinds, func(k egress.Kind) bool { return slices.Contains(clone.notReloaded, k) })
-	if t.cut = w.cuts.kinds; len(w.cuts.kinds) > 0 && clone.reloadedAfter > noticed {
+	if len(w.cuts.kinds) > 0 {
+		w.cuts.exactLimit = 2*clone.reloadedAfter + noticed
+	}
+	if t.cut, t.exactLimit = w.cuts.kinds, w.cuts.exactLimit; len(w.cuts.kinds) > 0 && clone.reloadedAfter > noticed {
 		w.warn(fmt.Sprintf("the checkpoint cut a call to %s, so each clone waits until it has made the next, which took a trial clone up to %v. "+
 			"Deploy again, or list the host under stale_hosts if the server keeps no data from there", w.cuts.kinds[0].Target, clone.reloadedAfter.Round(time.Second)))
 	}

@@ -17,13 +17,14 @@ import (
 func deployWithCutReload(t *testing.T, period time.Duration, more ...string) (s *subject, price *atomic.Int64, err error) {
 	price = new(atomic.Int64)
 	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/poll" || r.URL.RawQuery == "slow" {
+		if r.URL.Path == "/poll" || r.URL.RawQuery == "slow" || r.Header.Get("Slow") != "" {
 			<-r.Context().Done()
 		}
 		fmt.Fprint(w, price.Load())
 	})
 	s, _, err = deployShop(t, feed, fmt.Sprintf(`import http.client
 price, due, cut = fetch("/price"), threading.Event(), False
+slow = dict(url="/price?slow")
 def watch():
     while not os.path.exists("/run/dump"): time.sleep(0.003)
     due.set()
@@ -33,7 +34,7 @@ def reload():
         late = due.wait(%v) and os.path.exists(os.environ["FORKTREE_WARMUP"]); due.clear()
         try:
             conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.connect()
-            conn.request("GET", "/price?slow" if late and os.path.exists(os.environ["FORKTREE_WARMUP"]) else "/price")
+            conn.request("GET", **(slow if late and os.path.exists(os.environ["FORKTREE_WARMUP"]) else dict(url="/price")))
             cut = cut or late and os.path.exists(os.environ["FORKTREE_WARMUP"])
             price = conn.getresponse().read().decode()
         except Exception: pass
@@ -95,6 +96,15 @@ every(0.01, lambda: connect().sock.recv(1))`)
 	}
 }
 
+func TestCutReloadWithItsUsualURLBesideALikeCallGivesNoOldData(t *testing.T) {
+	t.Parallel()
+	s, price, err := deployWithCutReload(t, 9*time.Second, `slow = dict(url="/price", headers={"Slow": "yes"}); every(1, lambda: fetch("/price?of=another"))`)
+	if price.Store(1); err == nil {
+		expect(t, s.clone(s.whole()), `answer = cut and price == "0"`, "False")
+	}
+}
+
+// The call that is cut has a query which no earlier one had, as a cursor is.
 func TestCutReloadBesideALikeCallGivesNoOldData(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J390")

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
@@ -37,6 +38,8 @@ type platform struct {
 	Twisters []reseed.Twister `json:",omitempty"` // likewise
 	Sources  sources          `json:",omitempty"`
 	Cut      []egress.Kind    `json:",omitempty"` // the reloads that a clone must make again
+
+	ExactLimit time.Duration `json:",omitempty"` // see awaitCutReloads
 
 	Reconnects connectionCounts `json:",omitempty"` // that a clone opens before it is asked anything
 	Spared     []string         `json:",omitempty"` // those of its hosts that may be down meanwhile

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
@@ -44,6 +45,7 @@ type template struct {
 	twisters   []reseed.Twister // likewise
 	sources    sources
 	cut        []egress.Kind // the reloads that a clone must make again
+	exactLimit time.Duration // see awaitCutReloads
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -68,7 +70,8 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				return nil, err
 			}
 			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
-			t.sources, t.seeds, t.twisters, t.cut = t.platform.Sources, t.platform.Seeds, t.platform.Twisters, t.platform.Cut
+			t.sources, t.seeds, t.twisters = t.platform.Sources, t.platform.Seeds, t.platform.Twisters
+			t.cut, t.exactLimit = t.platform.Cut, t.platform.ExactLimit
 			t.reconnects = t.platform.Reconnects
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())

@@ -77,6 +77,9 @@ func (c *connection) follow(f func(*dialogue)) {
 func (c *connection) report(subject, failure string) {
 	c.latest = subject
 	c.outcomes.note(call{c.target, subject}, failure)
+	if failure == "" {
+		c.outcomes.noteExact(call{c.target, subject}, c.dialogue.query)
+	}
 	if failure == "" && (time.Since(c.since) < pollTime || !c.dialogue.answer.empty()) {
 		c.outcomes.noteNews(call{c.target, subject})
 	}

@@ -21,13 +21,30 @@ type Kind struct {
 	Target string
 	Digest string // a path may hold a secret
 	Effect Effect
+	Exact  string `json:",omitempty"` // a digest with its numbers and query, if the kind is that of such calls alone
 }
 
 var digits, login = regexp.MustCompile(`\d+`), regexp.MustCompile(`^(AUTH |HELLO |` + postgresLogin + `$)`)
 
 func (c call) kind() Kind {
-	sum := sha256.Sum256([]byte(digits.ReplaceAllString(c.subject, "")))
-	return Kind{c.target, hex.EncodeToString(sum[:8]), c.effect()}
+	return Kind{Target: c.target, Digest: digest(digits.ReplaceAllString(c.subject, "")), Effect: c.effect()}
+}
+
+func (c call) exactKind(query string) Kind {
+	kind := c.kind()
+	kind.Exact = digest(c.subject + query)
+	return kind
+}
+
+func digest(text string) string {
+	sum := sha256.Sum256([]byte(text))
+	return hex.EncodeToString(sum[:8])
+}
+
+// kinds returns both of a call on the connection that is open, or is its latest. It needs the lock.
+func (c *connection) kinds(subject string) []Kind {
+	made := call{c.target, subject}
+	return []Kind{made.kind(), made.exactKind(c.dialogue.query)}
 }
 
 func (c call) effect() Effect {
@@ -52,7 +69,8 @@ func KindsOf(target string, sent []byte) (kinds []Kind) {
 		d.sent(sent)
 	}
 	for _, subject := range d.waiting() {
-		kinds = append(kinds, call{target, subject}.kind())
+		made := call{target, subject}
+		kinds = append(kinds, made.exactKind(d.query), made.kind())
 	}
 	return kinds
 }
@@ -61,7 +79,17 @@ func KindsOf(target string, sent []byte) (kinds []Kind) {
 func (s *Session) Succeeded() map[Kind]bool {
 	s.outcomes.mu.Lock()
 	defer s.outcomes.mu.Unlock()
-	return maps.Clone(s.outcomes.succeeded)
+	kinds := maps.Clone(s.outcomes.succeeded)
+	maps.Copy(kinds, s.outcomes.exact)
+	return kinds
+}
+
+func (o *outcomes) noteExact(c call, query string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if c.subject != "" && !o.over.Load() && len(o.exact) < maxKinds {
+		o.exact[c.exactKind(query)] = true
+	}
 }
 
 func (o *outcomes) noteNews(c call) {
@@ -84,11 +112,11 @@ func (s *Session) Waiting() (kinds []Kind) {
 	s.each(func(c *connection) {
 		c.note(func() {
 			if c.delivering {
-				kinds = append(kinds, call{c.target, c.latest}.kind())
+				kinds = append(kinds, c.kinds(c.latest)...)
 			}
 			if !c.done && !c.dialogue.left && !c.dialogue.blocks() {
 				for _, subject := range c.dialogue.waiting() {
-					kinds = append(kinds, call{c.target, subject}.kind())
+					kinds = append(kinds, c.kinds(subject)...)
 				}
 			}
 		})
@@ -108,13 +136,13 @@ func (s *Session) Connecting() (targets []string) {
 	return targets
 }
 
-// LastAnswered returns the kind of the latest call that was answered on each connection from those ports of the server's.
+// LastAnswered returns the kinds of the latest call that was answered on each connection from those ports of the server's.
 func (s *Session) LastAnswered(ports []int) (kinds []Kind) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for key, c := range s.conns {
 		if slices.Contains(ports, int(key.from.Port())) {
-			c.note(func() { kinds = append(kinds, call{c.target, c.latest}.kind()) })
+			c.note(func() { kinds = append(kinds, c.kinds(c.latest)...) })
 		}
 	}
 	return kinds

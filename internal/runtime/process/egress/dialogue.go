@@ -33,7 +33,7 @@ const (
 )
 
 var (
-	httpRequest = regexp.MustCompile(`^([A-Z]+ [^ ?]+)\S* HTTP/1\.`)
+	httpRequest = regexp.MustCompile(`^([A-Z]+ [^ ?]+)(\S*) HTTP/1\.`)
 	httpStatus  = regexp.MustCompile(`^http/1\.\d (\d{3})`)
 	// These say nothing of the data that was asked for.
 	httpFailure = regexp.MustCompile(`^(5..|401|403|408|429)$`)
@@ -67,6 +67,7 @@ type dialogue struct {
 	greeting []byte // the start of what the host said before the server spoke
 
 	answer   httpAnswer // to the latest HTTP request
+	query    string     // of that request
 	postgres *postgresDialogue
 	redis    *redisDialogue
 	left     bool // the server has closed its side
@@ -103,8 +104,8 @@ func (d *dialogue) sent(data []byte) {
 		if d.redis.sent(data); redisSubscribe.Match(data) {
 			d.holds[Subscription] = 1
 		}
-	} else if subject := Subject(data); subject != "" {
-		d.answer = httpAnswer{subject: subject, stage: inHeader}
+	} else if found := httpRequest.FindSubmatch(data); found != nil {
+		d.answer, d.query = httpAnswer{subject: string(found[1]), stage: inHeader}, string(found[2])
 	}
 }
 

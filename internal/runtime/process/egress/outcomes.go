@@ -19,6 +19,7 @@ type outcomes struct {
 	mu        sync.Mutex
 	failed    map[call]string
 	succeeded map[Kind]bool
+	exact     map[Kind]bool   // apart, since calls with ids would crowd the others out
 	news      map[string]bool // the hosts that have answered more than upkeep, within pollTime or with a body
 	hosts     map[string]Host
 }

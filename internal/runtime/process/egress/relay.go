@@ -156,7 +156,7 @@ type ends struct{ from, to netip.AddrPort }
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
 	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
-	s.outcomes.news = map[string]bool{}
+	s.outcomes.news, s.outcomes.exact = map[string]bool{}, map[Kind]bool{}
 	if config.Tap.StandIn != nil {
 		s.afterDrain(func() { s.each((*connection).close) })
 	}
