@@ -18,3 +18,6 @@ and a server that has opened a new pool in its hook may keep the old one's socke
 Also run, three times each: gunicorn with 2 to 5 workers and up to 8 threads against PostgreSQL, with a connection for each thread or worker, and with psycopg2's pool and a check. All deployed.
 
 **Second reading.** Run: pools of node-postgres, psycopg2, SQLAlchemy, redis-py and `database/sql` deploy. Asking for every connection to be replaced beside hooks and known pools was written and run too. It refused the bare connection in both, and also a hook that tries one connection of a checking pool, and SQLAlchemy with `pool_use_lifo`, so it was not kept.
+
+**Given up,** after a run. Once more the hook's calls were made to excuse nothing. That refused the test's server, and also one whose hook opens a new connection and keeps the old one in a list that it never reads, which deploys today.
+Both hold a dead socket that no trial clone touches. Only a later request shows which of them uses it.

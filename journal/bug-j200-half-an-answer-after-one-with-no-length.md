@@ -20,3 +20,6 @@ So whatever passes PHP's answer passes the half, and to refuse both would fail P
 would need no header, but does not hold for a server that reads ahead.
 
 **Second reading.** Only read. The argument holds for a body that is sent as it came. Chunks that divide `HTTP/` and `GET` would need no header, but servers such as Python's `http.server` do not read chunked requests.
+
+**Given up,** after both remaining choices were built and run. With such answers refused, the half answer was stopped, and so was PHP's whole one (`TestPHPsFirstAnswerMayBeToABodyThatLooksLikeHTTP` failed).
+With no `Connection: close` for a server that has ended every connection, both of those tests were right, but the third server above ran a `GET /refund` that was hidden in a body. That is worse than the bug.

@@ -9,3 +9,6 @@ Reading the text at `SSL_write` was only thought through: a preloaded function c
 **Test.** `TestOtherPoolsChoresUnderTLSNeedNoExcuse`, an expected failure.
 
 **Second reading.** Mojolicious needed no patch of its pool, only to keep its workers, and now deploys plainly (run). No general fix was tried for the rest: a held-back call gets no further than its hello, which is the same for a pool and for a reload.
+
+**Given up** on a fix for every pool, after a run. A Ruby timer that only connects and one that connects and reloads sent the stand-in the same eight bytes, PostgreSQL's request for TLS. Letting those through passed both, so the reload went unseen.
+Each further pool would need a patch of its own, and none was built.

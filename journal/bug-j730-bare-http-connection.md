@@ -17,3 +17,7 @@ The old bug is an error that any host can cause by closing an idle connection, w
 
 **Second reading.** A tester ran the undoing on a local cluster. A program with a socket of its own connects again and sends nothing in the clear, and a bare connection that the sample uses is refused.
 The tests of reloads are again what they were before the fix. The new tests passed one run, and the expected failure showed. Nothing was found.
+
+**Given up,** after a second attempt that was built and run. It dropped only a socket that `http.client` had opened unasked, as it sent a request. That cured the expected failure, and left alone a socket that the program had supplied or connected, so nothing left in the clear.
+But against a host that ties a login to its connection, a program that logs in again after an error was given the answer for guests, with no error. It is right without that fix, and the case "a login" failed too.
+That case and the expected failure send the same request on the same kind of connection. They differ only in what they do after an error, and one needs it hidden while the other needs to see it.
