@@ -323,3 +323,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it
 - [J862](bug-j862-postgres-with-direct-tls.md): PostgreSQL with direct TLS was not known for PostgreSQL
 - [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports (open)
+- [J941](bug-j941-release-that-fills-etcd.md): a release that filled etcd failed, and was published
+- [J943](bug-j943-list-without-etcd.md): `list` and `describe` did not say that etcd was away

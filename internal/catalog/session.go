@@ -272,6 +272,7 @@ func (c *Catalog) commit(ctx context.Context, conditions []clientv3.Cmp, then, o
 // send sends a transaction until it gets an answer. It may therefore run
 // more than once, and one that writes must make its own conditions false.
 func (c *Catalog) send(ctx context.Context, conditions []clientv3.Cmp, then, otherwise []clientv3.Op) (*clientv3.TxnResponse, error) {
+	var full error
 	for c.Err() == nil {
 		if ctx.Err() != nil {
 			return nil, c.current.explain(ctx.Err())
@@ -280,6 +281,15 @@ func (c *Catalog) send(ctx context.Context, conditions []clientv3.Cmp, then, oth
 		s, replaced := c.current.get()
 		if s != nil {
 			response, err := s.commit(ctx, conditions, then, otherwise)
+			if full == nil && errors.Is(err, rpctypes.ErrNoSpace) {
+				// etcd also says this of the write that fills it, which it has applied.
+				// It still answers reads, so the conditions tell which it was.
+				full, then = err, []clientv3.Op{clientv3.OpGet(root)}
+				continue
+			}
+			if full != nil && err == nil && response.Succeeded {
+				err = full
+			}
 			if err == nil {
 				c.current.observe(response.Header)
 				return response, nil

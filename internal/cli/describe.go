@@ -91,6 +91,7 @@ func fetchSummaries(cmd *cobra.Command) ([]summary, error) {
 		return nil, err
 	}
 	warnUnreachable(cmd, status.Unreachable)
+	warnOutOfDate(cmd, status.CatalogError)
 	summaries := make([]summary, len(status.Functions))
 	for i, fn := range status.Functions {
 		if summaries[i], err = summarize(status, fn); err != nil {

@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"github.com/spf13/cobra"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/identity"
@@ -29,8 +32,9 @@ func (f *laggingFleet) Status(context.Context, *apiv1.StatusRequest) (*apiv1.Sta
 	return &apiv1.StatusResponse{Laggards: []*apiv1.Laggard{{Node: "a", MayServe: true, Text: "a still serves revision 1 of shop"}}}, nil
 }
 
-func TestStatusFailsWhileANodeStaysBehind(t *testing.T) {
-	fleet, token := &laggingFleet{}, identity.NewToken()
+// serveFleet makes the test's commands talk to fleet.
+func serveFleet(t *testing.T, fleet apiv1.FleetServiceHandler) {
+	token := identity.NewToken()
 	mux := http.NewServeMux()
 	mux.Handle(apiv1.NewFleetServiceHandler(fleet))
 	server := httptest.NewUnstartedServer(mux)
@@ -40,10 +44,14 @@ func TestStatusFailsWhileANodeStaysBehind(t *testing.T) {
 	}
 	server.EnableHTTP2 = true
 	server.StartTLS()
-	defer server.Close()
+	t.Cleanup(server.Close)
 	t.Setenv(apiEnv, server.URL)
 	t.Setenv(apiTokenEnv, identity.APIToken(token))
+}
 
+func TestStatusFailsWhileANodeStaysBehind(t *testing.T) {
+	fleet := &laggingFleet{}
+	serveFleet(t, fleet)
 	for answers, behind := range map[int64]bool{0: false, 1 << 20: true} {
 		fleet.answers.Store(answers)
 		var said strings.Builder
@@ -62,5 +70,26 @@ func TestStatusNamesANodeThatAloneLacksEtcd(t *testing.T) {
 	printTroubles(&said, &apiv1.StatusResponse{Nodes: []*apiv1.NodeStatusResponse{{Name: "a"}, {Name: "d", WithoutEtcd: true}}})
 	if !strings.HasPrefix(said.String(), "d does not reach etcd") {
 		t.Errorf("status says:\n%s", &said)
+	}
+}
+
+// A fleetWithoutEtcd answers from what it last knew.
+type fleetWithoutEtcd struct{ laggingFleet }
+
+func (*fleetWithoutEtcd) Status(context.Context, *apiv1.StatusRequest) (*apiv1.StatusResponse, error) {
+	return &apiv1.StatusResponse{CatalogError: "no leader"}, nil
+}
+
+func TestListAndDescribeWarnThatEtcdDoesNotAnswer(t *testing.T) {
+	serveFleet(t, &fleetWithoutEtcd{})
+	for cmd, args := range map[*cobra.Command][]string{listCommand(): {}, describeCommand(): {"shop"}} {
+		var warned strings.Builder
+		cmd.SetArgs(args)
+		cmd.SetOut(io.Discard)
+		cmd.SetErr(&warned)
+		_ = cmd.ExecuteContext(t.Context()) // describe finds no such function
+		if !strings.Contains(warned.String(), "may be out of date") {
+			t.Errorf("%s says:\n%s", cmd.Name(), &warned)
+		}
 	}
 }

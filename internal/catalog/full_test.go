@@ -1,0 +1,70 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+)
+
+// etcd applies the write that fills its database, and answers it as it answers those that it refuses.
+func TestCommandThatFillsEtcdSaysWhetherItTookEffect(t *testing.T) {
+	t.Parallel()
+	var room atomic.Int64 // in writes, counting the one that fills the database
+	room.Store(math.MaxInt64)
+	fill := func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		txn, _ := request.(*etcdserverpb.TxnRequest)
+		if !slices.ContainsFunc(txn.GetSuccess(), func(op *etcdserverpb.RequestOp) bool { return op.GetRequestPut() != nil }) {
+			return handle(ctx, request)
+		}
+		if room.Load() == 0 {
+			return nil, rpctypes.ErrGRPCNoSpace
+		}
+		response, err := handle(ctx, request)
+		if err == nil && response.(*etcdserverpb.TxnResponse).Succeeded && room.Add(-1) == 0 {
+			return nil, rpctypes.ErrGRPCNoSpace
+		}
+		return response, err
+	}
+	config := embed.NewConfig()
+	config.Dir, config.EnableGRPCGateway = t.TempDir(), false
+	config.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
+	config.ListenPeerUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.ListenClientUrls = []url.URL{{Scheme: "http", Host: "127.0.0.1:0"}}
+	config.GRPCAdditionalServerOptions = []grpc.ServerOption{grpc.ChainUnaryInterceptor(fill)}
+	etcd, err := embed.StartEtcd(config)
+	must(t, err)
+	defer etcd.Close()
+	ctx := patient(t)
+	c, err := Open(ctx, Config{Self: Member{Name: "a"}, External: External{Endpoints: []string{"http://" + etcd.Clients[0].Addr().String()}}})
+	must(t, err)
+	defer c.Close()
+
+	for name, command := range map[string]func() error{
+		"a release": func() error {
+			_, err := client{Catalog: c}.Publish(ctx, spec(1), newSnapshot(), twoNodes)
+			return err
+		},
+		"a secret": func() error { return c.PutSecret(ctx, Command{}, "key", []byte("value")) },
+	} {
+		room.Store(1)
+		if err := command(); err != nil {
+			t.Errorf("%s was applied, and failed: %v", name, err)
+		}
+		if err := command(); !errors.Is(err, rpctypes.ErrNoSpace) {
+			t.Errorf("%s was refused, and ended with %v", name, err)
+		}
+	}
+	if view := c.View(); view.Rights("f") != 1 || string(view.Secrets["key"].Sealed) != "value" {
+		t.Errorf("the view has %+v", view)
+	}
+}
