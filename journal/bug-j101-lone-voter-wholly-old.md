@@ -23,3 +23,6 @@ Four tests had a voter serve from its disk with no member there to check it. Eac
 
 **Second reading.** Run with real nodes: `up` on 1, 2 and 6 killed nodes, starts in either order, a dead, removed and returning member, and a restored backup. Only a downgraded member hung the voter ([J330](bug-j330-voter-waits-for-downgraded-member.md)).
 By reading, the argument holds for a witness that the old folder does not list, while for one that it lists, waiting for only half is a choice for availability. A folder from before vouching waits for nobody, which the known issue now says.
+
+**Given up, after an attempt that failed.** Waiting for every member was built and run. The expected failure still served the withdrawn release, and in `TestLoneVoterWaitsForOnlyHalfOfTheMembers` one dead node kept the catalog shut, so it was dropped.
+That no other rule can work is the argument above, and not a run: the disks are those of a power cut, after which the cluster must start.

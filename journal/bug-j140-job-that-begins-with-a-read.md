@@ -23,3 +23,6 @@ of one length show the same for ever, and one must be refused and the other not.
 (`TestJobThatAReadTookIsToldByItsWrite`, whose refund was the expected failure's). That costs such a server a trial clone. The expected failure now looks at the answer first. Only the real one would take it further, and a real `GET` may take a job.
 
 **Third reading.** The new rule was only read, and no harmless server was seen that it refuses. The old expected failure's server is now a case that demands the refusal, so that test is stricter.
+
+**Given up, after attempts that failed.** Python's agent was changed to leave out TLS in trial clones whose calls are held back, and run. That refused a job whose next call is a write. The expected failure under TLS, which reads first, still passed,
+and a harmless reload that posts its cursor was refused, as was a daily login: the parent's own calls, which excuse that login in the clear, stay hidden. So it was dropped. For a job that a `GET` took, the attempt is the one under "What failed".

@@ -32,3 +32,6 @@ The old expected failure's server is now a case that demands the refusal, so tha
 **Third reading,** of the reads from databases. Run: the job whose loop dies of its failed write is now refused, as such a write that is 70 minutes to 12 hours away and never comes again is also compared with a second start (a case of
 `TestDailyJobThatReadsFromRedisAsStartUpDidIsRefused`, which failed before). The same loop with a period, a timer that ends once and a lasting loop at fixed hours deploy. The first two pay some 25 s and a second start,
 and by reading a loop at fixed hours that dies so needs `repeating_jobs`, as it does with no read.
+
+**A near job that begins with a read** is now judged as a near write is (a case of `TestSleepUntilAMidnightThatIsNearIsRefused`, which failed before). A server whose timers make a read that start-up did not pays one more trial clone.
+A nightly read of that kind needed `repeating_jobs` at any other time of day already. [J915](bug-j915-daily-write-beside-a-frequent-one.md) and [J916](bug-j916-length-hid-a-statement.md) were found on the way.

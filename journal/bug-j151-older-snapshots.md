@@ -16,3 +16,7 @@ Its `/dev/shm` was a link, so the checkpoint has `/tmp/x` both for a parent that
 `/dev/shm/x`. Likewise a parent may have remembered an inode number. `TestSharedMemoryFolderOfAnOlderSnapshotIsNotTmp` is the expected failure.
 
 **Second reading.** Only read, and its tests run. The changed test asks all that the expected failure did, and the argument about `/dev/shm` holds.
+
+**Given up, after an attempt that failed.** A `/dev/shm` of its own for each older snapshot whose `/tmp` is empty was built, and run on a new snapshot rewritten in the older form. It kept the two apart.
+But a parent that had resolved the link holds the name `/tmp`, as one that means `/tmp` does, and a clone no longer found under that name what it had made in `/dev/shm`. That would break a working server at an upgrade, with no deploy to show it, so it was dropped.
+For inode numbers nothing was built: by argument, a parent that has remembered one looks like one that has not.

@@ -25,3 +25,6 @@ until a write has really succeeded. A trial clone's must not. A second start wit
 A clean-up that polls `time.time()` is refused by the older rule for times of day. The page's tests passed once on a crowded machine, and the changed one has the same server and now demands the refusal, so it is stricter.
 
 **Third reading.** Run: a write to PostgreSQL every six hours deploys. The rule for a write that comes again sooner than it first came was only read; the page's cost is right, and its expected failure is unchanged.
+
+**Given up, after an attempt that failed.** Further trial clones whose write gets other likely successes, `OK` and JSON with `"success": true`, were built and run. They told a job that looks for the word `success`.
+The expected failure, which looks for another word, still passed, and a harmless clean-up that parses its answer as JSON was refused, so it was dropped. Only the host knows what its success looks like.

@@ -13,3 +13,5 @@ request does with the copy: one needs its next number to be the same in all clon
 **Why the renewal stays.** The old bug was worse: without it every `mt19937` gave all clones the same ids, and a copy that is kept for a replay is rare.
 
 **Second reading.** The proof was only read, and holds: the two tests' servers have the same memory. Twisters from a `seed_seq` are now renewed too, so their kept copies share this bug and its warning.
+
+**Given up: two cases that need opposite treatment look the same.** A deploy that leaves a lagging copy as it is was built and run. The replay was then right, and two clones of the other test's server drew the same id, so it was dropped.

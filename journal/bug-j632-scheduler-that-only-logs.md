@@ -4,6 +4,8 @@
 
 **Cause.** node-cron and APScheduler skip a job that is overdue, so no trial clone shows whether one reloads. Under TLS start-up's `select 1` looks like a load.
 
-**Not fixed, for lack of time, and no code was tried.** The agents could run each job once in a trial clone whose calls are held back.
-
 **Test.** `TestSchedulerWhoseJobsOnlyLogNeedsNoExcuse`, expected to fail. It has only the scheduler's trace, so a fix would need the library there.
+
+**Given up, after an attempt that failed.** Node's agent was changed to run each job once in a trial clone whose calls are held back, and the deploy to refuse only if a call followed. It was run with the real node-cron 3.
+A job that logs then deployed, and a reload was refused. But a job that only empties a cache makes no call either: it deployed, and a clone that started after the job's time gave the deploy's price.
+That is worse than a line in the manifest, so it was dropped. APScheduler was not run.

@@ -16,3 +16,6 @@ A value that anything else keeps, such as the lock that `extend` returns, is sti
 
 **Second reading.** A tester ran the real redlock 4 and 5 with Redis on a local cluster, as CommonJS. A released lock deploys. A held or an extended one is refused, and with version 5 so is a held one beside a released one, by its own name.
 Nothing was found. No older test was changed, and the new one passed 6 runs.
+
+**Given up, after an attempt that failed.** Python's agent was changed to forget an id once `release` has been called on the object that made it, and run with an imitation. The released lock then deployed.
+So did a server whose buyers' requests take that lock again, and two of its clones took it under one id, so it was dropped. The two have the same start-up and the same lock.

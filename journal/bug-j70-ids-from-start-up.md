@@ -38,3 +38,6 @@ in Go after two collections, so it was not kept. A library's kept id that is a t
 So is a released lock of redlock's that stays in a global, which no heap search tells from a leader's. Six harmless lines of Perl and PHP were taken for owners, such as `$leaseSeconds` with jitter and `$config['hostname']`, and no longer are (`TestOnlyAnOwnerThatAScriptMakesOnceCounts`).
 
 **Third reading,** of the libraries for locks. Run with an imitation: the released lock in a global is refused, and is now the known issue [J650](bug-j650-released-lock-is-refused.md). The scripts' owners were not tried.
+
+**Given up, after an attempt that failed.** The agents of Node.js and Python were changed to note every library's ids, and run. That refused the expected failure's server, and also harmless ones with the real node-cron 4, for a task's id,
+and with OpenTelemetry's `service.instance.id`. It was dropped: such an id and an owner are made and kept alike. For Go's fields the attempt that failed is the comparison of memory above.

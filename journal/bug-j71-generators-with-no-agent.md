@@ -40,3 +40,6 @@ A static glibc's table is run backwards to its seed (`reseed/table.go`, `TestRan
 
 **Third reading,** of the late constants. Run: a constant `rand_r` state that a late timer or the `before_checkpoint` hook first drew from was renewed. A second start with fewer seeds now lives as long as the parent, and then gets that hook
 (`TestConstantStateOfRandRThatALateTimerFirstDrawsFromIsLeftAlone`, `TestConstantStateOfRandRThatTheHookFirstDrawsFromIsLeftAlone`; both failed before). That costs such a deploy up to half of `warmup_timeout`. For `seed_seq` and static programs only their tests were run.
+
+**Given up, after an attempt that failed.** The preloaded library was changed to renew a state of `rand_r` that is off the stack and first drawn from in a clone, and run. Ids from a word that held the time of start-up then differed.
+But a server that shuffles by a copy of that word got other numbers than from the original, and a constant state differed in each clone, so it was dropped. Nothing was built for engines that are compiled in: by argument their word is the same case, with no call to stand before.

@@ -325,3 +325,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports (open)
 - [J941](bug-j941-release-that-fills-etcd.md): a release that filled etcd failed, and was published
 - [J943](bug-j943-list-without-etcd.md): `list` and `describe` did not say that etcd was away
+- [J915](bug-j915-daily-write-beside-a-frequent-one.md): a frequent write to a database hid a daily one
+- [J916](bug-j916-length-hid-a-statement.md): a query's length could hide what it does

@@ -27,16 +27,21 @@ const (
 	longestPeriod, longestDay = 12*time.Hour + 10*time.Minute, 25 * time.Hour
 	// leastAhead outlasts the trials that find when a timer ends.
 	leastAhead = 3 * time.Minute
+	// mostStatements bounds the writes to databases that are followed each by itself.
+	mostStatements = 16
 )
 
 // A distantCall is one whose timer ends between two moments.
 type distantCall struct {
 	preflight.Call
 	after, by time.Time
-	strict    bool // it is refused unless its timer is seen to be a period; others only if it is seen to be a time of day
+	strict    bool   // it is refused unless its timer is seen to be a period; others only if it is seen to be a time of day
+	statement string // if it is to be told from other writes to its database
 }
 
-func (d distantCall) isLike(c preflight.Call) bool { return !c.Idle && kindOf(c) == kindOf(d.Call) }
+func (d distantCall) isLike(c preflight.Call) bool {
+	return !c.Idle && kindOf(c) == kindOf(d.Call) && (d.statement == "" || egress.Statement(c.Bytes) == d.statement)
+}
 
 // isAgain also tells one statement from another, which isLike does not.
 func (d distantCall) isAgain(c preflight.Call) bool {
@@ -46,8 +51,8 @@ func (d distantCall) isAgain(c preflight.Call) bool {
 // judgeDistantJobs refuses a job that is hours away, as after a sleep until midnight. A replica would run it once
 // a day, and each clone that is made after its time runs it at once. A second start tells it from a clean-up every
 // few hours: that one's timer ends as much later as the start was, and a sleep until midnight at the same moment.
-// That sleep may be rounded or have jitter, so a write must also be seen to come again. A nearer write is mostly
-// a heartbeat, so it is compared only if it is seen to come again after more than 12 hours. So is each one
+// That sleep may be rounded or have jitter, so a write must also be seen to come again. A nearer call is mostly
+// a heartbeat or a reload, so it is compared only if it is seen to come again after more than 12 hours. So is each write
 // that is made only in a view with answers, and a distant one of those also if it never comes again.
 func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []preflight.Call, view outlook) error {
 	view.wallClock = true
@@ -55,35 +60,35 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 		view.ahead, view.working = time.Until(moment), of.connections
 		return of.callsAhead(ctx, t, view)
 	}
-	soon := sync.OnceValue(func() []preflight.Call { return callsAt(w, t, time.Now().Add(soonAhead)) })
+	now := time.Now()
+	within := func(length time.Duration) func() []preflight.Call {
+		return sync.OnceValue(func() []preflight.Call { return callsAt(w, t, now.Add(length)) })
+	}
+	soon, inLongestPeriod, inADay := within(soonAhead), within(longestPeriod), within(longestDay)
 	var distant, near, today []distantCall
-	for _, call := range slices.Concat(withEffect(due, egress.Write), withEffect(due, egress.Read)) {
-		d, writes := distantCall{Call: call, after: time.Now().Add(soonAhead), by: time.Now().Add(longestDay)}, effectOf(call) == egress.Write
-		if d.strict = writes && view.answers == nil; d.strict {
-			d.by = time.Now().Add(longestPeriod)
-		}
-		// Every start of a replica makes such a call too.
-		atStartUp := slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool {
-			return d.isLike(c) && (egress.Subject(c.Bytes) != "" || bytes.Contains(call.Bytes, c.Bytes))
-		})
-		if call.Idle || call.Later && !writes || atStartUp || w.hosts[call.To].Unread || outbound.Lists(w.fn.RepeatingJobs, call.To) ||
-			slices.ContainsFunc(slices.Concat(distant, near, today), func(other distantCall) bool { return d.isLike(other.Call) }) {
-			continue
-		}
-		if slices.ContainsFunc(soon(), d.isLike) {
-			if writes {
-				near = append(near, distantCall{Call: call, by: d.after})
+	for _, d := range w.possibleJobs(due, soon) {
+		writes := effectOf(d.Call) == egress.Write
+		d.after, d.strict = now.Add(soonAhead), writes && view.answers == nil && d.statement == ""
+		switch {
+		case slices.ContainsFunc(soon(), d.isLike):
+			d.by, d.strict = now.Add(soonAhead), false
+			near = append(near, d)
+		case writes && slices.ContainsFunc(inLongestPeriod(), d.isLike):
+			if d.by = now.Add(longestPeriod); d.strict {
+				distant = append(distant, d)
+			} else {
+				today = append(today, d)
 			}
-		} else if by := time.Now().Add(longestPeriod); writes && !d.strict && slices.ContainsFunc(callsAt(w, t, by), d.isLike) {
-			today = append(today, distantCall{Call: call, after: d.after, by: by})
-		} else if slices.ContainsFunc(callsAt(w, t, d.by), d.isLike) {
+		case d.strict:
+			return w.dailyJobError(d.To)
+		case slices.ContainsFunc(inADay(), d.isLike):
+			d.by = now.Add(longestDay)
 			distant = append(distant, d)
-		} else if d.strict {
-			return w.dailyJobError(call.To)
 		}
 	}
 	daily, ended := w.withLongSecondSleep(ctx, t, today, longestPeriod, view)
-	distant = slices.Concat(distant, daily, ended) // a loop may die of its write, which fails here
+	// A loop may die of its write, which fails here. Beside other writes that is left, as it may be a clean-up at fixed hours.
+	distant = slices.Concat(distant, daily, slices.DeleteFunc(ended, func(d distantCall) bool { return d.statement != "" }))
 	daily, _ = w.withLongSecondSleep(ctx, t, near, soonAhead, view)
 	for _, d := range daily {
 		if d.after = time.Now().Add(leastAhead); !slices.ContainsFunc(callsAt(w, t, d.after), d.isLike) {
@@ -100,10 +105,16 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 	w.progress("finding out when a distant timer ends")
 	for i := range distant {
 		for d := &distant[i]; d.by.Sub(d.after) > time.Since(w.settled)/4; {
-			if middle := d.after.Add(d.by.Sub(d.after) / 2); slices.ContainsFunc(callsAt(w, t, middle), d.isLike) {
-				d.by = middle
-			} else {
-				d.after = middle
+			middle := d.after.Add(d.by.Sub(d.after) / 2)
+			calls := callsAt(w, t, middle)
+			for j := range distant { // timers that end together share their trials
+				switch other := &distant[j]; {
+				case middle.Before(other.after) || middle.After(other.by):
+				case slices.ContainsFunc(calls, other.isLike):
+					other.by = middle
+				default:
+					other.after = middle
+				}
 			}
 		}
 	}
@@ -128,6 +139,33 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 	return cmp.Or(err, context.Cause(ctx), refusal)
 }
 
+// possibleJobs returns one call of each kind that start-up does not make. All writes to a database are of one kind,
+// so a frequent one would hide a daily one: where there are several statements, each is returned too.
+func (w *warmup) possibleJobs(due []preflight.Call, soon func() []preflight.Call) []distantCall {
+	var kinds, statements []distantCall
+	for _, call := range slices.Concat(withEffect(due, egress.Write), withEffect(due, egress.Read)) {
+		kind, statement := distantCall{Call: call}, distantCall{Call: call, statement: egress.Statement(call.Bytes)}
+		// Every start of a replica makes such a call too.
+		atStartUp := slices.ContainsFunc(w.sent.all(), func(c preflight.Call) bool {
+			return kind.isLike(c) && (egress.Subject(c.Bytes) != "" || bytes.Contains(call.Bytes, c.Bytes))
+		})
+		if call.Idle || call.Later && effectOf(call) != egress.Write || atStartUp || w.hosts[call.To].Unread || outbound.Lists(w.fn.RepeatingJobs, call.To) {
+			continue
+		}
+		if !slices.ContainsFunc(kinds, func(d distantCall) bool { return d.isLike(call) }) {
+			kinds = append(kinds, kind)
+		}
+		if statement.statement == "" || len(statements) == mostStatements ||
+			slices.ContainsFunc(statements, func(d distantCall) bool { return d.isLike(call) }) || slices.ContainsFunc(w.startUp, statement.isLike) {
+			continue
+		}
+		if slices.ContainsFunc(slices.Concat(due, soon()), func(c preflight.Call) bool { return kind.isLike(c) && !statement.isLike(c) }) {
+			statements = append(statements, statement)
+		}
+	}
+	return append(kinds, statements...)
+}
+
 // writesBehindKnownCalls returns those that a further clone's timers make only once they have the parent's answers, as to a login.
 func (w *warmup) writesBehindKnownCalls(due []preflight.Call, writes func() []preflight.Call) []preflight.Call {
 	if !slices.ContainsFunc(due, func(c preflight.Call) bool {
@@ -137,7 +175,7 @@ func (w *warmup) writesBehindKnownCalls(due []preflight.Call, writes func() []pr
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(writes()), func(c preflight.Call) bool {
-		return slices.ContainsFunc(due, distantCall{Call: c}.isLike)
+		return slices.ContainsFunc(due, distantCall{Call: c, statement: egress.Statement(c.Bytes)}.isLike)
 	})
 }
 

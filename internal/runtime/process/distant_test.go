@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
@@ -134,4 +136,22 @@ func TestSecondSleepTellsACleanUpFromADailyJob(t *testing.T) {
 		}
 	}
 	inParallel(t, cases)
+}
+
+// All writes to one database look alike but for their statements.
+func TestDailyWriteBesideAFrequentOneToItsDatabaseIsRefused(t *testing.T) {
+	testenv.Need(t, runtime.GOARCH == "amd64", "x86-64")
+	const writes = sayToRedis + `def count(key):
+    with connect() as conn: say(conn, "INCR", key)
+job = lambda: count("mails"); every(300, lambda: count("beats"))
+`
+	deploys := func(code string) func(*testing.T) {
+		return func(t *testing.T) { mustDeployShop(t, newPriceStore(t, new(atomic.Int64)), code) }
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"at a time of day": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newPriceStore(t, new(atomic.Int64)), nightly(2*time.Hour)+writes+"schedule()")
+		},
+		"but not a clean-up at fixed hours": deploys(strings.Replace(nightly(2*time.Hour), "86400", "21600", 1) + writes + "schedule()"),
+	})
 }

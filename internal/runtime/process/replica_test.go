@@ -301,6 +301,9 @@ func TestSleepUntilAMidnightThatIsNearIsRefused(t *testing.T) {
 		"in half an hour": func(t *testing.T) {
 			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(30*time.Minute)+"schedule()")
 		},
+		"one that begins with a read": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(30*time.Minute)+`job = lambda: fetch("/mail", fetch("/subscribers")); schedule()`)
+		},
 		"but not a clean-up at the top of each hour": func(t *testing.T) {
 			deploys(strings.Replace(nightly(30*time.Minute), "86400", "3600", 1) + "schedule()")(t)
 		},

@@ -53,7 +53,7 @@ func (c call) effect() Effect {
 	case isSQL && strings.EqualFold(strings.Trim(statement, " ;"), "select"): // its 1 has been left out
 		return Upkeep
 	case isSQL:
-		return EffectOf([]byte("Q\x00" + statement + "\x00"))
+		return EffectOf([]byte("Q\x00\x00\x00\x00" + statement + "\x00"))
 	case httpRead.MatchString(c.subject), redisRead.MatchString(command):
 		return Read
 	case redisUpkeep.MatchString(command), command != strings.ToUpper(command): // as a login is

@@ -1,6 +1,8 @@
 package egress
 
 import (
+	"bytes"
+	"encoding/binary"
 	"regexp"
 	"strings"
 )
@@ -39,7 +41,7 @@ func EffectOf(sent []byte) (effect Effect) {
 	case httpRead.MatchString(Subject(sent)):
 		return Read
 	case beginsPostgres(sent), postgresMessage.Match(sent):
-		if sent = agentsQuery.ReplaceAll(sent, nil); postgresWrite.Match(sent) || postgresCall.Match(sent) {
+		if sent = postgresText(sent); postgresWrite.Match(sent) || postgresCall.Match(sent) {
 			return Write
 		} else if postgresRead.Match(sent) {
 			return Read
@@ -62,4 +64,47 @@ func EffectOf(sent []byte) (effect Effect) {
 		}
 	}
 	return Write
+}
+
+// postgresText returns a client's messages without the agent's queries, and with zeros for their
+// lengths. The last byte of a length may be a letter or a digit, which would join a statement's first word.
+func postgresText(sent []byte) []byte {
+	const lengthBytes = 4
+	text := bytes.Clone(sent)
+	for rest := text; len(rest) > lengthBytes; {
+		if rest[0] != 0 { // a connection's first messages have no type
+			rest = rest[1:]
+		}
+		length := int64(binary.BigEndian.Uint32(rest))
+		if clear(rest[:lengthBytes]); length < lengthBytes {
+			break
+		}
+		rest = rest[min(length, int64(len(rest))):]
+	}
+	return agentsQuery.ReplaceAll(text, nil)
+}
+
+var (
+	postgresTarget = regexp.MustCompile(`(?i)\b(insert\s+into|update|delete\s+from|merge\s+into|truncate(\s+table)?|call|notify)\s+[\w."]+|\bselect\s+[\w."]+\s*\(`)
+	wordWithDigit  = regexp.MustCompile(`[\w-]*\d[\w-]*`)
+)
+
+// Statement names a write to PostgreSQL by its verb and table, and one to Redis by its command and
+// key, without numbers or ids. It is empty for any other call.
+func Statement(sent []byte) (name string) {
+	switch {
+	case EffectOf(sent) != Write:
+	case beginsPostgres(sent), postgresMessage.Match(sent):
+		name = string(postgresTarget.Find(postgresText(sent)))
+	case redisCommand.Match(sent):
+		var commands redisStream
+		commands.read(sent, func(start string) {
+			const command, key = 2, 4 // lines, each after its length
+			lines := append(strings.Split(strings.ToUpper(start), "\r\n"), make([]string, key)...)
+			if name == "" && !redisRead.MatchString(lines[command]) && !redisUpkeep.MatchString(lines[command]) {
+				name = lines[command] + " " + lines[key]
+			}
+		})
+	}
+	return strings.Join(strings.Fields(strings.ToUpper(wordWithDigit.ReplaceAllString(name, ""))), " ")
 }
