@@ -35,3 +35,15 @@ and by reading a loop at fixed hours that dies so needs `repeating_jobs`, as it 
 
 **A near job that begins with a read** is now judged as a near write is (a case of `TestSleepUntilAMidnightThatIsNearIsRefused`, which failed before). A server whose timers make a read that start-up did not pays one more trial clone.
 A nightly read of that kind needed `repeating_jobs` at any other time of day already. [J915](bug-j915-daily-write-beside-a-frequent-one.md) and [J916](bug-j916-length-hid-a-statement.md) were found on the way.
+
+**A job within three minutes.** The deploy now waits until such a daily write is due, and then starts the server again. A sleep until midnight then has a day to go, and a short first delay does not
+(`TestSleepUntilAMidnightThatIsSecondsAwayIsRefused`, which failed before). That costs either kind of server up to three minutes and a second start. It is left out if the trials have less than that and twice `warmup_timeout` left.
+A job that the parent has run itself still passes for part of start-up.
+
+**Given up, after attempts that failed.** Each of these was built and run. Each refused the job and also a harmless server, and so was dropped:
+
+- comparing the timers of calls under TLS, and leaving out TLS in Python's trial clones: a nightly reload that logs in;
+- telling a database's reads apart by their tables: a nightly read beside a frequent reload;
+- comparing a near write that never comes again: a clean-up at the top of each hour whose loop dies of its failed write.
+
+Nothing was built for a near job that retries or has a rounded sleep, or one that the parent has run. By argument those make the calls of a heartbeat, of a first delay and of start-up.

@@ -90,10 +90,16 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 	// A loop may die of its write, which fails here. Beside other writes that is left, as it may be a clean-up at fixed hours.
 	distant = slices.Concat(distant, daily, slices.DeleteFunc(ended, func(d distantCall) bool { return d.statement != "" }))
 	daily, _ = w.withLongSecondSleep(ctx, t, near, soonAhead, view)
+	var imminent []distantCall
 	for _, d := range daily {
 		if d.after = time.Now().Add(leastAhead); !slices.ContainsFunc(callsAt(w, t, d.after), d.isLike) {
 			distant = append(distant, d)
+		} else if effectOf(d.Call) == egress.Write {
+			imminent = append(imminent, d)
 		}
+	}
+	if err := w.judgeImminentJobs(ctx, t, imminent, callsAt); err != nil {
+		return err
 	}
 	if len(distant) == 0 {
 		return nil
@@ -134,6 +140,33 @@ func (w *warmup) judgeDistantJobs(ctx context.Context, t *template, due []prefli
 				refusal = w.dailyJobError(d.To)
 				return
 			}
+		}
+	})
+	return cmp.Or(err, context.Cause(ctx), refusal)
+}
+
+// judgeImminentJobs takes daily writes whose timers end within leastAhead, and waits until they have. A second start
+// then has a day to wait for a time of day, and otherwise as short a first sleep as the parent had.
+func (w *warmup) judgeImminentJobs(ctx context.Context, t *template, jobs []distantCall, callsAt func(*warmup, *template, time.Time) []preflight.Call) error {
+	const pause = 5 * time.Second // outlasts the watch of a trial clone, in which a timer may end
+	if deadline, _ := ctx.Deadline(); len(jobs) == 0 || time.Until(deadline) < leastAhead+2*w.fn.WarmupTimeout {
+		return nil // the wait must not use up the time of the other trials
+	}
+	missing := func(calls []preflight.Call) int {
+		return slices.IndexFunc(jobs, func(d distantCall) bool { return !slices.ContainsFunc(calls, d.isLike) })
+	}
+	w.progress("waiting for a daily timer that ends within three minutes")
+	for ended := false; !ended; {
+		// A trial clone's pools rest only if it is ahead.
+		ended = missing(callsAt(w, t, time.Now().Add(time.Second))) < 0 || time.Now().After(jobs[len(jobs)-1].after)
+		if !poll.Sleep(ctx, pause) {
+			return context.Cause(ctx)
+		}
+	}
+	var refusal error
+	err := w.withUnusedReplica(ctx, func(other *warmup, t *template) {
+		if i := missing(slices.Concat(other.sent.all(), other.lastSent.all(), callsAt(other, t, time.Now().Add(soonAhead)))); i >= 0 {
+			refusal = w.dailyJobError(jobs[i].To)
 		}
 	})
 	return cmp.Or(err, context.Cause(ctx), refusal)

@@ -155,3 +155,24 @@ job = lambda: count("mails"); every(300, lambda: count("beats"))
 		"but not a clean-up at fixed hours": deploys(strings.Replace(nightly(2*time.Hour), "86400", "21600", 1) + writes + "schedule()"),
 	})
 }
+
+func TestSleepUntilAMidnightThatIsSecondsAwayIsRefused(t *testing.T) {
+	testenv.Need(t, runtime.GOARCH == "amd64", "x86-64")
+	// However slow the parent is, it leaves the job to its clones.
+	const job = `def job():
+    while os.path.exists(os.environ["FORKTREE_WARMUP"]): time.sleep(0.2)
+    fetch("/mail", "all")
+`
+	patient := func(fn *manifest.Function) { fn.WarmupTimeout = 5 * time.Minute }
+	inParallel(t, map[string]func(*testing.T){
+		"at a time of day": func(t *testing.T) {
+			expectRefusal(t, "as a daily job does", newProvider(t, inTheClear, nil), nightly(15*time.Second)+job+"schedule()", patient)
+		},
+		"but not a report soon after each start, and then daily": func(t *testing.T) {
+			mustDeployShop(t, newProvider(t, inTheClear, nil), job+`def loop():
+    time.sleep(15)
+    while True: job(); time.sleep(86400)
+threading.Thread(target=loop, daemon=True).start()`, patient)
+		},
+	})
+}
