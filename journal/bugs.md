@@ -327,3 +327,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J943](bug-j943-list-without-etcd.md): `list` and `describe` did not say that etcd was away
 - [J915](bug-j915-daily-write-beside-a-frequent-one.md): a frequent write to a database hid a daily one
 - [J916](bug-j916-length-hid-a-statement.md): a query's length could hide what it does
+- [J944](bug-j944-rollback-after-an-upgrade.md): after an upgrade from 0.1, `rollback` kept the bad code
+- [J945](bug-j945-host-under-the-domain.md): a function's `hosts` took another's name under `--domain`
+- [J947](bug-j947-status-with-no-minimum.md): `status` succeeded though a function with no `min` could not start

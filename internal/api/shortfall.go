@@ -57,7 +57,7 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
 		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {
 			add(false, "%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
-		} else if failure := c.failure(name); ready < wanted && failure != "" {
+		} else if failure := c.failure(name); ready < max(wanted, c.awaited(name)) && failure != "" {
 			add(false, "%s has %d instances ready, and fails to start more on %s", name, ready, failure)
 		}
 		for _, w := range fn.Windows {
@@ -145,6 +145,21 @@ func (c census) count(function string, counts func(*apiv1.Instance) bool) (n int
 		}
 	}
 	return n
+}
+
+// awaited returns how many instances a scale request holds, or one if only requests wait.
+func (c census) awaited(function string) (n int) {
+	var newest *apiv1.FunctionState
+	for _, node := range c.status.Nodes {
+		state := node.Functions[function]
+		if state.GetQueued() > 0 {
+			n = 1
+		}
+		if state.GetHoldOrder() > newest.GetHoldOrder() {
+			newest = state
+		}
+	}
+	return max(n, int(newest.GetHeld()))
 }
 
 func (c census) hasCopy(snapshot string) bool {

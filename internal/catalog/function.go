@@ -84,7 +84,9 @@ func decodeFunction(record *mvccpb.KeyValue) (Function, error) {
 	}
 	decoded.Written = record.GetModRevision()
 	decoded.Main = cmp.Or(decoded.Main, decoded.Generation)
-	decoded.Code = cmp.Or(decoded.Code, decoded.Main)
+	if decoded.Code == 0 {
+		decoded.recoverCodes()
+	}
 	return decoded.Function, err
 }
 

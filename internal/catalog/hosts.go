@@ -18,3 +18,19 @@ func (v *View) CheckHosts(fn manifest.Function) error {
 	}
 	return nil
 }
+
+// CheckDomain fails if a function's name under the nodes' domain would be among another's hosts.
+// One that is so already may stay, or an upgrade would stop that function's releases.
+func (v *View) CheckDomain(fn manifest.Function, domain string) error {
+	old, exists := v.Functions[fn.Name]
+	for name, other := range v.Functions {
+		theirs, own := name+"."+domain, fn.Name+"."+domain
+		if name != fn.Name && slices.Contains(fn.Hosts, theirs) && !slices.Contains(old.Spec.Hosts, theirs) {
+			return fmt.Errorf("the host %s belongs to the function %s, by the nodes' --domain; choose another host, or delete that function", theirs, name)
+		}
+		if !exists && slices.Contains(other.Spec.Hosts, own) {
+			return fmt.Errorf("the host %s belongs to the function %s; deploy that without it first, or give this one another name", own, name)
+		}
+	}
+	return nil
+}

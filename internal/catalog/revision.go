@@ -155,6 +155,34 @@ func (f Function) RollbackTo() (number int64, ok bool) {
 	return 0, false
 }
 
+// recoverCodes completes a record of version 0.1, which did not say whose code a revision
+// has. There only a refresh had a patch, and Former was the last main revision of all.
+func (f *Function) recoverCodes() {
+	history := f.History()
+	history[0].Kept = &Kept{Patch: f.Patch}
+	code := func(p Publication) int64 {
+		for p.Kept != nil && p.Kept.Patch != nil {
+			base := slices.IndexFunc(history, func(b Publication) bool { return b.Snapshot == p.Kept.Patch.Base && b.Generation < p.Generation })
+			if base < 0 {
+				break
+			}
+			p = history[base]
+		}
+		return p.Generation
+	}
+	f.Code = code(history[0])
+	for _, p := range f.Previous {
+		if p.Kept != nil {
+			p.Kept.Code = code(p)
+		}
+	}
+	// If the code before is no longer kept, there is nothing to go back to.
+	if former, kept := f.Numbered(f.Former); kept && former.Code == f.Code && f.Code > 1 {
+		before, _ := f.find(func(r Revision) bool { return r.Code < f.Code })
+		f.Former = before.Number
+	}
+}
+
 // promote makes r the main revision, and ends any split.
 func (f *Function) promote(r Revision) {
 	if f.Main != 0 && f.Main != r.Number {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"github.com/forktree/forktree/internal/plan/calendar"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -112,5 +114,27 @@ func TestRefreshKeepsTheFunctionsLatestSettings(t *testing.T) {
 	f, err := a.PublishSince(ctx, math.MaxInt64, before, newSnapshot(), twoNodes, Rollout{Since: since, Base: first.Snapshot.ID(), Automatic: true})
 	if must(t, err); encode(f.Spec) != encode(after) {
 		t.Errorf("the settings are %s, and the last deploy's were %s", encode(f.Spec), encode(after))
+	}
+}
+
+func TestRollbackOfARecordFromTheFirstVersionReturnsToTheCodeBefore(t *testing.T) {
+	// Each letter is a deploy or a refresh.
+	for releases, want := range map[string]int64{"dd": 1, "dr": 1, "drr": 2, "ddr": 1, "drdr": 2, "drd": 2, "ddrr": 0, "ddrrrr": 0} {
+		var f Function
+		for i, kind := range releases {
+			r := Revision{Number: int64(i + 1), Spec: spec(1), Snapshot: newSnapshot()} // with no Code, as it was then
+			if kind == 'r' {
+				r.Patch = &Patch{Base: f.Snapshot.ID()}
+			}
+			former := f.Main
+			f.promote(r)
+			f.Generation, f.Former = r.Number, former
+			f.forget()
+		}
+		read, err := decodeFunction(&mvccpb.KeyValue{Value: putFunction("f", f).ValueBytes()})
+		must(t, err)
+		if back, _ := read.RollbackTo(); back != want {
+			t.Errorf("after %s a rollback returns to %d, not %d", releases, back, want)
+		}
 	}
 }

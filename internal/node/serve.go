@@ -26,7 +26,7 @@ func (n *node) serve(stop context.Context) error {
 	defer cancel()
 	scrape := metrics.Handler(n.gather)
 	publisher := publish.New(publish.Config{
-		Name: n.Name, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
+		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
 		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
 	})
 	go publisher.Run(ctx)

@@ -33,7 +33,7 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 		return catalog.Function{}, err
 	}
 	view := p.config.Catalog.View()
-	if err := errors.Join(view.CheckFormats(), view.CheckSecrets(fn), view.CheckHosts(fn)); err != nil {
+	if err := errors.Join(view.CheckFormats(), view.CheckSecrets(fn), view.CheckHosts(fn), view.CheckDomain(fn, p.config.Domain)); err != nil {
 		return catalog.Function{}, err
 	}
 	if len(view.Members) < 2 {

@@ -31,6 +31,7 @@ type Peers interface {
 // Config connects a publisher to its node.
 type Config struct {
 	Name    string
+	Domain  string // under which the gateways give each function a name, if any
 	Catalog *catalog.Catalog
 	Depot   *depot.Depot
 	Runtime runtime.Runtime
