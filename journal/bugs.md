@@ -330,3 +330,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J944](bug-j944-rollback-after-an-upgrade.md): after an upgrade from 0.1, `rollback` kept the bad code
 - [J945](bug-j945-host-under-the-domain.md): a function's `hosts` took another's name under `--domain`
 - [J947](bug-j947-status-with-no-minimum.md): `status` succeeded though a function with no `min` could not start
+- [J949](bug-j949-clone-without-its-secret.md): after a change of token, servers ran without their secrets

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/identity"
+	"github.com/forktree/forktree/internal/runtime/process"
 )
 
 // secrets reads secrets as they are now. It uses the cached catalog, so it works
@@ -17,7 +18,7 @@ type secrets struct {
 func (s secrets) Read(name string) ([]byte, error) {
 	secret, ok := s.catalog.View().Secrets[name]
 	if !ok {
-		return nil, fmt.Errorf("there is no secret %s; run `forktree secret set %[1]s`", name)
+		return nil, fmt.Errorf("%w %s; run `forktree secret set %[2]s`", process.ErrNoSecret, name)
 	}
 	return s.sealer.Open(name, secret.Sealed)
 }

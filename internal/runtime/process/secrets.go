@@ -24,9 +24,12 @@ const (
 	startSecretsPath = criu.Images + "/secrets.json"
 )
 
+// ErrNoSecret says that a secret was never set, or has been deleted.
+var ErrNoSecret = errors.New("there is no secret")
+
 // Secrets is a node's way to the cluster's secrets.
 type Secrets interface {
-	// Read returns a secret as it is now.
+	// Read returns a secret as it is now, or ErrNoSecret, or why it cannot be opened.
 	Read(name string) ([]byte, error)
 	// Changed returns a channel that is closed once Read may give something else. From then on it returns another.
 	Changed() <-chan struct{}
@@ -95,7 +98,7 @@ type secretFiles struct {
 	given startSecrets
 
 	mu      sync.Mutex        // guards the rest
-	current map[string][]byte // the secrets that follow rotations; nil for one that cannot be read
+	current map[string][]byte // the secrets that follow rotations; nil for one that has been deleted
 	asOf    <-chan struct{}   // what Secrets.Changed gave before all were last brought up to date
 	readers map[*output.Writer]bool
 }
@@ -172,6 +175,9 @@ func (s *secretFiles) rotate(from Secrets) error {
 func (s *secretFiles) update(from Secrets, names []string) error {
 	for _, name := range names {
 		value, err := from.Read(name)
+		if err != nil && !errors.Is(err, ErrNoSecret) {
+			return err
+		}
 		if old, known := s.current[name]; known && bytes.Equal(old, value) {
 			continue
 		}

@@ -15,9 +15,13 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 )
+
+// unopenable is the value of a secret that a vault cannot give.
+const unopenable = "it was set under another join token"
 
 // A vault holds a test's secrets, and what the function has printed.
 type vault struct {
@@ -37,7 +41,10 @@ func (v *vault) Read(name string) ([]byte, error) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.values[name] == "" {
-		return nil, errors.New("there is no secret " + name)
+		return nil, fmt.Errorf("%w %s", process.ErrNoSecret, name)
+	}
+	if v.values[name] == unopenable {
+		return nil, errors.New(unopenable)
 	}
 	return []byte(v.values[name]), nil
 }
@@ -119,6 +126,19 @@ func TestSecretFilesReachOnlyClonesAndFollowRotations(t *testing.T) {
 	}
 	v.set("key", "")
 	expect(t, in, `while os.path.exists("/run/secrets/key"): time.sleep(0.01)`, "")
+}
+
+func TestCloneDoesNotStartWithoutASecretThatCannotBeOpened(t *testing.T) {
+	t.Parallel()
+	v := newVault(map[string]string{"key": "first"})
+	s := must(v.warm(t, "", func(fn *manifest.Function) { fn.Secrets = []string{"key"} }))
+	img := s.whole()
+	v.set("key", unopenable)
+	if _, err := s.Clone(t.Context(), runtime.CloneSpec{ID: "clone", Function: s.fn, Image: img, Grow: s.grow}); err == nil || !strings.Contains(err.Error(), unopenable) {
+		t.Fatalf("the start ended with %v", err)
+	}
+	v.set("key", "second")
+	expect(t, s.clone(img), `answer = open("/run/secrets/key").read()`, "second")
 }
 
 func TestSecretsGivenAtStart(t *testing.T) {
