@@ -47,3 +47,6 @@ That cured the expected failure, but the altered answers had the same length, st
 
 **Second reading of that fix.** Run: with a seed made of the length of a list of workers, both clones drew the same, with no warning, where replicas and the release before differ (a case of `TestSeedFromAnAnswerToAProgramThatStartsOnlyOnceIsRenewed`, seen to fail).
 No set of altered answers proves that a seed depends on none, and repeated ticket codes are worse than a warned-of seat map, so the fix was taken out. `TestLargeSeedOfAProgramThatStartsOnlyOnceIsLeftAlone` is an expected failure again.
+
+**Given up,** after the third fix was built, run and broken. The rest is an argument. With one real start, a constant and a seed that is made of that start's answers look the same, and only the first may be kept.
+A refusal in place of the warning would also stop the second kind, whose clones are right as they are.

@@ -25,3 +25,6 @@ that follows such a question is no longer cut short, so the life serves before w
 call, the same timer and no look at the clock, and only the second may end early.
 
 **Third reading.** The second fix was only read, and its tests run. The two programs of the proof do look alike, and nothing more was found.
+
+**Given up.** The two programs above look the same and need opposite treatment. The other choice was run too: with no such sleep cut short, the expected failure passed, and two lives served before they had reloaded
+(`TestPauseAsLongAsATimeoutIsCutShort`, `TestPauseAfterOtherLooksAtTheClockIsCutShort`). Looking for the length among the answer's numbers was only weighed: a host may give a pause's length too, and a price may equal one.

@@ -18,3 +18,6 @@ and without that round [confirmed orders are lost](bug-g3-slow-batcher.md), whic
 
 **Second reading.** Run: a slow loop that keeps a tick's own time, and first compares it a round later, was taken for one that counts, and its batch was lost unseen, which this fix had caused.
 A loop that looks at the clock in the rounds that reach nobody, and tries no call there, now gets its later rounds after all (a case of `TestLaterRoundsSendWhatIsDueWithinTheGrace`, seen to fail).
+
+**Given up.** The two loops under "What is left" are one program, and need opposite treatment. The other choice was run too: with no early round for a loop whose tick lies beyond the grace, the expected failure passed,
+and three batchers of `TestEndingLifeEmptiesEveryLoopsQueue` each lost all of their 15 confirmed orders.

@@ -88,3 +88,13 @@ Lives did end once a goroutine held 60 MB for a moment too. Amid 289 time-outs, 
 With a collection put back after the time-out, `TestTimeOutInALifeThatIsSlowToCollectCutsNoWorkOff` fails with its new timings as with its old. Five of the new or changed tests passed three times under load. By reading, those that outlast a time-out fail if a worker gets no processor for a second.
 
 **Second reading of that bound.** On real nodes a tester found requests with one to ten million atomics of their own about as fast and as large as before the regression (ten million: 190 ms and 72 MB, against 155 ms and 71 MB). Its test passed three times under load.
+
+**Sixth fix: logs and channels.** Two kinds of program that are correct on a server were still reborn unseen. One gives `log` or `slog` a buffer, which only the log's own lock guards; the build now has both note a writer that is no file.
+The other uses a channel as its lock, or keeps its state in one; any send by a request on a lasting channel now counts. `TestLogThatKeepsItsLinesOutlastsTheGarbage` and `TestTotalThatAChannelGuardsOutlastsTheGarbage` were seen to fail.
+A log to standard output, also through `slog.SetDefault`, changes nothing. The node also logs an instance's first rebirth, its tenth, its hundredth and so on, with that number (`TestRebirthsAreLoggedAndCounted`), since a busy one has several each second.
+
+*Cost.* A program that only limits its requests with a channel, or logs through a wrapper that keeps nothing, now collects and is not reborn. That was not measured again. By reading, another lock of Go's own library, as in a `gob.Encoder`, is still not noticed.
+
+**Given up.** *A handler that never returns or spins, and live data beyond the budget:* the attempt to interrupt a spinning one was run and failed, as said above. The rest is an argument. A life with a large buffer and one with a leak look the same, as do a slow handler and a runaway,
+and a node that keeps its bounds must end the second of each pair. These restarts are logged. *State that nothing guards* (`TestTotalThatNothingGuardsOutlastsTheGarbage`, an expected failure): here a fix exists. Having every life collect was built and run, and it kept that total.
+It was not kept, since no function would then be reborn for its garbage (`TestAnInstanceRestsOnlyToBeReborn` failed) and all would pay the cost in the table above, for programs that have a data race on a server. One lock cures them.

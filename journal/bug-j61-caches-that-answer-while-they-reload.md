@@ -64,3 +64,12 @@ The new case of the test failed in 31 of 314 runs under load, and in none of 163
 What that fix costs: [J350](bug-j350-one-failed-request-in-each-life.md)'s needless 502 now also comes when the fetch and a write are in nested goroutines, as under `http.TimeoutHandler`.
 The nested case also failed by chance, in 32 runs of 72 on crowded cores: a quick reload ended before that goroutine had run at all. A reload over HTTP now lets the others have their turns before it ends. The test is unchanged.
 By a reviewer's reading, that wait cannot hang, and a reload from a database does not have it.
+
+**A reload that ended while the request computed.** The test for that query showed a wider case: a handler that computed for 150 ms after it had started a quick reload paid the old price, over HTTP too.
+A reload that brings news now stays open while another goroutine can run or a connection is being opened, until the request ends or writes, and for 192 turns at most. A request that waits for the result lets it end at once.
+`TestRequestThatComputesPastTheFirstReloadGetsNoOldData` and a new case of `TestCacheFromADatabaseGivesNoOldData` were seen to fail. Both also have a request that computes and then waits for its own fetch, which is answered.
+The cost: such a request now gets [J350](bug-j350-one-failed-request-in-each-life.md)'s 502 however quick the host is, where it got it only from a slower one. Beside a goroutine that never rests, that one reload ends a second or two later.
+
+**Given up.** Each case that is left had a fix that was built and run, and that failed a harmless program; all but the tokens are told above. Taking every token for data cured both cases of `TestCacheThatLooksLikeATokenGivesNoOldData`,
+and failed the request of a program that only renews its login (`TestCallsBesideARequestThatReloadNoCacheFailNoRequest`). Comparing only the fields beside a token cured one case, and failed that program once its token came with an `issued_at`.
+By argument, a goroutine of the request that makes a read of its own while the reload ends looks like one that fetched the data itself.

@@ -74,3 +74,7 @@ By reading, a report on a count of a slower heartbeat's ticks that comes once in
 A report on a count of a 2, 5 or 10 minute heartbeat's ticks was refused needlessly; those of 2 and 5 minutes were tried before the rule for lone writes too, and deployed. The changed test passed three times under load.
 
 A tester then ran that, and it is a case of [J382](bug-j382-frequent-loop-that-reads-the-date.md). The refusal was kept, since it is loud and a missed job is worse. A job in a loop of 45, 130 or 150 s was still deployed, as before this fix; the trial's clock moves by whole minutes.
+
+**Given up.** Two attempts were built and run, and failed: matching paths in a life stopped four harmless loops, and refusing a job's tries beside other work lost that work (see the third fix).
+The rest is an argument. A job that posts where start-up did, or writes by `GET` or `SELECT`, makes the same calls as a reload, and one must be stopped while the other must not.
+Nothing was tried for a job in one minute of a loop whose period is no whole number of minutes. Finer steps would find it, but multiply a trial that has only 20 s.

@@ -10,3 +10,6 @@ To pretend that it was sent lets a job mark an unpaid refund as done. To hold it
 **Test.** `TestDailyReloadThatReportsBeforeItStoresHasNewData`, an expected failure.
 
 J62's later fix guards batches and logins too, and so brings this to more programs. It was kept, since a refund in every instance is no better, and a job is likelier than such a reload.
+
+**Given up,** after an attempt that failed. Answering the refused write with an empty 200 was built and run. It cured the expected failure. But a job that notes a refund as done once its post has succeeded then told a client so, with no post sent.
+That the reload and such a job make the same calls up to that write is an argument, from the two programs in `jobs_test.go`.

@@ -146,10 +146,10 @@ func (c *collector) reclaim() bool {
 	return true
 }
 
-// mayKeepWork reports whether the program has a goroutine or a timer, or has taken a lock, written an atomic or filled a channel.
+// mayKeepWork reports whether the program has a goroutine or a timer, or has taken a lock, written an atomic or sent on a lasting channel.
+// One that is empty again may serve as a lock.
 func (c *collector) mayKeepWork() bool {
-	queued, _ := goruntime.Held()
-	c.keepsWork = c.keepsWork || queued > 0 || countGoroutines() > 0 ||
+	c.keepsWork = c.keepsWork || goruntime.WorkWasSeen() || countGoroutines() > 0 ||
 		len(timersWhere(func(t *goruntime.Timer) bool { return isProgram(nameOf(t)) })) > 0
 	return c.keepsWork
 }
@@ -157,8 +157,7 @@ func (c *collector) mayKeepWork() bool {
 // mayKeepWorkBesideARequest allows for the handler's goroutine. Timers do not count, since they
 // may be the handler's, and a life waits for those of other requests as it ends.
 func (c *collector) mayKeepWorkBesideARequest() bool {
-	queued, _ := goruntime.Held()
-	return c.keepsWork || queued > 0 || countGoroutines() > 1
+	return c.keepsWork || goruntime.WorkWasSeen() || countGoroutines() > 1
 }
 
 // warnOfWear is for a life that ends because it has no memory left.
@@ -170,7 +169,7 @@ func (c *collector) warnOfWear() {
 
 // warnOfTimeout goes by what was known before, since the handler would pass for a goroutine that keeps work.
 func (c *collector) warnOfTimeout() {
-	if c.keepsWork {
+	if c.keepsWork || goruntime.WorkWasSeen() {
 		warnOfRestart("has a request that has run far past its timeout", "timeout")
 	}
 }

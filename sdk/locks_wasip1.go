@@ -54,7 +54,7 @@ func watchLocks() {
 	goruntime.WatchUnlock = func(address uintptr) {
 		goruntime.Pin()
 		defer goruntime.Unpin()
-		if garbage.isNew(use{address: address}) && isProgram(unlocker()) {
+		if goruntime.LogMayKeepLines || garbage.isNew(use{address: address}) && isProgram(unlocker()) {
 			garbage.keepsWork = true
 		}
 		switch {

@@ -107,15 +107,10 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		watcher = host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
 	}
 	if watcher.IsReload {
-		defer host.Expect()()
+		defer host.Expect(false)()
 	}
 	if watcher.Done != nil {
-		defer func() {
-			if watcher.IsReload { // a request's goroutine that has yet to run must not find a quick one over
-				host.Yield()
-			}
-			watcher.Done(resultOf(method, response))
-		}()
+		defer func() { watcher.Done(resultOf(method, response)) }()
 	}
 	writes := method != http.MethodGet && method != http.MethodHead && !watcher.Harmless
 	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)

@@ -51,7 +51,7 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 		// Go's cache knows nothing of the script, so that flag keeps its results apart.
 		"-toolexec=/bin/sh '"+script+"'", "-gcflags=runtime="+mark, "-gcflags=internal/sync="+mark, "-gcflags=database/sql="+mark,
 		"-gcflags=net/http="+mark, "-gcflags=syscall="+mark, "-gcflags=sync="+mark, "-gcflags=sync/atomic="+mark,
-		"-gcflags=time="+mark, "-gcflags=math/rand/...="+mark,
+		"-gcflags=time="+mark, "-gcflags=log="+mark, "-gcflags=log/slog="+mark, "-gcflags=math/rand/...="+mark,
 		"-gcflags=github.com/robfig/cron/v3="+mark, "-gcflags=github.com/go-co-op/gocron/v2="+mark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	cmd.Dir = dir

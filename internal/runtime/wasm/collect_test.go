@@ -200,6 +200,68 @@ func TestTotalWithNoLockOutlastsTheGarbage(t *testing.T) {
 	}
 }
 
+func TestTotalThatAChannelGuardsOutlastsTheGarbage(t *testing.T) {
+	s := unruly(t)
+	for _, kind := range []string{"turn", "channel"} {
+		if !totalOutlastsTheGarbage(t, s, kind) {
+			t.Errorf("%s: a sale was forgotten", kind)
+		}
+	}
+}
+
+func TestTotalThatNothingGuardsOutlastsTheGarbage(t *testing.T) {
+	bug := testenv.KnownBug(t, "J60")
+	if !totalOutlastsTheGarbage(t, unruly(t), "nothing") {
+		bug.Errorf("a sale was forgotten")
+	}
+}
+
+func totalOutlastsTheGarbage(t *testing.T, s subject, kind string) bool {
+	clone := s.clone(t)
+	get(t, clone, "/count?with="+kind)
+	sellAmidGarbage(t, clone, "/", 60)
+	return get(t, clone, "/count?with="+kind) == "2"
+}
+
+func TestLogThatKeepsItsLinesOutlastsTheGarbage(t *testing.T) {
+	s := unruly(t)
+	for _, kind := range []string{"log", "slog"} {
+		if !totalOutlastsTheGarbage(t, s, kind) {
+			t.Errorf("%s: a line was forgotten", kind)
+		}
+	}
+	clone := s.clone(t)
+	first := lifeOf(t, clone)
+	get(t, clone, "/count?with=printed+logs")
+	if sellAmidGarbage(t, clone, "/", 60); lifeOf(t, clone) == first {
+		t.Error("a life whose logs keep nothing was not reborn")
+	}
+}
+
+func TestRebirthsAreLoggedAndCounted(t *testing.T) {
+	lines := make(chan string, 100)
+	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) { lines <- line }}})
+	defer r.Close()
+	clone, err := r.Clone(t.Context(), unruly(t).spec())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 11 {
+		get(t, clone, wear)
+	}
+	stop(t, clone)
+	for _, want := range []string{"rebirth 1 ", "rebirth 10 "} {
+		select {
+		case line := <-lines:
+			if !strings.Contains(line, want) {
+				t.Errorf("it logged %q, and not %q", line, want)
+			}
+		case <-time.After(patience):
+			t.Fatalf("it did not log %q", want)
+		}
+	}
+}
+
 func TestRequestsOwnAtomicsTakeLittleMemoryToFollow(t *testing.T) {
 	if mb, err := strconv.Atoi(get(t, unruly(t).clone(t), "/count?with=marks")); err != nil || mb > 8 {
 		t.Errorf("4 MB of them took %d: %v", mb, err)

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/forktree/forktree/internal/poll"
@@ -48,9 +50,18 @@ func (in *instance) renew() {
 	case finished && poll.Closed(in.retiring):
 		in.kill(errStopped)
 	case finished:
+		in.logRebirth()
 		if err := in.beginLife(); err != nil { // which has killed the process
 			fmt.Fprintln(in.output, "forktree: a rebirth failed:", err)
 		}
+	}
+}
+
+// logRebirth tells of the first, the tenth, the hundredth and so on, since a busy clone has several each second.
+// Nothing shows whether the program has kept something in a variable with no lock. The caller holds the turn.
+func (in *instance) logRebirth() {
+	if in.image != nil && strings.TrimRight(strconv.Itoa(in.lives), "0") == "1" {
+		fmt.Fprintf(in.output, "forktree: rebirth %d of this instance: it has used up its memory and begins again from the snapshot, which forgets what it kept only in memory\n", in.lives)
 	}
 }
 

@@ -304,6 +304,26 @@ edit_type() {
 	END
 }
 
+# A log whose writer is no file may keep its lines, with no lock but its own. That of slog.SetDefault only passes them on.
+edit_log() {
+	change -e 's/^._, err := l.out.Write(\*buf)$/noteWriter(l.out); &/' "$1"
+	cat <<-'END'
+		var mayKeepLines bool
+		func noteWriter(w io.Writer) {
+			switch w.(type) {
+			case *os.File, interface{ PassesLinesOn() }:
+			default: mayKeepLines = mayKeepLines || w != io.Discard
+			}
+		}
+	END
+}
+edit_handler() {
+	change -e 's/^import ($/& _ "unsafe"/' -e 's/^._, err := h.w.Write(\*state.buf)$/noteWriter(h.w); &/' "$1"
+	echo '//go:linkname noteWriter log.noteWriter'
+	echo 'func noteWriter(io.Writer)'
+	echo 'func (*handlerWriter) PassesLinesOn() {}'
+}
+
 # The goroutine of a time.AfterFunc inherits its profiler labels, as that of a go statement does.
 edit_timers() {
 	change -e 's/^func resetTimer(.*{$/& noteReset(\&t.timer)/' -e 's/^.isSending atomic.Int32$/&; labels unsafe.Pointer/' \
@@ -347,7 +367,7 @@ edit_scheduler() {
 }
 
 case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/gocron/v2 | \
-	database/sql | net/http | runtime | internal/sync | syscall | sync | sync/atomic | time | math/rand | math/rand/v2)
+	database/sql | log | log/slog | net/http | runtime | internal/sync | syscall | sync | sync/atomic | time | math/rand | math/rand/v2)
 	for argument; do
 		shift
 		file=${argument##*/}
@@ -357,7 +377,7 @@ case $TOOLEXEC_IMPORTPATH in github.com/robfig/cron/v3 | github.com/go-co-op/goc
 		case $TOOLEXEC_IMPORTPATH/$file in
 		runtime/runtime2.go | runtime/chan.go | runtime/select.go | runtime/proc.go | runtime/panic.go | runtime/timers | runtime/mem_sbrk.go | internal/sync/mutex.go | syscall/fs_wasip1.go | \
 			github.com/robfig/cron/v3/cron.go | github.com/go-co-op/gocron/v2/scheduler.go | \
-			sync/atomic/asm.s | sync/atomic/doc*.go | sync/atomic/type.go | sync/atomic/value.go | \
+			log/log.go | log/slog/handler.go | sync/atomic/asm.s | sync/atomic/doc*.go | sync/atomic/type.go | sync/atomic/value.go | \
 			database/sql/sql.go | net/http/transport.go | syscall/syscall_wasip1.go | sync/once.go | sync/rwmutex.go | time/time.go | time/sleep.go | math/rand/rand.go | math/rand/rng.go | math/rand/v2/rand.go | math/rand/v2/pcg.go | math/rand/v2/chacha8.go)
 			copy=$(mktemp "${0%/*}/XXXXXX").${argument##*.}
 			{

@@ -104,6 +104,19 @@ func TestRequestThatWaitsForWhatStartUpReadTooIsAnswered(t *testing.T) {
 	}
 }
 
+func TestRequestThatComputesPastTheFirstReloadGetsNoOldData(t *testing.T) {
+	s, price, paid := cachedPrice(t, "cache")
+	price.Store(200)
+	for _, uri := range []string{"/quote?reload=1&think=1", "/quote?reload=1&think=1&pay=1", "/quote?reload=1&think=1&pay=nested"} {
+		if response, err := wasmtest.Get(s.clone(t), uri); !errors.Is(err, runtime.ErrBadResponse) || paid.Load() {
+			t.Errorf("%s: got %q and %v; paid: %v", uri, response.Body, err, paid.Load())
+		}
+	}
+	if got := get(t, s.clone(t), "/quote?live=1&think=1"); got != "200" {
+		t.Errorf("a request that then waits for its own fetch got %q", got)
+	}
+}
+
 func TestLifeWhoseFirstReloadFailsEnds(t *testing.T) {
 	s, price, _ := cachedPrice(t, "cache")
 	clone := s.clone(t)
@@ -135,13 +148,18 @@ func TestCacheFromADatabaseGivesNoOldData(t *testing.T) {
 			if got := get(t, life(), "/?reload=1&buyer=ann"); got != "0" {
 				t.Errorf("before the change it said %q", got)
 			}
-			for _, uri := range []string{"/?reload=1", "/?reload=1&buyer=bob", "/?first=1&reload=1&buyer=bob"} {
+			for _, uri := range []string{"/?reload=1", "/?reload=1&buyer=bob", "/?first=1&reload=1&buyer=bob", "/?reload=1&think=1&buyer=bob"} {
 				instance := life()
 				if response, err := wasmtest.Get(instance, uri); !errors.Is(err, runtime.ErrBadResponse) {
 					t.Errorf("%s: got %q and %v", uri, response.Body, err)
 				}
 				if got := get(t, instance, "/"); got != "1" {
 					t.Errorf("%s: the next request got %q", uri, got)
+				}
+			}
+			for _, uri := range []string{"/?reload=1&await=1", "/?reload=1&think=1&await=1"} {
+				if got := get(t, life(), uri); got != "1" {
+					t.Errorf("%s: a request that waits for its own query got %q", uri, got)
 				}
 			}
 			must(r.server.Exec(t.Context(), "DELETE FROM sales"))

@@ -73,6 +73,12 @@ var WatchUnlock func(address uintptr)
 //go:linkname WatchWrite sync/atomic.watchWrite
 var WatchWrite func(address uintptr)
 
+// LogMayKeepLines mirrors a variable that forktree's build adds to package log. It is set once
+// that package or slog has written to something other than a file.
+//
+//go:linkname LogMayKeepLines log.mayKeepLines
+var LogMayKeepLines bool
+
 // Muted mirrors a variable that forktree's build adds to package syscall. While it is set, nothing is printed.
 //
 //go:linkname Muted syscall.muted
@@ -94,6 +100,9 @@ func WatchSelect(goroutine uint64) {
 // WorkOffered reports whether a watched select has had a send or a close on a channel, or has a case that
 // cannot be watched, or a request has sent on a channel that no request made.
 func WorkOffered() bool { return workOffered || watchSelect == nil }
+
+// WorkWasSeen is WorkOffered, but false in a module from plain go build, which sees none.
+func WorkWasSeen() bool { return workOffered }
 
 // TimerMoved is set once a request has reset a timer that no request made, and so may have woken its loop.
 //

@@ -61,7 +61,7 @@ func textOf(response *http.Response, err error) string {
 }
 
 // quote answers with the price. It takes the steps ?reserve=1, report or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
-// With ?pay=rested it only sleeps.
+// With ?pay=rested it only sleeps, and with ?think=1 it computes before it pays or waits.
 // With ?live=1 it fetches the price beside another call, and waits for both.
 func quote(w http.ResponseWriter, r *http.Request) {
 	url := os.Getenv("URL")
@@ -89,6 +89,8 @@ func quote(w http.ResponseWriter, r *http.Request) {
 				price = loaded
 			}
 		}()
+	}
+	for began := time.Now(); r.FormValue("think") != "" && time.Since(began) < 150*time.Millisecond; {
 	}
 	switch r.FormValue("pay") {
 	case "1":

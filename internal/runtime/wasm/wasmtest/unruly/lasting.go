@@ -3,7 +3,9 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"io"
 	"log"
+	"log/slog"
 	"net/http"
 	"os"
 	"runtime"
@@ -111,7 +113,42 @@ func count(w http.ResponseWriter, r *http.Request) {
 	fmt.Fprint(w, lateTally.sales)
 }
 
+// A sheet is a log's writer that keeps its lines. Only the log's own lock guards it.
+type sheet struct{ lines int }
+
+func (s *sheet) Write(line []byte) (int, error) {
+	s.lines++
+	return len(line), nil
+}
+
 func init() {
+	var kept sheet
+	plain, structured := log.New(&kept, "", 0), slog.New(slog.NewJSONHandler(&kept, nil))
+	tallies["log"] = func() int { plain.Print("sold"); return kept.lines }
+	tallies["slog"] = func() int { structured.Info("sold"); return kept.lines }
+	tallies["printed logs"] = func() int {
+		log.Print("sold")
+		slog.Info("sold")
+		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stdout, nil)))
+		log.Print("sold")
+		slog.New(slog.NewTextHandler(io.Discard, nil)).Info("sold")
+		return 0
+	}
+	tallies["nothing"] = func() int { kept.lines++; return kept.lines }
+
+	turn, total := make(chan struct{}, 1), make(chan int, 1)
+	total <- 0
+	tallies["turn"] = func() int {
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		return tallies["nothing"]()
+	}
+	tallies["channel"] = func() int {
+		count := <-total + 1
+		total <- count
+		return count
+	}
+
 	// It answers with the MB that it takes to mark a million seats, which themselves take 4.
 	tallies["marks"] = func() int {
 		var before, after runtime.MemStats
