@@ -205,6 +205,7 @@ type SiteSummary struct {
 	Snapshot     string
 	Copy         Copy
 	WantsStandby bool   `cbor:",omitempty"` // it would take a standby copy from another site, or is taking one
+	Unaware      bool   `cbor:",omitempty"` // some node that reports has not heard of the function
 	Outdated     bool   // some node serves an older snapshot
 	Refusal      string `cbor:",omitempty"` // as in Outlook
 	Checking     bool   `cbor:",omitempty"` // some node is
@@ -268,6 +269,8 @@ type SitePlan struct {
 	Expecting bool
 	// Overdue says that the floor should wait for them no longer.
 	Overdue bool `cbor:",omitempty"`
+	// Spreading says that a minimum which fills the quota is starting, and should wait for slower copies too.
+	Spreading bool `cbor:",omitempty"`
 
 	Snapshot      string       // that Import and Doors are about
 	Import        [][]string   // for each stripe, whom to take it from

@@ -7,7 +7,6 @@ import (
 
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/tuning"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // The lead brings a site only as many rights as a hold asks of it. Demand on
@@ -63,7 +62,6 @@ func TestRepeatedRequestsDoNotProlongAMinimumsWait(t *testing.T) {
 
 // All nodes but the deploying one report the function a second late, as they do their first server.
 func TestMinimumThatFillsTheQuotaStartsOnNodesThatReportItLate(t *testing.T) {
-	bug := testenv.KnownBug(t, "J802")
 	const quota = 8
 	w := toyFleetOf(t, "4", "a0", quota)
 	w.node("a0").functions[0].Min = quota
@@ -76,6 +74,54 @@ func TestMinimumThatFillsTheQuotaStartsOnNodesThatReportItLate(t *testing.T) {
 	}
 	w.run(3 * time.Second)
 	if slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready == 0 }) {
-		bug.Errorf("a request that names every node could not be met:\n%s", w.show())
+		t.Errorf("a request that names every node could not be met:\n%s", w.show())
+	}
+}
+
+// All nodes but the deploying one take two seconds to learn that they fit. A request may name them meanwhile.
+func TestMinimumThatFillsTheQuotaStartsOnNodesThatAreStillChecking(t *testing.T) {
+	const quota = 8
+	for _, sites := range []string{"4", "2 2", "1 3"} {
+		for _, named := range []bool{false, true} {
+			w := toyFleetOf(t, sites, "a0", quota)
+			w.node("a0").functions[0].Min = quota
+			names := []string{"a0"}
+			for _, n := range w.nodes[1:] {
+				n.local.Checking, n.local.Ceiling, names = true, new(0), append(names, n.self)
+			}
+			if w.run(time.Second); named {
+				w.node("a0").Hold(w.now, plan.Hold{Function: "f", Order: 1, Instances: quota, Nodes: names, Remaining: time.Minute})
+			}
+			w.run(time.Second)
+			for _, n := range w.nodes {
+				n.local.Checking, n.local.Ceiling = false, nil
+			}
+			w.run(3 * time.Second)
+			if slices.ContainsFunc(w.nodes, func(n *toyNode) bool { return n.local.Ready == 0 }) {
+				t.Errorf("a node has no instance (named: %t):\n%s", named, w.show())
+			}
+		}
+	}
+}
+
+func TestNewMinimumWaitsOnlySoLongForANode(t *testing.T) {
+	const quota = 8
+	for fault, patience := range map[string]time.Duration{"unaware": tuning.FitPatience, "kill": tuning.FitPatience, "slow-copy": tuning.ImagePatience} {
+		for _, sites := range []string{"2", "1 1"} {
+			w := toyFleetOf(t, sites, "a0", quota)
+			first, other := w.nodes[0], w.nodes[1]
+			if first.functions[0].Min = quota; fault == "unaware" {
+				other.local.Function = ""
+			} else {
+				other.suffer(t, fault)
+			}
+			if w.run(2 * time.Second); first.local.Ready == 0 {
+				t.Errorf("%s: nothing runs meanwhile:\n%s", fault, w.show())
+			}
+			// A node that is getting the image is left one right.
+			if w.run(patience); first.local.Ready != quota-btoi(fault == "slow-copy") {
+				t.Errorf("%s: the minimum still waits:\n%s", fault, w.show())
+			}
+		}
 	}
 }

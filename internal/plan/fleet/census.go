@@ -28,6 +28,9 @@ type function struct {
 	pinnedOrder    int64         // of the latest hold that names nodes
 	pinnedAt       time.Duration // when that was first seen
 	minimumMetAt   time.Duration // or when the function was first seen
+
+	// The ends of the two waits in spreadMinimum. The first is zero until that has run.
+	fitsDueAt, spreadsUntil time.Duration
 }
 
 // A census is one function in the whole fleet during one step.

@@ -15,18 +15,22 @@ import (
 // goes where instances can start without one.
 func (c *census) divideFloor(hold plan.Hold) {
 	overdue := c.imagesOverdue(hold)
-	ready := c.outlook.FleetReady
+	ready, live := c.outlook.FleetReady, 0
 	for _, s := range c.counted {
-		ready += s.Elsewhere
+		ready, live = ready+s.Elsewhere, live+s.Live
 	}
 	if ready >= min(c.fn.Min, c.fn.Quota) || c.minimumMetAt == 0 {
 		c.minimumMetAt = c.Now
 	}
+	awaitsFits := c.spreadMinimum(ready, live)
 	if pins := hold.Pinned(func(string) bool { return true }); pins != nil {
-		c.dividePins(hold, pins)
+		c.dividePins(hold, pins, awaitsFits)
 		return
 	}
 	total := min(c.fn.Floor(hold), c.outlook.FleetHeld)
+	if awaitsFits {
+		total = min(total, max(hold.Instances, live, c.fn.Quota/4, 1))
+	}
 	if total == 0 {
 		return
 	}
@@ -69,6 +73,31 @@ func (c *census) divideFloor(hold plan.Hold) {
 			sites[i].plan.Prepare = int(tuning.FloorHeadroom * float64(floor))
 		}
 	}
+}
+
+// spreadMinimum is for the start of a minimum that fills the quota, none of whose instances can move later.
+// It waits for nodes to say whether they can run the function, and then for their images. Only a
+// function that has no instance when the lead first sees its snapshot waits, and only once.
+func (c *census) spreadMinimum(ready, live int) (awaitsFits bool) {
+	if c.fitsDueAt == 0 {
+		if c.fitsDueAt = c.Now; live == 0 {
+			c.fitsDueAt, c.spreadsUntil = c.Now+tuning.FitPatience, c.Now+tuning.ImagePatience
+		}
+	}
+	if !c.policy.Automatic() || c.fn.Min < c.fn.Quota || ready >= c.fn.Quota {
+		c.spreadsUntil = 0
+	}
+	if c.Now >= c.spreadsUntil {
+		return false
+	}
+	undecided := len(c.counted) < len(c.Fleet.Sites())
+	for _, s := range c.counted {
+		s.plan.Spreading, undecided = true, undecided || s.Checking || s.Unaware
+	}
+	if !undecided {
+		c.fitsDueAt = min(c.fitsDueAt, c.Now)
+	}
+	return c.Now < c.fitsDueAt
 }
 
 // imagesOverdue says that the floor has long been short, with images on their way.

@@ -13,7 +13,7 @@ import (
 // nodes have room for. Whatever part of the function's minimum they do not run goes
 // anywhere: where instances run, then where rights lie, then by room. It yields only
 // the rights that a named node could use at once, and none that its ready instances use.
-func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
+func (c *census) dividePins(hold plan.Hold, pins map[string]int, awaitsFits bool) {
 	bySite := map[string]int{}
 	for node, count := range pins {
 		bySite[c.Fleet.SiteOf(node)] += count
@@ -31,7 +31,11 @@ func (c *census) dividePins(hold plan.Hold, pins map[string]int) {
 		s.plan.Outlook.Floor = max(0, bySite[s.name]-s.Pins.Unplaced)
 		running, startable, unnamed = running+s.Pins.Running, startable+max(s.Pins.Startable, s.plan.Outlook.Floor*btoi(patient)), unnamed+s.unnamed()
 	}
-	rest := min(min(c.fn.Min, c.fn.Quota)-running, max(unnamed, c.outlook.FleetHeld-startable))
+	held := min(c.outlook.FleetHeld, c.fn.Minted) // rights on the move can be counted twice
+	rest := min(min(c.fn.Min, c.fn.Quota)-running, max(unnamed, held-startable))
+	if awaitsFits {
+		rest = min(rest, unnamed)
+	}
 	if rest <= 0 {
 		return
 	}

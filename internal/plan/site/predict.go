@@ -116,10 +116,11 @@ func (s *survey) rank(predictions []heat.Prediction) []heat.Prediction {
 }
 
 // markLate finds the copies that are not worth waiting for. Their nodes get no part of
-// the floor and no rights until they serve. A request for a mode or for nodes does wait.
+// the floor and no rights until they serve. A request for a mode or for nodes does wait,
+// as does a minimum that is Spreading.
 func (s *survey) markLate(supply *heat.Supply) {
 	enough, ever := supply.Reaches(float64(max(s.plan.Outlook.Floor, s.want)))
-	if !ever || s.hold.Mode != "" || s.pins != nil {
+	if !ever || s.hold.Mode != "" || s.pins != nil || s.plan.Spreading {
 		return
 	}
 	for _, n := range s.members {

@@ -215,7 +215,7 @@ func (s *survey) summary() plan.SiteSummary {
 		Function: s.fn.Name, Snapshot: s.fn.Snapshot, Entry: s.entry, Want: s.want, Lookahead: s.lookahead,
 		Sustained: s.Now-max(s.quietAt, s.Since) > tuning.SustainedFor,
 		Covered:   s.covered(), Doors: s.nextDoors(), HoldOrder: s.hold.Order, Pins: s.sumPins(),
-		WantsStandby: s.standby.wantsImport || s.fillsStandby(),
+		WantsStandby: s.standby.wantsImport || s.fillsStandby(), Unaware: len(s.members) < len(s.Nodes),
 	}
 	if s.timed {
 		sum.Service, sum.CalmService = s.service, s.calmService

@@ -132,6 +132,9 @@ const (
 	// ImagePatience is how long a floor waits for another site's images, before the
 	// nodes that can fork now are asked to make it up.
 	ImagePatience = 10 * time.Second
+	// FitPatience is how long a new minimum that fills the quota waits for nodes to say
+	// whether they can run it. A node's first trial of CRIU takes about a second.
+	FitPatience = 5 * time.Second
 	// BriefOutage is how long rights that went out of reach are expected back. It
 	// covers a restart or a blip of a link, and leaves a scale request time to use them.
 	BriefOutage = 10 * time.Second
