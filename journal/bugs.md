@@ -312,7 +312,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J786](bug-j786-only-three-nearest-sites.md): a gateway knows only the three nearest sites that serve
 - [J800](bug-j800-relay-that-is-cut-from-the-lead.md): a gateway sold nothing if its one link led to a member that was cut from the lead
 - [J801](bug-j801-minimum-waits-for-a-slow-named-node.md): a minimum waited for as long as a named node's image took
-- [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes (open)
+- [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes
 - [J803](bug-j803-patch-outlived-its-function.md): an old revision's patch outlived `delete`
 - [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
 - [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)
