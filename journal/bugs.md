@@ -331,3 +331,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J945](bug-j945-host-under-the-domain.md): a function's `hosts` took another's name under `--domain`
 - [J947](bug-j947-status-with-no-minimum.md): `status` succeeded though a function with no `min` could not start
 - [J949](bug-j949-clone-without-its-secret.md): after a change of token, servers ran without their secrets
+- [J952](bug-j952-former-value-until-the-takeover.md): `secret list` stopped naming a former value that was still in use
+- [J953](bug-j953-pasted-secret-cut-short.md): a secret of several lines was cut short at the prompt

@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -98,7 +99,13 @@ func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
 		}
 		defer unix.IoctlSetTermios(unix.Stdin, unix.TCSETS, echoing)
 		cmd.PrintErr("Value (it is not shown): ")
-		read = func() ([]byte, error) { return input.ReadBytes('\n') }
+		read = func() ([]byte, error) {
+			line, err := input.ReadBytes('\n')
+			if err == nil && moreWasPasted(silent) {
+				err = errors.New("the value has several lines, and a prompt takes one, so nothing was set; use --from-file, or a pipe")
+			}
+			return line, err
+		}
 	}
 	// An interrupt does not end a read, and the terminal must be put right.
 	var value []byte
@@ -113,6 +120,23 @@ func readSecret(cmd *cobra.Command, file string) ([]byte, error) {
 		return bytes.TrimSuffix(value, []byte("\n")), err
 	case <-cmd.Context().Done():
 		return nil, cmd.Context().Err()
+	}
+}
+
+// moreWasPasted reports whether text follows at once. It takes that from the terminal, or the shell would run it.
+func moreWasPasted(mode unix.Termios) (more bool) {
+	// A read now returns part of a line too, or nothing after a tenth of a second.
+	mode.Lflag &^= unix.ICANON
+	mode.Cc[unix.VMIN], mode.Cc[unix.VTIME] = 0, 1
+	if unix.IoctlSetTermios(unix.Stdin, unix.TCSETS, &mode) != nil {
+		return false
+	}
+	for buffer := make([]byte, 4096); ; {
+		n, err := unix.Read(unix.Stdin, buffer)
+		if n <= 0 && !errors.Is(err, unix.EINTR) {
+			return more
+		}
+		more = more || len(bytes.TrimSpace(buffer[:max(n, 0)])) > 0
 	}
 }
 
