@@ -333,3 +333,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J949](bug-j949-clone-without-its-secret.md): after a change of token, servers ran without their secrets
 - [J952](bug-j952-former-value-until-the-takeover.md): `secret list` stopped naming a former value that was still in use
 - [J953](bug-j953-pasted-secret-cut-short.md): a secret of several lines was cut short at the prompt
+- [J934](bug-j934-limit-left-on-a-poolers-session.md): the limit on idle transactions stayed on a pooler's sessions
+- [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks (open)

@@ -94,7 +94,7 @@ func (c *Client) Do(ctx context.Context, payload []byte) ([]byte, error) {
 	answer, err := l.do(ctx, call)
 	if err != nil {
 		c.end(call.Loan)
-	} else if call.Steps&abi.Receive != 0 && l.serverWillGiveUp() {
+	} else if call.Steps&abi.Receive != 0 && l.endsIfIdle() {
 		l.abandoned.Reset(c.tenant.idleLimit)
 	}
 	return answer, err

@@ -25,7 +25,7 @@ type loan struct {
 	broken atomic.Bool
 	// mayLock says that a warm-up has sent a statement that names an advisory lock.
 	mayLock atomic.Bool
-	// abandoned ends the loan when the server gives up on its idle transaction.
+	// abandoned ends the loan when its transaction has been idle for too long.
 	// One that a guest has leaked would otherwise keep its slot for a whole life.
 	abandoned *time.Timer
 
@@ -75,11 +75,11 @@ func (l *loan) receive() ([]byte, error) {
 	return bytes.Clone(buffer[:n]), nil // an error will come again
 }
 
-// serverWillGiveUp reports whether the session's guard ends it if it stays idle.
-func (l *loan) serverWillGiveUp() bool {
+// endsIfIdle reports whether the node's limit on an idle transaction applies.
+func (l *loan) endsIfIdle() bool {
 	l.receiveMu.Lock()
 	defer l.receiveMu.Unlock()
-	return l.slot.session.guard != "" && l.received.inTransaction()
+	return l.slot.session.limited && l.received.inTransaction()
 }
 
 // held takes a session that it cannot ask to hold something.

@@ -31,9 +31,11 @@ type session struct {
 	opened   time.Time
 	lifespan lifespan // as the address has it
 	greeting []byte
-	// guard is a statement that tells the server when to give up on an idle
-	// transaction. A node that is frozen or cut off would otherwise hold its
-	// locks until TCP noticed. It is empty if the server has a limit of its own.
+	// limited says that the node's limit on an idle transaction holds, since the server has none of its own.
+	limited bool
+	// guard is a statement that tells the server of that limit. A node that is frozen or cut
+	// off would otherwise hold its locks until TCP noticed. It is empty behind a pooler,
+	// where the setting could stay on a session that other clients get.
 	guard string
 }
 
@@ -82,8 +84,10 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 	defer cancel()
 	const setting = "idle_in_transaction_session_timeout"
 	millis := min(idleLimit.Milliseconds(), 1<<31-1)
-	set := s.ExecParams(ctx, fmt.Sprintf("SELECT set_config('%s', '%d', false) WHERE current_setting('%[1]s') = '0'", setting, millis), nil, nil, nil, nil).Read()
-	if len(set.Rows) > 0 {
+	// A pooler gives its client a process id of its own making.
+	const query = "SELECT CASE WHEN pg_backend_pid() = %d THEN set_config('%s', '%d', false) END WHERE current_setting('%[2]s') = '0'"
+	set := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), setting, millis), nil, nil, nil, nil).Read()
+	if s.limited = len(set.Rows) > 0; s.limited && set.Rows[0][0] != nil {
 		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
 	}
 	if set.Err != nil {

@@ -2,6 +2,7 @@ package pgpool
 
 import (
 	"context"
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -29,26 +30,35 @@ func (c *stallingConn) Write(data []byte) (int, error) {
 	return n, err
 }
 
-func TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower(t *testing.T) {
+// connectThrough opens a session that is not yet set up, on a database of its own.
+func connectThrough(t *testing.T, wrap func(net.Conn) net.Conn) *session {
 	testenv.Need(t, database.Installed(), database.Needs)
 	server, err := database.Start(t.Context(), "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer server.Stop()
+	t.Cleanup(func() { server.Stop() })
 	config, err := pgconn.ParseConfig(server.Address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	socket, s := &stallingConn{}, &session{}
 	config.AfterNetConnect = func(_ context.Context, _ *pgconn.Config, conn net.Conn) (net.Conn, error) {
-		socket.Conn = conn
-		return socket, nil
+		return wrap(conn), nil
 	}
+	s := &session{}
 	if s.PgConn, err = pgconn.ConnectConfig(t.Context(), config); err != nil {
 		t.Fatal(err)
 	}
-	defer socket.Close()
+	t.Cleanup(func() { s.Conn().Close() })
+	return s
+}
+
+func TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower(t *testing.T) {
+	socket := &stallingConn{}
+	s := connectThrough(t, func(conn net.Conn) net.Conn {
+		socket.Conn = conn
+		return socket
+	})
 	socket.stall = true
 	if err := s.setUp(t.Context(), time.Minute); err != nil {
 		t.Fatal(err)
@@ -57,10 +67,47 @@ func TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower(t *testing.T) {
 	borrower := pgproto3.NewFrontend(socket.Conn, socket.Conn)
 	socket.SetDeadline(time.Now().Add(20 * time.Second))
 	borrower.Send(&pgproto3.Query{String: "SELECT 1"})
-	if err = borrower.Flush(); err == nil {
+	err := borrower.Flush()
+	if err == nil {
 		_, err = borrower.Receive()
 	}
 	if err != nil {
 		t.Errorf("the first statement has no answer: %v", err)
+	}
+}
+
+// idleLimitOf sets a session up, cleans it, and returns the limit that its server has for it then.
+// With pooled, the session has another process id than its server, as a pooler's client has.
+func idleLimitOf(t *testing.T, pooled bool) string {
+	s := connectThrough(t, func(conn net.Conn) net.Conn { return conn })
+	parts, err := s.Hijack()
+	if err == nil {
+		if pooled {
+			parts.PID |= 1 << 31
+		}
+		s.PgConn, err = pgconn.Construct(parts)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(s.setUp(t.Context(), time.Minute), s.clean(false)); err != nil || !s.limited {
+		t.Fatalf("the set-up ended with %v, and the node's own limit is %v", err, s.limited)
+	}
+	shown := s.ExecParams(t.Context(), "SHOW idle_in_transaction_session_timeout", nil, nil, nil, nil).Read()
+	if shown.Err != nil {
+		t.Fatal(shown.Err)
+	}
+	return string(shown.Rows[0][0])
+}
+
+func TestIdleLimitIsNotLeftOnAPoolersSession(t *testing.T) {
+	if direct, pooled := idleLimitOf(t, false), idleLimitOf(t, true); direct != "1min" || pooled != "0" {
+		t.Errorf("the limit is %s on a session of the node's own, and %s on a pooler's", direct, pooled)
+	}
+}
+
+func TestFrozenNodeHoldsNoLocksBehindAPooler(t *testing.T) {
+	if bug := testenv.KnownBug(t, "J954"); idleLimitOf(t, true) == "0" {
+		bug.Errorf("the server has no limit for the node's transactions")
 	}
 }
