@@ -162,6 +162,8 @@ if (noteId) {
   });
 }
 
+if (require('fs').existsSync('/dev/forktree/ids')) require('./drivers.cjs')(isParent);
+
 // A worker that is given an environment of its own would not load this file.
 threads.Worker = new Proxy(threads.Worker, {
   construct(Worker, [file, options], target) {

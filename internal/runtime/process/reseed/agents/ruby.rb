@@ -80,6 +80,18 @@ module Forktree::Puma
   end
 end
 
+# A session gets another id in a clone, or MongoDB would take its writes for retries; see senders.go.
+module Forktree::MongoSession
+  def self.prepended(_)
+    @note = %w[forktree renews mongodb].join("\0")
+  end
+
+  def session_id
+    @forktree = defined?(@forktree) ? Forktree.renew(@forktree) { @session_id = nil } : Forktree.origin([])
+    super
+  end
+end
+
 # Rack and Rails believe X-Forwarded-For from loopback and from private addresses. The node's
 # address, jail.Peer, is neither, so they would take all clients for one.
 peer = '169.254.7.1'
@@ -89,6 +101,8 @@ TracePoint.new(:end) do |event|
   case name_of.bind(defined).call
   when 'Puma::Cluster'
     defined.prepend Forktree::Puma
+  when 'Mongo::Session::ServerSession'
+    defined.prepend Forktree::MongoSession
   when 'Rack::Request'
     trusts = defined.respond_to?(:ip_filter) && defined.ip_filter
     defined.ip_filter = ->(ip) { ip == peer || trusts.call(ip) } if trusts

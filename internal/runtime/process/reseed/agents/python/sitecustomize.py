@@ -120,6 +120,7 @@ def _watch_generators():
     watchers = {"numpy.random": _watch_numpy, "bson.objectid": _watch_object_ids, "sqlalchemy.pool.impl": _watch_pools,
                 "sqlalchemy.engine.default": _watch_statements, "django.db.backends.base.base": _watch_django,
                 "sqlalchemy.pool.base": _watch_records, "redis.client": _watch_pings, "redis.asyncio.client": _watch_pings,
+                **{f"pymongo{kind}.client_session": _watch_sessions for kind in ("", ".synchronous", ".asynchronous")},
                 **dict.fromkeys(_CHECKING_CLIENTS, _watch_ports),
                 "redis.asyncio.connection": _watch_async_redis, "aiohttp.client_proto": _watch_aiohttp}
     sys.meta_path.insert(0, _AfterImport(watchers, lambda module: watchers[module.__name__](module, note_seed, is_due)))
@@ -189,6 +190,26 @@ def _watch_object_ids(module, note_seed, is_due):
         return draw()
 
     cls._random = classmethod(_random)
+
+
+def _watch_sessions(module, note_seed, is_due):
+    """A session of PyMongo's gets another id in a clone, or MongoDB would take its writes for retries; see senders.go."""
+    import uuid
+
+    cls = getattr(module, "_ServerSession", None)
+    if cls is None or "session_id" in vars(cls):
+        return
+
+    def get(self):
+        if is_due(self):
+            self._forktree_id = {"id": type(self._forktree_id["id"])(uuid.uuid4().bytes, 4)}
+        return self._forktree_id
+
+    def put(self, value):
+        note_seed(self, None, None)
+        self._forktree_id = value
+
+    cls.session_id, cls._forktree_note = property(get, put), "\0".join(["forktree", "renews", "mongodb"])
 
 
 def _watch_pools(module, *_):

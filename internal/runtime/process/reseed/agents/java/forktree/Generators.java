@@ -50,6 +50,13 @@ public final class Generators {
 
     private static native ByteBuffer wipedPage();
 
+    public static void session(Object session, long marked) {
+        boolean inParent = life() == PARENT;
+        if (inParent == (marked == 0)) {
+            Sessions.renew(session, FIELDS.get(session.getClass()), inParent);
+        }
+    }
+
     public static void unseeded() {
         UNSEEDED.set(true);
     }

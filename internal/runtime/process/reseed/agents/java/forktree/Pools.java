@@ -85,6 +85,8 @@ final class Pools implements ClassFileTransformer {
             case "com/mchange/v2/resourcepool/BasicResourcePool$CullTask":
             case "com/mchange/v2/resourcepool/BasicResourcePool$CheckIdleResourcesTask":
                 return new Patch().callBefore("run()V", "chore");
+            case "com/mongodb/internal/session/ServerSessionPool$ServerSessionImpl":
+                return new Patch().callBefore("getIdentifier()Lorg/bson/BsonDocument;", "session");
             default:
                 return null;
         }

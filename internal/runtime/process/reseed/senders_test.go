@@ -1,0 +1,30 @@
+package reseed
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+func TestWhichMemoryShowsASharedSender(t *testing.T) {
+	const session = "\x1e\x00\x00\x00\x05id\x00\x10\x00\x00\x00\x04"
+	for memory, want := range map[string]string{
+		session: mongoSession, session + "forktree\x00renews\x00mongodb": "", session + "forktree\x00renews\x00kafka": mongoSession,
+		"protocol-requests-rate-22": kafkaProducer, "protocol-requests-rate-3": "", "enable.idempotence": "",
+	} {
+		got, server := "", Server{Memory: strings.NewReader(memory), Function: manifest.Function{AllowHosts: []string{"db.test:1"}}}
+		if err := examineSenders(server, func(name, _ string) { got += name }); err != nil || got != want {
+			t.Errorf("%q: refused for %q, with the error %v", memory, got, err)
+		}
+	}
+}
+
+func TestFranzGoIsRefusedOnlyIfItProducesIdempotently(t *testing.T) {
+	const produces = "github.com/twmb/franz-go/pkg/kgo.(*Client).produce\x00"
+	for table, want := range map[string]int{produces: 1, produces + "main.main.DisableIdempotentWrite.func1\x00": 0, "github.com/twmb/franz-go/pkg/kgo.NewClient\x00": 0} {
+		if got := goProducers([]byte(table)); len(got) != want {
+			t.Errorf("%q: found %v", table, got)
+		}
+	}
+}
