@@ -335,3 +335,6 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J953](bug-j953-pasted-secret-cut-short.md): a secret of several lines was cut short at the prompt
 - [J934](bug-j934-limit-left-on-a-poolers-session.md): the limit on idle transactions stayed on a pooler's sessions
 - [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks (open)
+- [J931](bug-j931-shared-kafka-producer-id.md): clones shared a Kafka producer's id, and confirmed records were lost
+- [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
+- [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)

@@ -43,6 +43,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         self.wfile.write(session.session_id["id"].hex().encode() if self.path == "/ids" else b"")
     do_GET = do_POST = answer
+    def log_message(*_): pass
 http.server.HTTPServer(("127.0.0.1", 8080), Handler).serve_forever()`
 
 const sendingRuby = `require 'socket'

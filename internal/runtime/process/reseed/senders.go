@@ -84,9 +84,10 @@ func threadNames(server Server) map[string]bool {
 	return names
 }
 
-// goProducers finds franz-go's, which is idempotent unless it is told otherwise. Its memory does not show whether it has an id yet.
+// goProducers finds franz-go's, which is idempotent unless it is told otherwise. Its memory does not show whether it has an id yet,
+// and a program that can call DisableIdempotentWrite may do so only for some settings.
 func goProducers(table []byte) []source {
-	if !preflight.HasFunction(table, "franz-go/pkg/kgo.(*Client).produce") || bytes.Contains(table, []byte(".DisableIdempotentWrite")) {
+	if !preflight.HasFunction(table, "franz-go/pkg/kgo.(*Client).produce") {
 		return nil
 	}
 	return []source{{refused, kafkaProducer, "franz-go gets an id with its first record, and Kafka would then take one clone's record for a retry of another's, " +

@@ -20,9 +20,9 @@ func TestWhichMemoryShowsASharedSender(t *testing.T) {
 	}
 }
 
-func TestFranzGoIsRefusedOnlyIfItProducesIdempotently(t *testing.T) {
+func TestFranzGoIsRefusedOnlyIfItCanProduce(t *testing.T) {
 	const produces = "github.com/twmb/franz-go/pkg/kgo.(*Client).produce\x00"
-	for table, want := range map[string]int{produces: 1, produces + "main.main.DisableIdempotentWrite.func1\x00": 0, "github.com/twmb/franz-go/pkg/kgo.NewClient\x00": 0} {
+	for table, want := range map[string]int{produces: 1, produces + "main.main.DisableIdempotentWrite.func1\x00": 1, "github.com/twmb/franz-go/pkg/kgo.NewClient\x00": 0} {
 		if got := goProducers([]byte(table)); len(got) != want {
 			t.Errorf("%q: found %v", table, got)
 		}
