@@ -9,9 +9,9 @@ a bundled kafkajs by the request that it sent, sarama by its meter for that requ
 A Go function has no sockets, and so no such producer.
 
 **Run.** The broker was franz-go's `kfake`, which has Kafka's rule. With kafkajs 2.2.4, 36 of 36 orders were stored, with and without TLS and with a sample that produces. A transactional one fenced the other clones, and lost nothing.
-A minified bundle, sarama, franz-go and Python's confluent-kafka were refused. Java's client was not run; its trace is from its source.
+A minified bundle, sarama, franz-go and Python's confluent-kafka were refused. With a new producer in the hook, sarama and confluent-kafka lost nothing. Java's client was not run; its trace is from its source.
 
-**Tests.** `TestEachCloneHasItsOwnSessionAndProducerID`, `TestSessionOrProducerIDThatCannotBeRenewedIsRefused` and `TestFranzGoIsRefusedOnlyIfItCanProduce`, with stand-ins for the clients.
+**Tests.** `TestEachCloneHasItsOwnSessionAndProducerID`, `TestSessionOrProducerIDThatCannotBeRenewedIsRefused` and `TestGoProgramIsRefusedIfItCanProduceOrHaveASession`, with stand-ins for the clients.
 
 **Cost.** One more request before a clone's first record, and one more reading of the snapshot in a deploy. A franz-go producer that has no id yet, or has idempotence off, needs an excuse though it is harmless,
 and so does a client of librdkafka's in a server that only names the setting. Sparing programs that link `DisableIdempotentWrite` was tried: the tester's own calls it only for one setting, and passed.

@@ -5,10 +5,12 @@
 **Cause.** The driver's pool kept the parent's session. Every clone sent its id, and counted the same transaction numbers, which a replica set takes for retries.
 
 **Fix.** The agents for Node.js, Python, Java and Ruby give a session of the parent's a new id when a clone first reads that. Its numbers go on, which MongoDB allows. A deploy refuses a server whose memory has a session's id
-and no agent's note, as with the drivers for Go and C, and a Node.js bundle that has sent one (`senders.go`). A Go function has no sockets, and so no session.
+and no agent's note, as with the driver for C, a Node.js bundle that has sent one, and any program with Go's driver (`senders.go`). A Go function has no sockets, and so no session.
 
 **Run.** The host was a stand-in with the rule for retryable writes, not MongoDB. Three clones had three sessions and stored 36 of 36 orders with Node's driver from 3 to 7, PyMongo 3.11, Java's 3.6 and Ruby's 2.5.
 Go's version 2, PHP's and a minified bundle were refused. Later drivers for Python, Java and Ruby were not run.
+
+**What failed.** The first advice was to make the client in the hook. Go's driver still had one session in three clones, and lost 3 of 18 confirmed orders: it draws ids from one generator that it seeds as the process starts.
 
 **Tests.** `TestEachCloneHasItsOwnSessionAndProducerID`, `TestSessionOrProducerIDThatCannotBeRenewedIsRefused` and `TestWhichMemoryShowsASharedSender`, with stand-ins for the drivers.
 

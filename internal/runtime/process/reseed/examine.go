@@ -68,7 +68,7 @@ func Examine(server Server, warn func(string)) error {
 			shared[name] = advice
 		}
 	}
-	err := errors.Join(examineFiles(server, note, refuse), examineMemory(server.Memory, note, refuse), examineSenders(server, refuse))
+	err := errors.Join(examineSenders(server, refuse), examineFiles(server, note, refuse), examineMemory(server.Memory, note, refuse))
 	if shared[threadRng] != "" && !linksThreadRng(server) {
 		delete(shared, threadRng)
 	}
@@ -160,7 +160,7 @@ func sourcesIn(path string, budget *int64, hooked bool) (found []source) {
 			found = append(found, source{refused, name, "its generators are in the snapshot; take ids and tokens from crypto/rand"})
 		}
 	}
-	return slices.Concat(found, goProducers(table), goSources(table, hooked))
+	return slices.Concat(found, goSenders(table), goSources(table, hooked))
 }
 
 func goSources(names []byte, hooked bool) (found []source) {

@@ -16,10 +16,13 @@ import (
 const (
 	mongoSession, kafkaProducer = "mongodb-session", "kafka-producer"
 
-	sessionAdvice = "MongoDB would take one clone's write for a retry of another's, confirm it and store nothing; " +
-		"make the client in the after_clone hook, or in Node.js leave the package mongodb out of the bundle"
-	producerAdvice = "Kafka would take one clone's record for a retry of another's, confirm it and store nothing; " +
-		"make the producer in the after_clone hook, or turn its idempotence off, or in Node.js leave kafkajs out of the bundle"
+	lostWrite  = "MongoDB would take one clone's write for a retry of another's, confirm it and store nothing; set retryWrites=false and use no transactions"
+	lostRecord = "Kafka would take one clone's record for a retry of another's, confirm it and store nothing; make the producer in the after_clone hook, or turn its idempotence off"
+
+	sessionAdvice   = lostWrite + ", or in Node.js leave the package mongodb out of the bundle, or in PHP set disableClientPersistence"
+	goSessionAdvice = lostWrite + ". A new client in a hook does not help, since Go's driver seeds its ids once"
+	producerAdvice  = lostRecord + ", or in Node.js leave kafkajs out of the bundle"
+	franzAdvice     = lostRecord + ", or have franz-go produce nothing at start-up and for the sample"
 )
 
 // senderTraces are what a snapshot's memory has once a driver has such an id.
@@ -30,7 +33,7 @@ var senderTraces = []struct {
 }{
 	{mongoSession, sessionAdvice, "forktree\x00renews\x00mongodb", []senderTrace{
 		{text: "forktree\x00sends\x00mongodb"},
-		{text: "\x1e\x00\x00\x00\x05id\x00\x10\x00\x00\x00\x04"}, // a session's id in BSON, as the drivers for C and Go keep it
+		{text: "\x1e\x00\x00\x00\x05id\x00\x10\x00\x00\x00\x04"}, // a session's id in BSON, as the driver for C keeps it
 	}},
 	{kafkaProducer, producerAdvice, "forktree\x00renews\x00kafka", []senderTrace{
 		{text: "forktree\x00sends\x00kafka"},
@@ -84,12 +87,14 @@ func threadNames(server Server) map[string]bool {
 	return names
 }
 
-// goProducers finds franz-go's, which is idempotent unless it is told otherwise. Its memory does not show whether it has an id yet,
-// and a program that can call DisableIdempotentWrite may do so only for some settings.
-func goProducers(table []byte) []source {
-	if !preflight.HasFunction(table, "franz-go/pkg/kgo.(*Client).produce") {
-		return nil
+// goSenders finds clients whose memory does not show whether they are at risk. franz-go is idempotent unless it is told otherwise,
+// perhaps only for some settings. MongoDB's driver draws ids from one generator of the process's, so even a clone's new client repeats them.
+func goSenders(table []byte) (found []source) {
+	if preflight.HasFunction(table, "franz-go/pkg/kgo.(*Client).produce") {
+		found = append(found, source{refused, kafkaProducer, franzAdvice})
 	}
-	return []source{{refused, kafkaProducer, "franz-go gets an id with its first record, and Kafka would then take one clone's record for a retry of another's, " +
-		"confirm it and store nothing; make the client in the after_clone hook, or produce nothing at start-up and for the sample, or use kgo.DisableIdempotentWrite"}}
+	if preflight.HasFunction(table, "/x/mongo/driver/session.(*Pool).GetSession") {
+		found = append(found, source{refused, mongoSession, goSessionAdvice})
+	}
+	return found
 }

@@ -20,10 +20,13 @@ func TestWhichMemoryShowsASharedSender(t *testing.T) {
 	}
 }
 
-func TestFranzGoIsRefusedOnlyIfItCanProduce(t *testing.T) {
+func TestGoProgramIsRefusedIfItCanProduceOrHaveASession(t *testing.T) {
 	const produces = "github.com/twmb/franz-go/pkg/kgo.(*Client).produce\x00"
-	for table, want := range map[string]int{produces: 1, produces + "main.main.DisableIdempotentWrite.func1\x00": 1, "github.com/twmb/franz-go/pkg/kgo.NewClient\x00": 0} {
-		if got := goProducers([]byte(table)); len(got) != want {
+	for table, want := range map[string]int{
+		"go.mongodb.org/mongo-driver/v2/x/mongo/driver/session.(*Pool).GetSession\x00": 1, "go.mongodb.org/mongo-driver/v2/bson.Marshal\x00": 0,
+		produces: 1, produces + "main.main.DisableIdempotentWrite.func1\x00": 1, "github.com/twmb/franz-go/pkg/kgo.NewClient\x00": 0,
+	} {
+		if got := goSenders([]byte(table)); len(got) != want {
 			t.Errorf("%q: found %v", table, got)
 		}
 	}
