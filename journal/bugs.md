@@ -338,3 +338,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J931](bug-j931-shared-kafka-producer-id.md): clones shared a Kafka producer's id, and confirmed records were lost
 - [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
 - [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)
+- [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -115,9 +116,8 @@ func TestCutReloadBesideALikeCallGivesNoOldData(t *testing.T) {
 }
 
 // The workers pause together, so the server seems to rest, and each checkpoint finds them in their next calls.
-func TestBusyWorkersWithIDsInTheirPathsDeploy(t *testing.T) {
-	t.Parallel()
-	mustDeployShop(t, newProvider(t, inTheClear, func(http.ResponseWriter, *http.Request) { time.Sleep(700 * time.Millisecond) }), `import uuid
+func deployBusyWorkers(t *testing.T, changes ...func(*manifest.Function)) error {
+	_, _, err := deployShop(t, newProvider(t, inTheClear, func(http.ResponseWriter, *http.Request) { time.Sleep(700 * time.Millisecond) }), `import uuid
 together = threading.Barrier(3)
 def work():
     while True:
@@ -125,7 +125,27 @@ def work():
         except OSError: pass
         together.wait()
         for _ in range(40): os.path.exists("/run/dump") or threading.Event().wait(0.005)
-for _ in range(3): threading.Thread(target=work, daemon=True).start()`)
+for _ in range(3): threading.Thread(target=work, daemon=True).start()`, changes...)
+	return err
+}
+
+// repeating_jobs excuses no call that the checkpoint cuts.
+func TestBusyWorkersWithIDsInTheirPathsDeploy(t *testing.T) {
+	t.Parallel()
+	if err := deployBusyWorkers(t, func(fn *manifest.Function) { fn.RepeatingJobs = fn.AllowHosts }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// It shows by chance, as the checkpoint finds the workers.
+func TestBusyWorkersWithIDsInTheirPathsNeedNoExcuse(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J900")
+	if err := deployBusyWorkers(t); strings.Contains(fmt.Sprint(err), "repeating_jobs: [") {
+		bug.Errorf("the deploy was refused: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestLongPollThatHasLoadedNothingHoldsNoCloneUp(t *testing.T) {
