@@ -339,3 +339,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
 - [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)
 - [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)
+- [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes

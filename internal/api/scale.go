@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -73,6 +74,9 @@ func (s *Server) scaleOutFor(ctx context.Context, request *apiv1.ScaleRequest) (
 		if recorded.Function != request.Function || recorded.Instances != int(request.Instances) {
 			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists,
 				"the id %s was used to scale %s to %d; choose another", request.Id, recorded.Function, recorded.Instances)
+		}
+		if !slices.Equal(slices.Sorted(slices.Values(recorded.Nodes)), slices.Sorted(slices.Values(request.Nodes))) {
+			return catalog.ScaleOut{}, errorf(connect.CodeAlreadyExists, "the id %s was used with other nodes; choose another", request.Id)
 		}
 		return recorded, nil
 	}

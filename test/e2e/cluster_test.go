@@ -139,3 +139,13 @@ func TestScaleOutlivesTheNodeThatTookIt(t *testing.T) {
 		})
 	}
 }
+
+func TestScaleRequestsIDDoesNotAnswerForOtherNodes(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	sh.up(1, 3)
+	sh.run("deploy", sh.smallCheckout("checkout", 4))
+	sh.run("scale", "checkout", "2", "--id", "mine", "--nodes", "s0-n0,s0-n1")
+	sh.run("scale", "checkout", "2", "--id", "mine", "--nodes", "s0-n1,s0-n0")
+	sh.fails("was used with other nodes", "scale", "checkout", "2", "--id", "mine", "--nodes", "s0-n0,s0-n2")
+}
