@@ -24,7 +24,7 @@ var idMakers = []struct {
 	{"go.mongodb.org/mongo-driver", []string{".NewObjectIDFromTimestamp"}, "NewObjectID counts on from the snapshot; use uuid.NewV7"},
 	{"github.com/bwmarrin/snowflake", []string{"bwmarrin/snowflake.(*Node).Generate"}, "every clone has the same node number; use uuid.NewV7"},
 	{"github.com/sony/sonyflake", []string{".(*Sonyflake).NextID"}, "every clone has the same machine id; use uuid.NewV7"},
-	{"github.com/nats-io/nuid", []string{"nats-io/nuid.(*NUID).Next"}, "nuid.Next counts on from the snapshot; use crypto/rand"},
+	{"github.com/nats-io/nuid", []string{"nats-io/nuid.(*NUID).Next"}, "nuid.Next counts on from the snapshot; use crypto/rand, and with nats.go connect in each clone, with a nats.CustomInboxPrefix from there"},
 	{"github.com/lucsky/cuid", []string{"lucsky/cuid.New", "lucsky/cuid.Slug"}, "cuid.New counts on from the snapshot; use crypto/rand"},
 	{"lukechampine.com/frand", []string{"lukechampine.com/frand.(*RNG).Read"}, "its generators are seeded once; use crypto/rand"},
 	{"golang.org/x/exp/rand", []string{"golang.org/x/exp/rand.Seed", "golang.org/x/exp/rand.NewSource"}, "its generators are seeded once; use math/rand/v2"},

@@ -145,12 +145,9 @@ func TestIDsOfLibrariesDiffer(t *testing.T) {
 			if err != nil || strings.Contains(warnings, "in bulk") {
 				t.Fatalf("the deploy ended with %v, and warned %q", err, warnings)
 			}
-			if library == "v1" && !strings.Contains(warnings, "a machine's number") { // which is not renewed
-				t.Errorf("the warnings are %q", warnings)
-			}
 			const random = len(`0123456789ab"}`) // the end, since some begin with the time
 			first, second := ask(t, s.clone(s.whole()), fn.SampleRequest()), ask(t, s.clone(s.whole()), fn.SampleRequest())
-			if first == second || library != "v1" && first[len(first)-random:] == second[len(second)-random:] {
+			if first[len(first)-random:] == second[len(second)-random:] {
 				t.Errorf("two clones made %s and %s", first, second)
 			}
 		})

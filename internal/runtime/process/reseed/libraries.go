@@ -21,15 +21,25 @@ const (
 	threadRng = "ThreadRng"
 
 	objectIDAdvice = "ObjectId counts on from the snapshot in every clone; let the database make the id, or make one of 12 random bytes"
+	moduleAdvice   = "it has drawn ahead, and only a known version that require loads is renewed; load it with createRequire from node:module, or use crypto.randomUUID"
+	nuidAdvice     = "clones could get each other's replies from NATS; use nats 2 or later, or @nats-io, and leave it out of the bundle"
+	inboxAdvice    = "every clone would await NATS's replies in one inbox, and could take another's; connect anew in the after_clone hook, with an inbox prefix made there of random bytes"
 	ownerAdvice    = "its locks name their owner by an id from start-up, so every clone would hold each at once; make the client anew in the after_clone hook"
 )
 
 var stockNote = regexp.MustCompile(`^(/[[:print:]]+)\x00`)
 
+// natsInbox is the subject under which a client of NATS, in any language, awaits all its replies once it has made a request.
+var natsInbox = regexp.MustCompile(`_INBOX\.[0-9A-Za-z]{22}\.\*`)
+
 // statefulLibraries make ids from state that they set up once in a process, and that no agent
 // renews. Each is told by a name that its runtime keeps in memory once it has found it.
 var statefulLibraries = []struct{ trace, name, advice string }{
 	{"/node_modules/bson/lib/bson/objectid.js", "bson", objectIDAdvice}, // before version 4
+	{"forktree\x00keeps\x00uid", "uid", moduleAdvice},                   // notes of makers.cjs
+	{"forktree\x00keeps\x00hexoid", "hexoid", moduleAdvice},
+	{"forktree\x00keeps\x00@lukeed/uuid", "@lukeed/uuid", moduleAdvice},
+	{"forktree\x00keeps\x00nuid", "nuid", nuidAdvice},
 	{"org/bson/types/ObjectId", "org.bson", objectIDAdvice},
 	{"org/redisson/RedissonLock", "Redisson", ownerAdvice},
 	{"integration/redis/util/RedisLockRegistry$", "RedisLockRegistry", ownerAdvice},
@@ -89,7 +99,7 @@ func looksDrawn(key []byte) bool {
 func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advice string)) error {
 	const step = 256 << 10 // bytes; it stays in the processor's cache between searches
 	buffer, stocks := make([]byte, step+maxNote), map[string]bool{}
-	var blobs, knex, sqlite bool
+	var blobs, knex, sqlite, inbox, ownInbox bool
 	for offset := int64(0); ; offset += step {
 		n, err := memory.ReadAt(buffer, offset)
 		for _, library := range statefulLibraries {
@@ -102,14 +112,18 @@ func examineMemory(memory io.ReaderAt, warn func(string), refuse func(name, advi
 		}
 		has := func(trace string) bool { return bytes.Contains(buffer[:n], []byte(trace)) }
 		blobs, knex, sqlite = blobs || has("randomblob(") || has("RANDOMBLOB("), knex || has("/knex/lib/"), sqlite || has("sqlite_master")
+		inbox, ownInbox = inbox || has("_INBOX.") && natsInbox.Match(buffer[:n]), ownInbox || has("forktree\x00renews\x00nats")
 		for _, rest := range bytes.Split(buffer[:n], []byte(stockMark))[1:] {
 			if note := stockNote.FindSubmatch(rest[:min(len(rest), maxNote)]); note != nil && len(stocks) < maxStocks {
 				stocks[string(note[1])] = true
-				warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as a bundled copy of nanoid or uuid does. If it makes ids from those that are left, "+
+				warn(fmt.Sprintf("%s drew random bytes in bulk before the snapshot, as a bundled or unknown version of nanoid or uuid does. If it makes ids from those that are left, "+
 					"every clone starts with the same; use crypto.randomUUID, or have it make none while the server starts and warms up", note[1]))
 			}
 		}
 		if err == io.EOF {
+			if inbox && !ownInbox {
+				refuse("nats-inbox", inboxAdvice)
+			}
 			if blobs && (sqlite || !knex) { // knex has that SQL whatever its database is
 				warn("the server has SQL that calls SQLite's randomblob. That is renewed in the shared library libsqlite3, and repeats across clones in a program that has a copy of its own")
 			}

@@ -45,7 +45,7 @@ func Install(root *os.Root, env map[string]string) error {
 	files := map[string][]byte{activeMark: {'\n'}}
 	for name, source := range map[string]string{
 		"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar",
-		"node.cjs": "node.cjs", "ruby.rb": "ruby.rb", "perl/Forktree.pm": "perl/Forktree.pm", "python/sitecustomize.py": "python/sitecustomize.py",
+		"node.cjs": "node.cjs", "makers.cjs": "makers.cjs", "ruby.rb": "ruby.rb", "perl/Forktree.pm": "perl/Forktree.pm", "python/sitecustomize.py": "python/sitecustomize.py",
 		"drivers.cjs": "drivers.cjs", "ids.cjs": "ids.cjs", "ids.rb": "ids.rb", "pools.rb": "pools.rb", "python/forktree_ids.py": "python/forktree_ids.py",
 	} {
 		content, err := agents.ReadFile("agents/" + source)

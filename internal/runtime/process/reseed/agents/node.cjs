@@ -21,6 +21,9 @@ function noted(kind, value) {
   return value;
 }
 
+const makers = require('./makers.cjs');
+makers.install(isParent, noted);
+
 // Returns 32 random bits, and 21 more above them.
 function bits53() {
   let n = left[0];
@@ -37,7 +40,10 @@ function replace(owner, name, wrap) {
 
 // V8's generators cannot be reseeded. Each context has its own.
 if (!process.execArgv.some((flag) => /^--random[-_]seed\b/.test(flag))) {
-  const random = () => noted('fraction', bits53() / 2 ** 53);
+  const random = () => {
+    if (isParent[0]) makers.drewFraction(random);
+    return noted('fraction', bits53() / 2 ** 53);
+  };
   Math.random = random;
   // A context gets a function and errors of its own, which do not lead back to ours.
   // It may have been given another Math, or none.
@@ -103,7 +109,8 @@ function refiller(bytes) {
 function watchStock(bytes, callee) {
   const size = bytes ? bytes.byteLength : 0;
   if (!isParent[0] || stocks.has(bytes)) return bytes;
-  if (!(size === objectIdBytes ? objectIdLooks-- > 0 : size >= 128 && size <= 1 << 20 && looks-- > 0)) return bytes;
+  const isBulk = size >= 128 && size <= 1 << 20 || size === 32 && bytes instanceof Uint32Array; // uuidv7 draws eight words
+  if (!(size === objectIdBytes ? objectIdLooks-- > 0 : isBulk && looks-- > 0)) return bytes;
   const trace = {};
   Error.captureStackTrace(trace, callee);
   const [, file = ''] = /\/*(\/[^\s():]+):\d+/.exec(trace.stack) || [];
@@ -111,12 +118,13 @@ function watchStock(bytes, callee) {
   if (size === objectIdBytes) { // bson keeps them for the process, and reads them one by one
     return file.includes('/bson/') ? new Proxy(bytes, { get: (_, key) => { refill(); return bytes[key]; } }) : bytes;
   }
-  if (/\/(nanoid|uuid)\//.test(file)) { // they look at the length before each draw
+  if (/\/(nanoid|uuid|uuidv7)\//.test(file) && !makers.keepsString(file)) { // they look at the length before each draw
     const { length } = bytes;
     const drawn = () => file.includes('/nanoid/') && noted('stock', bytes);
     stocks.add(Object.defineProperty(bytes, 'length', { get() { refill(); drawn(); return length; } }));
     drawn();
-  } else if (file && size >= 256 && size <= 65536) {
+  }
+  if (file && size >= 256 && size <= 65536 && !makers.renewsStock(callee)) {
     notes.set(file, Buffer.from(['forktree', 'stock', file, ''].join('\0')));
   }
   return bytes;
@@ -125,7 +133,9 @@ function watchStock(bytes, callee) {
 for (const [owner, name] of [[crypto, 'randomBytes'], [crypto, 'randomFillSync'], [webcrypto, 'getRandomValues']]) {
   replace(owner, name, (original) => function draw(...args) {
     const bytes = original.apply(this, args);
-    return watchStock(name === 'randomBytes' ? noted('id', bytes) : bytes, draw);
+    const watched = watchStock(name === 'randomBytes' ? noted('id', bytes) : bytes, draw);
+    if (isParent[0] && bytes) makers.drewBytes(bytes.byteLength, draw);
+    return watched;
   });
 }
 
