@@ -340,3 +340,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)
 - [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)
 - [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes
+- [J930](bug-j930-nanoid-6-repeats-ids.md): clones repeated the ids of nanoid 6
+- [J933](bug-j933-nats-reply-to-another-buyer.md): a clone passed on another buyer's reply from NATS
+- [J955](bug-j955-uuid-v1-and-others-repeat.md): clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
+- [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (open)

@@ -17,7 +17,7 @@ s=b.toString("latin1"),o=0}return o+=n,s.substring(o-n,o)};`
 	keptNode = `const k={};const draw=()=>{const r=crypto.getRandomValues(new Uint8Array(16));k.node||(k.node=r.slice(10,16),k.node[0]|=1);
 return [0,1,2,3,4,5].map((i)=>k.node[i]).join('.')};`
 	fractions = `let BUFFER, used = 0;
-const draw = () => { if (!BUFFER || used > 63) BUFFER = Array.from({ length: 64 }, () => Math.random()); return BUFFER[used++]; };`
+const draw = () => { if (!BUFFER || used % 64 === 0) BUFFER = Array.from({ length: 64 }, () => Math.random()); return BUFFER[used++ % 64]; };`
 	nuid = `class Nuid {
     init() { this.setPre(); }
     setPre() { this.pre = crypto.getRandomValues(Buffer.alloc(12)).toString('hex').slice(2); }

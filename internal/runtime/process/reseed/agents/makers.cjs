@@ -102,12 +102,18 @@ const nodeId = (bytes) => new Proxy(bytes, {
   set: (_, key, value) => Reflect.set(bytes, key, value),
 });
 
-let drew = false; // since a buffer last became text
+// Only the first such text after a draw is worth a stack trace.
+let drew = false;
+function takeDraw() {
+  const had = drew;
+  drew = false;
+  return had;
+}
 
 exports.install = (...args) => {
   [isParent, noted] = args;
   editFiles();
-  standIn(Buffer.prototype, 'toString', (_, [encoding]) => drew && !(drew = false) && encoding === 'latin1', /\/nanoid\/index\.js$/, STRING_STOCK, stringStock);
+  standIn(Buffer.prototype, 'toString', (_, [encoding]) => encoding === 'latin1' && takeDraw(), /\/nanoid\/index\.js$/, STRING_STOCK, stringStock);
   standIn(Uint8Array.prototype, 'slice', (bytes, [start, end]) => start === 10 && end === 16 && bytes.length === 16, /\/uuid\/.*\/v1\.js$/, NODE_ID, nodeId);
 };
 

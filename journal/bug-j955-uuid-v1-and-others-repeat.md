@@ -1,0 +1,13 @@
+# J955: clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
+
+**Showed.** Of a tester's 1,500 ids, 843 differed with `v1`, and 444 with hyperid. The deploy said nothing.
+
+**Cause.** Each draws a node's number, a prefix or a stock once, and keeps it in a form that the agent did not renew.
+
+**Fix.** The agent changes their CommonJS files as they load, so that each draws again in a clone. From version 11 on, uuid gets a stand-in for the six bytes that it keeps, also in a bundle.
+uuidv7's eight words are renewed too. uid, hexoid and @lukeed/uuid as ES modules are refused if the parent drew from them, since only hooks on a thread of their own could change those in Node.js 20.
+uuid 3, 9, 11 and 14, bson 7, ulid 3 and cuid2 3 were run; the last three needed nothing.
+
+**Test.** `TestStateThatALibraryMadeOfRandomBytesIsRenewed`. `TestIDsOfLibrariesDiffer` now wants the node's number to differ, where it wanted a warning.
+
+**Cost.** A stack trace for every fourth of the parent's first 20,000 calls of `Math.random`.
