@@ -4,9 +4,7 @@
 const Module = require('module');
 const { Socket } = require('net');
 const { randomFillSync } = require('crypto');
-
-const notes = new Map(); // a deploy finds them in the snapshot
-const note = (...words) => notes.has(`${words}`) || notes.set(`${words}`, Buffer.from(['forktree', ...words].join('\0')));
+const { note } = require('./makers.cjs');
 
 // A session of the parent's gets another id when that is first read in a clone. Its numbers may go on.
 function watchSessions({ exports: { ServerSessionPool: Pool } }, isParent) {

@@ -6,7 +6,7 @@ const { randomFillSync } = require('crypto');
 const { readFileSync } = require('fs');
 
 let isParent, noted;
-const notes = new Map(); // a deploy finds them in the snapshot; see libraries.go
+const notes = new Map(); // a deploy finds them in the snapshot
 const note = (...words) => notes.has(`${words}`) || notes.set(`${words}`, Buffer.from(['forktree', ...words].join('\0')));
 
 // A CommonJS file is changed as it loads. DUE(key) is true once for each key in a clone.
@@ -109,6 +109,8 @@ function takeDraw() {
   drew = false;
   return had;
 }
+
+exports.note = note;
 
 exports.install = (...args) => {
   [isParent, noted] = args;
