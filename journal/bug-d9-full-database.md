@@ -8,6 +8,6 @@
 
 **Test.** `TestDatabaseThatIsFullOfOldVersionsTakesWritesAgain`, with a quota of 8 MB, fails without it. That nodes restart on a full database was run once at the real size, and has no test.
 
-**Cost.** Commands are refused until that is done. A database that is full of live records would stay full, but a node reads no more than 64 MB of the fleet's records anyway.
+**Cost.** Commands are refused until that is done. A database that is full of live records would stay full.
 
 **Second reading.** Read, and its test run several times; nothing found. It was not run again at the real size.

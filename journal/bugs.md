@@ -344,3 +344,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J933](bug-j933-nats-reply-to-another-buyer.md): a clone passed on another buyer's reply from NATS
 - [J955](bug-j955-uuid-v1-and-others-repeat.md): clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
 - [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (open)
+- [J971](bug-j971-catalog-too-large-to-read.md): deploys could make the catalog too large for any node to start

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -27,8 +28,9 @@ type endpoints interface {
 // targetScheme leaves name resolution to the dialler.
 const targetScheme = "passthrough:///"
 
-// maxAnswerBytes is far above the records of 4,000 members.
-const maxAnswerBytes = 64 << 20
+// maxAnswerBytes is all that etcd can send. A node reads the fleet's records in one answer, so
+// with any less it could not start on a catalog that etcd's quota had let grow.
+const maxAnswerBytes = math.MaxInt32
 
 func newClientConn(target string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options = append(options, grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxAnswerBytes)))

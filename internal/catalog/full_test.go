@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"net/url"
 	"slices"
@@ -66,5 +67,18 @@ func TestCommandThatFillsEtcdSaysWhetherItTookEffect(t *testing.T) {
 	}
 	if view := c.View(); view.Rights("f") != 1 || string(view.Secrets["key"].Sealed) != "value" {
 		t.Errorf("the view has %+v", view)
+	}
+}
+
+func TestNodeJoinsACatalogOfAnySizeThatEtcdTook(t *testing.T) {
+	t.Parallel()
+	c, ctx := newCluster(t, 1, 0).start(), patient(t)
+	a := c.join("a")
+	const secrets = 52 // 69 MiB as they are encoded
+	for i := range secrets {
+		must(t, a.PutSecret(ctx, Command{}, fmt.Sprint("key", i), make([]byte, 1<<20)))
+	}
+	if known := len(c.join("b").View().Secrets); known != secrets {
+		t.Errorf("it knows %d secrets of %d", known, secrets)
 	}
 }
