@@ -4,6 +4,7 @@
 
 **Open.** A string or an array that was made of `Math.random` looks like any other. The fixes know a library by its file, or by a built-in method that hands it its state. A bundled uid, hexoid or hyperid has neither.
 Changing a bundle's source as it loads was not tried. uid as an ES module is missed if the parent had drawn 20,000 fractions before it.
+Under `--frozen-intrinsics` the agent cannot see who calls, so nanoid 6 is only warned of, and `v1` from uuid 11 on repeats.
 An inbox of NATS other than the client's own is an id from start-up, as in [J70](bug-j70-ids-from-start-up.md). Outside Node.js and Go, only the usual subject of an inbox is looked for.
 
 **Test.** `TestFractionsThatABundleDrewAheadDifferInEachClone` is the expected failure.
