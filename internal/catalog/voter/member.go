@@ -50,6 +50,7 @@ type member struct {
 	childConfig
 	server    *etcdserver.EtcdServer
 	scratchMu sync.Mutex // held to use stateOf's scratch file
+	scrubber  scrubber
 }
 
 // runMember returns only on failure.
@@ -66,12 +67,13 @@ func runMember(argument string) error {
 	}
 	m.server = etcd.Server
 	go m.yieldWhenAsked()
-	failed := make(chan error, 6)
+	failed := make(chan error, 7)
 	go func() { failed <- m.serveRaft() }()
 	go func() { failed <- m.serveClients() }()
 	go func() { failed <- m.serveCommitted() }()
 	go func() { failed <- m.keepCheckpoint() }()
 	go func() { failed <- m.keepRoom() }()
+	go func() { failed <- m.keepScrubbing() }()
 	go func() { failed <- m.report() }()
 	select {
 	case err = <-failed:
@@ -162,7 +164,11 @@ func (m *member) committed() (*state, error) {
 func (m *member) capture() (*state, error) {
 	m.scratchMu.Lock()
 	defer m.scratchMu.Unlock()
-	return capture(m.server.Backend(), m.Data, m.Cluster, m.Voters)
+	s, err := capture(m.server.Backend(), m.Data, m.Cluster, m.Voters)
+	if err != nil {
+		return nil, err
+	}
+	return s, m.scrub() // after the copy, which a fresh hash is about to vouch for
 }
 
 func (m *member) keepCheckpoint() error {

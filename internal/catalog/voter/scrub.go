@@ -1,0 +1,109 @@
+package voter
+
+import (
+	"fmt"
+	"hash/crc32"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+)
+
+// etcd's database has no checksums, but it never changes a record: each write adds
+// one under a new revision. So the member notes each record's checksum while the
+// record is fresh, and compares from then on. If one differs the member ends, and
+// recovers as after any crash. It asks no other voter, and a new process starts with
+// no checksums, so a false alarm could cost one restart and no more.
+
+const (
+	scrubInterval = 500 * time.Millisecond
+	// scrubRest is how many times as long as a scrub took the member rests after it.
+	scrubRest = 100
+)
+
+// checksums describes the records that the last scrub found.
+type checksums struct {
+	of     map[mvcc.BucketKey]checksum
+	newest mvcc.Revision
+	round  uint32
+}
+
+type checksum struct{ crc, round uint32 }
+
+// compare checks the records that each lists, notes the new ones and forgets those
+// that were compacted. current returns the store's revision.
+func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current func() int64) error {
+	if c.of == nil {
+		c.of = map[mvcc.BucketKey]checksum{}
+	}
+	c.round++
+	before := c.newest
+	err := each(func(key, value []byte) error {
+		at, crc := mvcc.BytesToBucketKey(key), crc32.ChecksumIEEE(value)
+		if old, known := c.of[at]; known && old.crc != crc || !known && !at.GreaterThan(before) {
+			return fmt.Errorf("the record of revision %d has changed", at.Main)
+		}
+		c.of[at] = checksum{crc, c.round}
+		if at.GreaterThan(c.newest) {
+			c.newest = at.Revision
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if c.newest.Main > current() {
+		return fmt.Errorf("a record has revision %d, which is yet to come", c.newest.Main)
+	}
+	for at, sum := range c.of {
+		if sum.round != c.round {
+			delete(c.of, at)
+		}
+	}
+	return nil
+}
+
+// A scrubber holds the checksums of a member's database.
+type scrubber struct {
+	mu     sync.Mutex
+	db     backend.Backend
+	sums   checksums
+	damage error // stays, once found
+}
+
+// scrub returns an error if the database is not as it was written.
+func (m *member) scrub() error {
+	s := &m.scrubber
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.damage != nil {
+		return s.damage
+	}
+	if db := m.server.Backend(); db != s.db { // a leader's, which may be compacted differently
+		s.db, s.sums = db, checksums{}
+	}
+	each := func(visit func(key, value []byte) error) error {
+		tx := s.db.ConcurrentReadTx()
+		tx.RLock()
+		defer tx.RUnlock()
+		return tx.UnsafeForEach(schema.Key, visit)
+	}
+	if err := s.sums.compare(each, m.server.KV().Rev); err != nil {
+		s.damage = fmt.Errorf("the database in %s is damaged, so check this disk: %w", m.Data, err)
+	}
+	return s.damage
+}
+
+// keepScrubbing returns only on failure.
+func (m *member) keepScrubbing() error {
+	for {
+		began := time.Now()
+		if err := m.scrub(); err != nil {
+			return err
+		}
+		// A process that was frozen in a scrub must not rest for hours.
+		time.Sleep(min(max(scrubInterval, scrubRest*time.Since(began)), 10*time.Second))
+	}
+}
