@@ -47,6 +47,9 @@ type Config struct {
 	StandbyLimit int64         // bytes of images that are not in use, their payloads and the blank
 	LazyLatency  time.Duration // modelled extra latency of each fetch on a lazy link
 
+	// DiskReserve, if set, returns the bytes that stored copies must leave free on their disk.
+	DiskReserve func() int64
+
 	// Keys open stored copies, and the first encrypts them. None may be kept in Dir.
 	Keys []snapshot.Key
 

@@ -33,6 +33,7 @@ func (d *Depot) openStore() (err error) {
 	if d.store, err = snapshot.OpenStore(filepath.Join(d.config.Dir, "snapshots"), d.config.Hooks.AtStep, d.config.Keys...); err != nil {
 		return err
 	}
+	d.store.Reserve = d.config.DiskReserve
 	ids, err := d.store.List()
 	if err != nil {
 		return err

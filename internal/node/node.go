@@ -176,10 +176,12 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	}
 	stored, _ := fs.Glob(os.DirFS(n.Dir), "snapshots/*.snap") // fails only for a bad pattern
 	return catalog.Open(ctx, catalog.Config{
-		Self: self, Dir: filepath.Join(n.Dir, "catalog"), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
+		Self: self, Dir: n.catalogDir(), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
 		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(stored) > 0, Log: n.Log,
 	})
 }
+
+func (n *node) catalogDir() string { return filepath.Join(n.Dir, "catalog") }
 
 func (n *node) openDepot() (*depot.Depot, error) {
 	hooks := n.Hooks.Depot
@@ -191,7 +193,7 @@ func (n *node) openDepot() (*depot.Depot, error) {
 		keys = append(keys, identity.StorageKey(n.FormerToken))
 	}
 	d, err := depot.Open(depot.Config{
-		Keys: keys,
+		Keys: keys, DiskReserve: func() int64 { return catalog.DiskReserve(n.catalogDir()) },
 		Node: n.Name, Dir: n.Dir, Slots: n.Slots, MemoryLimit: n.MemoryLimit, StandbyLimit: n.StandbyLimit, LazyLatency: n.LazyLatency,
 		Dial: n.dialer(transport.Pages), Holders: n.possibleHolders, Patch: n.patchTo,
 		Changed: n.loop.wake, Event: n.events.Add, Log: n.Log, Hooks: hooks,

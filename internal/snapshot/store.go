@@ -35,9 +35,14 @@ var ErrDiskFull = errors.New("the disk is full")
 // A Store is a folder of stored copies, private to the node's user. A copy
 // gets its name only once all of it is on the disk.
 type Store struct {
+	// Reserve, if set before the store is used, returns how many bytes of the disk new
+	// copies must leave free. At most a quarter of a disk is kept so.
+	Reserve func() int64
+
 	dir    string
 	keys   []Key
 	atStep func(label string)
+	claims sync.Mutex // held from measuring the free space until it is claimed
 }
 
 // OpenStore creates the folder if need be, and clears away what a crash left
@@ -192,6 +197,7 @@ type Writer struct {
 	manifest Manifest
 	file     *os.File
 	cipher   cipher.AEAD // nil for a copy in the clear
+	reserve  int64       // bytes that the copy had to leave free
 
 	mu    sync.Mutex // guards the fields below
 	head  []byte     // up to the end of the table, which grows with each chunk
@@ -225,13 +231,30 @@ func (s *Store) Create(m Manifest) (*Writer, error) {
 	if w.file, err = os.CreateTemp(s.dir, m.ID().Short()+"-*"+partialSuffix); err != nil {
 		return nil, w.explain(err)
 	}
-	err = unix.Fallocate(int(w.file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, w.end+m.WireBytes+int64(m.Chunks()*cipherOverhead))
+	err = w.claim(w.end + m.WireBytes + int64(m.Chunks()*cipherOverhead))
 	if isDiskFull(err) { // otherwise the file system just cannot claim space ahead
 		w.Close()
 		return nil, w.explain(err)
 	}
 	s.atStep(StepCreated)
 	return w, nil
+}
+
+// claim takes space for the copy. One that replaces a file may use the reserve, since it gives as much back.
+func (w *Writer) claim(bytes int64) error {
+	s, fd := w.store, int(w.file.Fd())
+	if _, err := os.Stat(s.Path(w.manifest.ID())); err != nil && s.Reserve != nil {
+		s.claims.Lock()
+		defer s.claims.Unlock()
+		var disk unix.Statfs_t
+		if unix.Fstatfs(fd, &disk) == nil {
+			w.reserve = min(s.Reserve(), int64(disk.Blocks)*disk.Frsize/4)
+		}
+		if w.reserve > 0 && int64(disk.Bavail)*disk.Frsize < bytes+w.reserve {
+			return unix.ENOSPC
+		}
+	}
+	return unix.Fallocate(fd, unix.FALLOC_FL_KEEP_SIZE, 0, bytes)
 }
 
 // Add appends a verified chunk of this snapshot, unless the copy has it. It is
@@ -311,7 +334,7 @@ func (w *Writer) Close() {
 func (w *Writer) explain(err error) error {
 	if isDiskFull(err) {
 		return fmt.Errorf("%w: free %d MB for %s, or give the node a larger disk",
-			ErrDiskFull, w.manifest.WireBytes/1e6+1, w.store.dir)
+			ErrDiskFull, (w.manifest.WireBytes+w.reserve)/1e6+1, w.store.dir)
 	}
 	return fmt.Errorf("storing snapshot %s: %w", w.manifest.ID().Short(), err)
 }

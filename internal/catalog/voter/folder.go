@@ -10,6 +10,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 )
 
 // A voter's folder holds:
@@ -24,6 +26,7 @@ import (
 // no checksums and is not trusted after the node stops. The checkpoint and
 // etcd's log, which both have them, hold the same.
 const (
+	folderName     = "etcd"
 	socketsDir     = "sockets"
 	dataPrefix     = "data-"
 	incomingDir    = "incoming"
@@ -41,7 +44,7 @@ func openFolder(path string) (*folder, error) {
 	if path == "" {
 		return nil, errors.New("a voter needs a data folder")
 	}
-	path, err := filepath.Abs(filepath.Join(path, "etcd"))
+	path, err := filepath.Abs(filepath.Join(path, folderName))
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +65,21 @@ func openFolder(path string) (*folder, error) {
 		return nil, err
 	}
 	return f, nil
+}
+
+// DiskReserve returns the room that the voter in dir needs, or zero if there is none. Its log
+// grows by some segments, and each start writes a new log and two copies of the database before
+// the old ones go. Snapshots must not take that room, as only a running etcd lets them be collected.
+func DiskReserve(dir string) int64 {
+	f := folder{path: filepath.Join(dir, folderName)}
+	if _, err := os.Stat(f.path); err != nil {
+		return 0
+	}
+	reserve := int64(64 << 20)
+	if db, err := os.Stat(datadir.ToBackendFileName(f.current())); err == nil {
+		reserve += 4 * db.Size()
+	}
+	return reserve
 }
 
 // lock waits a little, since a killed node's child takes a moment to follow it.
