@@ -130,6 +130,30 @@ func TestTwoLostDisksNeedAnOperator(t *testing.T) {
 	}
 }
 
+func TestIntactVoterSaysWhereTheRecoveryFlagGoes(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 0).start()
+	writer := c.join("writer")
+	want := writer.publish(t, 1).Generation
+	intact, empty := c.voters[0], c.voters[1]
+	intact.kill()
+	c.start() // so that this one surely has the write
+	writer.stop()
+	c.killAll()
+	empty.restoreDisk(nil)
+	c.voters[2].restoreDisk(nil)
+	intact.config.Recover = true
+	for _, p := range c.voters {
+		p.start()
+	}
+	intact.await("until a voter whose disk is empty or damaged starts with --recover-catalog")
+	empty.kill()
+	empty.config.Recover = true
+	if got := c.start().join("reader").generation(t); got != want {
+		t.Fatalf("generation %d, want %d", got, want)
+	}
+}
+
 func TestNodeOutlivesItsEtcd(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, 0).start()

@@ -95,6 +95,9 @@ func (v *Voter) findState(waited time.Duration, force bool) (s *state, source st
 	if err != nil {
 		return nil, "", err
 	}
+	if force && own.sound() && len(disks) > 0 && !slices.ContainsFunc(disks, (*state).sound) {
+		v.config.Log.Warn("only this voter's disk is sound; etcd has no quorum until a voter whose disk is empty or damaged starts with --recover-catalog too")
+	}
 	s, err = choose(append(disks, own), len(v.names), force)
 	if errors.Is(err, errAllEmpty) && (v.id == 1 || force) {
 		s, err = genesis(v.folder.path, len(v.names))
@@ -146,7 +149,7 @@ func choose(disks []*state, voters int, force bool) (*state, error) {
 		return nil, stuckError{fmt.Errorf("the only voter's disk is damaged (%w); restore it, or start with --recover-catalog to keep what is readable", damage)}
 	default:
 		return nil, errors.Join(errors.New("two of the three voters' disks are empty or damaged, so confirmed writes may be lost; "+
-			"restore one, or restart this voter with --recover-catalog"), damage)
+			"restore one, or restart a voter whose disk is empty or damaged with --recover-catalog"), damage)
 	}
 	if voters == 1 {
 		// A term of its own for each run lets clients tell runs apart, even

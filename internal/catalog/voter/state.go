@@ -39,6 +39,8 @@ type entry struct {
 
 func (s *state) empty() bool { return len(s.DB) == 0 }
 
+func (s *state) sound() bool { return !s.empty() && s.Damage == "" }
+
 func (s *state) lastIndex() uint64 { return s.DBIndex + uint64(len(s.Entries)) }
 
 func (s *state) lastTerm() uint64 {
