@@ -345,3 +345,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J955](bug-j955-uuid-v1-and-others-repeat.md): clones repeated the ids of uuid's `v1`, hyperid, uid and hexoid
 - [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md): clones repeat what an unknown or bundled library drew ahead (open)
 - [J971](bug-j971-catalog-too-large-to-read.md): deploys could make the catalog too large for any node to start
+- [J940](bug-j940-rot-in-one-voter-spreads.md): rot in one running voter's database was served, and spread to the others
+- [J950](bug-j950-snapshots-leave-etcd-no-room.md): replaced snapshots filled the voters' disks, and etcd could never start again
+- [J951](bug-j951-where-the-recovery-flag-goes.md): with two disks lost, nothing said that `--recover-catalog` goes on an empty voter
+- [J960](bug-j960-rot-that-a-scrub-misses.md): a voter misses rot in a record that it has only just written (open)

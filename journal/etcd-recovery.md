@@ -27,7 +27,7 @@ The code is in `internal/catalog/voter`. A starting voter asks the other two.
 It then writes fresh etcd files, with its vote for that term already spent, and starts as a follower that lags.
 
 etcd's database has no checksums, and one flipped bit could be copied to every voter. So it is never read after a node
-stops. A hashed checkpoint and the log, which has CRCs, hold the same.
+stops. A hashed checkpoint and the log, which has CRCs, hold the same. While it runs, it is [scrubbed](bug-j940-rot-in-one-voter-spreads.md).
 
 etcd runs as a child of the node, because it exits on a full disk and the node must keep selling. It listens only on
 unix sockets, which are tunnelled through the peer port.
@@ -52,7 +52,8 @@ unix sockets, which are tunnelled through the peer port.
 Start a node with the same name and address and an empty disk; it catches up by itself. A new address must be given
 to the other voters, which takes their restart, and other nodes learn it at theirs.
 
-If that is not possible, or two disks are lost, start the waiting voter once with `--recover-catalog`. It takes the
+If that is not possible, start the waiting voter once with `--recover-catalog`. If two disks are lost, start all three,
+and give the flag to one of those two: on the intact voter alone it does not help. The voter takes the
 best state that it can reach, and confirmed writes may be lost. Make sure first that the missing voter is stopped, not
 merely cut off. Two voters must still run to make a quorum. The recovery begins a new [epoch](bug-c12-another-catalog.md):
 a node that had seen a lost command stops, and follows the recovered catalog at its next start.

@@ -39,4 +39,4 @@ Two tests had each failed once, and their messages were lost, so their causes ar
 `TestSlowFaultsStartACloneOnlyIfAskedTo` passed 60 times under `-race`. It failed only when its process was frozen again and again for 2 or 3 s, with under a second between: each freeze breaks the links, and the fetch gives up.
 Neither test was changed.
 
-Not covered: going back to an older version, TLS at the gateway, a throttled disk, a backup of embedded etcd under load, and rot in a running voter's database.
+Not covered: going back to an older version, TLS at the gateway, a throttled disk, and a backup of embedded etcd under load. Rot in a running voter's database came later, as [J940](bug-j940-rot-in-one-voter-spreads.md).

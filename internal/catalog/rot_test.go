@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
 )
 
-// rot flips a bit of the function's record in a running voter's database.
-func (p *process) rot() {
+// rot flips a bit of the function's record in a running voter's database, if it is there.
+func (p *process) rot() (found bool) {
 	paths, err := filepath.Glob(filepath.Join(p.config.Dir, "etcd/data-*/member/snap/db"))
 	must(p.t, err)
 	content, err := os.ReadFile(paths[0])
@@ -25,9 +27,7 @@ func (p *process) rot() {
 			flipped++
 		}
 	}
-	if flipped == 0 {
-		p.t.Fatal("the database does not hold the record")
-	}
+	return flipped > 0
 }
 
 // publishLongAgo returns a generation that is on every voter's disk, and has been read back from it.
@@ -52,7 +52,7 @@ func TestRotInARunningVoterIsRepairedAndDoesNotSpread(t *testing.T) {
 			c := newCluster(t, voters, 0).start()
 			want := c.publishLongAgo(t)
 			rotten := c.leader()
-			rotten.rot()
+			eventually(t, "the record", rotten.rot)
 			for _, p := range c.votersBut(rotten) {
 				p.kill()
 				c.start()
@@ -65,5 +65,29 @@ func TestRotInARunningVoterIsRepairedAndDoesNotSpread(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestRottenRecordIsNotServed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 0).start()
+	reader := c.join("reader")
+	want := c.publishLongAgo(t)
+	eventually(t, "the record", c.voters[0].rot)
+	if got := reader.generation(t); got != want {
+		t.Errorf("generation %d, want %d", got, want)
+	}
+}
+
+func TestRecordThatRotsAsItIsWrittenIsNotServed(t *testing.T) {
+	t.Parallel()
+	bug := testenv.KnownBug(t, "J960")
+	c := newCluster(t, 1, 0).start()
+	writer := c.join("writer")
+	want := writer.publish(t, 1).Generation
+	eventually(t, "the record", c.voters[0].rot)
+	time.Sleep(time.Second)
+	if got := writer.generation(t); got != want {
+		bug.Errorf("generation %d, want %d", got, want)
 	}
 }

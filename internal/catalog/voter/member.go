@@ -119,7 +119,7 @@ func (m *member) serveClients() error {
 	}
 	// Clients probe twice a second, so only a vanished one is ever pinged.
 	reap := grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 30 * time.Second})
-	return v3rpc.Server(m.server, nil, nil, reap).Serve(listener)
+	return v3rpc.Server(m.server, nil, m.checkAnswer, reap, grpc.ChainStreamInterceptor(m.checkStream)).Serve(listener)
 }
 
 // serveCommitted answers each connection with a state that includes a write

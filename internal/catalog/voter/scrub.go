@@ -26,26 +26,35 @@ const (
 // checksums describes the records that the last scrub found.
 type checksums struct {
 	of     map[mvcc.BucketKey]checksum
+	sound  map[stamp]bool // the same, for a record that has left the database and lost its key
 	newest mvcc.Revision
 	round  uint32
 }
 
 type checksum struct{ crc, round uint32 }
 
+type stamp struct {
+	revision int64
+	crc      uint32
+}
+
 // compare checks the records that each lists, notes the new ones and forgets those
 // that were compacted. current returns the store's revision.
 func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current func() int64) error {
 	if c.of == nil {
-		c.of = map[mvcc.BucketKey]checksum{}
+		c.of, c.sound = map[mvcc.BucketKey]checksum{}, map[stamp]bool{}
 	}
 	c.round++
 	before := c.newest
 	err := each(func(key, value []byte) error {
 		at, crc := mvcc.BytesToBucketKey(key), crc32.ChecksumIEEE(value)
-		if old, known := c.of[at]; known && old.crc != crc || !known && !at.GreaterThan(before) {
+		old, known := c.of[at]
+		if known && old.crc != crc || !known && !at.GreaterThan(before) {
 			return fmt.Errorf("the record of revision %d has changed", at.Main)
 		}
-		c.of[at] = checksum{crc, c.round}
+		if c.of[at] = (checksum{crc, c.round}); !known {
+			c.sound[stamp{at.Main, crc}] = true
+		}
 		if at.GreaterThan(c.newest) {
 			c.newest = at.Revision
 		}
@@ -60,6 +69,7 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 	for at, sum := range c.of {
 		if sum.round != c.round {
 			delete(c.of, at)
+			delete(c.sound, stamp{at.Main, sum.crc})
 		}
 	}
 	return nil
@@ -67,7 +77,7 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 
 // A scrubber holds the checksums of a member's database.
 type scrubber struct {
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	db     backend.Backend
 	sums   checksums
 	damage error // stays, once found
