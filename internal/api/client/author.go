@@ -34,7 +34,7 @@ func (c *Client) DeleteSecret(ctx context.Context, name string, force bool) (*ap
 
 // Secrets lists the secrets, without their values.
 func (c *Client) Secrets(ctx context.Context) (*apiv1.SecretsResponse, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.SecretsResponse, error) {
+	return current(ctx, c, func(ctx context.Context, n *Node) (*apiv1.SecretsResponse, error) {
 		return n.Secrets(ctx, &apiv1.SecretsRequest{})
 	})
 }

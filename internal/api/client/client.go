@@ -20,6 +20,8 @@ import (
 type Client struct {
 	nodes []*Node
 	since int64 // zero unless it came from Begin
+	// detoured says that the first node was put there because it has etcd.
+	detoured bool
 }
 
 // New returns a client of the nodes whose control ports are at urls. It
@@ -64,7 +66,7 @@ type deployStream = connect.ServerStreamForClient[apiv1.DeployResponse]
 
 // publish follows a call that ends in a new revision.
 func (c *Client) publish(ctx context.Context, progress func(step string, done, total int64), call func(context.Context, *Node, *apiv1.Command) (*deployStream, error)) (*apiv1.Function, error) {
-	cmd, err := c.command(ctx)
+	c, err := c.Begin(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +75,7 @@ func (c *Client) publish(ctx context.Context, progress func(step string, done, t
 		return nil, err
 	}
 	published, err := watched(ctx, node, deployPatience, func(ctx context.Context, node *Node) (*apiv1.Function, error) {
-		stream, err := call(ctx, node, cmd)
+		stream, err := call(ctx, node, c.command())
 		if err != nil {
 			return nil, err
 		}
@@ -129,7 +131,7 @@ func (c *Client) Members(ctx context.Context) (*apiv1.MembersResponse, error) {
 
 // Status asks every node how it is.
 func (c *Client) Status(ctx context.Context) (*apiv1.StatusResponse, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.StatusResponse, error) {
+	return current(ctx, c, func(ctx context.Context, n *Node) (*apiv1.StatusResponse, error) {
 		return n.Status(ctx, &apiv1.StatusRequest{})
 	})
 }

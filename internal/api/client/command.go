@@ -17,31 +17,25 @@ var ErrUncertain = errors.New("the change may or may not have been made, so run 
 
 // Begin returns a client for one change that counts as given now, however long
 // it takes to prepare. Without it, a change counts from its own call.
+//
+// It asks for the catalog's revision in a call of its own: a node that read it on
+// receiving the change might do so after a long freeze.
 func (c *Client) Begin(ctx context.Context) (*Client, error) {
-	cmd, err := c.command(ctx)
-	return &Client{nodes: c.nodes, since: cmd.GetSince()}, err
+	if c.since != 0 {
+		return c, nil
+	}
+	return c.begin(ctx)
 }
 
-// command names a change. It asks for the catalog's revision in a call of its own:
-// a node that read it on receiving the change might do so after a long freeze.
-func (c *Client) command(ctx context.Context) (*apiv1.Command, error) {
-	cmd := &apiv1.Command{Id: rand.Text(), Since: c.since}
-	if cmd.Since != 0 {
-		return cmd, nil
-	}
-	begun, err := anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.BeginResponse, error) {
-		return n.Begin(ctx, &apiv1.BeginRequest{})
-	})
-	cmd.Since = begun.GetSince()
-	return cmd, err
-}
+// command names the change of a client from Begin.
+func (c *Client) command() *apiv1.Command { return &apiv1.Command{Id: rand.Text(), Since: c.since} }
 
 // change sends one command, to further nodes if the first is lost.
 func change[T any](ctx context.Context, c *Client, call func(context.Context, *Node, *apiv1.Command) (T, error)) (result T, err error) {
-	cmd, err := c.command(ctx)
-	if err != nil {
+	if c, err = c.Begin(ctx); err != nil {
 		return result, err
 	}
+	cmd := c.command()
 	unanswered := false // a copy may still be on its way
 	result, err = anyNode(ctx, c, func(ctx context.Context, n *Node) (T, error) {
 		result, err := call(ctx, n, cmd)

@@ -9,7 +9,7 @@ import (
 
 // Revisions lists a function's revisions that may be given traffic.
 func (c *Client) Revisions(ctx context.Context, function string) (*apiv1.RevisionsResponse, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
+	return current(ctx, c, func(ctx context.Context, n *Node) (*apiv1.RevisionsResponse, error) {
 		return n.Revisions(ctx, &apiv1.RevisionsRequest{Function: function})
 	})
 }
@@ -39,6 +39,9 @@ func (c *Client) Refresh(ctx context.Context, request *apiv1.RefreshRequest, pro
 // preferringStores puts first the nodes that store a function's main revision,
 // as far as it can find out.
 func (c *Client) preferringStores(ctx context.Context, function string) *Client {
+	if c.detoured {
+		return c
+	}
 	functions, _ := c.Functions(ctx)
 	at := slices.IndexFunc(functions, func(f *apiv1.Function) bool { return f.Name == function })
 	if at < 0 {
@@ -75,7 +78,7 @@ func (c *Client) RemoveWindow(ctx context.Context, function, id string) error {
 
 // Windows lists the schedule of a function, or of all if it is empty.
 func (c *Client) Windows(ctx context.Context, function string) (*apiv1.WindowsResponse, error) {
-	return anyNode(ctx, c, func(ctx context.Context, n *Node) (*apiv1.WindowsResponse, error) {
+	return current(ctx, c, func(ctx context.Context, n *Node) (*apiv1.WindowsResponse, error) {
 		return n.Windows(ctx, &apiv1.WindowsRequest{Function: function})
 	})
 }
