@@ -42,6 +42,26 @@ func (v *View) CheckFormats() error {
 	return fmt.Errorf("%w (%s); upgrade them, or `forktree node remove` those that have stopped for good", ErrOldMembers, strings.Join(old, ", "))
 }
 
+// NeededFormat is the least with which a member can read every function's record.
+func (v *View) NeededFormat() (needed int) {
+	for _, f := range v.Functions {
+		needed = max(needed, f.Format)
+	}
+	return needed
+}
+
+// LastToPlan names the members that should plan for others only if no other can:
+// those that are draining, and those too old to know of every function.
+func (v *View) LastToPlan() (names []string) {
+	needed := v.NeededFormat()
+	for _, m := range v.Members {
+		if m.Draining || m.Format < needed {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // firstSettings are the keys that 0.1 keeps of a Go function's manifest.
 var firstSettings = []string{
 	"name", "runtime", "module", "env", "quota", "min", "every_site", "deadline", "timeout", "idle", "warmup_timeout", "idempotent",

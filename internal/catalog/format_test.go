@@ -64,3 +64,19 @@ func TestOlderVersionsCannotRewriteSettingsThatTheyWouldLose(t *testing.T) {
 	must(t, a.Delete(ctx, Command{}, "f"))
 	expect("once the function is deleted", true)
 }
+
+// A fenced member does not hold a publish up, and may come back as old as it was.
+func TestMemberThatCannotReadAFunctionIsLastToPlan(t *testing.T) {
+	t.Parallel()
+	view := View{
+		Members:   []Member{{Name: "draining", Format: format, Draining: true}, {Name: "new", Format: format}, {Name: "old"}},
+		Functions: map[string]Function{"plain": {}},
+	}
+	if last := strings.Join(view.LastToPlan(), " "); last != "draining" {
+		t.Errorf("while all can read every record, and so must rank alike, the last are %q", last)
+	}
+	view.Functions["server"] = Function{Format: settingsFormat}
+	if last := strings.Join(view.LastToPlan(), " "); last != "draining old" {
+		t.Errorf("the last are %q", last)
+	}
+}

@@ -61,18 +61,15 @@ func (l *loop) function(name string) *function {
 }
 
 func (l *loop) syncMembers(view *catalog.View) {
-	if len(l.members) > 0 && len(view.Members) == len(l.members) && &view.Members[0] == &l.members[0] {
+	needed := view.NeededFormat()
+	if len(l.members) > 0 && len(view.Members) == len(l.members) && &view.Members[0] == &l.members[0] && needed == l.neededFormat {
 		return
 	}
 	siteOf := map[string]string{l.Name: l.Site}
-	var draining []string
 	for _, m := range view.Members {
 		siteOf[m.Name] = m.Site
-		if m.Draining {
-			draining = append(draining, m.Name)
-		}
 	}
-	l.members, l.fleet = view.Members, plan.NewFleet(siteOf, draining...)
+	l.members, l.neededFormat, l.fleet = view.Members, needed, plan.NewFleet(siteOf, view.LastToPlan()...)
 }
 
 func (l *loop) syncCatalog() {

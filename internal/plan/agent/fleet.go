@@ -191,7 +191,7 @@ func (l *lead) chooseSites(now time.Duration) {
 	for _, p := range l.planners {
 		if speaker == nil || speaker.Name != p.Name {
 			sites, speaker = append(sites, &p.Site), p
-		} else if standing(p) > standing(speaker) {
+		} else if cmp.Or(standing(p)-standing(speaker), l.fleet.Rank(speaker.node)-l.fleet.Rank(p.node)) > 0 {
 			sites[len(sites)-1], speaker = &p.Site, p
 		}
 	}
