@@ -73,6 +73,9 @@ type Config struct {
 	// knows, the catalog as it now is takes its place, for every node.
 	AcceptLoss string
 
+	// AgreedTime, if set, returns the time that most members agree on, or zero if they have not.
+	AgreedTime func() time.Time
+
 	Log *slog.Logger // default slog.Default
 }
 
@@ -89,6 +92,7 @@ type Catalog struct {
 	self      Member
 	holder    string // names this process, of all that ever ran as self
 	log       *slog.Logger
+	clock     func() time.Time // Config.AgreedTime
 	transport *transport.Transport
 	endpoints endpoints
 	voters    map[string]string // as in Config; nil with an external etcd
@@ -128,6 +132,7 @@ func Open(ctx context.Context, config Config) (*Catalog, error) {
 		holder:    newID(),
 		newEpoch:  newID()[:12],
 		log:       cmp.Or(config.Log, slog.Default()),
+		clock:     config.AgreedTime,
 		transport: config.Transport,
 
 		registered:   make(chan struct{}),

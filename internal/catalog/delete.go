@@ -54,7 +54,7 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 		// A request for no instances outranks the function's holds, even those still
 		// on their way, so that none of them applies to a later function of this name.
 		if last := c.lastOrder(r, name); last > 0 {
-			now, order := time.Now(), orderAfter(last)
+			now, order := time.Now(), orderWithEtcd(last, c.agreedTime())
 			writes = append(writes, put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
 				ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
 			}))

@@ -44,7 +44,7 @@ type Clock struct {
 	agreed time.Time // with no monotonic reading
 	at     time.Time // when it was that time
 
-	confirmed bool // most members have once agreed; only compare uses it
+	confirmed bool // most members have once agreed; only compare writes it
 }
 
 // Error is how far the node's own clock is ahead, or 0 if it agrees.
@@ -54,6 +54,17 @@ func (c *Clock) Error() time.Duration { return c.errorAt(time.Now()) }
 func (c *Clock) Now() time.Time {
 	own := time.Now()
 	return own.Add(-c.errorAt(own)).Round(0)
+}
+
+// Confirmed returns the agreed time, or zero if most members have not agreed on one since the node started.
+func (c *Clock) Confirmed() time.Time {
+	c.mu.Lock()
+	confirmed := c.confirmed
+	c.mu.Unlock()
+	if !confirmed {
+		return time.Time{}
+	}
+	return c.Now()
 }
 
 func (c *Clock) errorAt(own time.Time) time.Duration {
@@ -141,6 +152,8 @@ func (c *Clock) compare(ctx context.Context, config Config) (decided bool) {
 		}
 	}
 	c.set(began, ahead)
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	c.confirmed = c.confirmed || decided
 	return decided
 }

@@ -1,0 +1,40 @@
+package catalog
+
+import (
+	"testing"
+	"time"
+
+	"github.com/forktree/forktree/internal/testenv"
+)
+
+var orderedAt = time.Unix(1_800_000_000, 0)
+
+func TestOrderWithoutEtcdNeverPassesALaterOneWithIt(t *testing.T) {
+	var none time.Time
+	last := orderWithEtcd(0, orderedAt.Add(-time.Hour))
+	for part := time.Duration(0); part < time.Second; part += 50 * time.Millisecond {
+		now := orderedAt.Add(part)
+		for _, ahead := range []time.Time{none, now.Add(time.Second)} {
+			for _, behind := range []time.Time{none, now.Add(-time.Second)} {
+				if early, late := orderWithoutEtcd(last, ahead, now.Add(30*time.Hour)), orderWithEtcd(last, behind); early >= late {
+					t.Fatalf("%d, made at %v, passed %d, made at %v", early, ahead, late, behind)
+				}
+			}
+		}
+	}
+}
+
+func TestOrderWithoutEtcdPassesAnEarlierOneThatItHasNotHeardOf(t *testing.T) {
+	last := orderedAt.Add(-time.Hour).UnixNano() // as version 0.1 ordered
+	later := orderedAt.Add(3 * time.Second)
+	if early, late := orderWithEtcd(last, orderedAt), orderWithoutEtcd(last, later, later.Add(-30*time.Hour)); early >= late {
+		t.Errorf("%d passed %d", early, late)
+	}
+}
+
+func TestOrderOfANodeWithNoAgreedTimePassesAnEarlierOne(t *testing.T) {
+	bug := testenv.KnownBug(t, "J965")
+	if early, late := orderWithEtcd(0, orderedAt), orderWithoutEtcd(0, time.Time{}, orderedAt.Add(time.Minute)); early >= late {
+		bug.Errorf("%d passed %d", early, late)
+	}
+}
