@@ -349,3 +349,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J950](bug-j950-snapshots-leave-etcd-no-room.md): replaced snapshots filled the voters' disks, and etcd could never start again
 - [J951](bug-j951-where-the-recovery-flag-goes.md): with two disks lost, nothing said that `--recover-catalog` goes on an empty voter
 - [J960](bug-j960-rot-that-a-scrub-misses.md): a voter misses rot in a record that it has only just written (open)
+- [J942](bug-j942-earlier-scale-undid-a-later-one.md): an earlier `scale` undid a later one when a cut healed
+- [J946](bug-j946-old-node-became-lead.md): an old node that came back became lead, and planned nothing for a function
+- [J948](bug-j948-commands-stuck-to-a-node-without-etcd.md): commands stuck to a node that alone lacked etcd
+- [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one (open)

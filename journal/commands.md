@@ -35,6 +35,7 @@ These must work without etcd, so they cannot be refused by it. They are ordered 
 before it sends the request. The first version kept the order as a time, raised to pass a mark in etcd. Reading it again
 showed a hole: an order taken while etcd was away, on a node whose clock was ahead, passed those that etcd gave out afterwards.
 Now etcd counts in the high bits, and clocks decide only among the requests of one outage that have not heard of each other.
+Since [J942](bug-j942-earlier-scale-undid-a-later-one.md) the count keeps up with the agreed time.
 
 ## What the check found
 
