@@ -14,3 +14,7 @@ Later rounds ask only the member that it answered. The nodes that one round woul
 The command starts one handshake later, or up to 2 s later if a member is slow. The witnesses' protocol has a new kind of URL, for a peer port. An older witness calls that unanswered, and still tries the gateway.
 
 **Limit.** A member that the lead cannot dial is not heard. That is part of [J7](bug-j7-a-node-that-only-buyers-reach.md).
+
+**Second reading.** A tester found two ways for a dead node to stay unfenced on real nodes. Both are fixed, each with a test that failed first.
+Another site's node with the same private gateway address answered for it, so such an address is now left out of the canvass (`TestGatewayAddressThatAnotherNodeHasTooSparesNoDeadNode`).
+And the rights of suspects that were spared seemed to explain all that was missing, so nobody else was probed (`TestSuspectThatOthersReachHidesNoDeadNode`). While such a cut lasts, the lead now probes every holder each 2 s.

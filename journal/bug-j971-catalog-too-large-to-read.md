@@ -9,3 +9,5 @@
 **Test.** `TestNodeJoinsACatalogOfAnySizeThatEtcdTook`, which failed before.
 
 **What is left.** By reading, the answer must still arrive within 40 s.
+
+The tester's case was run again, and all nodes started.

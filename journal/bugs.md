@@ -353,3 +353,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J946](bug-j946-old-node-became-lead.md): an old node that came back became lead, and planned nothing for a function
 - [J948](bug-j948-commands-stuck-to-a-node-without-etcd.md): commands stuck to a node that alone lacked etcd
 - [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one (open)
+- [J972](bug-j972-rebooted-node-removed.md): `node remove` took a node that had just come back for dead
+- [J973](bug-j973-hold-from-a-long-outage.md): a hold from a long outage of etcd was never recorded

@@ -38,6 +38,8 @@ func (s *Server) RemoveNode(ctx context.Context, request *apiv1.RemoveNodeReques
 		if !ok {
 			return catalog.ErrNotFound
 		}
+		// A machine that has lost power and is back fails a call on a connection from before.
+		s.config.Peers.http.CloseIdleConnections()
 		if alive, _ := s.statuses(ctx, []catalog.Member{member}); len(alive) > 0 {
 			return fmt.Errorf("%s is running; stop it first", request.Name)
 		}

@@ -63,3 +63,38 @@ func TestRemovalDoesNotAskAHolderOnceForEachRevision(t *testing.T) {
 		t.Errorf("with a revision that the other holder lacks: %v", err)
 	}
 }
+
+// A staleConn leads to a machine that may have lost power since, which only a write finds out.
+type staleConn struct {
+	net.Conn
+	boots  *atomic.Int32
+	dialed int32
+}
+
+func (c staleConn) Write(data []byte) (int, error) {
+	if c.boots.Load() != c.dialed {
+		c.Close()
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestNodeThatIsBackFromALossOfPowerIsNotRemoved(t *testing.T) {
+	store := catalogtest.Start(t, catalog.Member{Name: "here", Site: "a"}, catalog.Member{Name: "far", Site: "b"})[0].Catalog
+	mux := http.NewServeMux()
+	mux.Handle(apiv1.NewNodeServiceHandler(&farHolder{}))
+	far := httptest.NewServer(mux)
+	defer far.Close()
+	var boots atomic.Int32
+	s := NewServer(Config{Name: "here", Catalog: store, Peers: NewPeers(func(context.Context, string) (net.Conn, error) {
+		conn, err := net.Dial("tcp", far.Listener.Addr().String())
+		return staleConn{conn, &boots, boots.Load()}, err
+	})})
+
+	for range 2 {
+		if _, err := s.RemoveNode(t.Context(), &apiv1.RemoveNodeRequest{Name: "far", DiskLost: true}); err == nil || !strings.Contains(err.Error(), "is running") {
+			t.Fatalf("after %d losses of power the removal ended with %v", boots.Load(), err)
+		}
+		boots.Add(1)
+	}
+}

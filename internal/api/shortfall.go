@@ -57,7 +57,7 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 		ready, wanted := c.count(name, func(i *apiv1.Instance) bool { return i.Ready }), minimum(fn, c.now)
 		if most, why := c.capacity(fn, c.now); ready < wanted && most < wanted {
 			add(false, "%s's %s cannot be met: it asks for %d instances, and %s", name, describeMinimum(fn, c.now), wanted, why)
-		} else if failure := c.failure(name); ready < max(wanted, c.awaited(name)) && failure != "" {
+		} else if failure := c.failure(name); ready < max(wanted, min(most, c.awaited(name))) && failure != "" {
 			add(false, "%s has %d instances ready, and fails to start more on %s", name, ready, failure)
 		}
 		for _, w := range fn.Windows {

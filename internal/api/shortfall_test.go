@@ -7,19 +7,24 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/catalog"
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 func TestStatusNamesAFunctionWithNoMinimumThatIsAwaitedAndCannotStart(t *testing.T) {
-	view := &catalog.View{Functions: map[string]catalog.Function{"shop": {}}}
+	view := &catalog.View{
+		Members:   []catalog.Member{{Name: "a", Room: 4}, {Name: "b", Room: 4}},
+		Functions: map[string]catalog.Function{"shop": {Spec: manifest.Function{Name: "shop", Quota: 1}}},
+	}
 	for name, c := range map[string]struct {
 		state *apiv1.FunctionState
 		ready bool
 		named bool
 	}{
-		"buyers wait":                      {&apiv1.FunctionState{Queued: 3}, false, true},
-		"a scale request holds instances":  {&apiv1.FunctionState{Held: 2, HoldOrder: 2}, true, true},
-		"a later request has ended a hold": {&apiv1.FunctionState{HoldOrder: 2}, false, false},
-		"buyers wait for another instance": {&apiv1.FunctionState{Queued: 3}, true, false},
+		"buyers wait":                         {&apiv1.FunctionState{Queued: 3}, false, true},
+		"a scale request holds instances":     {&apiv1.FunctionState{Held: 2, HoldOrder: 2}, false, true},
+		"a hold asks for more than the quota": {&apiv1.FunctionState{Held: 2, HoldOrder: 2}, true, false},
+		"a later request has ended a hold":    {&apiv1.FunctionState{HoldOrder: 2}, false, false},
+		"buyers wait for another instance":    {&apiv1.FunctionState{Queued: 3}, true, false},
 	} {
 		failing := &apiv1.FunctionState{LastFailure: "its hook failed"}
 		if c.state.HoldOrder > 0 {

@@ -176,7 +176,9 @@ func (w *watcher) candidates(holdings map[string]catalog.Holding) []string {
 	for function, supply := range w.Supplies() {
 		unexplained := supply.Stranded()
 		for _, node := range known {
-			unexplained -= holdings[node].Rights[function]
+			if w.reachedBy[node] == "" { // one that others reach may be reporting its rights through them
+				unexplained -= holdings[node].Rights[function]
+			}
 		}
 		if unexplained > 0 && time.Since(w.sweptAt) > sweepPause {
 			w.sweptAt = time.Now()

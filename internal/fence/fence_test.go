@@ -156,3 +156,30 @@ func TestCommandIsKilledIfItsNodeComesBack(t *testing.T) {
 		t.Errorf("the command began: %t, and acted: %t; fencing ended with %v", began == nil, ran == nil, err)
 	}
 }
+
+func TestGatewayAddressThatAnotherNodeHasTooSparesNoDeadNode(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(gateway.Close)
+	nodes := catalogtest.Start(t,
+		catalog.Member{Name: "lead", Site: "oslo"},
+		catalog.Member{Name: "twin", Site: "lima", GatewayURL: gateway.URL},
+		catalog.Member{Name: "dead", Site: "rome", GatewayURL: gateway.URL})
+	nodes[1].Transport.Handle(Protocol, (&Witness{Transport: nodes[1].Transport}).Serve)
+	nodes[2].Transport.Close()
+
+	w := &watcher{Config: Config{Name: "lead", Catalog: nodes[0].Catalog, Transport: nodes[0].Transport}}
+	decision := fencing.Decision{Suspect: fencing.Suspect{Node: "dead"}, Action: fencing.PowerOff}
+	if reachedBy := w.canvassFleet(t.Context(), []fencing.Decision{decision}, nil); len(reachedBy) > 0 {
+		t.Errorf("reached by: %v", reachedBy)
+	}
+}
+
+func TestSuspectThatOthersReachHidesNoDeadNode(t *testing.T) {
+	supplies := map[string]fencing.Supply{"shop": {Minted: 4, Quota: 4, Held: 3}}
+	holdings := map[string]catalog.Holding{"cut": {Rights: map[string]int{"shop": 1}}, "dead": {Rights: map[string]int{"shop": 1}}}
+	w := &watcher{Config: Config{Supplies: func() map[string]fencing.Supply { return supplies }}, reachedBy: map[string]string{"cut": "far"}}
+	w.fencer.Review(0, 0, fencing.Reach{}, supplies, []fencing.Suspect{{Node: "cut", Rights: holdings["cut"].Rights}})
+	if probed := w.candidates(holdings); len(probed) != len(holdings) {
+		t.Errorf("only %v are probed", probed)
+	}
+}

@@ -158,8 +158,12 @@ func (w *watcher) witnessesIn(view *catalog.View, site string, suspects []string
 // canvass has each of the members try both ports of all the accused. For each
 // that answers, it names one of the members that it answered.
 func (w *watcher) canvass(ctx context.Context, members, accused []catalog.Member) map[string]string {
-	urls := gatewayURLs(accused)
-	for _, m := range accused {
+	urls, fleet := gatewayURLs(accused), w.Catalog.View().Members
+	for i, m := range accused {
+		// Sites may use the same private address, and its answer elsewhere is then another node's.
+		if slices.ContainsFunc(fleet, func(other catalog.Member) bool { return other.Name != m.Name && other.GatewayURL == m.GatewayURL }) {
+			urls[i] = ""
+		}
 		urls = append(urls, peerScheme+m.PeerAddr+"/"+m.Name)
 	}
 	var mu sync.Mutex // guards reachedBy

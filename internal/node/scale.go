@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -32,6 +33,8 @@ type scaleOuts struct {
 	now      func() time.Duration        // the agent's clock
 	function func(name string) *function // nil unless it is deployed
 	watches  []*watch
+	// newest has, for each function, the order of the last request that this node took. Any goroutine may read it.
+	newest sync.Map
 }
 
 // A watch is one request that is still open.
@@ -78,6 +81,7 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 		return w, nil
 	}
 	s.agent.Hold(s.now(), s.holdOf(request))
+	s.noteOrder(request)
 	go s.record(request, nil)
 	return s.watch(request), nil
 }
@@ -186,6 +190,26 @@ func (s *scaleOuts) end(w *watch, result catalog.ScaleResult) {
 	go s.record(w.request, &w.result)
 }
 
+func (s *scaleOuts) noteOrder(request catalog.ScaleOut) {
+	if newest, known := s.newest.Load(request.Function); !known || request.Order > newest.(int64) {
+		s.newest.Store(request.Function, request.Order)
+	}
+}
+
+// persist outlasts any outage of etcd for a function's last request, since only the
+// record carries its hold through a restart of all nodes. Others are given up.
+func (s *scaleOuts) persist(request catalog.ScaleOut, write func(context.Context) error) error {
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
+		err := write(ctx)
+		timedOut := ctx.Err() != nil
+		cancel()
+		if newest, _ := s.newest.Load(request.Function); err == nil || !timedOut || newest != any(request.Order) {
+			return err
+		}
+	}
+}
+
 // record writes a request, and its result if it has one, to the catalog.
 func (s *scaleOuts) record(request catalog.ScaleOut, result *catalog.ScaleResult) {
 	defer func() { // it has a goroutine of its own, where a panic would end the node
@@ -193,12 +217,13 @@ func (s *scaleOuts) record(request catalog.ScaleOut, result *catalog.ScaleResult
 			panics.Report(s.log, "the recording of a scale-out", bug)
 		}
 	}()
-	ctx, cancel := context.WithTimeout(context.Background(), recordTimeout)
-	defer cancel()
-	err := s.catalog.PutScaleOut(ctx, request)
-	if err == nil && result != nil {
-		_, err = s.catalog.SettleScaleOut(ctx, request.ID, *result)
-	}
+	err := s.persist(request, func(ctx context.Context) error {
+		err := s.catalog.PutScaleOut(ctx, request)
+		if err == nil && result != nil {
+			_, err = s.catalog.SettleScaleOut(ctx, request.ID, *result)
+		}
+		return err
+	})
 	if err != nil {
 		s.log.Warn("could not record a scale-out", "id", request.ID, "err", err)
 	}
