@@ -68,8 +68,13 @@ func TestStateThatALibraryMadeOfRandomBytesIsRenewed(t *testing.T) {
 		"bundled nanoid 6": differs("bundle.mjs", stringStock, drawsAnew),
 		"bundled uuid 11":  differs("bundle.mjs", keptNode, keepsItsOwn),
 		"uuid 9": differs("node_modules/uuid/dist/v1.js", `let _nodeId;
-const draw = (options = {}) => { let node = options.node || _nodeId; return _nodeId = node || Math.random(); };`, keepsItsOwn),
-		"uid": differs("node_modules/uid/dist/index.js", fractions, drawsAnew),
+const draw = (options = {}) => { let node = options.node || _nodeId; return _nodeId = node || [...crypto.randomBytes(6)]; }, crypto = require('crypto');`, keepsItsOwn),
+		"uuid 3.1": differs("node_modules/uuid/v1.js", `var _nodeId = [...require('crypto').randomBytes(6)];
+const draw = (options = {}) => { var node = options.node || _nodeId; return node; };`, keepsItsOwn),
+		"hyperid 1": differs("node_modules/hyperid/hyperid.js", `const uuid = Math.random, baseId = String, urlSafe = false;
+const draw = ((id) => { function generate () { if (!id) { generate.uuid = uuid(); id = baseId(generate.uuid, urlSafe); } return id; } return generate })();`, keepsItsOwn),
+		"uid 1, which keeps nothing": differs("node_modules/uid/dist/index.js", `const draw = () => Math.random();`, drawsAnew),
+		"uid":                        differs("node_modules/uid/dist/index.js", fractions, drawsAnew),
 		"hexoid": differs("node_modules/hexoid/dist/index.js", `const draw = ((start) => {
 return function () { if (!start || start < 0) start = Math.random(); return start; }; })();`, keepsItsOwn),
 		"hyperid": differs("node_modules/hyperid/hyperid.js", `const uuidv4 = Math.random, baseId = String, urlSafe = false;
@@ -95,6 +100,23 @@ func TestLibraryThatIsNotRenewedDoesNotPassSilently(t *testing.T) {
 		"imported uid":   says("node_modules/uid/dist/index.mjs", fractions, "shared_generators: [uid]"),
 		"bundled nuid":   says("bundle.js", nuid, "shared_generators: [nuid]"),
 		"another client": says("client.js", inbox, "shared_generators: [nats-inbox]"),
+	})
+}
+
+func TestUnknownVersionOfALibraryStillWorksInAClone(t *testing.T) {
+	works := func(file, source string) func(*testing.T) {
+		return func(t *testing.T) {
+			if s, _, err := deployMaker(t, file, source); err != nil {
+				t.Fatal(err)
+			} else if got := ask(t, s.clone(s.whole()), drawPath); got != "id" {
+				t.Errorf("a clone made %q", got)
+			}
+		}
+	}
+	inParallel(t, map[string]func(*testing.T){
+		"uuid": works("node_modules/uuid/v1.js", `const _nodeId = 'id', draw = (options = {}) => { var node = options.node || _nodeId; return node; };`),
+		"hyperid": works("node_modules/hyperid/hyperid.js", `const draw = (() => { return generate
+  function generate () { return 'id' } })(); function other () { id = baseId(generate.uuid, urlSafe) }`),
 	})
 }
 

@@ -12,13 +12,16 @@ import (
 // These servers have drivers with the files, classes and methods of the real ones. Each answers with the id that it would send.
 
 const nodesDrivers = `mkdir -p node_modules/mongodb/lib node_modules/kafkajs/src/producer/eosManager
+mkdir node_modules/kafkajs/src/network; echo "module.exports = (socket, data) => { socket.write(data); };" >node_modules/kafkajs/src/network/connection.js
 echo "exports.ServerSessionPool = class { acquire() { return this.last ||= { id: { id: { buffer: require('crypto').randomBytes(16) } } }; } };" >node_modules/mongodb/lib/sessions.js
 echo "module.exports = ({ transactional }) => { let id; return { getProducerId: () => id, isInitialized: () => !!id, isTransactional: () => transactional, async acquireBrokerLock() {},
   async initProducerId() { await new Promise(setImmediate); if (id) throw new Error('asked twice'); id = Math.random(); } }; };" >node_modules/kafkajs/src/producer/eosManager/index.js`
 
 const sendingNode = `const pool = new (require('mongodb/lib/sessions').ServerSessionPool)(), make = require('kafkajs/src/producer/eosManager');
 const idempotent = make({}), transactional = make({ transactional: true }), plain = make({});
-pool.acquire();
+const socket = require('net').connect(9092, 'localhost').on('error', () => {});
+socket.write(Buffer.concat([Buffer.from('036c736964001e000000056964001000000004', 'hex'), pool.acquire().id.id.buffer]));
+require('kafkajs/src/network/connection')(socket, Buffer.from('000000100016000100000007ffffffff0000ea60', 'hex'));
 Promise.all([idempotent.initProducerId(), transactional.initProducerId()]).then(() => require('http').createServer(async (q, r) => {
   if (q.url !== '/ids') return r.end();
   if (!transactional.isInitialized()) await transactional.initProducerId();
@@ -56,9 +59,16 @@ module Mongo
     end
   end
 end
-session = Mongo::Session::ServerSession.new.tap(&:session_id)
+module BSON
+  class ObjectId
+    class Generator
+      def next_object_id = (@id ||= Random.urandom(12)).dup
+    end
+  end
+end
+session, ids = Mongo::Session::ServerSession.new.tap(&:session_id), BSON::ObjectId::Generator.new.tap(&:next_object_id)
 Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
-  text = client.gets.to_s.include?('/ids') ? session.session_id : ''
+  text = client.gets.to_s.include?('/ids') ? "#{session.session_id} #{ids.next_object_id.unpack1('H*')}" : ''
   nil until client.gets.to_s.strip.empty?
   client.write "HTTP/1.1 200 OK\r\nContent-Length: #{text.size}\r\n\r\n#{text}" rescue nil
   client.close
@@ -132,10 +142,11 @@ func TestEachCloneHasItsOwnSessionAndProducerID(t *testing.T) {
 func TestSessionOrProducerIDThatCannotBeRenewedIsRefused(t *testing.T) {
 	const sends = `require('net').connect(9092, 'localhost').on('error', () => {}).write(Buffer.from('%s', 'hex')); `
 	const hasThread = `const { writeFileSync } = require('fs'); writeFileSync('/proc/thread-self/comm', '%s'); globalThis.text = '%s'; `
+	const hasOthers = `new (require('mongodb/lib/sessions').ServerSessionPool)().acquire(); require('kafkajs/src/producer/eosManager')({}); `
 	testenv.Tool(t, "node")
 	refused := func(name, start string) func(*testing.T) {
 		return func(t *testing.T) {
-			_, err := deploySource(t, "app.js", start+`require('http').createServer((q, r) => r.end()).listen(8080);`, "", []string{"node", "app.js"}, mayCallABroker)
+			_, err := deploySource(t, "app.js", start+`require('http').createServer((q, r) => r.end()).listen(8080);`, nodesDrivers, []string{"node", "app.js"}, mayCallABroker)
 			if name == "" && err != nil || name != "" && !strings.Contains(fmt.Sprint(err), "shared_generators: ["+name+"]") {
 				t.Errorf("the deploy ended with %v", err)
 			}
@@ -144,6 +155,8 @@ func TestSessionOrProducerIDThatCannotBeRenewedIsRefused(t *testing.T) {
 	inParallel(t, map[string]func(*testing.T){
 		"bundled kafkajs":       refused("kafka-producer", fmt.Sprintf(sends, "000000100016000100000007ffffffff0000ea60")),
 		"bundled mongodb":       refused("mongodb-session", fmt.Sprintf(sends, "036c736964001e0000000569640010000000")),
+		"two of kafkajs":        refused("kafka-producer", hasOthers+fmt.Sprintf(sends, "000000100016000100000007ffffffff0000ea60")),
+		"two of mongodb":        refused("mongodb-session", hasOthers+fmt.Sprintf(sends, "036c736964001e0000000569640010000000")),
 		"idempotent librdkafka": refused("kafka-producer", fmt.Sprintf(hasThread, "rdk:main", "enable.idempotence")),
 		"Java's producer":       refused("kafka-producer", fmt.Sprintf(hasThread, "kafka-producer-network-thread", "ProducerId set to {} with epoch {}")),
 		"no client yet":         refused("", fmt.Sprintf(hasThread, "node", "enable.idempotence")),

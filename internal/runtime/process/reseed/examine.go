@@ -114,6 +114,7 @@ func examineFiles(server Server, warn func(string), refuse func(name, advice str
 			}
 			for _, s := range known[name] {
 				switch fn := server.Function; {
+				case senderAdvice[s.what] != "" && len(fn.AllowHosts) == 0: // it can send nothing
 				case s.renewedWith == refused:
 					refuse(s.what, s.advice)
 				case s.renewedWith == scheduler:

@@ -25,27 +25,30 @@ const (
 	franzAdvice     = lostRecord + ", or have franz-go produce nothing at start-up and for the sample"
 )
 
-// senderTraces are what a snapshot's memory has once a driver has such an id.
-var senderTraces = []struct {
-	name, advice string
-	renewed      string // an agent's note that it sees to them
-	traces       []senderTrace
-}{
-	{mongoSession, sessionAdvice, "forktree\x00renews\x00mongodb", []senderTrace{
-		{text: "forktree\x00sends\x00mongodb"},
-		{text: "\x1e\x00\x00\x00\x05id\x00\x10\x00\x00\x00\x04"}, // a session's id in BSON, as the driver for C keeps it
-	}},
-	{kafkaProducer, producerAdvice, "forktree\x00renews\x00kafka", []senderTrace{
-		{text: "forktree\x00sends\x00kafka"},
-		{text: "protocol-requests-rate-22"},                       // sarama's meter for InitProducerId
-		{"ProducerId set to {} with epoch {}", "kafka-producer-"}, // Java's handler for the answer to that
-		{"enable.idempotence", "rdk:main"},                        // librdkafka leaves it off unless the program names it
-		{"transactional.id", "rdk:main"},
-	}},
+// rdkafkaThread is the thread that each open client of librdkafka's has.
+const rdkafkaThread = "rdk:main"
+
+// A senderTrace is what a snapshot's memory has once a driver has such an id.
+type senderTrace struct {
+	name, text string
+	thread     string // it counts only while the server has this thread, and so an open client
+	inProgram  string // and only if a program's own file has this constant, which no snapshot holds
+	unless     string // an agent's note that it renews a driver which leaves the same text
 }
 
-// A senderTrace that names a thread counts only while the server has that thread, and so an open client.
-type senderTrace struct{ text, thread string }
+var senderTraces = []senderTrace{
+	{name: mongoSession, text: "forktree\x00sends\x00mongodb"},
+	{name: mongoSession, text: "\x1e\x00\x00\x00\x05id\x00\x10\x00\x00\x00\x04", unless: "forktree\x00renews\x00mongodb"}, // a session's id in BSON, as the driver for C keeps it
+	{name: kafkaProducer, text: "forktree\x00sends\x00kafka"},
+	{name: kafkaProducer, text: "protocol-requests-rate-22"},                                     // sarama's meter for InitProducerId
+	{name: kafkaProducer, text: "ProducerId set to {} with epoch {}", thread: "kafka-producer-"}, // Java's handler for the answer to that
+	{name: kafkaProducer, text: "enable.idempotence", thread: rdkafkaThread},                     // librdkafka leaves it off unless the program names it
+	{name: kafkaProducer, text: "transactional.id", thread: rdkafkaThread},
+	{name: kafkaProducer, text: "#producer-", thread: rdkafkaThread, inProgram: "enable.idempotence"}, // from the name that it gives a producer
+	{name: kafkaProducer, text: "#producer-", thread: rdkafkaThread, inProgram: "transactional.id"},
+}
+
+var senderAdvice = map[string]string{mongoSession: sessionAdvice, kafkaProducer: producerAdvice}
 
 func examineSenders(server Server, refuse func(name, advice string)) error {
 	if len(server.Function.AllowHosts) == 0 {
@@ -53,26 +56,47 @@ func examineSenders(server Server, refuse func(name, advice string)) error {
 	}
 	const step, overlap = 256 << 10, 64 // bytes
 	threads, buffer := threadNames(server), make([]byte, step+overlap)
-	found, renewed := map[string]bool{}, map[string]bool{}
+	traces := slices.DeleteFunc(slices.Clone(senderTraces), func(trace senderTrace) bool {
+		return trace.thread != "" && !threads[trace.thread] || trace.inProgram != "" && !programHas(server, trace.inProgram)
+	})
+	found := map[string]bool{}
 	var err error
 	for offset, n := int64(0), 0; err == nil; offset += step {
 		n, err = server.Memory.ReadAt(buffer, offset)
-		for _, sender := range senderTraces {
-			renewed[sender.name] = renewed[sender.name] || bytes.Contains(buffer[:n], []byte(sender.renewed))
-			found[sender.name] = found[sender.name] || slices.ContainsFunc(sender.traces, func(trace senderTrace) bool {
-				return (trace.thread == "" || threads[trace.thread]) && bytes.Contains(buffer[:n], []byte(trace.text))
-			})
+		for _, trace := range traces {
+			for _, text := range []string{trace.text, trace.unless} {
+				found[text] = found[text] || text != "" && bytes.Contains(buffer[:n], []byte(text))
+			}
 		}
 	}
 	if err != io.EOF {
 		return err
 	}
-	for _, sender := range senderTraces {
-		if found[sender.name] && !renewed[sender.name] {
-			refuse(sender.name, sender.advice)
+	for _, trace := range traces {
+		if found[trace.text] && !found[trace.unless] {
+			refuse(trace.name, senderAdvice[trace.name])
 		}
 	}
 	return nil
+}
+
+// programHas reports whether a text is among the constants of a program that the server runs. Shared libraries do not count.
+func programHas(server Server, text string) bool {
+	seen, budget := map[string]bool{}, int64(maxExamined)
+	return slices.ContainsFunc(server.PIDs, func(pid int) bool {
+		link := fmt.Sprintf("%s/%d/exe", server.Proc, pid)
+		name, _ := os.Readlink(link)
+		if seen[name] {
+			return false
+		}
+		seen[name] = true
+		file := openProgram(link, &budget)
+		if file == nil {
+			return false
+		}
+		defer file.close()
+		return bytes.Contains(file.section(".rodata"), []byte(text))
+	})
 }
 
 func threadNames(server Server) map[string]bool {

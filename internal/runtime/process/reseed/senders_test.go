@@ -1,10 +1,14 @@
 package reseed
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 func TestWhichMemoryShowsASharedSender(t *testing.T) {
@@ -29,5 +33,30 @@ func TestGoProgramIsRefusedIfItCanProduceOrHaveASession(t *testing.T) {
 		if got := goSenders([]byte(table)); len(got) != want {
 			t.Errorf("%q: found %v", table, got)
 		}
+	}
+}
+
+// The program here is the test's own, which has the setting's name as a constant.
+func TestOpenProducerOfLibrdkafkasInACompiledProgramIsRefused(t *testing.T) {
+	proc := t.TempDir()
+	program, err := os.Executable()
+	if err = errors.Join(err, os.MkdirAll(filepath.Join(proc, "1/task/2"), 0o700), os.Symlink(program, filepath.Join(proc, "1/exe")),
+		os.WriteFile(filepath.Join(proc, "1/task/2/comm"), []byte("rdk:main\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for memory, want := range map[string]string{"rdkafka#producer-1": kafkaProducer, "rdkafka#consumer-1": ""} {
+		got, server := "", Server{Proc: proc, PIDs: []int{1}, Memory: strings.NewReader(memory), Function: manifest.Function{AllowHosts: []string{"db.test:1"}}}
+		if err := examineSenders(server, func(name, _ string) { got += name }); err != nil || got != want {
+			t.Errorf("%q: refused for %q, with the error %v", memory, got, err)
+		}
+	}
+}
+
+// The linker keeps every exported method of a program that calls methods by their names, as templates do.
+func TestGoProgramThatOnlyConsumesIsNotRefused(t *testing.T) {
+	bug := testenv.KnownBug(t, "J939")
+	const client = "github.com/twmb/franz-go/pkg/kgo.(*Client)."
+	if got := goSenders([]byte("reflect.Value.MethodByName\x00" + client + "PollFetches\x00" + client + "produce\x00")); got != nil {
+		bug.Errorf("found %v", got)
 	}
 }

@@ -4,7 +4,12 @@
 const Module = require('module');
 const { Socket } = require('net');
 const { randomFillSync } = require('crypto');
-const { note } = require('./makers.cjs');
+const { callers, note } = require('./makers.cjs');
+
+// What a clone renews: the ids of sessions, and the folders of copies of kafkajs.
+const sessionIds = new Set(), kafkaFolders = new Set();
+const MAX_SESSIONS = 100000, SESSION = '\x03lsid\0\x1e\0\0\0\x05id\0', SESSION_ID_AT = SESSION.length + 5;
+const hex = (bytes, at) => Buffer.from(bytes.subarray(at, at + 16)).toString('hex');
 
 // A session of the parent's gets another id when that is first read in a clone. Its numbers may go on.
 function watchSessions({ exports: { ServerSessionPool: Pool } }, isParent) {
@@ -16,6 +21,7 @@ function watchSessions({ exports: { ServerSessionPool: Pool } }, isParent) {
     const id = isParent[0] && !watched.has(session) && session.id;
     if (!id || !id.id || !ArrayBuffer.isView(id.id.buffer)) return session;
     watched.add(session);
+    if (sessionIds.size < MAX_SESSIONS) sessionIds.add(hex(id.id.buffer, 0));
     note('renews', 'mongodb');
     const get = () => {
       if (isParent[0]) return id;
@@ -29,13 +35,13 @@ function watchSessions({ exports: { ServerSessionPool: Pool } }, isParent) {
 }
 
 // kafkajs keeps a producer's id and numbers in a manager. A clone makes a new one, and asks for an id before its first send.
-function watchProducers(module, isParent) {
+function watchProducers(module, folder, isParent) {
   const make = module.exports;
   if (typeof make !== 'function') return;
   module.exports = (options) => {
     let manager = make(options), inherited = true, needsId = false, asking;
     if (!isParent[0] || !manager.acquireBrokerLock) return manager;
-    note('renews', 'kafka');
+    kafkaFolders.add(folder);
     const current = () => {
       if (inherited && !isParent[0]) {
         inherited = false;
@@ -55,22 +61,29 @@ function watchProducers(module, isParent) {
   };
 }
 
+// Where the program has frozen Error, no caller is known, and any copy that is renewed is taken for the sender.
+function isRenewedProducer(callee) {
+  const frames = callers(callee, 10);
+  return [...kafkaFolders].some((folder) => !frames.length || frames.some(({ file }) => file.startsWith(folder)));
+}
+
 module.exports = (isParent) => {
   const { load } = Module.prototype;
   Module.prototype.load = function (file, ...rest) {
     const result = load.call(this, file, ...rest);
     if (/\/mongodb\/lib\/(core\/)?sessions\.js$/.test(file)) watchSessions(this, isParent);
-    if (/\/kafkajs\/src\/producer\/eosManager\/index\.js$/.test(file)) watchProducers(this, isParent);
+    if (/\/kafkajs\/src\/producer\/eosManager\/index\.js$/.test(file)) watchProducers(this, file.slice(0, file.lastIndexOf('producer/')), isParent);
     return result;
   };
 
   // A copy in a bundle is known only by what it sends: an OP_MSG with a session, or InitProducerId.
   const { write } = Socket.prototype;
-  Socket.prototype.write = function (...args) {
+  Socket.prototype.write = function watchedWrite(...args) {
     const [data] = args;
     if (isParent[0] && Buffer.isBuffer(data) && data.length >= 16) {
-      if (data.includes('\x03lsid\0\x1e\0\0\0\x05id\0')) note('sends', 'mongodb');
-      if (data.readInt32BE(0) === data.length - 4 && data.readInt16BE(4) === 22 && data.readUInt16BE(6) < 16) note('sends', 'kafka');
+      const at = data.indexOf(SESSION);
+      if (at >= 0 && !sessionIds.has(hex(data, at + SESSION_ID_AT))) note('sends', 'mongodb');
+      if (data.readInt32BE(0) === data.length - 4 && data.readInt16BE(4) === 22 && data.readUInt16BE(6) < 16 && !isRenewedProducer(watchedWrite)) note('sends', 'kafka');
     }
     return write.apply(this, args);
   };

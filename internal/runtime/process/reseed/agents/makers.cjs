@@ -10,15 +10,17 @@ const notes = new Map(); // a deploy finds them in the snapshot
 const note = (...words) => notes.has(`${words}`) || notes.set(`${words}`, Buffer.from(['forktree', ...words].join('\0')));
 
 // A CommonJS file is changed as it loads. DUE(key) is true once for each key in a clone.
+// A place's pattern must hold every name that its text uses, so that a version that lacks one is left alone.
 const edits = [
-  [/\/uuid\/(dist\/)?v1\.js$/, /(?:var|let) node = options\.node \|\| _nodeId;/, 'if (DUE(module)) _nodeId = null; $&'],
-  [/\/hyperid\/hyperid\.js$/, /return generate\s+function generate \(\) \{(?=[^]*id = baseId\(generate\.uuid, urlSafe\))/,
-    'DUE(generate); $& if (DUE(generate)) id = baseId(generate.uuid = uuidv4(), urlSafe);'],
+  [/\/uuid\/(dist\/)?v1\.js$/, /(?:var|let) node = options\.node \|\| _nodeId;/,
+    'if (DUE(module) && Array.isArray(_nodeId)) Object.assign(_nodeId, module.require("crypto").randomBytes(6))[0] |= 1; $&'],
+  [/\/hyperid\/hyperid\.js$/, /(?:return generate\s+)?function generate \(\) \{(?=(?:(?!function)[^])*?generate\.uuid = (\w+)\(\);?\s+id = baseId\(generate\.uuid, urlSafe\))/,
+    ';DUE(generate); $& if (DUE(generate)) id = baseId(generate.uuid = $1(), urlSafe);'],
   [/\/(uid|@lukeed\/uuid)\/(dist|secure)\/index\.js$/, /if \(!BUFFER \|\|/, 'if (DUE(module) || !BUFFER ||'],
-  [/\/hexoid\/dist\/index\.js$/, /return function\s*\(\)\s*\{\s*if\s*\((?=!\w+\s*\|\|)/, 'const key = {}; $&DUE(key) || '],
-  [/\/(nats-base-client|@nats-io\/nuid\/lib)\/nuid\.js$/, /(?<=\n {4}init\(\) \{[^]*)\n {4}next\(\) \{/, '$& if (DUE(this)) this.init();'],
+  [/\/hexoid\/dist\/index\.js$/, /(?<=[;{}]\s*)return function\s*\(\)\s*\{\s*if\s*\((?=!\w+\s*\|\|)/, 'const forktreeKey = {}; $&DUE(forktreeKey) || '],
+  [/\/(nats-base-client|@nats-io\/nuid\/lib)\/nuid\.js$/, /(?<=\n {4}init\(\) \{(?:(?!\n\})[^])*)\n {4}next\(\) \{/, '$& if (DUE(this)) this.init();'],
   // A clone's first request leaves the inbox where the parent awaited replies, and the client then makes another.
-  [/\/(nats-base-client|@nats-io\/nats-core\/lib)\/protocol\.js$/, /initMux\(\) \{(?=\s+const mux = this\.subscriptions\.getMux\(\);\s+if \(!mux\))/,
+  [/\/(nats-base-client|@nats-io\/nats-core\/lib)\/protocol\.js$/, /initMux\(\) \{(?=\s+const mux = this\.subscriptions\.getMux\(\);\s+if \(!mux\)[^]*this\.subscriptions\.setMux\()/,
     '$& const shared = DUE(this) && this.subscriptions.getMux(); if (shared) { this.subscriptions.setMux(null); shared.unsubscribe(); }', 'nats'],
 ];
 const edited = new Set(), renewed = new WeakSet();
@@ -28,7 +30,7 @@ function editFiles() {
   const { _compile } = Module.prototype, due = Symbol.for('forktree.due');
   Module.prototype._compile = function (source, file, ...rest) {
     const [, place, text, name] = isParent[0] && edits.find(([path]) => path.test(file)) || [];
-    if (place && place.test(source)) {
+    if (place && place.test(source) && !/^(?:import|export)\s/m.test(source)) { // require loads ES modules too, which have no module
       Object.defineProperty(this, due, { value: isDue });
       source = source.replace(place, text.replace(/DUE/g, `module[Symbol.for('${due.description}')]`));
       edited.add(file);
@@ -38,11 +40,11 @@ function editFiles() {
   };
 }
 
-// Returns the two innermost calls that led to a function.
-function callers(callee) {
+// Returns the innermost calls that led to a function.
+function callers(callee, depth = 2) {
   const { prepareStackTrace, stackTraceLimit } = Error, trace = {};
   try {
-    Object.assign(Error, { prepareStackTrace: (_, frames) => frames, stackTraceLimit: 2 });
+    Object.assign(Error, { prepareStackTrace: (_, frames) => frames, stackTraceLimit: depth });
     Error.captureStackTrace(trace, callee);
     return trace.stack.map((frame) => ({
       file: (frame.getFileName() || '').replace(/^file:\/\/(.*)/, (_, path) => decodeURI(path)), at: frame.getPosition(), name: frame.getFunctionName(),
@@ -111,6 +113,7 @@ function takeDraw() {
 }
 
 exports.note = note;
+exports.callers = callers;
 
 exports.install = (...args) => {
   [isParent, noted] = args;
@@ -126,12 +129,12 @@ exports.drewBytes = (size, callee) => {
   drew = true;
 };
 
-// These libraries draw at least four fractions in a row.
+// These libraries draw at least four fractions in a row. Version 1 of uid keeps none of them.
 let fractions = 0;
 exports.drewFraction = (callee) => {
   if (fractions > 20000 || fractions++ % 4) return;
   const [{ file = '' } = {}] = callers(callee), [, name] = /\/node_modules\/(uid|hexoid|@lukeed\/uuid)\/dist\//.exec(file) || [];
-  if (name && !edited.has(file)) note('keeps', name);
+  if (name && !edited.has(file) && has(/BUFFER|\.substring\(/, file)) note('keeps', name);
 };
 
 exports.keepsString = (file) => has(STRING_STOCK, file);

@@ -92,6 +92,18 @@ module Forktree::MongoSession
   end
 end
 
+# An ObjectId has five bytes that its process drew once. A clone masks them, so its processes still differ from each other.
+module Forktree::ObjectIds
+  def next_object_id(*)
+    id = super
+    return id unless id.is_a?(String) && id.bytesize == 12
+    return id if !defined?(@forktree) && File.exist?(Forktree::WARMUP)
+
+    @forktree ||= Random.urandom(5).bytes
+    id.dup.tap { |own| @forktree.each.with_index(4) { |mask, at| own.setbyte(at, own.getbyte(at) ^ mask) } }
+  end
+end
+
 # Rack and Rails believe X-Forwarded-For from loopback and from private addresses. The node's
 # address, jail.Peer, is neither, so they would take all clients for one.
 peer = '169.254.7.1'
@@ -103,6 +115,8 @@ TracePoint.new(:end) do |event|
     defined.prepend Forktree::Puma
   when 'Mongo::Session::ServerSession'
     defined.prepend Forktree::MongoSession
+  when 'BSON::ObjectId::Generator'
+    defined.prepend Forktree::ObjectIds
   when 'Rack::Request'
     trusts = defined.respond_to?(:ip_filter) && defined.ip_filter
     defined.ip_filter = ->(ip) { ip == peer || trusts.call(ip) } if trusts
