@@ -10,3 +10,5 @@ A version is taken for renewed only by its source; any other that draws in bulk 
 **Test.** `TestStateThatALibraryMadeOfRandomBytesIsRenewed`, `TestLibraryThatIsNotRenewedDoesNotPassSilently`.
 
 **Cost.** Some stack traces in the parent. A clone puts the method back at its first call.
+
+**Attacked.** A tester found no repeat with nanoid 6. Modules loaded as before with ES modules, loaders, pirates and core-js.

@@ -15,3 +15,5 @@ A minified bundle, sarama, franz-go and Python's confluent-kafka were refused. W
 
 **Cost.** One more request before a clone's first record, and one more reading of the snapshot in a deploy. A franz-go producer that has no id yet, or has idempotence off, needs an excuse though it is harmless,
 and so does a client of librdkafka's in a server that only names the setting. Sparing programs that link `DisableIdempotentWrite` was tried: the tester's own calls it only for one setting, and passed.
+
+**Attacked.** With `kfake` as the broker, a tester lost nothing with kafkajs in a worker thread or through an outage of the broker. A compiled program with librdkafka, and a bundle beside another copy, passed and lost orders ([J937](bug-j937-senders-that-passed-the-deploy.md)). A consumer was refused ([J939](bug-j939-harmless-kafka-clients-are-refused.md)).

@@ -15,3 +15,5 @@ Go's version 2, PHP's and a minified bundle were refused. Later drivers for Pyth
 **Tests.** `TestEachCloneHasItsOwnSessionAndProducerID`, `TestSessionOrProducerIDThatCannotBeRenewedIsRefused` and `TestWhichMemoryShowsASharedSender`, with stand-ins for the drivers.
 
 **Cost.** A refused server that only reads, or has retryable writes off, needs an excuse though it is harmless. A cursor or a transaction that the parent left open cannot go on in a clone.
+
+**Attacked.** With a stand-in for MongoDB, the fix held for a tester with mongoose, also under tsx, with transactions on a session from before the checkpoint, and with a change stream. A bundle beside another copy passed and lost orders ([J937](bug-j937-senders-that-passed-the-deploy.md)), and Ruby's ObjectIds repeated ([J938](bug-j938-rubys-objectid-repeats.md)).

@@ -10,3 +10,5 @@ A bundled nuid that has drawn is refused. So is any other snapshot that holds th
 **Test.** `TestStateThatALibraryMadeOfRandomBytesIsRenewed`, `TestLibraryThatIsNotRenewedDoesNotPassSilently`.
 
 **Cost.** A look in a set for each id. A client that the parent has closed can leave its subject in memory, and be refused. The clients for Python, Java and Ruby were not run. [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md) is what is left.
+
+**Attacked.** For a tester, the inboxes of nats 2.1 and 2.29 and the ids of @nats-io/nuid differed in each clone. The agent's note that it renews one client also excuses another language's in the same server ([J956](bug-j956-ids-drawn-ahead-in-a-bundle.md)).

@@ -4,5 +4,7 @@
 
 **Open.** Any other client, such as an idempotent kafka-python or aiokafka, keeps a number or 16 bytes that look like any other. Under TLS the node cannot see it ask for them or send them.
 Nothing was built for those clients, since none was at hand to run. Reading plain connections for these requests was not tried. A driver that leaves a session's id in a buffer is refused by chance.
+The drivers that are renewed leave the same bytes in memory as MongoDB's for C, so that one passes in a server that also has one of them. A bundled kafkajs passes beside another copy if `Error` is frozen.
+So does a producer of librdkafka's whose setting only a shared library names.
 
 **Test.** `TestSenderIDOfAnUnknownClientDiffersInEachClone` is the expected failure.

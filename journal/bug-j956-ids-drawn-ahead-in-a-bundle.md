@@ -6,5 +6,6 @@
 Changing a bundle's source as it loads was not tried. uid as an ES module is missed if the parent had drawn 20,000 fractions before it.
 Under `--frozen-intrinsics` the agent cannot see who calls, so nanoid 6 is only warned of, and `v1` from uuid 11 on repeats.
 An inbox of NATS other than the client's own is an id from start-up, as in [J70](bug-j70-ids-from-start-up.md). Outside Node.js and Go, only the usual subject of an inbox is looked for.
+It is not looked for in a server that also loads a client for Node.js which is renewed. With NestJS, uid is renewed only at a clone's first connection, so a timer can take the parent's stock before then.
 
 **Test.** `TestFractionsThatABundleDrewAheadDifferInEachClone` is the expected failure.

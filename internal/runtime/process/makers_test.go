@@ -31,7 +31,7 @@ const draw = () => (client.initMux(), client.subscriptions.mux.subject);`
 )
 
 // deployMaker deploys a server that draws for each request from one file. It shows the value only at /draw.
-func deployMaker(t *testing.T, file, source string) (*subject, string, error) {
+func deployMaker(t *testing.T, file, source string, build ...string) (*subject, string, error) {
 	testenv.Tool(t, "node")
 	export := "module.exports = draw;"
 	if strings.HasSuffix(file, ".mjs") {
@@ -45,6 +45,7 @@ func deployMaker(t *testing.T, file, source string) (*subject, string, error) {
 END
 echo "import http from 'http'; import draw from './%[1]s';
 http.createServer((q, r) => { const id = String(draw()); r.end(q.url === '/draw' ? id : ''); }).listen(8080);" >app.mjs`, file, source, export)
+	fn.Build = strings.Join(append(build, fn.Build), "\n")
 	return warmWithWarnings(t, fn, must(process.Build(t.Context(), t.TempDir(), fn)))
 }
 
@@ -101,6 +102,20 @@ func TestLibraryThatIsNotRenewedDoesNotPassSilently(t *testing.T) {
 		"bundled nuid":   says("bundle.js", nuid, "shared_generators: [nuid]"),
 		"another client": says("client.js", inbox, "shared_generators: [nats-inbox]"),
 	})
+}
+
+func TestUIDThatNestJSImportsIsRenewed(t *testing.T) {
+	t.Parallel()
+	s, _, err := deployMaker(t, "node_modules/@nestjs/common/index.mjs", `import { uid } from '../../uid/dist/index.mjs'; const draw = () => uid(21);`,
+		`mkdir -p node_modules/uid/dist; echo "let BUFFER = '', at = 0; export function uid(n) {
+  if (!BUFFER || at + n > 512) for (BUFFER = '', at = 0; BUFFER.length < 512;) BUFFER += Math.random() * 10 | 0;
+  return BUFFER.substring(at, at++ + n); }" >node_modules/uid/dist/index.mjs`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if id := ask(t, s.clone(s.whole()), drawPath); id == ask(t, s.clone(s.whole()), drawPath) {
+		t.Errorf("two clones made %s", id)
+	}
 }
 
 func TestUnknownVersionOfALibraryStillWorksInAClone(t *testing.T) {

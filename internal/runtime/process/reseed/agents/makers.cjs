@@ -129,12 +129,26 @@ exports.drewBytes = (size, callee) => {
   drew = true;
 };
 
+// NestJS imports uid for names of its own. A clone's first connection asks that for more than its stock, and so it draws again.
+const UID_STOCK = 512, CONNECTED = 'net.server.socket', imported = new Set();
+function renewImportedUid(file) {
+  if (imported.has(file)) return;
+  imported.add(file);
+  import(require('url').pathToFileURL(file).href).then(({ uid }) => {
+    const channels = require('diagnostics_channel');
+    if (typeof uid !== 'function') throw new TypeError('an unknown version');
+    channels.subscribe(CONNECTED, () => isDue(uid) && uid(UID_STOCK + 1));
+  }).catch(() => note('keeps', 'uid'));
+}
+
 // These libraries draw at least four fractions in a row. Version 1 of uid keeps none of them.
 let fractions = 0;
 exports.drewFraction = (callee) => {
   if (fractions > 20000 || fractions++ % 4) return;
-  const [{ file = '' } = {}] = callers(callee), [, name] = /\/node_modules\/(uid|hexoid|@lukeed\/uuid)\/dist\//.exec(file) || [];
-  if (name && !edited.has(file) && has(/BUFFER|\.substring\(/, file)) note('keeps', name);
+  const [{ file = '' } = {}, outer = {}] = callers(callee), [, name] = /\/node_modules\/(uid|hexoid|@lukeed\/uuid)\/dist\//.exec(file) || [];
+  if (!name || edited.has(file) || !has(/BUFFER|\.substring\(/, file.replace(/\?.*/, ''))) return;
+  if (file.endsWith('/uid/dist/index.mjs') && /\/node_modules\/@nestjs\//.test(outer.file)) renewImportedUid(file);
+  else note('keeps', name);
 };
 
 exports.keepsString = (file) => has(STRING_STOCK, file);
