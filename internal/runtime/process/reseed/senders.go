@@ -72,9 +72,9 @@ func examineSenders(server Server, refuse func(name, advice string)) error {
 	if err != io.EOF {
 		return err
 	}
-	for _, trace := range traces {
-		if found[trace.text] && !found[trace.unless] {
-			refuse(trace.name, senderAdvice[trace.name])
+	for name, advice := range senderAdvice {
+		if slices.ContainsFunc(traces, func(trace senderTrace) bool { return trace.name == name && found[trace.text] && !found[trace.unless] }) {
+			refuse(name, advice)
 		}
 	}
 	return nil
