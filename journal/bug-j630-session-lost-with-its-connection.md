@@ -30,7 +30,7 @@ In Python the connection that replaces it in a clone is given its settings and r
 Nor does the relay refuse a `SET` that new connections lack, since tools for migrations leave such settings on the pools of harmless servers, and it cannot read TLS.
 
 **Open.** Other pools that check their connections still lose all three, which the test's last case shows, and Active Record loses settings. In Python that remains for MySQL and asyncpg, behind a pooler, and for a temporary table
-or a custom setting that is not refused. Settings are lost too on a connection from a fork, and once the 3 s are used up, which 6,000 checkouts did; in the last two a lock goes unseen as well.
+or a custom setting that is not refused. Settings are lost too if a hook leaves its transaction open, on a connection from a fork, and once the 3 s are used up, which 6,000 checkouts did; in the last two a lock goes unseen as well.
 Such a server loses them at its database's first restart too.
 
 **Second reading.** A tester ran SQLAlchemy and Django on a local cluster, before and after the second fix. A stored function's setting is kept, its lock is refused under TLS, and pools with a heartbeat or a reload still deploy.
@@ -42,14 +42,13 @@ The changed tests are stricter, and passed 4 runs (Python) and 6 (Ruby). Ruby's 
 One needless refusal came with the second fix: a connect hook whose stored function takes a lock on every new connection, which clones did hold before. As before, a setting of a `first_connect` hook is lost.
 The changed tests are stricter, and passed one run. Reading them showed no likely failure by chance.
 
-**Third fix.** Three more ways to lose a setting are closed, each with a case that failed first.
+**Third fix.** Two more ways to lose a setting are closed, each with a case that failed first.
 
 - A hook's setting or role that start-up has reset is reset on the new connection too.
-- If a hook leaves its transaction open, the parent reads the settings with `SHOW`, which leaves that transaction as it is. A failure would end it, so this is done only with PostgreSQL 14 or later.
-  A clone that has settings to restore commits the hook's transaction first, even if the parent had rolled it back.
 - A connection that the parent finds ended, as a timer does after the node has closed it, hands its settings on as it would in a clone.
 
-That costs the parent two statements for each new connection whose hook does not commit.
+A third was undone. Beside a hook that leaves its transaction open, the parent read the settings with `SHOW`, and a clone committed that transaction before it restored them.
+A tester's clones then stored rows and kept a time zone that a normal process rolls back. That was worse than the lost setting, which is an expected failure again.
 
 **Given up** on the rest. Three attempts were built and run, and failed.
 

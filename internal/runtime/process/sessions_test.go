@@ -105,9 +105,12 @@ func TestPythonsPoolsReplaceNoConnectionThatHoldsSomething(t *testing.T) {
 		"a hook's setting that start-up has reset": works(alchemySession+`
 sqlalchemy.event.listen(engine, "connect", lambda raw, _: raw.cursor().execute("set lock_timeout = 7; set role clerk") or raw.commit())
 run("reset lock_timeout", "reset role")`, `run("select current_user || current_setting('lock_timeout')") == "shop0" and run(setting, show)`),
-		"one beside a hook that does not commit": works(alchemySession+fmt.Sprintf(openHook, `"set lock_timeout = 7; set role clerk"`)+
+		"one beside a hook that does not commit": loses(alchemySession+fmt.Sprintf(openHook, `"set lock_timeout = 7; set role clerk"`)+
 			`run("set transaction isolation level serializable", "select quiet(), go_east()")`,
 			`run("select current_user || current_setting('lock_timeout')") == "clerk7ms" and run(show)`),
+		"such a hook's own that was rolled back": works(alchemySession+fmt.Sprintf(openHook, "setting")+`engine.raw_connection().close()
+raw = engine.raw_connection(); raw.cursor().execute("set lock_timeout = 7"); raw.commit(); raw.close()`,
+			`engine.raw_connection().close() or run(show) != "Asia/Tokyo" and run(setting, show)`),
 		"such a hook's own that has changed": works(alchemySession+moving+fmt.Sprintf(openHook, "now()")+`run(show)`, "run(show)"),
 		"one on a connection that the parent replaces": works(pinging+`run("select go_east()")
 import select

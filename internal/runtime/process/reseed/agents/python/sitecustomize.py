@@ -427,18 +427,6 @@ def _read_session(connection):
             return locked, {name: rest for name, *rest in settings or ()}
 
 
-def _read_new_session(connection):
-    """A hook may have left its transaction open. Unlike a query, SHOW leaves that free to choose its isolation.
-    A failure would end it, so only PostgreSQL itself is asked, which names the parameter below from version 14 on."""
-    if connection.info.transaction_status != _IN_TRANSACTION or connection.info.parameter_status("in_hot_standby") is None:
-        return _read_session(connection)
-    with connection.cursor() as cursor:
-        cursor.execute("/* forktree */ show all")
-        values = {name: (value, None, None) for name, value, _ in map(_columns, cursor.fetchall())}
-        cursor.execute("/* forktree */ show role")
-        return None, {**values, "role": (*_columns(cursor.fetchone()), None, None)}
-
-
 def _columns(row):
     return row.values() if isinstance(row, dict) else row
 
@@ -469,10 +457,9 @@ def _restore_settings(holder, connection):
     """Takes a new connection whose hooks have run. A trial clone whose calls are held back must get as far as the program's own."""
     vars(holder).pop("_forktree_locked", None)
     if _in_parent and os.path.exists(_WARMUP):
-        holder._forktree_opened = os.getpid(), _ask(connection, _read_new_session)
+        holder._forktree_opened = os.getpid(), _ask(connection, _read_session)
     settings = vars(holder).pop("_forktree_due", None)
     if settings and not os.path.exists(_POOLS_REST):
-        connection.commit()  # or a setting that is refused would take a hook's with it
         for setting in settings:
             try:
                 _run(connection, setting)
@@ -558,7 +545,7 @@ _LASTING = (r"(^|;)\s*(set\s+(?!local\b|transaction\b|constraints\b)|use\s|prepa
             r"|\bset_config\s*\((?![^)]*\btrue\s*\))|\bget_lock\(")
 _SESSION, _habits, _in_parent = "_forktree_session", set(), True
 _asking_seconds = 3  # that are left, since start-up may give back a connection very often
-_IDLE, _IN_TRANSACTION = 0, 2  # as libpq has them
+_IDLE = 0  # as libpq has it
 # It gives the session's process, whether that has a lock, and each setting's name and value with statements that make and reset it.
 # Those that are left out are the driver's, or name one connection. The comment tells the node that this loads nothing.
 _SESSION_QUERY = """/* forktree */ select pg_backend_pid() as pid,
