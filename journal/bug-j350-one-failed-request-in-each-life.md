@@ -17,3 +17,5 @@ A second run repeats what the first left in memory, and a handler that queues an
 **Tried.** The narrowest second run was written and run: only for a `GET` whose first run had made no call. It answered the expected failure's request, and sold one order twice in a handler that queues it under a lock
 (`TestOrderThatIsQueuedBesideTheFirstReloadIsSoldOnce`, which stays). That handler and one that reads its cache under a lock both take a lock, start the same read and make no call, so the change was dropped.
 G11's fix stays: a 502 that says why is better than the deploy's price, which one buyer in ten got with no sign.
+
+**Wider for a time.** A fix for [J61](bug-j61-caches-that-answer-while-they-reload.md) held a reload open while its request computed. A tester found that five programs with no cache, whose start-up had only made the same read, then got this 502 or were slowed by seconds. That fix was undone.

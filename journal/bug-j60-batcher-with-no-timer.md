@@ -93,7 +93,10 @@ With a collection put back after the time-out, `TestTimeOutInALifeThatIsSlowToCo
 The other uses a channel as its lock, or keeps its state in one; any send by a request on a lasting channel now counts. `TestLogThatKeepsItsLinesOutlastsTheGarbage` and `TestTotalThatAChannelGuardsOutlastsTheGarbage` were seen to fail.
 A log to standard output, also through `slog.SetDefault`, changes nothing. The node also logs an instance's first rebirth, its tenth, its hundredth and so on, with that number (`TestRebirthsAreLoggedAndCounted`), since a busy one has several each second.
 
-*Cost.* A program that only limits its requests with a channel, or logs through a wrapper that keeps nothing, now collects and is not reborn. That was not measured again. By reading, another lock of Go's own library, as in a `gob.Encoder`, is still not noticed.
+*Cost.* A program that only limits its requests with a channel, or logs through a wrapper that keeps nothing, now collects and is not reborn. A tester measured that on real nodes, with 100,000 seats in a map and one client: 820 to 1,042 requests in 5 s where there had been 1,270 to 1,437, and a p99 of 17 to 21 ms where it had been 6 to 8.
+After a call with no context hung past the timeout, a function with a quota of 1 answered 429 for 10 or 20 s, in 5 runs of 5, where it had served again at once. A program with a mutex had both costs before, and one with none of these is unchanged.
+Why about half of the stalls lasted twice `grace` was not traced. The tester also read that the log's line blamed memory after a failed reload too; it now names both causes.
+By reading, another lock of Go's own library, as in a `gob.Encoder`, is still not noticed.
 
 **Given up.** *A handler that never returns or spins, and live data beyond the budget:* the attempt to interrupt a spinning one was run and failed, as said above. The rest is an argument. A life with a large buffer and one with a leak look the same, as do a slow handler and a runaway,
 and a node that keeps its bounds must end the second of each pair. These restarts are logged. *State that nothing guards* (`TestTotalThatNothingGuardsOutlastsTheGarbage`, an expected failure): here a fix exists. Having every life collect was built and run, and it kept that total.

@@ -66,10 +66,14 @@ The nested case also failed by chance, in 32 runs of 72 on crowded cores: a quic
 By a reviewer's reading, that wait cannot hang, and a reload from a database does not have it.
 
 **A reload that ended while the request computed.** The test for that query showed a wider case: a handler that computed for 150 ms after it had started a quick reload paid the old price, over HTTP too.
-A reload that brings news now stays open while another goroutine can run or a connection is being opened, until the request ends or writes, and for 192 turns at most. A request that waits for the result lets it end at once.
-`TestRequestThatComputesPastTheFirstReloadGetsNoOldData` and a new case of `TestCacheFromADatabaseGivesNoOldData` were seen to fail. Both also have a request that computes and then waits for its own fetch, which is answered.
-The cost: such a request now gets [J350](bug-j350-one-failed-request-in-each-life.md)'s 502 however quick the host is, where it got it only from a slower one. Beside a goroutine that never rests, that one reload ends a second or two later.
+The fix that was tried kept a reload that brought news open while another goroutine could run or a connection was being opened, until the request ended or wrote, and for 192 turns at most. That handler then got [J350](bug-j350-one-failed-request-in-each-life.md)'s 502.
 
-**Given up.** Each case that is left had a fix that was built and run, and that failed a harmless program; all but the tokens are told above. Taking every token for data cured both cases of `TestCacheThatLooksLikeATokenGivesNoOldData`,
+**That fix was undone.** On real nodes a tester found that it made right answers wrong. A handler starts the reload, computes for 150 ms, and only then reads the price. It had got the new one, and now got the deploy's, since the answer was kept from the program.
+If it next slept, or made a read in a goroutine or under `http.TimeoutHandler`, the reload ended unnoticed, and the old price was paid with a 200 and no log line, in 3 of 3 runs each. With no such wait it got a needless 502.
+Programs with no cache got that too, one of them after 2.5 s where it had answered in 0.15 s. Nor did the fix cure its own case under `http.TimeoutHandler`.
+The code is again what it was before. `TestRequestThatComputesIsGivenWhatTheReloadBringsMeanwhile` has the tester's case, and was seen to fail with that fix.
+What the fix had cured is open again: `TestRequestThatComputesPastTheFirstReloadGetsNoOldData` and `TestRequestThatComputesPastTheFirstQueryGetsNoOldData` are expected failures.
+
+**Given up.** Each case that is left had a fix that was built and run, and that failed a harmless program or gave it old data; all but the tokens are told above. Taking every token for data cured both cases of `TestCacheThatLooksLikeATokenGivesNoOldData`,
 and failed the request of a program that only renews its login (`TestCallsBesideARequestThatReloadNoCacheFailNoRequest`). Comparing only the fields beside a token cured one case, and failed that program once its token came with an `issued_at`.
 By argument, a goroutine of the request that makes a read of its own while the reload ends looks like one that fetched the data itself.

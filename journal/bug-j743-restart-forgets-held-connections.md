@@ -18,3 +18,5 @@ A clean end in place of every reset would make half a stream look whole.
 **Narrowed.** Under a limit, MySQL now gets a server's reset as a clean end too, as does PostgreSQL with [direct TLS](bug-j862-postgres-with-direct-tls.md). MySQL is known by its greeting, and its packets have lengths, so it cannot take half of one for the whole.
 Against MariaDB, a reset freed the place after 1 ms with the statement still running; now that took 9.8 s, and none was. `TestOnlyADatabaseGetsAServersResetAsACleanEnd` failed before.
 The cost is [J740](bug-j740-permit-freed-with-its-instance.md)'s: new connections are refused while the database holds the old ones. Nothing more was tried for the restart.
+
+**A tester's try of that.** On real nodes a server reset 12 connections with statements running. Under a limit of 5 MariaDB saw 5, where it had seen 12. Direct TLS was not run.

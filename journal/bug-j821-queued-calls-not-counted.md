@@ -10,3 +10,5 @@ They are still lost, as on a server that is stopped. A goroutine that waits insi
 **Test.** `TestCallsThatWaitForTheirBoundAreCountedWhenCutOff`, which was an expected failure, and has a second case for the slots.
 
 **Cost.** None while a life serves. It needs a new build.
+
+**Second reading.** A tester only read the change, and found nothing.

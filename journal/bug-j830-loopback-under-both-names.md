@@ -9,3 +9,6 @@
 **Tests.** `TestServerMayCallLoopbackUnderBothItsNames` failed with that error. It and `TestLoopbackUnderBothItsNamesKeepsTheLowerLimit` replace an expected failure that only looked at the routes.
 
 **Cost.** An excuse counts only under the route's name, which a refusal gives. Places are shared with other functions under that name too.
+
+**A tester's try.** Against MariaDB, with limits of 50 and 5 under the two names, the lower one held. The cost showed too, in one run: `background_hosts: [localhost:3306]` stopped excusing once `connection_limits` named only `127.0.0.1:3306`.
+That deploy was refused, and the refusal said to list both names.

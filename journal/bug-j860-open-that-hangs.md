@@ -13,3 +13,6 @@ A stop leaves the hand-over behind a second after its time has ended, and each o
 **Cost.** A goroutine for each look. A disk that stalls for over 35 s costs a needless copy. An embedded etcd that takes over 10 s to close is ended as by a kill.
 
 **Limits,** by reading. A node whose disk hangs while it starts heeds only a second signal. The kernel may keep a process that has exited until its calls to a disk return.
+
+**A tester's try.** On four real nodes under load, all disks stalled for 42 s, and then took 6 s for each open, and no request failed. Each node then held a copy, where two had before.
+Voters on loaded cores stopped in 2 s, or in 8 s beside a frozen one, as before the fix.

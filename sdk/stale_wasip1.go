@@ -29,8 +29,6 @@ type startUpReads struct {
 	news   int           // how many reloads failed or brought other data
 	from   string        // where the last of those went
 	failed bool          // one has, so the life is ending
-
-	connecting int // of the open calls, those that open a connection
 }
 
 type startUpRead struct {
@@ -68,11 +66,6 @@ func (s *startUpReads) watch(read host.Read) host.Watcher {
 	isReload := !inHandler && !isRoutine(reader()) && (read.Gets || !isRoutine(origin()))
 	isLate := requests.data == nil || requests.data.wrote // no request will wait for it
 	return host.Watcher{IsReload: isReload, Harmless: isReload || !before.bySample, Done: func(r host.Result) {
-		isNews := r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before.digest)
-		if isReload && isNews && !before.isToken {
-			defer s.expect(false)()
-			s.letRequestRun()
-		}
 		goruntime.Pin()
 		defer goruntime.Unpin()
 		if r.Outcome != host.Failed {
@@ -87,7 +80,7 @@ func (s *startUpReads) watch(read host.Read) host.Watcher {
 		if isLate && r.Outcome == host.Data && r.Digest != before.digest {
 			go log.Printf("forktree: a goroutine has reloaded from %s, so earlier answers of this life may have used data from the time of the deploy; reload it in sdk.AfterClone too", read.From)
 		}
-		if isNews {
+		if r.Outcome != host.Unchanged && (r.Outcome != host.Data || r.Digest != before.digest) {
 			s.news, s.from = s.news+1, read.From
 		}
 		if r.Outcome == host.Failed { // the cache may not try again for long, and the next life will
@@ -113,43 +106,17 @@ func (s *startUpReads) remember(subject, arguments uint64, r host.Result) {
 	s.results[subject][arguments] = startUpRead{r.Digest, r.Outcome == host.Token, s.sealed && (!known || before.bySample)}
 }
 
-// letRequestRun keeps a reload open while the request computes or connects, since it is then not waiting for
-// the result. So its next check finds the reload as it would if the host were slower.
-func (s *startUpReads) letRequestRun() {
-	const mostYields = 64 // one or two seconds of computing
-	f := requests.data
-	for range mostYields {
-		if f == nil || f != requests.data || f.wrote || f.ctx.Err() != nil {
-			return
-		}
-		ended := s.ended
-		if quiet := host.Yield(); !quiet || s.ended != ended {
-			continue
-		} else if s.connecting == 0 {
-			return
-		}
-		select {
-		case <-ended:
-		case <-f.ctx.Done():
-		}
-	}
-}
-
-func (s *startUpReads) expect(connects bool) (answered func()) {
+func (s *startUpReads) expect() (answered func()) {
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	if s.open++; connects {
-		s.connecting++
-	}
-	return func() { s.end(connects) }
+	s.open++
+	return s.end
 }
 
-func (s *startUpReads) end(connects bool) {
+func (s *startUpReads) end() {
 	goruntime.Pin()
 	defer goruntime.Unpin()
-	if s.open--; connects {
-		s.connecting--
-	}
+	s.open--
 	close(s.ended)
 	s.ended = make(chan struct{})
 }

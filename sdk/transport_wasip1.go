@@ -107,10 +107,15 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		watcher = host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
 	}
 	if watcher.IsReload {
-		defer host.Expect(false)()
+		defer host.Expect()()
 	}
 	if watcher.Done != nil {
-		defer func() { watcher.Done(resultOf(method, response)) }()
+		defer func() {
+			if watcher.IsReload { // a request's goroutine that has yet to run must not find a quick one over
+				host.Yield()
+			}
+			watcher.Done(resultOf(method, response))
+		}()
 	}
 	writes := method != http.MethodGet && method != http.MethodHead && !watcher.Harmless
 	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)

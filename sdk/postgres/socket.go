@@ -168,7 +168,7 @@ func (s *socket) start(steps abi.Step, data []byte) {
 	}
 	answered := func() {}
 	if steps == abi.Greet || s.watched != nil && s.watched.isReload {
-		answered = host.Expect(steps == abi.Greet)
+		answered = host.Expect()
 	}
 	go func() {
 		defer answered()

@@ -61,7 +61,7 @@ func (in *instance) renew() {
 // Nothing shows whether the program has kept something in a variable with no lock. The caller holds the turn.
 func (in *instance) logRebirth() {
 	if in.image != nil && strings.TrimRight(strconv.Itoa(in.lives), "0") == "1" {
-		fmt.Fprintf(in.output, "forktree: rebirth %d of this instance: it has used up its memory and begins again from the snapshot, which forgets what it kept only in memory\n", in.lives)
+		fmt.Fprintf(in.output, "forktree: rebirth %d of this instance: it has used up its memory or failed to reload a cache, and begins again from the snapshot, which forgets what it kept only in memory\n", in.lives)
 	}
 }
 

@@ -121,11 +121,10 @@ func loopDuringInit() {
 var (
 	turnsLeft int // 0 unless a goroutine is in Yield
 	resume    chan struct{}
-	wasQuiet  bool // no other goroutine could run as the last Yield ended
 )
 
-// Yield returns once no other goroutine can run, or each has had a few turns. It reports whether it was the former.
-func Yield() (quiet bool) {
+// Yield returns once no other goroutine can run, or each has had a few turns.
+func Yield() {
 	goruntime.Pin()
 	if turnsLeft == 0 {
 		resume = make(chan struct{})
@@ -134,15 +133,13 @@ func Yield() (quiet bool) {
 	turnsLeft = 3
 	goruntime.Unpin()
 	<-resumed
-	return wasQuiet
 }
 
 func endTurn() {
 	if turnsLeft == 0 {
 		return
 	}
-	wasQuiet = !goruntime.OthersRunnable()
-	if turnsLeft--; turnsLeft == 0 || wasQuiet {
+	if turnsLeft--; turnsLeft == 0 || !goruntime.OthersRunnable() {
 		turnsLeft = 0
 		close(resume)
 	}

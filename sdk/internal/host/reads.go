@@ -37,7 +37,7 @@ type Watcher struct {
 var Watch = func(Read) Watcher { return Watcher{} }
 
 // Expect comes before a call of a reload's, and before one that opens a connection, which may be for a reload.
-var Expect = func(connects bool) (answered func()) { return func() {} }
+var Expect = func() (answered func()) { return func() {} }
 
 // Allow may hold a call back or refuse it, in its caller's goroutine. It comes before Announce.
 var Allow = func(writes bool) error { return nil }

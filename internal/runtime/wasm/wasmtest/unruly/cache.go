@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -62,6 +63,7 @@ func textOf(response *http.Response, err error) string {
 
 // quote answers with the price. It takes the steps ?reserve=1, report or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
 // With ?pay=rested it only sleeps, and with ?think=1 it computes before it pays or waits.
+// With ?think=first it reads the price only after that. ?to= is another host to pay.
 // With ?live=1 it fetches the price beside another call, and waits for both.
 func quote(w http.ResponseWriter, r *http.Request) {
 	url := os.Getenv("URL")
@@ -92,18 +94,21 @@ func quote(w http.ResponseWriter, r *http.Request) {
 	}
 	for began := time.Now(); r.FormValue("think") != "" && time.Since(began) < 150*time.Millisecond; {
 	}
+	if r.FormValue("think") == "first" {
+		quoted = price
+	}
+	to := cmp.Or(r.FormValue("to"), url)
 	switch r.FormValue("pay") {
 	case "1":
-		call(url + "/pay?price=" + quoted)
+		call(to + "/pay?price=" + quoted)
 	case "later":
-		to := r.FormValue("to")
 		time.AfterFunc(time.Second, func() { post(to + "?buyers=" + quoted) })
 	case "nested":
-		steps.Go(func() { steps.Go(func() { post(url + "/pay?price=" + quoted) }) })
+		steps.Go(func() { steps.Go(func() { post(to + "/pay?price=" + quoted) }) })
 	case "rested":
 		time.Sleep(time.Second)
 	case "aside":
-		steps.Go(func() { post(url + "/pay?price=" + quoted) })
+		steps.Go(func() { post(to + "/pay?price=" + quoted) })
 	}
 	steps.Wait()
 	fmt.Fprint(w, quoted)
