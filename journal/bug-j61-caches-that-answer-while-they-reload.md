@@ -71,7 +71,7 @@ The fix that was tried kept a reload that brought news open while another gorout
 **That fix was undone.** On real nodes a tester found that it made right answers wrong. A handler starts the reload, computes for 150 ms, and only then reads the price. It had got the new one, and now got the deploy's, since the answer was kept from the program.
 If it next slept, or made a read in a goroutine or under `http.TimeoutHandler`, the reload ended unnoticed, and the old price was paid with a 200 and no log line, in 3 of 3 runs each. With no such wait it got a needless 502.
 Programs with no cache got that too, one of them after 2.5 s where it had answered in 0.15 s. Nor did the fix cure its own case under `http.TimeoutHandler`.
-The code is again what it was before. `TestRequestThatComputesIsGivenWhatTheReloadBringsMeanwhile` has the tester's case, and was seen to fail with that fix.
+The code is again what it was before, and the tester's programs answer as they did. `TestRequestThatComputesIsGivenWhatTheReloadBringsMeanwhile` has the tester's case, and was seen to fail with that fix.
 What the fix had cured is open again: `TestRequestThatComputesPastTheFirstReloadGetsNoOldData` and `TestRequestThatComputesPastTheFirstQueryGetsNoOldData` are expected failures.
 
 **Given up.** Each case that is left had a fix that was built and run, and that failed a harmless program or gave it old data; all but the tokens are told above. Taking every token for data cured both cases of `TestCacheThatLooksLikeATokenGivesNoOldData`,
