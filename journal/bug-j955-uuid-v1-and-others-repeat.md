@@ -12,4 +12,4 @@ uuid 3, 9, 11 and 14, bson 7, ulid 3 and cuid2 3 were run; the last three needed
 
 **Cost.** A stack trace for every fourth of the parent's first 20,000 calls of `Math.random`.
 
-**Attacked.** For a tester, uuid 3.4 to 11 and hyperid from 2.3.1 on were right, and modules loaded as before with ES modules, loaders, pirates and core-js. Older versions threw, and uid 1 and NestJS 12 were refused ([J936](bug-j936-edits-broke-old-libraries.md)).
+**Attacked.** For a tester, uuid 3.4 to 9, uuid 11 and hyperid from 2.3.1 on were right, and modules loaded as before with ES modules, loaders, pirates and core-js. Older versions threw, uuid 10 still repeated, and uid 1 and NestJS 12 were refused ([J936](bug-j936-edits-broke-old-libraries.md)).

@@ -341,7 +341,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J936](bug-j936-edits-broke-old-libraries.md): the renewal of ids broke old uuid and hyperid, and refused NestJS
 - [J937](bug-j937-senders-that-passed-the-deploy.md): a compiled or a bundled sender passed the deploy, and confirmed writes were lost
 - [J938](bug-j938-rubys-objectid-repeats.md): clones of a Ruby server made the same ObjectIds
-- [J939](bug-j939-harmless-kafka-clients-are-refused.md): harmless clients of Kafka in compiled programs are refused (open)
+- [J939](bug-j939-harmless-kafka-clients-are-refused.md): some harmless clients of Kafka and NATS are refused (open)
 - [J900](bug-j900-workers-with-random-ids.md): busy workers with random ids are refused by chance (open)
 - [J970](bug-j970-id-reused-for-other-nodes.md): `scale --id` reported an earlier request's result for other nodes
 - [J930](bug-j930-nanoid-6-repeats-ids.md): clones repeated the ids of nanoid 6

@@ -70,6 +70,8 @@ func TestStateThatALibraryMadeOfRandomBytesIsRenewed(t *testing.T) {
 		"bundled uuid 11":  differs("bundle.mjs", keptNode, keepsItsOwn),
 		"uuid 9": differs("node_modules/uuid/dist/v1.js", `let _nodeId;
 const draw = (options = {}) => { let node = options.node || _nodeId; return _nodeId = node || [...crypto.randomBytes(6)]; }, crypto = require('crypto');`, keepsItsOwn),
+		"uuid 10": differs("node_modules/uuid/dist/v1.js", `let _nodeId;
+const draw = (options = {}) => { let node = options.node; if (!node) node = _nodeId; return _nodeId = node || [...require('crypto').randomBytes(6)]; };`, keepsItsOwn),
 		"uuid 3.1": differs("node_modules/uuid/v1.js", `var _nodeId = [...require('crypto').randomBytes(6)];
 const draw = (options = {}) => { var node = options.node || _nodeId; return node; };`, keepsItsOwn),
 		"hyperid 1": differs("node_modules/hyperid/hyperid.js", `const uuid = Math.random, baseId = String, urlSafe = false;
@@ -115,6 +117,21 @@ func TestUIDThatNestJSImportsIsRenewed(t *testing.T) {
 	}
 	if id := ask(t, s.clone(s.whole()), drawPath); id == ask(t, s.clone(s.whole()), drawPath) {
 		t.Errorf("two clones made %s", id)
+	}
+}
+
+func TestWorkerOfACloneTakesNoStackTracesForItsDraws(t *testing.T) {
+	t.Parallel()
+	s, _, err := deployMaker(t, "worker.js", `const { Worker } = require('worker_threads'), traces = new Int32Array(new SharedArrayBuffer(4));
+const counts = "let n = 0; Error.captureStackTrace = () => n++; Math.random(); const t = require('worker_threads').workerData; t[0] = n + 1; Atomics.notify(t, 0);";
+const draw = () => {
+  if (require('fs').existsSync(process.env.FORKTREE_WARMUP)) return '';
+  traces[0] = 0; new Worker(counts, { eval: true, workerData: traces }); Atomics.wait(traces, 0, 0); return traces[0] - 1; };`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := ask(t, s.clone(s.whole()), drawPath); got != "0" {
+		t.Errorf("it took %s", got)
 	}
 }
 

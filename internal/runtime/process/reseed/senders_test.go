@@ -60,3 +60,11 @@ func TestGoProgramThatOnlyConsumesIsNotRefused(t *testing.T) {
 		bug.Errorf("found %v", got)
 	}
 }
+
+func TestSubjectOfAnInboxInMereDataIsNotRefused(t *testing.T) {
+	bug := testenv.KnownBug(t, "J939")
+	page := strings.NewReader(`{"subscriptions_list": ["_INBOX.` + strings.Repeat("a", 22) + `.*"]}`)
+	if err := examineMemory(page, func(string) {}, func(name, _ string) { bug.Errorf("refused for %s", name) }); err != nil {
+		t.Fatal(err)
+	}
+}

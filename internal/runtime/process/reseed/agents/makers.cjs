@@ -3,16 +3,17 @@
 'use strict';
 const Module = require('module');
 const { randomFillSync } = require('crypto');
-const { readFileSync } = require('fs');
+const { existsSync, readFileSync } = require('fs');
 
 let isParent, noted;
+const beforeSnapshot = existsSync('/etc/forktree-warmup'); // no deploy reads the notes of a thread or process that a clone starts
 const notes = new Map(); // a deploy finds them in the snapshot
 const note = (...words) => notes.has(`${words}`) || notes.set(`${words}`, Buffer.from(['forktree', ...words].join('\0')));
 
 // A CommonJS file is changed as it loads. DUE(key) is true once for each key in a clone.
 // A place's pattern must hold every name that its text uses, so that a version that lacks one is left alone.
 const edits = [
-  [/\/uuid\/(dist\/)?v1\.js$/, /(?:var|let) node = options\.node \|\| _nodeId;/,
+  [/\/uuid\/(dist\/)?v1\.js$/, /(?:var|let) node = options\.node(?: \|\| _nodeId;|;(?=[^]*\bnode = _nodeId;))/,
     'if (DUE(module) && Array.isArray(_nodeId)) Object.assign(_nodeId, module.require("crypto").randomBytes(6))[0] |= 1; $&'],
   [/\/hyperid\/hyperid\.js$/, /(?:return generate\s+)?function generate \(\) \{(?=(?:(?!function)[^])*?generate\.uuid = (\w+)\(\);?\s+id = baseId\(generate\.uuid, urlSafe\))/,
     ';DUE(generate); $& if (DUE(generate)) id = baseId(generate.uuid = $1(), urlSafe);'],
@@ -125,7 +126,7 @@ exports.install = (...args) => {
 // This is told of each draw of bytes in the parent. NATS's nuid draws 12 for its prefix, in a method whose name a bundle keeps.
 let prefixLooks = 10000; // each costs a stack trace
 exports.drewBytes = (size, callee) => {
-  if (size === 12 && prefixLooks-- > 0 && callers(callee).some(({ file, name }) => /\bsetPre$/.test(name) && !edited.has(file))) note('keeps', 'nuid');
+  if (beforeSnapshot && size === 12 && prefixLooks-- > 0 && callers(callee).some(({ file, name }) => /\bsetPre$/.test(name) && !edited.has(file))) note('keeps', 'nuid');
   drew = true;
 };
 
@@ -144,7 +145,7 @@ function renewImportedUid(file) {
 // These libraries draw at least four fractions in a row. Version 1 of uid keeps none of them.
 let fractions = 0;
 exports.drewFraction = (callee) => {
-  if (fractions > 20000 || fractions++ % 4) return;
+  if (!beforeSnapshot || fractions > 20000 || fractions++ % 4) return;
   const [{ file = '' } = {}, outer = {}] = callers(callee), [, name] = /\/node_modules\/(uid|hexoid|@lukeed\/uuid)\/dist\//.exec(file) || [];
   if (!name || edited.has(file) || !has(/BUFFER|\.substring\(/, file.replace(/\?.*/, ''))) return;
   if (file.endsWith('/uid/dist/index.mjs') && /\/node_modules\/@nestjs\//.test(outer.file)) renewImportedUid(file);
