@@ -5,6 +5,7 @@
 **Cause.** The checksum is taken at the first scrub, from the database. Such a page is normally still in memory, so this takes bad memory more than a bad disk.
 
 The scrub has other gaps, which no test shows. Until the next one, etcd itself may use a rotten record in a transaction's condition or send it to a follower that is far behind, and a record whose revision has grown passes for a new one.
+A member that is restarted just then, for another voter to read its disk, takes the rot for sound.
 etcd's own bookkeeping has no checksums at all, and a record that vanishes whole passes for a compacted one.
 
 **Tried.** J940's scrub, and then its check of answers, narrowed it to this. Both work from outside etcd. Checksums made as it writes would need a changed etcd or a new format for every record; neither was built.

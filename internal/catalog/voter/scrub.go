@@ -18,9 +18,10 @@ import (
 // no checksums, so a false alarm could cost one restart and no more.
 
 const (
+	// A member rests between scrubs for one interval, and one more for each step of its database's size.
 	scrubInterval = 500 * time.Millisecond
-	// scrubRest is how many times as long as a scrub took the member rests after it.
-	scrubRest = 100
+	scrubStep     = 8 << 20
+	maxScrubRest  = 10 * time.Second
 )
 
 // checksums describes the records that the last scrub found.
@@ -109,11 +110,10 @@ func (m *member) scrub() error {
 // keepScrubbing returns only on failure.
 func (m *member) keepScrubbing() error {
 	for {
-		began := time.Now()
 		if err := m.scrub(); err != nil {
 			return err
 		}
-		// A process that was frozen in a scrub must not rest for hours.
-		time.Sleep(min(max(scrubInterval, scrubRest*time.Since(began)), 10*time.Second))
+		steps := m.server.Backend().SizeInUse() / scrubStep
+		time.Sleep(min(time.Duration(1+steps)*scrubInterval, maxScrubRest))
 	}
 }
