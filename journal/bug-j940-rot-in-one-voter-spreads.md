@@ -12,5 +12,5 @@ A new process has no checksums, so a false alarm here costs one restart.
 
 **Tests.** `TestRotInARunningVoterIsRepairedAndDoesNotSpread`, `TestRottenRecordIsNotServed`.
 
-**Cost.** Each answer's records are encoded once more, and each stored record takes two map entries. Each 8 MiB of database adds half a second between scrubs, up to 10 s. At first the rest followed from how long a scrub took, and on starved cores it grew to seconds.
+**Cost.** Each answer's records are encoded once more, and each stored record takes two map entries. Each 8 MiB of database adds half a second between scrubs, up to 10 s. Writes wait while a scrub reads.
 With another voter down, a rotten one stops etcd until that is back. No format changes. [J960](bug-j960-rot-that-a-scrub-misses.md) is what remains.

@@ -96,7 +96,7 @@ func (m *member) scrub() error {
 		s.db, s.sums = db, checksums{}
 	}
 	each := func(visit func(key, value []byte) error) error {
-		tx := s.db.ConcurrentReadTx()
+		tx := s.db.ReadTx() // a concurrent one may show the last writes from memory, long after they are in the file
 		tx.RLock()
 		defer tx.RUnlock()
 		return tx.UnsafeForEach(schema.Key, visit)
