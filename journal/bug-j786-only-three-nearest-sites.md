@@ -15,3 +15,5 @@ While no listed site answers, the node dials three further ones in each half sec
 
 **Cost.** A lost node's orders, and its site's plan, name up to every node of the fleet; no other message grows. Four messages have a new field. If the node, its planner or the lead is older, all is as before.
 Five sites on one machine took about 3 s from the cut to be ready again. Each three further sites add up to half a second, and buyers may be refused meanwhile.
+
+**Second reading.** A tester's cuts on real nodes showed no regression. The code before passed them too, so they do not confirm the fix.

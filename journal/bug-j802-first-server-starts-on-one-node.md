@@ -15,3 +15,5 @@ With a first Node.js server on four real nodes, in one site and in two, the requ
 **Cost.** Such a minimum is complete up to 5 s later if a site is down or a node is slow to report, and up to 10 s later if a node's copy is slow. Summaries and plans have one more field each, which older nodes ignore.
 
 **Limit.** A node that takes longer, or joins later, gets no instance, and a request that names it fails with its reason. So may one that names more than four nodes, [as before](bug-j700-every-node-named-beside-a-full-minimum.md).
+
+**Second reading.** With a site dead, a tester's first deploy or restart of all nodes ran one instance for up to 5 s, where it had the whole minimum at once.

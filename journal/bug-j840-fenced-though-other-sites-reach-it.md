@@ -16,5 +16,7 @@ The command starts one handshake later, or up to 2 s later if a member is slow. 
 **Limit.** A member that the lead cannot dial is not heard. That is part of [J7](bug-j7-a-node-that-only-buyers-reach.md).
 
 **Second reading.** A tester found two ways for a dead node to stay unfenced on real nodes. Both are fixed, each with a test that failed first.
-Another site's node with the same private gateway address answered for it, so such an address is now left out of the canvass (`TestGatewayAddressThatAnotherNodeHasTooSparesNoDeadNode`).
+A machine with the same private gateway address in another site answered for it, so other sites now try only its peer port (`TestMachineWithItsAddressInAnotherSiteSparesNoDeadNode`).
 And the rights of suspects that were spared seemed to explain all that was missing, so nobody else was probed (`TestSuspectThatOthersReachHidesNoDeadNode`). While such a cut lasts, the lead now probes every holder each 2 s.
+Both shapes of the cut, a frozen lead, mixed versions and killed commands held.
+Run again after the two fixes, the dead node was powered off in both cases.

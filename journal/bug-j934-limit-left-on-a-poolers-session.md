@@ -9,3 +9,5 @@
 **Test.** `TestIdleLimitIsNotLeftOnAPoolersSession`, which fails without the fix.
 
 **Cost.** [J954](bug-j954-frozen-node-behind-a-pooler.md).
+
+**Second reading.** With PgBouncer in transaction mode, a tester saw no harm to other services.

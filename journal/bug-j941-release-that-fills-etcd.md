@@ -9,3 +9,5 @@
 **Test.** `TestCommandThatFillsEtcdSaysWhetherItTookEffect`, which failed before. It imitates etcd's answer.
 
 **Cost.** One more read for each write that a full etcd refuses.
+
+**Second reading.** The tester's case held on two seeds, the first one's among them. The code before held on one too, since the bug shows by chance.

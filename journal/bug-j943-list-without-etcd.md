@@ -7,3 +7,5 @@
 **Fix.** They warn as the other lists do.
 
 **Test.** `TestListAndDescribeWarnThatEtcdDoesNotAnswer`, which failed before.
+
+Another tester ran the fix on real nodes, and did not break it.

@@ -9,3 +9,5 @@
 **Test.** `TestRollbackOfARecordFromTheFirstVersionReturnsToTheCodeBefore`, which failed before.
 
 **Cost.** A function that 0.1 refreshed over 16 times also needs a number. A record of 0.1's that a build between the two releases has rewritten is not mended.
+
+Another tester ran the fix on real nodes, and did not break it.

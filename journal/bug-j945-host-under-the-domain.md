@@ -9,3 +9,5 @@
 **Test.** `TestNameUnderTheDomainBelongsToOneFunction`, which failed before.
 
 **What is left.** By reading, two deploys that overlap can both pass, since this is checked as each begins.
+
+Another tester ran the fix on real nodes, and did not break it.

@@ -9,3 +9,5 @@
 **Test.** `TestCloneDoesNotStartWithoutASecretThatCannotBeOpened`, which failed before.
 
 **Cost.** After a change of token, such a server takes no buyers until its secrets have been set again.
+
+Another tester ran the fix on real nodes, and did not break it.

@@ -9,3 +9,5 @@
 **Test.** `TestFormerValueIsNamedUntilItsLastInstanceHasEnded`, which fails without the fix.
 
 **Cost.** The list then waits for a silent node as `status` does. It leaves out that node's instances; `status` names the node.
+
+Another tester ran the fix on real nodes, and did not break it.

@@ -7,3 +7,5 @@
 **Fix.** If more text follows within a tenth of a second, the command discards it, sets nothing, and says to use a file or a pipe.
 
 **Test.** `TestSecretOfSeveralLinesIsNotCutShortAtThePrompt`, which fails without the fix.
+
+Another tester ran the fix on real nodes, and did not break it.

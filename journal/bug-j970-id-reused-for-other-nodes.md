@@ -7,3 +7,5 @@
 **Fix.** The nodes are compared too, in any order.
 
 **Test.** `TestScaleRequestsIDDoesNotAnswerForOtherNodes`, which fails without the fix.
+
+Another tester ran the fix on real nodes, and did not break it.

@@ -7,3 +7,5 @@
 **Fix.** It is asked over a new one.
 
 **Test.** `TestNodeThatIsBackFromALossOfPowerIsNotRemoved`, which failed before.
+
+The tester's case was run again on real nodes, and held.

@@ -9,3 +9,5 @@
 **Test.** `TestLastScaleRequestIsRecordedAfterAnOutageOfAnyLength`, which fails without the fix.
 
 **What is left.** By reading, nobody records it if the node that took it also restarts before etcd is back. The hold then lasts only while some node that knows of it runs.
+
+The tester's case was run again on real nodes, and held.

@@ -92,7 +92,7 @@ func TestNodeThatIsBackIsHeardThoughEtcdFails(t *testing.T) {
 	}
 }
 
-// One suspect answers on each port. The third is dead, as is one of those that are asked.
+// One suspect answers another site on its peer port, and one its own site on its gateway. The third is dead, as is one of those that are asked.
 func TestAnyMemberThatReachesEitherPortSpeaksForANode(t *testing.T) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	t.Cleanup(gateway.Close)
@@ -100,7 +100,7 @@ func TestAnyMemberThatReachesEitherPortSpeaksForANode(t *testing.T) {
 		catalog.Member{Name: "lead", Site: "oslo"},
 		catalog.Member{Name: "far", Site: "lima"},
 		catalog.Member{Name: "by-peer-port", Site: "rome"},
-		catalog.Member{Name: "by-gateway", Site: "rome", GatewayURL: gateway.URL},
+		catalog.Member{Name: "by-gateway", Site: "lima", GatewayURL: gateway.URL},
 		catalog.Member{Name: "dead", Site: "rome"},
 		catalog.Member{Name: "gone", Site: "lima"})
 	for _, n := range nodes[:3] {
@@ -157,12 +157,12 @@ func TestCommandIsKilledIfItsNodeComesBack(t *testing.T) {
 	}
 }
 
-func TestGatewayAddressThatAnotherNodeHasTooSparesNoDeadNode(t *testing.T) {
+func TestMachineWithItsAddressInAnotherSiteSparesNoDeadNode(t *testing.T) {
 	gateway := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	t.Cleanup(gateway.Close)
 	nodes := catalogtest.Start(t,
 		catalog.Member{Name: "lead", Site: "oslo"},
-		catalog.Member{Name: "twin", Site: "lima", GatewayURL: gateway.URL},
+		catalog.Member{Name: "twin", Site: "lima"},
 		catalog.Member{Name: "dead", Site: "rome", GatewayURL: gateway.URL})
 	nodes[1].Transport.Handle(Protocol, (&Witness{Transport: nodes[1].Transport}).Serve)
 	nodes[2].Transport.Close()

@@ -155,28 +155,28 @@ func (w *watcher) witnessesIn(view *catalog.View, site string, suspects []string
 	return others[:min(len(others), witnesses)]
 }
 
-// canvass has each of the members try both ports of all the accused. For each
-// that answers, it names one of the members that it answered.
+// canvass has each of the members try the peer ports of all the accused, and the gateways of those in its
+// own site. Elsewhere a private address may be another machine's. For each that answers, it names one of
+// the members that it answered.
 func (w *watcher) canvass(ctx context.Context, members, accused []catalog.Member) map[string]string {
-	urls, fleet := gatewayURLs(accused), w.Catalog.View().Members
-	for i, m := range accused {
-		// Sites may use the same private address, and its answer elsewhere is then another node's.
-		if slices.ContainsFunc(fleet, func(other catalog.Member) bool { return other.Name != m.Name && other.GatewayURL == m.GatewayURL }) {
-			urls[i] = ""
-		}
-		urls = append(urls, peerScheme+m.PeerAddr+"/"+m.Name)
-	}
 	var mu sync.Mutex // guards reachedBy
 	reachedBy := map[string]string{}
 	var asking sync.WaitGroup
 	for _, member := range members {
 		asking.Go(func() {
+			var urls, owners []string
+			for _, m := range accused {
+				urls, owners = append(urls, peerScheme+m.PeerAddr+"/"+m.Name), append(owners, m.Name)
+				if m.Site == member.Site {
+					urls, owners = append(urls, m.GatewayURL), append(owners, m.Name)
+				}
+			}
 			replies := w.askWitness(ctx, member, urls)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, reply := range replies {
 				if reply == fencing.Answered {
-					reachedBy[accused[i%len(accused)].Name] = member.Name
+					reachedBy[owners[i]] = member.Name
 				}
 			}
 		})
