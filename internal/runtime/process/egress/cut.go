@@ -52,6 +52,8 @@ func (c call) effect() Effect {
 	switch command, _, _ := strings.Cut(c.subject, " "); {
 	case isSQL && strings.EqualFold(strings.Trim(statement, " ;"), "select"): // its 1 has been left out
 		return Upkeep
+	case isSQL && postgresCall.MatchString(statement+"\x00") && !agentsQuery.MatchString(statement): // set_config too, as snapshots have stored it
+		return Write
 	case isSQL:
 		return EffectOf([]byte("Q\x00\x00\x00\x00" + statement + "\x00"))
 	case httpRead.MatchString(c.subject), redisRead.MatchString(command):

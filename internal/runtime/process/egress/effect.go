@@ -26,6 +26,7 @@ var (
 	postgresCall  = regexp.MustCompile(`(?i)\bselect\s+[\w."]+\s*\([^)*][^)]*\)\s*;?\s*\x00`)
 	postgresRead  = regexp.MustCompile(`(?is)\bselect\s+([^1\s]|1[^;\x00])|\b(table|copy)\s|^B`)
 	agentsQuery   = regexp.MustCompile(`/\* forktree \*/[^\x00]*`) // it asks what the session holds
+	postgresSet   = regexp.MustCompile(`(?i)\b(select\s+(pg_catalog\.)?set_config)\s*\(`)
 	postgresBind  = regexp.MustCompile(`^B\x00`)
 	postgresClaim = regexp.MustCompile(`(?i)\bfor\s+update\b`)
 	redisUpkeep   = regexp.MustCompile(`^(PING|AUTH|SELECT|CLIENT|QUIT|INFO|READONLY|HELLO|COMMAND|CLUSTER|MULTI|EXEC|[PS]?(UN)?SUBSCRIBE)$`)
@@ -68,6 +69,7 @@ func EffectOf(sent []byte) (effect Effect) {
 
 // postgresText returns a client's messages without the agent's queries, and with zeros for their
 // lengths. The last byte of a length may be a letter or a digit, which would join a statement's first word.
+// set_config loses its opening bracket, and so is no call of a function: it changes only the session.
 func postgresText(sent []byte) []byte {
 	const lengthBytes = 4
 	text := bytes.Clone(sent)
@@ -81,7 +83,7 @@ func postgresText(sent []byte) []byte {
 		}
 		rest = rest[min(length, int64(len(rest))):]
 	}
-	return agentsQuery.ReplaceAll(text, nil)
+	return postgresSet.ReplaceAll(agentsQuery.ReplaceAll(text, nil), []byte("$1 "))
 }
 
 var (

@@ -54,3 +54,28 @@ func TestLengthOfAQueryDoesNotHideWhatItDoes(t *testing.T) {
 		}
 	}
 }
+
+// It is a read and no upkeep, so that a job for a time of day that begins with it is still seen.
+func TestSetConfigIsNoWrite(t *testing.T) {
+	const setting = "SELECT set_config('TimeZone', 'UTC', false)"
+	for _, c := range []struct {
+		statements []string
+		effect     Effect
+		name       string
+	}{
+		{[]string{setting}, Read, ""},
+		{[]string{"select pg_catalog.set_config ($1, $2, true);"}, Read, ""},
+		{[]string{setting, "insert into mails values (1)"}, Write, "INSERT INTO MAILS"},
+		{[]string{setting, "select refund(7)"}, Write, "SELECT REFUND("},
+		{[]string{"select shop.set_config('a', 'b')"}, Write, "SELECT SHOP.SET_CONFIG("},
+		{[]string{"select set_config_of('a')"}, Write, "SELECT SET_CONFIG_OF("},
+	} {
+		var sent []byte
+		for _, statement := range c.statements {
+			sent, _ = (&pgproto3.Query{String: statement}).Encode(sent)
+		}
+		if effect, name := EffectOf(sent), Statement(sent); effect != c.effect || name != c.name {
+			t.Errorf("%q: got %d and %q, want %d and %q", c.statements, effect, name, c.effect, c.name)
+		}
+	}
+}
