@@ -47,3 +47,6 @@ A job that the parent has run itself still passes for part of start-up.
 - comparing a near write that never comes again: a clean-up at the top of each hour whose loop dies of its failed write.
 
 Nothing was built for a near job that retries or has a rounded sleep, or one that the parent has run. By argument those make the calls of a heartbeat, of a first delay and of start-up.
+
+**Second reading,** of the wait. A tester found that servers which write soon after they start still deploy. The wait holds the node's only deploy slot, so other deploys on that node wait too:
+one with a write 160 s after its start waited 151 s, while others showed "waiting for another deploy".

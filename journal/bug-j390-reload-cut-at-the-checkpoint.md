@@ -39,3 +39,14 @@ That costs a server that is always calling numbered paths in turn, since each ma
 
 **Given up** on the rest. For the cut login an attempt was built and run: refusing each read that the trial clone does not make again stopped the test's server, and also one whose cut login was a heartbeat's and that keeps no data.
 For a cut call with a new query there is only an argument: a poll's next cursor and another loop's call are both the same path with another query. Nothing was built for calls that cannot be read.
+
+**Second reading,** of a reload's own URL. A tester measured harmless pollers on a local cluster, with a deadline of 5 s:
+
+| The server asks for | Before | Now |
+|---|---|---|
+| 40 pages in turn | scaled to 3 in 0.7 s | 12.9 s, and the first requests got 429 |
+| one of 40 ids at random, in 3 workers | first answer in 0.6 s | scaled to 3 in 2.7 and 13.0 s, and the first requests got 429 |
+| a URL with the date, after that has changed | 0.9 s | 2.9 s for every clone, with no warning |
+| a fresh cursor each time | 0.9 s | 0.9 s |
+
+The fix is kept at that cost, which `stale_hosts` lifts. Leaving out a path that has more than a few queries was considered and not built: a reload beside a loop through that path's pages would have old data again.

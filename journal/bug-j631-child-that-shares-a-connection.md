@@ -31,3 +31,5 @@ The cost: a parent that speaks on it after the fork, and never again, is refused
 **Given up** on the rest, since two programs look the same. The case "only in a clone" is one source. If no request ever calls `delegate`, it is the idle child of J453 and must deploy. If one does, it fails.
 Nothing differs until that request comes, after the deploy. The same holds for a parent. That is an argument, and the case only shows the failure.
 A speaker is also missed if it is not found waiting within 50 ms, as a parent in `epoll` never is, and once the 2 s are spent. Nothing was built for those.
+
+**After the second fix** a tester ran gunicorn with `--preload`, gevent, asyncio children and `multiprocessing` on a local cluster, and found no regression.

@@ -12,3 +12,5 @@ Writes at the top of each hour, every six hours, at fixed hours, a day or a week
 
 **Cost.** A nightly write that may safely be repeated needs `repeating_jobs`, as it does with no heartbeat. A server with several such writes pays up to three more trial clones, and with a daily one some 25 s and a second start.
 What is still hidden is part of J142.
+
+**Second reading.** A tester ran servers with several timers on one database, with psycopg2 and node-postgres, and they deploy. On busy cores such deploys took 46 to 49 s in place of 15 to 20 s.
