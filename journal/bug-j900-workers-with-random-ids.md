@@ -12,3 +12,12 @@
 No fix of the checks was built: one that ignores ids would also hide a real job that reads such a path first.
 
 **Tests.** `TestBusyWorkersWithIDsInTheirPathsNeedNoExcuse` is J570's former test, now an expected failure. `TestBusyWorkersWithIDsInTheirPathsDeploy` has the same program with `repeating_jobs`. It passed 30 runs, and failed one of two with J570's patterns for paths taken out.
+
+**Second reading.** A tester judged that change less strict than the old test, which was right: it failed 4 of 8 runs under load on the code from before that day's fixes.
+`repeating_jobs` skips all three checks, and the expected failure passed either way, so even a refusal of every deploy would have passed CI.
+
+The expected failure now deploys the unchanged program with no excuse up to 24 times, and fails unless one deploy passes. Under load it passed 30 of 30 runs, in which 18 of 48 deploys were refused.
+Even if chance refused 7 in 10, the test would fail in under 1 of 5,000 runs. It does not notice a rise in refusals short of that. Each refusal adds about 30 s.
+
+The tester proposed to ignore a read if the second start sent one of the same pattern, and its id is in no answer. That was not built. By reading, if start-up asks for `/orders/1234567`,
+it hides a request's queued job for `/orders/<new id>` and a nightly one for `/orders/20270106`, and an id in a compressed answer cannot be found. A job that every clone runs again is worse than a refusal that names its remedy.

@@ -137,15 +137,21 @@ func TestBusyWorkersWithIDsInTheirPathsDeploy(t *testing.T) {
 	}
 }
 
-// It shows by chance, as the checkpoint finds the workers.
+// It shows by chance, as the checkpoint finds the workers. Only that is excused: one deploy must pass.
 func TestBusyWorkersWithIDsInTheirPathsNeedNoExcuse(t *testing.T) {
 	t.Parallel()
 	bug := testenv.KnownBug(t, "J900")
-	if err := deployBusyWorkers(t); strings.Contains(fmt.Sprint(err), "repeating_jobs: [") {
+	const tries = 24 // if chance refuses 7 in 10, it refuses all in under 1 of 5,000 runs
+	for range tries {
+		err := deployBusyWorkers(t)
+		if err == nil {
+			return
+		} else if !strings.Contains(err.Error(), "repeating_jobs: [") {
+			t.Fatal(err)
+		}
 		bug.Errorf("the deploy was refused: %v", err)
-	} else if err != nil {
-		t.Fatal(err)
 	}
+	t.Errorf("all %d deploys were refused, which is no chance", tries)
 }
 
 func TestLongPollThatHasLoadedNothingHoldsNoCloneUp(t *testing.T) {
