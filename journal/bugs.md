@@ -318,9 +318,8 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)
 - [J821](bug-j821-queued-calls-not-counted.md): calls that wait for MaxConnsPerHost were not counted when they were cut off
 - [J830](bug-j830-loopback-under-both-names.md): a server that might call loopback under both its names failed its deploy
-- [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it (open)
-- [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it
+- [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
 - [J862](bug-j862-postgres-with-direct-tls.md): PostgreSQL with direct TLS was not known for PostgreSQL
 - [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports (open)
 - [J941](bug-j941-release-that-fills-etcd.md): a release that filled etcd failed, and was published
