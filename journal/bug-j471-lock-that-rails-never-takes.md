@@ -1,4 +1,4 @@
-# J471: every Rails server under TLS was refused for a lock that it never takes (open in part)
+# J471: every Rails server under TLS was refused for a lock that it never takes
 
 **Showed.** Rails under Puma and Unicorn, and Sinatra with Active Record, were refused for "a statement that takes an advisory lock".
 

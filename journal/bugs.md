@@ -243,7 +243,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J455](bug-j455-shedding-without-advice.md): a server that sheds load was refused with no advice, or not warned of
 - [J456](bug-j456-pythons-default-pools.md): SQLAlchemy's default pool and Django's lasting connections failed the deploy
 - [J470](bug-j470-pools-chores-under-tls.md): a pool's chores under TLS were refused as a job and as a reload
-- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes (open in part)
+- [J471](bug-j471-lock-that-rails-never-takes.md): every Rails server under TLS was refused for a lock that it never takes
 - [J472](bug-j472-rubys-redis-client.md): Ruby's Redis client was refused, though it replaces a dead connection
 - [J473](bug-j473-no-advice-for-a-dead-connection.md): a sample that failed on a dead connection got no advice
 - [J474](bug-j474-handshakes-taken-for-ids.md): handshakes of TLS were warned of as repeating ids
@@ -358,3 +358,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J965](bug-j965-scale-with-no-agreed-time.md): without an agreed time, an earlier `scale` can undo a later one (open)
 - [J972](bug-j972-rebooted-node-removed.md): `node remove` took a node that had just come back for dead
 - [J973](bug-j973-hold-from-a-long-outage.md): a hold from a long outage of etcd was never recorded
+- [J976](bug-j976-scale-out-outlived-its-function.md): a deleted function's scale-out came back at its next deploy

@@ -58,7 +58,11 @@ func (m *reporter) hearOrders(now time.Duration, from sender, orders *plan.Order
 		if orders.HoldStamp != m.holds.stamp {
 			order.Keep = nil // the planner may be working to an older hold
 		}
-		if m.decisions.Hear(m.view(now), order) {
+		view := m.view(now)
+		if view.Function(order.Function) == nil {
+			order.ScaleOut = nil // it ended with its function, and the next of that name must not report it
+		}
+		if m.decisions.Hear(view, order) {
 			m.stir(now)
 		}
 		m.out.Orders = append(m.out.Orders, order)

@@ -39,3 +39,18 @@ func TestAutomaticScaleOutDoesNotEndOnReportsOlderThanItself(t *testing.T) {
 		t.Error("it did not end on a report that was written after it began")
 	}
 }
+
+func TestOrderThatComesAfterADeleteLeavesNoScaleOutForTheNextFunction(t *testing.T) {
+	w := toyFleetOf(t, "2", "a1", toyRoom)
+	w.run(2 * time.Second)
+	member := w.node("a1")
+	late := member.member.decisions.LastOrders()[0]
+	late.ScaleOut = &plan.ScaleOut{ID: "from before", Wanted: 1}
+	member.SetFunctions(nil)
+	member.Forget(w.now, late.Function)
+
+	member.Receive(w.now, "a0", &plan.Message{Orders: &plan.Orders{Functions: []plan.Order{late}}})
+	if kept := member.member.decisions.LastOrders(); len(kept) != 1 || kept[0].ScaleOut != nil {
+		t.Errorf("it keeps %+v", kept)
+	}
+}
