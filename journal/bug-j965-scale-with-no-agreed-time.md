@@ -7,6 +7,8 @@
 - if a node in that state has ever scaled or deleted the function through etcd, since its orders only count from then on;
 - during an upgrade.
 
+A tester saw the second of these, and one the other way round. Beside nodes of a build that has format 2 but not that fix, a request without etcd passes all that those give through etcd until the cut heals. Both are new with the fix.
+
 **Why it stays.** Two nodes that cannot talk have only clocks to order requests by. If a node's own clock decided, one that is ahead would let a late copy pass later requests, as [it once did](commands.md#scale-requests). Keeping both requests and holding the larger total would avoid the loss. That changes the planners' messages, and was not built.
 
 **Test.** `TestOrderOfANodeWithNoAgreedTimePassesAnEarlierOne`, an expected failure.

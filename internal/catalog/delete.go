@@ -32,7 +32,7 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 	if err := checkSegment("a function's name", name); err != nil {
 		return err
 	}
-	key, id := functionKey(name), newID()
+	key := functionKey(name)
 	deletion := releaseChange(name, []string{key}, func(r *reading) ([]clientv3.Op, error) {
 		f, err := r.function(name)
 		if f.Deleted {
@@ -50,20 +50,24 @@ func (c *Catalog) Delete(ctx context.Context, cmd Command, name string) error {
 				remains.Previous = append(remains.Previous, Publication{Snapshot: patch.ID()})
 			}
 		}
-		writes := []clientv3.Op{putFunction(key, remains)}
-		// A request for no instances outranks the function's holds, even those still
-		// on their way, so that none of them applies to a later function of this name.
-		if last := c.lastOrder(r, name); last > 0 {
-			now, order := time.Now(), orderWithEtcd(last, c.agreedTime())
-			writes = append(writes, put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
-				ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
-			}))
-		}
-		return writes, nil
+		return append(c.endHolds(r, name), putFunction(key, remains)), nil
 	})
 	deletion.subjects = append(deletion.subjects, deletionSubject(name))
 	deletion.yieldsTo = []string{functionSubjects(name), holdKey(name)}
 	return c.apply(ctx, cmd, deletion)
+}
+
+// endHolds writes a request for no instances. That outranks the function's holds, even those
+// still on their way, so that none of them applies to a later function of this name.
+func (c *Catalog) endHolds(r *reading, name string) []clientv3.Op {
+	last := c.lastOrder(r, name)
+	if last == 0 {
+		return nil
+	}
+	id, now, order := newID(), time.Now(), orderWithEtcd(last, c.agreedTime())
+	return []clientv3.Op{put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
+		ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
+	})}
 }
 
 // revive prepares a deleted function's record for a publish. It keeps only the counts.

@@ -139,7 +139,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 	for _, node := range stored {
 		fences = append(fences, fenceKey(node))
 	}
-	reads := append([]string{key}, fences...)
+	reads := append([]string{key, holdKey(spec.Name)}, fences...)
 	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 {
 		reads = append(reads, lastCommandKey)
 	}
@@ -158,7 +158,9 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if err := errors.Join(c.View().CheckFormats(), c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
 			return nil, err
 		}
+		var writes []clientv3.Op
 		if old.Deleted {
+			writes = c.endHolds(r, spec.Name) // a node that is cut off may have taken one since the deletion
 			if old, err = old.revive(spec.Quota); err != nil {
 				return nil, err
 			}
@@ -174,7 +176,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 			revision.Code = old.Code
 		}
 		next = successor(old, revision, rollout.Percent)
-		writes := []clientv3.Op{putFunction(key, next)}
+		writes = append(writes, putFunction(key, next))
 		if missing := next.Minted - old.Minted; missing > 0 {
 			writes = append(writes, put(parcelKey(c.self.Name, spec.Name, newID()), missing))
 		}

@@ -1,6 +1,9 @@
 package catalog
 
 import (
+	"maps"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,5 +39,21 @@ func TestOrderOfANodeWithNoAgreedTimePassesAnEarlierOne(t *testing.T) {
 	bug := testenv.KnownBug(t, "J965")
 	if early, late := orderWithEtcd(0, orderedAt), orderWithoutEtcd(0, time.Time{}, orderedAt.Add(time.Minute)); early >= late {
 		bug.Errorf("%d passed %d", early, late)
+	}
+}
+
+func TestHoldThatACutOffNodeTookForADeletedFunctionIsNotTheNextOnes(t *testing.T) {
+	t.Parallel()
+	a, ctx := newCluster(t, 1, 0).start().join("a"), patient(t)
+	var elapsed atomic.Int64
+	now := func() time.Time { return orderedAt.Add(time.Duration(elapsed.Add(int64(5 * time.Second)))) }
+	a.clock = now
+	a.publish(t, 1)
+	known := a.OrderHold(ctx, "f", func() int64 { return 0 })
+	must(t, a.Delete(ctx, Command{}, "f"))
+	cutOff := orderWithoutEtcd(known, now(), time.Time{})
+	a.publish(t, 1)
+	if !slices.ContainsFunc(slices.Collect(maps.Values(a.View().ScaleOuts)), func(s ScaleOut) bool { return s.Order > cutOff && s.Instances == 0 }) {
+		t.Errorf("nothing outranks %d among %v", cutOff, a.View().ScaleOuts)
 	}
 }
