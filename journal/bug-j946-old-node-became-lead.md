@@ -6,6 +6,6 @@
 
 **Fix.** A member whose format is below what some function's record needs comes last as planner and as lead, like one that drains. Until there is such a record all versions rank alike. The old node may still plan for itself, so of two planners with as many nodes the lead now takes the one that ranks first.
 
-**Limit.** If most of a site's nodes are old, one of them can still speak for that site, which then gets no instances of the function.
+**Limit.** If most of a site's nodes are old, one of them can still speak for that site, which then gets no instances of the function ([J975](bug-j975-site-of-mostly-old-nodes.md)).
 
 **Test.** `TestMemberThatCannotReadAFunctionIsLastToPlan`, which fails without the rule. The tester's case was run again by hand with the old binaries.

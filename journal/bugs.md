@@ -359,3 +359,5 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J972](bug-j972-rebooted-node-removed.md): `node remove` took a node that had just come back for dead
 - [J973](bug-j973-hold-from-a-long-outage.md): a hold from a long outage of etcd was never recorded
 - [J976](bug-j976-scale-out-outlived-its-function.md): a deleted function's scale-out came back at its next deploy
+- [J974](bug-j974-rights-in-a-split-site-unused.md): a right that a lead reclaimed in a split site stayed unused
+- [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read (open)

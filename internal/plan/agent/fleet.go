@@ -102,6 +102,7 @@ func (l *lead) step(now time.Duration) bool {
 			message.Functions = plans[at]
 		} else {
 			message.Functions = adviceOnly(plans[at])
+			l.floorSplitPart(now, p, message.Functions)
 		}
 		l.listFurther(p, message.Functions)
 		l.send(now, p.node, &plan.Message{Plan: message}, p.via...)
@@ -129,6 +130,23 @@ func (l *lead) offerSplitParts(now time.Duration, plans [][]plan.SitePlan) {
 				p.Spill = append(p.Spill, route.Site{Nodes: summary.Serving, Weight: route.Standby, RoundTrip: roundTrip})
 				p.Outlook.Unservable = false
 			}
+		}
+	}
+}
+
+// floorSplitPart has the nodes that follow a site's second planner spend their own rights on what the counted
+// nodes' rights cannot cover of a floor. No plan moves those rights, and a lead among them adds all that it reclaims.
+func (l *lead) floorSplitPart(now time.Duration, part *plannerState, advice []plan.SitePlan) {
+	if part.Report.Behind || !part.onTime(now) {
+		return
+	}
+	view := l.view(now)
+	for _, summary := range part.Report.Functions {
+		at := slices.IndexFunc(advice, func(p plan.SitePlan) bool { return p.Function == summary.Function })
+		if hold := view.Hold(summary.Function); at >= 0 && len(hold.Nodes) == 0 {
+			outlook := &advice[at].Outlook
+			uncovered := view.Function(summary.Function).Floor(hold) - outlook.FleetHeld
+			outlook.Floor = max(0, min(uncovered, summary.Rights, summary.Spendable))
 		}
 	}
 }

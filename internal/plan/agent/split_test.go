@@ -45,9 +45,8 @@ func TestRightsThatALeadReclaimsInASplitSiteAreUsed(t *testing.T) {
 	if w.run(5 * time.Second); w.ready() != quota {
 		t.Fatalf("after the cut has healed:\n%s", w.show())
 	}
-	bug := testenv.KnownBug(t, "J974")
 	if during != quota {
-		bug.Errorf("%d of %d instances during the cut:\n%s", during, quota, shown)
+		t.Errorf("%d of %d instances during the cut:\n%s", during, quota, shown)
 	}
 }
 
