@@ -14,3 +14,5 @@ A new process has no checksums, so a false alarm here costs one restart.
 
 **Cost.** Each answer's records are encoded once more, and each stored record takes two map entries. Each 8 MiB of database adds half a second between scrubs, up to 10 s. Writes wait while a scrub reads.
 With another voter down, a rotten one stops etcd until that is back. No format changes. [J960](bug-j960-rot-that-a-scrub-misses.md) is what remains.
+
+**Second reading.** A tester saw no false alarm and no lost write under heavy writes, compaction, defragmenting, freezes and kills, or with a lone voter or a full database. A restore and an upgrade held, and commands were no slower.

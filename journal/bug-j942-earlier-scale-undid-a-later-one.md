@@ -14,3 +14,4 @@ A node's own clock never raises them. If no time has been agreed since a node st
 
 **Second reading.** A tester found three cases that the fix had made worse. A hold that a cut-off node took for a deleted function applied to the next one of that name. A deploy of such a name now ends all holds, as the deletion does
 (`TestHoldThatACutOffNodeTookForADeletedFunctionIsNotTheNextOnes`, which failed first). The other two are in J965. The fix stays, since they need an upgrade or a restart as well as a cut.
+The tester's case was run again on real nodes, and held.

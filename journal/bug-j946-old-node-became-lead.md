@@ -9,3 +9,5 @@
 **Limit.** If most of a site's nodes are old, one of them can still speak for that site, which then gets no instances of the function ([J975](bug-j975-site-of-mostly-old-nodes.md)).
 
 **Test.** `TestMemberThatCannotReadAFunctionIsLastToPlan`, which fails without the rule. The tester's case was run again by hand with the old binaries.
+
+**Second reading.** A tester found that the fix causes [J977](bug-j977-old-node-leads-itself.md).

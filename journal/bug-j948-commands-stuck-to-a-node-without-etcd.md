@@ -9,3 +9,5 @@
 **Cost.** With etcd down and several nodes listed, those reads take a second longer. A change fails as soon as before.
 
 **Test.** `TestCommandsPassOverANodeThatAloneLacksEtcd`, which failed before.
+
+**Second reading.** With a first node that lacked etcd, a tester's `deploy`, `snapshot` and `rollback` each took effect once.

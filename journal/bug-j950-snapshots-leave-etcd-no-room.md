@@ -10,3 +10,5 @@ A ballast file was not built: once it is given up, the next copy can take its ro
 **Test.** `TestEtcdStartsOnDisksThatSnapshotsHaveFilled`.
 
 **Cost.** A voter stores that much less. If other programs fill its disk, an operator must still free some of what they wrote.
+
+**Second reading.** A tester's etcd came back from the same case. Refreshes still fail until the garbage goes, after ten minutes.

@@ -7,3 +7,5 @@
 **Fix.** A member keeps no scale-out for a function that it does not have.
 
 **Test.** `TestOrderThatComesAfterADeleteLeavesNoScaleOutForTheNextFunction`, which failed before.
+
+The tester's case was run again on real nodes, and held.

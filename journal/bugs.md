@@ -361,3 +361,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J976](bug-j976-scale-out-outlived-its-function.md): a deleted function's scale-out came back at its next deploy
 - [J974](bug-j974-rights-in-a-split-site-unused.md): a right that a lead reclaimed in a split site stayed unused
 - [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read (open)
+- [J977](bug-j977-old-node-leads-itself.md): an old node that comes back can stay a second lead (open)

@@ -78,3 +78,28 @@ func TestUpgradedNodeAmongOldOnesRunsAFunctionThatTheyCannotRead(t *testing.T) {
 		bug.Errorf("beside two old nodes:\n%s", w.show())
 	}
 }
+
+func TestOldNodeAloneInItsSiteFollowsTheUpgradedLead(t *testing.T) {
+	w := toyFleetOf(t, "1 1 1", "a0 b0 c0", 3)
+	leads := func() (names []string) {
+		w.run(20 * time.Second)
+		for _, n := range w.nodes {
+			if n.Leads() {
+				names = append(names, n.self)
+			}
+		}
+		return names
+	}
+	old := leads()
+	if len(old) != 1 {
+		t.Fatalf("while all rank alike, the leads are %v", old)
+	}
+	for _, n := range w.nodes {
+		if n.self != old[0] {
+			n.SetFleet(plan.NewFleet(map[string]string{"a0": "a", "b0": "b", "c0": "c"}, old...))
+		}
+	}
+	if bug, now := testenv.KnownBug(t, "J977"), leads(); len(now) != 1 {
+		bug.Errorf("the leads are %v", now)
+	}
+}
