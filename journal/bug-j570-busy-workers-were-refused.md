@@ -7,7 +7,7 @@ And a new connection refused a server that had none at rest, whatever it was for
 
 **Fix.** A path with an id that the parent has never asked for counts as its pattern; a reload asks for what it has had before. The last try first watches the server for up to 5 s, and allows a new connection if it has just made a usual call.
 
-**Test.** `TestBusyWorkersWithIDsInTheirPathsDeploy`, which failed before. Workers with numbers, with UUIDs and with one path were run, and deploy.
+**Test.** `TestBusyWorkersWithIDsInTheirPathsDeploy`, which failed before. It now lists the host under `repeating_jobs`, since such a server is still refused by chance ([J900](bug-j900-workers-with-random-ids.md)). Workers with numbers, with UUIDs and with one path were run, and deploy.
 
 **Cost.** Up to 5 s for a deploy that comes to its fourth try. Such a server's rare reload can now be cut as it connects, like that of one which never rests ([J390](bug-j390-reload-cut-at-the-checkpoint.md)).
 

@@ -5,13 +5,13 @@ In its last 2 s it had sold 447 times, and had exchanged requests with four othe
 
 **Cause,** by reading. `Fencer.choose` hears only the lead's probes, and those of witnesses in the node's own site. Unlike in [J7](bug-j7-a-node-that-only-buyers-reach.md), another node could have told it from a dead one.
 
-**Fix.** In the second before the command, the lead asks every other member to try both of the node's ports. Any answer spares it and starts its silence again.
+**Fix.** In the second before the command, the lead asks every other member to try the node's peer port, and those of its site its gateway too. Any answer spares it and starts its silence again.
 Later rounds ask only the member that it answered. The nodes that one round would power off share one such canvass. A lead that was held up for a second meanwhile runs no command, and tries again after 5 s.
 
 **Test.** `TestNodeThatIsCutOnlyFromTheLeadsSiteAndItsOwnIsSpared` failed without the fix. `TestAnyMemberThatReachesEitherPortSpeaksForANode` covers each port alone, and `plan/fencing/testdata/spared.txt` the rule.
 
-**Cost.** One connection from the lead to each member for each round that leads to a command, and two probes from each member for each node, of which there are at most 64. It was not run on 800 nodes.
-The command starts one handshake later, or up to 2 s later if a member is slow. The witnesses' protocol has a new kind of URL, for a peer port. An older witness calls that unanswered, and still tries the gateway.
+**Cost.** One connection from the lead to each member for each round that leads to a command, and one or two probes from each member for each node, of which there are at most 64. It was not run on 800 nodes.
+The command starts one handshake later, or up to 2 s later if a member is slow. The witnesses' protocol has a new kind of URL, for a peer port. An older witness calls that unanswered, and in the node's own site still tries the gateway.
 
 **Limit.** A member that the lead cannot dial is not heard. That is part of [J7](bug-j7-a-node-that-only-buyers-reach.md).
 

@@ -12,3 +12,5 @@ A host that answered first still had its reading end with a reset, and `TestBody
 Binding a port again once the host has closed would keep the function going, but only after a search of all ports for each call, and servers on that node would still find none.
 
 **Test.** `TestTransportForEachLargePostLeavesTheNodeItsPorts`, an expected failure, in a network of 64 ports.
+
+It was first noted on J750's page, after that bug's fix had been tested.

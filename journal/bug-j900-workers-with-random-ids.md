@@ -13,7 +13,7 @@ No fix of the checks was built: one that ignores ids would also hide a real job 
 
 **Tests.** `TestBusyWorkersWithIDsInTheirPathsNeedNoExcuse` is J570's former test, now an expected failure. `TestBusyWorkersWithIDsInTheirPathsDeploy` has the same program with `repeating_jobs`. It passed 30 runs, and failed one of two with J570's patterns for paths taken out.
 
-**Second reading.** A tester judged that change less strict than the old test, which was right: it failed 4 of 8 runs under load on the code from before that day's fixes.
+**Second reading.** A tester judged that change less strict than the old test, and a reviewer found that it still is. The old test was right, and the bug is not new: it failed 4 of 8 runs under load at 3c3b19f.
 `repeating_jobs` skips all three checks, and the expected failure passed either way, so even a refusal of every deploy would have passed CI.
 
 The expected failure now deploys the unchanged program with no excuse up to 24 times, and fails unless one deploy passes. Under load it passed 30 of 30 runs, in which 18 of 48 deploys were refused.

@@ -1,6 +1,6 @@
 # J915: a frequent write to a database hid a daily one
 
-**Seen.** A server that wrote a heartbeat to Redis or PostgreSQL, and slept until midnight for another write there, deployed. Every clone that starts after that time runs the job. It was found while trying fixes for [J142](bug-j142-daily-job-of-a-server.md).
+**Seen.** A server that wrote a heartbeat to Redis or PostgreSQL, and slept until midnight for another write there, deployed. Every clone that starts after that time runs the job. A developer found it while trying fixes for [J142](bug-j142-daily-job-of-a-server.md).
 
 **Cause.** HTTP calls are told apart by their paths, but all writes to one database were of one kind. So the heartbeat showed that the kind is frequent.
 

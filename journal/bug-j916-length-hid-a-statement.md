@@ -1,6 +1,6 @@
 # J916: a query's length could hide what it does
 
-**Seen.** A server whose midnight job sent PostgreSQL an `INSERT` of 65 characters deployed. It was found while testing [J915](bug-j915-daily-write-beside-a-frequent-one.md)'s fix with psycopg2.
+**Seen.** A server whose midnight job sent PostgreSQL an `INSERT` of 65 characters deployed. A developer found it while testing [J915](bug-j915-daily-write-beside-a-frequent-one.md)'s fix with psycopg2.
 
 **Cause.** A deploy looked for a statement's first word in the bytes as they were sent. In a simple query the message's length comes just before that word, and for 63 of 256 lengths its last byte is a letter, a digit or `_`.
 Such a read or write passed for a check of the connection, in the rules about jobs and about what a hook loads.

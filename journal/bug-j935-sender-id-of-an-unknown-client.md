@@ -1,6 +1,6 @@
 # J935: clones share the producer id or session of an unknown client (open)
 
-**Showed.** It is what the fixes of [J931](bug-j931-shared-kafka-producer-id.md) and [J932](bug-j932-shared-mongodb-session.md) leave. They renew or refuse by what each known client keeps in memory.
+**Showed.** It is what the fixes of [J931](bug-j931-shared-kafka-producer-id.md) and [J932](bug-j932-shared-mongodb-session.md) leave. They renew or refuse by what each known client keeps in memory. The author of that work found it.
 
 **Open.** Any other client, such as an idempotent kafka-python or aiokafka, keeps a number or 16 bytes that look like any other. Under TLS the node cannot see it ask for them or send them.
 Nothing was built for those clients, since none was at hand to run. Reading plain connections for these requests was not tried. A driver that leaves a session's id in a buffer is refused by chance.

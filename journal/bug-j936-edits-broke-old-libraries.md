@@ -13,3 +13,5 @@ Where NestJS drew from it, a clone's first connection makes uid draw again. uuid
 **Tests.** `TestUnknownVersionOfALibraryStillWorksInAClone`, `TestWorkerOfACloneTakesNoStackTracesForItsDraws`, `TestUIDThatNestJSImportsIsRenewed`, `TestStateThatALibraryMadeOfRandomBytesIsRenewed`.
 
 **Cost.** A NestJS server whose own code makes uid draw in the parent is still refused. What its clone takes from uid before its first connection is [J956](bug-j956-ids-drawn-ahead-in-a-bundle.md).
+
+A third tester found no regression with Express, Fastify, Hapi, Koa, NestJS, Next.js and Sinatra, or with kafkajs and mongodb under dd-trace, Sentry and OpenTelemetry.

@@ -11,3 +11,5 @@ All three servers are now refused. An unbundled kafkajs and mongoose still store
 
 **Cost.** A program that has librdkafka linked into it always names the setting, so a plain producer needs an excuse too ([J939](bug-j939-harmless-kafka-clients-are-refused.md)). C, C++ and Rust were not run.
 [J935](bug-j935-sender-id-of-an-unknown-client.md) is what is left.
+
+A third tester found no regression with Express, Fastify, Hapi, Koa, NestJS, Next.js and Sinatra, or with kafkajs and mongodb under dd-trace, Sentry and OpenTelemetry.

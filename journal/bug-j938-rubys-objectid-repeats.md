@@ -9,3 +9,5 @@
 **Test.** `TestEachCloneHasItsOwnSessionAndProducerID`.
 
 **Cost.** A copy of twelve bytes for each id.
+
+A third tester found no regression with Express, Fastify, Hapi, Koa, NestJS, Next.js and Sinatra, or with kafkajs and mongodb under dd-trace, Sentry and OpenTelemetry.

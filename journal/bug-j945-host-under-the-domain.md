@@ -8,6 +8,6 @@
 
 **Test.** `TestNameUnderTheDomainBelongsToOneFunction`, which failed before.
 
-**What is left.** By reading, two deploys that overlap can both pass, since this is checked as each begins.
+A reviewer read that two deploys which overlap could both pass. The catalog's transaction now checks too, and that test has the case.
 
 Another tester ran the fix on real nodes, and did not break it.

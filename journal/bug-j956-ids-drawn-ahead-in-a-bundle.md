@@ -1,6 +1,6 @@
 # J956: clones repeat what an unknown or bundled library drew ahead (open)
 
-**Showed.** It is what the fixes of [J933](bug-j933-nats-reply-to-another-buyer.md) and [J955](bug-j955-uuid-v1-and-others-repeat.md) leave.
+**Showed.** It is what the fixes of [J933](bug-j933-nats-reply-to-another-buyer.md) and [J955](bug-j955-uuid-v1-and-others-repeat.md) leave. The author of that work found it.
 
 **Open.** A string or an array that was made of `Math.random` looks like any other. The fixes know a library by its file, or by a built-in method that hands it its state. A bundled uid, hexoid or hyperid has neither.
 Changing a bundle's source as it loads was not tried. uid as an ES module is missed if the parent had drawn 20,000 fractions before it.

@@ -1,6 +1,6 @@
 # J960: a voter misses rot in a record that it has only just written (open)
 
-**How it shows.** A bit is flipped in a running voter's database within half a second of the record's write, or up to 10 s in a large one. The record is served and copied as in [J940](bug-j940-rot-in-one-voter-spreads.md). It was found while fixing that.
+**How it shows.** A bit is flipped in a running voter's database within half a second of the record's write, or up to 10 s in a large one. The record is served and copied as in [J940](bug-j940-rot-in-one-voter-spreads.md). The author of that fix found it.
 
 **Cause.** The checksum is taken at the first scrub, from the database. Such a page is normally still in memory, so this takes bad memory more than a bad disk.
 

@@ -8,6 +8,6 @@
 
 **Test.** `TestLastScaleRequestIsRecordedAfterAnOutageOfAnyLength`, which fails without the fix.
 
-**What is left.** By reading, nobody records it if the node that took it also restarts before etcd is back. The hold then lasts only while some node that knows of it runs.
+**What is left.** [J978](bug-j978-hold-whose-node-restarts.md).
 
 The tester's case was run again on real nodes, and held.

@@ -9,3 +9,5 @@
 **What stays.** Rights still do not leave that part until the cut heals, so those beyond its room wait, and a hold that names nodes gets nothing from it. `scale` does not count its instances. Giving its idle rights away was not built: it could not get them back for its own buyers.
 
 **Test.** `TestRightsThatALeadReclaimsInASplitSiteAreUsed`, which fails without the fix. The tester's case was run again.
+
+**Second reading.** On real nodes a tester lowered the hold and the quota, deleted the function and split a site three ways, and found no regression. As before, that part keeps its surplus until the cut heals if a hold is lowered, but not to zero. The quota held.

@@ -41,9 +41,9 @@ No stall or wrong count showed behind either loss. In every run the quota of 96 
 The machine is short of processor time: over a whole run, calm seconds included, its cores were 74 to 89% busy. In a profile of the Java ramp, taken beside other work, the clones' compilers
 had a quarter of all cycles, more than the nodes and the load generator together. So each clone compiles anew what its parent had compiled, or had never needed.
 
-## The last code
+## All three runtimes
 
-`onsale-16 --standby on`, 1cf09d3 against 3b68b2f, in the same way. Only documents, comments and tests have changed since. All eighteen runs were valid, and broke no promise.
+`onsale-16 --standby on`, 1cf09d3 against 3b68b2f, in the same way. All eighteen runs were valid, and broke no promise.
 
 | Lost | 1cf09d3 | 3b68b2f |
 |---|---|---|
@@ -51,7 +51,14 @@ had a quarter of all cycles, more than the nodes and the load generator together
 | Node.js | 26% (25 to 32) | 31% (30 to 48) |
 | Java | 42% (34 to 48) | 54% (51 to 71) |
 
-`burst-16` was not run again.
+## The last code
+
+1cf09d3 against 1d50ffc, in the same way, with the Go checkout. All twelve runs were valid, and broke no promise. Node.js and Java were not run again.
+
+| Lost | 1cf09d3 | 1d50ffc |
+|---|---|---|
+| `onsale-16 --standby on` | 0 in all three | 0 in all three |
+| `burst-16` | 12.3% (11.8 to 12.8) | 12.1% (12.0 to 14.4) |
 
 Deploys, large fleets and separate machines were not measured. The largest cost expected there is [C8's](bug-c8-heap-in-anothers-socket.md): an image that a server has
 run from is freed and not overwritten, which earlier figures put at 770 ms against 139 for 600 MB.

@@ -49,8 +49,16 @@ Every run known when this was written is here, failed ones too. The machine had 
 | cf49c94 | `onelink`, without its trigger | 270724, 270725 | 27 to 27 | held; 20 requests, 2 faults, 6 commands |
 | 6593a5d | all 36, three at a time | 270802 | 11 to 94, median 23 | held: 351,317 requests, 298 faults, 800 commands; all finished, the machine never stalled, and the judge noticed all 389 spoilt records. Seven nodes were powered off; by a second judge that excuses no cut, none had sold in its last 2 s |
 | 6593a5d | 80 of the 133 reproductions, four at a time | none | 11 to 48, median 19 | all of C to F, and G1 to G15, found the right behaviour at their first try. Time ran out before the others |
-| 3b68b2f | all 36, five at a time on 16 cores | 270902 | 2 to 199, median 70 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `churn` and `external` **broke P46,** which it excuses near a cut. Two nodes that had sold 41 and 57 times in their last 2 s were powered off while cut from all other nodes (J7, open). A third, with 447 sales, was cut only from the lead and from the one other node of its site, which is [J840](bug-j840-fenced-though-other-sites-reach-it.md), also open. P52 and P70 were not exercised; 349,223 requests, 278 faults, 750 commands |
+| 3b68b2f | all 36, five at a time on 16 cores | 270902 | 2 to 199, median 70 | the judge passed it, all finished, and it noticed all 389 spoilt records. But `churn` and `external` **broke P46,** which it excuses near a cut. Two nodes that had sold 41 and 57 times in their last 2 s were powered off while cut from all other nodes (J7, open). A third, with 447 sales, was cut only from the lead and from the one other node of its site, which is [J840](bug-j840-fenced-though-other-sites-reach-it.md), since fixed. P52 and P70 were not exercised; 349,223 requests, 278 faults, 750 commands |
 | 3b68b2f | 79 of the 133 reproductions, beside that run | none | the same | all of A to D, H and I, and G16 to G21, found the right behaviour at their first try. The others were not run, for lack of time |
+| 3c3b19f | all 36 | 271002 | 30 to 60 | the judge passed it. A second judge found that it **broke P46** three times, by a wider form of J840, since fixed |
+| 3c3b19f | `faults`, `churn` | 271004 | the same | the judge passed it. The second found that it **broke P46** once, by J7 |
+| 3c3b19f | `faults`, `churn`, with delayed links | 271027 | the same | held |
+| 3c3b19f | a tester's own: long and one-way cuts, rot in a voter, full disks, a full and a large catalog | 271010 to 271035 | the same | **broke P5, P6, P43, P53, P54 and P69:** J940 to J943, J950 and J971. The cuts alone held |
+| 8c221fd | `faults`, `external` | 271002 | 40 to 120 | held, by both judges. That tester's own cases **broke P45:** see J840's page, and J974 |
+| c4beaa6 | all 36 | 271102 | the same | `external` **broke P42,** by [J976](bug-j976-scale-out-outlived-its-function.md), since fixed. That tester's own cases **broke P40, P43 and P64:** J972 and J973 |
+| 4b15af5 | `faults`, `late` | 7711, 1 | the same | held. That tester's own cases **broke P53,** as [J942](bug-j942-earlier-scale-undid-a-later-one.md) and J965 say, and P69 while full disks awaited collection |
+| 234e94c | `faults`, `churn`, `skew` | 271104 | the same | the judge passed it. The second found that it **broke P46** twice, by J7 |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
 A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.

@@ -115,6 +115,8 @@ type Rollout struct {
 	Patch *Patch
 	// Automatic says that no operator asked for the refresh, so that it overtakes no command.
 	Automatic bool
+	// Domain is that under which the nodes give each function a name, if any.
+	Domain string
 }
 
 // PublishSince makes a snapshot a revision of the function, in one transaction, and
@@ -140,7 +142,8 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		fences = append(fences, fenceKey(node))
 	}
 	reads := append([]string{key, holdKey(spec.Name)}, fences...)
-	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 {
+	_, exists := c.View().Functions[spec.Name]
+	if len(spec.SecretsUsed()) > 0 || len(spec.Hosts) > 0 || rollout.Domain != "" && !exists {
 		reads = append(reads, lastCommandKey)
 	}
 	release := releaseChange(spec.Name, reads, func(r *reading) ([]clientv3.Op, error) {
@@ -155,7 +158,8 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if rollout.Base != (snapshot.ID{}) && err == nil {
 			spec.TakeScaling(old.Spec) // only a deploy sets these, and one may have come since the refresh began
 		}
-		if err := errors.Join(c.View().CheckFormats(), c.View().CheckSecrets(spec), c.View().CheckHosts(spec)); err != nil {
+		view := c.View()
+		if err := errors.Join(view.CheckFormats(), view.CheckSecrets(spec), view.CheckHosts(spec), view.CheckDomain(spec, rollout.Domain)); err != nil {
 			return nil, err
 		}
 		var writes []clientv3.Op

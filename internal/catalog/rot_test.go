@@ -41,7 +41,7 @@ func (c *cluster) publishLongAgo(t *testing.T) int64 {
 			c.start()
 		}
 	}
-	time.Sleep(2 * time.Second)
+	time.Sleep(5 * time.Second)
 	return want
 }
 

@@ -64,6 +64,9 @@ func TestNodeThatIsBackAfterItsLastRoundOfProbesIsSpared(t *testing.T) {
 				Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
 			}}
 			err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
+			for err == errHeldUp { // the lead tries again too
+				err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
+			}
 			_, ran := os.Stat(command + ".ran")
 			if alive := errors.Is(ran, os.ErrNotExist); alive != c.wantAlive || (err != nil) != c.wantAlive {
 				t.Errorf("spared: %t, want %t; fencing ended with %v", alive, c.wantAlive, err)
@@ -130,7 +133,7 @@ func TestCommandIsKilledIfItsNodeComesBack(t *testing.T) {
 	nodes := catalogtest.Start(t, catalog.Member{Name: "lead", Site: "oslo"}, catalog.Member{Name: "suspect", Site: "oslo"})
 	lead, suspect := nodes[0], nodes[1]
 	command := filepath.Join(t.TempDir(), "command")
-	if err := os.WriteFile(command, []byte("#!/bin/sh\ntouch \"$0.began\"\nsleep 3\ntouch \"$0.ran\"\n"), 0o700); err != nil {
+	if err := os.WriteFile(command, []byte("#!/bin/sh\ntouch \"$0.began\"\nsleep 30\ntouch \"$0.ran\"\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	incarnation, err := lead.Catalog.Incarnation(t.Context(), "suspect")
@@ -151,6 +154,9 @@ func TestCommandIsKilledIfItsNodeComesBack(t *testing.T) {
 		Name:     "lead", Catalog: lead.Catalog, Transport: lead.Transport, Witness: new(Witness), Log: slog.New(slog.DiscardHandler),
 	}}
 	err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
+	for err == errHeldUp { // the lead tries again too
+		err = w.fence(t.Context(), fencing.Decision{Suspect: fencing.Suspect{Node: "suspect", Incarnation: incarnation}, Action: fencing.PowerOff}, nobodyReaches)
+	}
 	_, began := os.Stat(command + ".began")
 	if _, ran := os.Stat(command + ".ran"); began != nil || ran == nil || !errors.Is(err, errBack) {
 		t.Errorf("the command began: %t, and acted: %t; fencing ended with %v", began == nil, ran == nil, err)

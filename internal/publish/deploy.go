@@ -132,6 +132,7 @@ func (p *Publisher) capture(ctx context.Context, progress Progress, warmUp func(
 // publish gets both copies promised, and commits unless either node has raised
 // a fence since just before.
 func (p *Publisher) publish(ctx context.Context, fn manifest.Function, m snapshot.Manifest, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
+	rollout.Domain = p.config.Domain
 	since, err := p.now(ctx)
 	if err != nil {
 		return catalog.Function{}, err

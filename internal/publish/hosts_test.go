@@ -23,5 +23,9 @@ func TestNameUnderTheDomainBelongsToOneFunction(t *testing.T) {
 		if _, err := m.Deploy(t.Context(), rival, nil, catalog.Rollout{}, quiet); err == nil || !strings.Contains(err.Error(), "belongs to the function "+owner) {
 			t.Errorf("the deploy of %s ended with %v", rival.Name, err)
 		}
+		// So it does if it began before the other had the name.
+		if _, err := m.publish(t.Context(), rival, m.save(t), catalog.Rollout{}, quiet); err == nil || !strings.Contains(err.Error(), "belongs to the function "+owner) {
+			t.Errorf("the publishing of %s ended with %v", rival.Name, err)
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package ops
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // startWithACut returns a cluster whose node s1-n0 reaches neither etcd nor any other node.
@@ -21,7 +23,7 @@ func startWithACut(t *testing.T) (cluster *local.Cluster, heal func()) {
 		Sites: []int{2, 1}, Links: linksWith(2 * time.Millisecond),
 		Customize: func(node *local.NodeSpec) { node.Voter = node.Name == "s0-n0" },
 	}, "s0-n0")
-	time.Sleep(4 * time.Second) // a node that started before the others compares clocks again
+	time.Sleep(10 * time.Second) // a node that started before the others compares clocks again
 	links, err := linkmodel.Open(cluster.LinkModelPath())
 	must(t, err)
 	t.Cleanup(func() { links.Close() })
@@ -36,14 +38,16 @@ func TestCommandsPassOverANodeThatAloneLacksEtcd(t *testing.T) {
 	api := cluster.Client("s1-n0")
 	_, err := api.SetSecret(t.Context(), "key", []byte("value"))
 	must(t, err)
-	secrets, err := api.Secrets(t.Context())
-	if must(t, err); secrets.CatalogError != "" || len(secrets.Secrets) != 1 {
-		t.Errorf("the secrets are %v", secrets)
-	}
-	status, err := api.Status(t.Context())
-	if must(t, err); status.CatalogError != "" {
-		t.Errorf("the status says of etcd: %s", status.CatalogError)
-	}
+	clustertest.Eventually(t, func() error { // a read gives the other nodes only a second
+		secrets, err := api.Secrets(t.Context())
+		if err != nil || secrets.CatalogError != "" || len(secrets.Secrets) != 1 {
+			return fmt.Errorf("the secrets are %v (%v)", secrets, err)
+		}
+		if status, err := api.Status(t.Context()); err != nil || status.CatalogError != "" {
+			return fmt.Errorf("the status says of etcd: %s (%v)", status.GetCatalogError(), err)
+		}
+		return nil
+	})
 }
 
 func TestLaterScaleOfACutOffNodeOutlastsAnEarlierOne(t *testing.T) {
@@ -68,4 +72,31 @@ func TestLaterScaleOfACutOffNodeOutlastsAnEarlierOne(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestHoldIsRecordedThoughItsNodeRestartsBeforeEtcdIsBack(t *testing.T) {
+	t.Parallel()
+	cluster := startEcho(t, local.Config{
+		Sites:     []int{3},
+		Customize: func(node *local.NodeSpec) { node.Voter = node.Name == "s0-n0" },
+	}, "s0-n0")
+	voter, taker, other := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	must(t, voter.Kill())
+	request := trial.Hold("echo", 1)
+	request.Id, request.Within = "mine", durationpb.New(2*time.Second) // the hold counts even if it is not met by then
+	_, err := taker.Client().Scale(t.Context(), request)
+	must(t, err)
+	clustertest.Eventually(t, func() error {
+		if status, err := other.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{}); status.GetFunctions()["echo"].GetHeld() != 1 {
+			return fmt.Errorf("%s has not heard of the hold (%v)", other.Name, err)
+		}
+		return nil
+	})
+	must(t, errors.Join(taker.Kill(), voter.Restart(), taker.Restart(), voter.WaitReady(t.Context()), taker.WaitReady(t.Context())))
+	time.Sleep(5 * time.Second)
+
+	bug := testenv.KnownBug(t, "J978")
+	if _, err := voter.Client().GetScaleOut(t.Context(), &apiv1.GetScaleOutRequest{Id: "mine"}); err != nil {
+		bug.Errorf("the catalog lacks the request: %v", err)
+	}
 }

@@ -231,6 +231,23 @@ if os.fork() == 0:
 route("/", lambda _: mine.send(b"?") and mine.recv(1) and 200)
 for _ in range(20): query(pool[0])`)
 		},
+		"the parent speaks on its unchecked copy once": func(t *testing.T) {
+			bug := testenv.KnownBug(t, "J631")
+			store, clients := newStore(t)
+			s, _, err := deployShop(t, store, clients+checkingPool+`mine, its = socket.socketpair()
+if os.fork() == 0:
+    while its.recv(1): checked(None); its.send(b"+")
+route("/", lambda _: mine.send(b"?") and mine.recv(1) and 200)
+def own():
+    try: query(pool[0]); return "+"
+    except OSError: return "-"
+assert own() == "+"`)
+			if err != nil && !strings.Contains(err.Error(), "checked_connections: [") {
+				t.Fatal(err)
+			} else if err == nil && ask(t, s.clone(s.whole()), python("answer = own()")) != "+" {
+				bug.Errorf("the parent's query failed in a clone")
+			}
+		},
 		"an idle child that has its parent's epoll": func(t *testing.T) {
 			store, clients := newStore(t)
 			mustDeployShop(t, store, clients+checkingPool+`import select
