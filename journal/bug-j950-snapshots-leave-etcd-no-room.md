@@ -12,3 +12,6 @@ A ballast file was not built: once it is given up, the next copy can take its ro
 **Cost.** A voter stores that much less. If other programs fill its disk, an operator must still free some of what they wrote.
 
 **Second reading.** A tester's etcd came back from the same case. Refreshes still fail until the garbage goes, after ten minutes.
+
+**A regression, mended.** [C5](bug-c5-copy-rebuilt-uncompressed.md)'s reproduction failed in the last check: the reserve was also kept on a disk that held only snapshots, so a lost copy did not fit there again.
+It now applies only to the voter's own file system (`TestVoterReservesRoomOnlyOnItsOwnDisk`, which fails without that). On a disk that they share, a lost copy that had lain within the reserve must go to another node.

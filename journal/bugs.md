@@ -363,3 +363,4 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J975](bug-j975-site-of-mostly-old-nodes.md): a site of mostly old nodes runs no function that they cannot read (open)
 - [J977](bug-j977-old-node-leads-itself.md): an old node that comes back can stay a second lead (open)
 - [J978](bug-j978-hold-whose-node-restarts.md): a hold from an outage of etcd is not recorded if its node restarts (open)
+- [J979](bug-j979-memory-protection-keys.md): a Node.js clone aborted at its first `fetch` on processors with protection keys

@@ -24,8 +24,8 @@ import (
 // On votersProtocol a node sends the voters, as JSON, and hangs up.
 const votersProtocol = "voters"
 
-// DiskReserve returns the bytes that must stay free on the disk of Config.Dir for its voter, or zero if it has none.
-func DiskReserve(dir string) int64 { return voter.DiskReserve(dir) }
+// DiskReserve returns the bytes that must stay free on the disk of another folder, for the voter in Config.Dir if it has one.
+func DiskReserve(dir, other string) int64 { return voter.DiskReserve(dir, other) }
 
 // openEmbedded finds the voters, and starts this node's if it is one.
 func (c *Catalog) openEmbedded(ctx context.Context, config Config, formerPeers []string) (err error) {

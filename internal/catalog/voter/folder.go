@@ -67,12 +67,13 @@ func openFolder(path string) (*folder, error) {
 	return f, nil
 }
 
-// DiskReserve returns the room that the voter in dir needs, or zero if there is none. Its log
+// DiskReserve returns the room that the voter in dir, if any, needs on the disk of another folder. Its log
 // grows by some segments, and each start writes a new log and two copies of the database before
 // the old ones go. Snapshots must not take that room, as only a running etcd lets them be collected.
-func DiskReserve(dir string) int64 {
+func DiskReserve(dir, other string) int64 {
 	f := folder{path: filepath.Join(dir, folderName)}
-	if _, err := os.Stat(f.path); err != nil {
+	var own, its syscall.Stat_t
+	if syscall.Stat(f.path, &own) != nil || syscall.Stat(other, &its) != nil || own.Dev != its.Dev {
 		return 0
 	}
 	reserve := int64(64 << 20)

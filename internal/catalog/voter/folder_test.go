@@ -56,3 +56,13 @@ func TestSocketIsNamedWhileTheFolderCloses(t *testing.T) {
 		t.Error("a closed folder still has a way to its sockets")
 	}
 }
+
+func TestVoterReservesRoomOnlyOnItsOwnDisk(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Mkdir(filepath.Join(dir, folderName), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if own, other := DiskReserve(dir, dir), DiskReserve(dir, "/proc"); own == 0 || other != 0 {
+		t.Errorf("it reserves %d bytes of its own disk, and %d of another", own, other)
+	}
+}

@@ -30,6 +30,7 @@ func TestFunctionHasNoKeyringAndNoNamespacesOfItsOwn(t *testing.T) {
 		fmt.Sprint(unix.SYS_UNSHARE, ",", unix.CLONE_NEWUSER):                                  syscall.EPERM,
 		fmt.Sprint(unix.SYS_CLONE, ",", unix.CLONE_NEWUSER|unix.CLONE_FS, ",0,0,0,0"):          syscall.EPERM, // else EINVAL
 		fmt.Sprint(unix.SYS_CLONE3, ",0,0"):                                                    syscall.ENOSYS,
+		fmt.Sprint(unix.SYS_PKEY_ALLOC, ",0,0"):                                                syscall.ENOSYS, // a clone would lack the key
 		fmt.Sprint(unix.SYS_IO_URING_SETUP, ",0,0"):                                            syscall.ENOSYS,
 
 		// Without a filter, each of these works for any user or fails otherwise.

@@ -22,6 +22,8 @@ func refusals() (rules []seccomp.Rule) {
 	for _, call := range []uint32{unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_IO_URING_SETUP} {
 		rules = append(rules, seccomp.On(call, absent))
 	}
+	// A clone would lack a memory protection key, and Node.js would abort as it next compiled WebAssembly.
+	rules = append(rules, seccomp.On(unix.SYS_PKEY_ALLOC, absent))
 	if runtime.GOARCH == "amd64" {
 		// CRIU saves neither AMX's tiles nor the permission to use them, so a clone
 		// would die of SIGILL. Libraries that are refused it use AVX-512.
