@@ -59,6 +59,8 @@ Every run known when this was written is here, failed ones too. The machine had 
 | c4beaa6 | all 36 | 271102 | the same | `external` **broke P42,** by [J976](bug-j976-scale-out-outlived-its-function.md), since fixed. That tester's own cases **broke P40, P43 and P64:** J972 and J973 |
 | 4b15af5 | `faults`, `late` | 7711, 1 | the same | held. That tester's own cases **broke P53,** as [J942](bug-j942-earlier-scale-undid-a-later-one.md) and J965 say, and P69 while full disks awaited collection |
 | 234e94c | `faults`, `churn`, `skew` | 271104 | the same | the judge passed it. The second found that it **broke P46** twice, by J7 |
+| 1d3f474 | all 36, five at a time on 16 cores | 271202 | median 40, up to 118 | the judge passed it: 340,241 requests, 262 faults, 799 commands. The second found that `churn` **broke P46** once, by J7 |
+| 1d3f474 | all 133 reproductions, beside that run | none | the same | 130 found the right behaviour. **C5 failed,** by [J950](bug-j950-snapshots-leave-etcd-no-room.md)'s fix, and **F12** by [J979](bug-j979-memory-protection-keys.md), which also made F1 prove nothing; both are since fixed. **G15 failed** with 835 of 6,000 buyers refused, and passed once on idle cores; starvation is likely, but was not traced |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
 A copy of it with no `min`, run once, passed: the node sold for 25 s after its cut and was not powered off. That failure was [J700](bug-j700-every-node-named-beside-a-full-minimum.md), since fixed.
@@ -94,7 +96,7 @@ P70 is left to `forktree soak`, here with its defaults and seed 270102, or 27020
 The second to fourth were run to find the cause of the first's failure. The old and the new code did about equally badly side by side, and the same seed recovered once the machine had more to spare.
 So the machine was starved. Only the fifth began on an idle machine; why two of its rounds did not recover was not looked into.
 
-The last code, with seed 270903:
+Later code, with seed 270903:
 
 | Commit | Length | Load | Others' share of the CPU time used | Orders audited | Good answers | Rounds that recovered | Verdict |
 |---|---|---|---|---|---|---|---|
@@ -104,6 +106,8 @@ The last code, with seed 270903:
 
 The last two were run once each, to find the cause of the first's failure. Its six cores were 90% busy. With 16 the same seed used 11.4 cores and recovered, and f2e8121, which once recovered in 10 of 12 rounds,
 failed on six too. So six cores starve the soak. The first reported no doubled or lost order or charge, no wrong answer and no breach of another promise.
+
+At 1d3f474, with seed 271203 on 16 cores, the soak passed: 287,972 orders audited, 77% good answers, and 7 of 8 rounds recovered. Eight of its faults found no target, so its report calls the run invalid as a measurement.
 
 ## Has a promise become weaker?
 
