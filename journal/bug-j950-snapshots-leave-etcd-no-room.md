@@ -15,3 +15,4 @@ A ballast file was not built: once it is given up, the next copy can take its ro
 
 **A regression, mended.** [C5](bug-c5-copy-rebuilt-uncompressed.md)'s reproduction failed in the last check: the reserve was also kept on a disk that held only snapshots, so a lost copy did not fit there again.
 It now applies only to the voter's own file system (`TestVoterReservesRoomOnlyOnItsOwnDisk`, which fails without that). On a disk that they share, a lost copy that had lain within the reserve must go to another node.
+Another tester then saw C5's reproduction pass, and etcd come back on full disks.

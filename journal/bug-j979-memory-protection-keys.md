@@ -9,3 +9,5 @@
 **Test.** `TestFunctionHasNoKeyringAndNoNamespacesOfItsOwn` has that call, and failed before.
 
 **Cost.** V8 guards its compiled code without keys. A snapshot from before needs a new deploy.
+
+**Second reading.** On such a processor F12's and F1's reproductions now pass, and a tester's Node.js and Java servers each gave 300 right answers of 300.
