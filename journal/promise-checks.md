@@ -62,6 +62,7 @@ Every run known when this was written is here, failed ones too. The machine had 
 | 1d3f474 | all 36, five at a time on 16 cores | 271202 | median 40, up to 118 | the judge passed it: 340,241 requests, 262 faults, 799 commands. The second found that `churn` **broke P46** once, by J7 |
 | 1d3f474 | all 133 reproductions, beside that run | none | the same | 130 found the right behaviour. **C5 failed,** by [J950](bug-j950-snapshots-leave-etcd-no-room.md)'s fix, and **F12** by [J979](bug-j979-memory-protection-keys.md), which also made F1 prove nothing; both are since fixed. **G15 failed** with 835 of 6,000 buyers refused, and passed once on idle cores; starvation is likely, but was not traced |
 | 625251c, the last change of behaviour | the six storms, `commands`, `disks`, `clocks`; time ran out for the others | 271302 | 60 to 141 | the judge found no breach in 210,518 requests, 142 faults and 577 commands. The second found that `churn` **broke P46** three times, by J7 |
+| 625251c | the other 27, afterwards | 271302 | about 20 | held, by both judges: 139,266 requests, 106 faults, 197 commands |
 | 625251c | 39 reproductions, with C5, F1, F12 and G15 | none | the same | all found the right behaviour. G15 had its cores to itself |
 
 Beside the runs at 97e1421, 132 of the 133 reproductions of reviewed bugs found the right behaviour at their first try. I2's could not test: its set-up names all four nodes while `min` fills the quota, and that request failed with 6 of 8 ready, as [J540](bug-j540-named-nodes-take-a-minimums-instances.md)'s fix allows.
