@@ -16,7 +16,8 @@ import (
 // format numbers what a node can take: records, manifests and images. Raise it with any
 // change that an earlier version would ignore, or lose when it writes a record back.
 // Versions from before it was kept have 0. A new import for modules raises it too: 2 has may_repeat.
-const format = 2
+// 3 has the manifest's key clone, and revisions that run as replicas.
+const format = 3
 
 // settingsFormat is the first that keeps all of a manifest's settings.
 const settingsFormat = 1

@@ -37,6 +37,14 @@ func TestPublishIsRefusedWhileAMemberCannotRunTheSDKsModules(t *testing.T) {
 	}
 }
 
+func TestPublishIsRefusedWhileAMemberCannotRunReplicas(t *testing.T) {
+	t.Parallel()
+	view := View{Members: []Member{{Name: "laggard", Format: 2}}}
+	if err := view.CheckFormats(); !errors.Is(err, ErrOldMembers) {
+		t.Errorf("the check ended with %v", err)
+	}
+}
+
 // Every older version reads a record as one object before it changes it.
 func TestOlderVersionsCannotRewriteSettingsThatTheyWouldLose(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -42,7 +43,7 @@ func (c *Catalog) OrderHold(ctx context.Context, function string, heard func() i
 	})
 	if err != nil {
 		agreed := c.agreedTime()
-		if c.View().CheckFormats() != nil { // an older version's orders do not keep up with the time
+		if slices.ContainsFunc(c.View().Members, func(m Member) bool { return m.Format < 2 && !m.Fenced }) { // their orders do not keep up with the time
 			agreed = time.Time{}
 		}
 		return orderWithoutEtcd(max(heard(), c.lastOrder(c.cache.guess(keys), function)), agreed, time.Now())
