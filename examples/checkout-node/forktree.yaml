@@ -1,4 +1,5 @@
 name: checkout-node
+clone: true
 runtime: process
 build: test -d node_modules || npm ci --prefer-offline
 command: [node, server.js]

@@ -1,4 +1,5 @@
 name: seats-go
+clone: true
 runtime: process
 build: CGO_ENABLED=0 go build -buildvcs=false -ldflags='-s -w' -o server .
 command: [./server]

@@ -1,5 +1,6 @@
 # The build needs Debian's default-jdk-headless and libjetty9-java, and every node default-jre-headless.
 name: seats-java
+clone: true
 runtime: process
 build: |
   mkdir -p lib

@@ -147,7 +147,7 @@ func TestClosingReturnsThePermits(t *testing.T) {
 func TestLowestLimitOfAnyFunctionHolds(t *testing.T) {
 	t.Parallel()
 	node := start(t, 1)[0]
-	fn := manifest.New("frugal")
+	fn := manifest.NewCloned("frugal")
 	fn.Runtime, fn.Command, fn.Port, fn.Ready = manifest.RuntimeProcess, []string{"server"}, 8080, "/"
 	fn.AllowHosts, fn.ConnectionLimits = []string{db}, map[string]int{db: 2}
 	sealed, err := snapshot.Seal(t.Context(), snapshot.Contents{Runtime: fn.Runtime})

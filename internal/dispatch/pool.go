@@ -69,6 +69,9 @@ type Source struct {
 	CopyBytes   int64
 	Concurrency float64
 	CostlyForks bool
+	// Cold says that instances are replicas. StartTime is then what one took at the deploy, or 0.
+	Cold      bool
+	StartTime time.Duration
 	// Stall is how long a request is expected to wait for pages. It is 0 only for a
 	// whole image, and pool.Never while clones may start but are not to be ready.
 	Stall time.Duration

@@ -21,7 +21,7 @@ func TestTimeSpentWithNoInstanceIsNotQuotedAsAWait(t *testing.T) {
 			Acquire: func(snapshot.ID) (*image.Image, func(), bool) { <-t.Context().Done(); return nil, nil, false },
 		}, "checkout")
 		defer p.Close()
-		p.SetSource(snapshot.ID{}, &Source{Function: manifest.New("checkout"), Whole: true})
+		p.SetSource(snapshot.ID{}, &Source{Function: manifest.NewCloned("checkout"), Whole: true})
 		for range 3 {
 			go p.acquire(t.Context(), time.Now().Add(time.Minute))
 		}

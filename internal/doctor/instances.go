@@ -39,7 +39,7 @@ func warmAndClone(ctx context.Context) error {
 		return err
 	}
 	defer runtime.Close()
-	_, snapshot, err := runtime.Warm(ctx, manifest.New("doctor"), []byte(smallestGuest), nil)
+	_, snapshot, err := runtime.Warm(ctx, manifest.NewCloned("doctor"), []byte(smallestGuest), nil)
 	if err != nil {
 		return err
 	}

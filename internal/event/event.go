@@ -44,6 +44,7 @@ const (
 	ModeLocal = "local" // from an image that the node already had
 	ModeLazy  = "lazy"  // it starts while the image arrives, and fetches what it touches
 	ModeFull  = "full"  // it starts once the image has arrived
+	ModeCold  = "cold"  // it is a replica, which starts itself
 )
 
 // ModeStandby is the mode of a placement that starts no instance: a slow copy ahead of demand.

@@ -40,7 +40,7 @@ func (p perfectFleet) Call(ctx context.Context, node string, _ time.Duration, pa
 }
 
 func newPerfectFleet(t *testing.T, img *image.Image, instances ...int) perfectFleet {
-	p, spec, table := perfectFleet{gateways: map[string]*Gateway{}}, manifest.New("f"), &route.Table{}
+	p, spec, table := perfectFleet{gateways: map[string]*Gateway{}}, manifest.NewCloned("f"), &route.Table{}
 	spec.Deadline = perfectDeadline
 	invoked := make(chan invocation)
 	t.Cleanup(func() { close(invoked) })

@@ -98,7 +98,7 @@ type shop struct {
 }
 
 func newShop(t *testing.T, forwarded bool, options Options) shop {
-	spec := manifest.New("f")
+	spec := manifest.NewCloned("f")
 	spec.Deadline, spec.Idempotent = time.Hour, true
 	s := shop{invoked: make(chan invocation, 8)}
 	s.pool = puppetPool(t, spec, smallImage(t), 1, s.invoked)

@@ -24,7 +24,7 @@ func TestThreeTimesTheLoadOnAPerfectMachine(t *testing.T) {
 	)
 	img := smallImage(t)
 	synctest.Test(t, func(t *testing.T) {
-		spec := manifest.New("f")
+		spec := manifest.NewCloned("f")
 		spec.Deadline = deadline
 		invoked := make(chan invocation)
 		go func() {

@@ -79,7 +79,7 @@ func entryTo(t *testing.T, answer func(handOver) []byte) *Function {
 		return answer(call)
 	}}))
 	t.Cleanup(func() { go hangUp() })
-	spec := manifest.New("f")
+	spec := manifest.NewCloned("f")
 	spec.Idempotent = true
 	f := New("entry", peers, func() {}, Options{}).Add(spec, dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name), 0)
 	f.SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})

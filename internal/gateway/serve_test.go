@@ -37,7 +37,7 @@ func TestRequestThatALivePeerNeverAnswersEndsWithinTheBound(t *testing.T) {
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
-		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
+		g, spec := New("entry", peers, func() {}, Options{}), manifest.NewCloned("checkout")
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 		defer empty.Close()
 		g.Add(spec, empty, 0).SetRoutes(&route.Table{Peers: []route.Peer{{Node: "peer", Weight: 1}}})
@@ -89,7 +89,7 @@ func TestRequestOutlastsATableThatListsANodeWithNoInstance(t *testing.T) {
 				peers, hangUp := linkTo(peer)
 				defer hangUp()
 
-				spec := manifest.New("checkout")
+				spec := manifest.NewCloned("checkout")
 				empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 				defer empty.Close()
 				f := New("entry", peers, func() {}, Options{}).Add(spec, empty, 0)
@@ -122,7 +122,7 @@ func TestShortBodiesInChunksDoNotUseUpTheRoomForLargeOnes(t *testing.T) {
 		peers, hangUp := linkTo(peer)
 		defer hangUp()
 
-		g, spec := New("entry", peers, func() {}, Options{}), manifest.New("checkout")
+		g, spec := New("entry", peers, func() {}, Options{}), manifest.NewCloned("checkout")
 		spec.MaxBodyBytes = 64 << 20
 		empty := dispatch.New(&dispatch.Node{Room: dispatch.NewRoom(0)}, spec.Name)
 		defer empty.Close()
@@ -162,7 +162,7 @@ func TestRequestLeavesASlowFirstForkForAPeer(t *testing.T) {
 				peers, hangUp := linkTo(mesh.New(mesh.Config{Serve: func(context.Context, string, []byte) []byte { return handBack{}.encode() }}))
 				defer hangUp()
 
-				spec := manifest.New("checkout")
+				spec := manifest.NewCloned("checkout")
 				slow := dispatch.New(&dispatch.Node{
 					Room: dispatch.NewRoom(1), Automatic: true, Changed: func() {}, Log: func(event.Event) {},
 					Acquire: func(snapshot.ID) (*image.Image, func(), bool) { <-t.Context().Done(); return nil, nil, false },

@@ -222,7 +222,7 @@ func (b *backedUp) Owes(_ string, client uint64) bool { return b.owed[client] }
 func (b *backedUp) Backlog(string) int { return b.bytes }
 
 func TestAClientWhoseAnswersFillALinkIsRefusedAndNoOther(t *testing.T) {
-	spec, invoked, link := manifest.New("f"), make(chan invocation), &backedUp{Peers: mesh.New(mesh.Config{}), owed: map[uint64]bool{}}
+	spec, invoked, link := manifest.NewCloned("f"), make(chan invocation), &backedUp{Peers: mesh.New(mesh.Config{}), owed: map[uint64]bool{}}
 	g := New("peer", link, func() {}, Options{})
 	g.Add(spec, puppetPool(t, spec, smallImage(t), 1, invoked), 0)
 	defer close(invoked)

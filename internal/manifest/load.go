@@ -62,6 +62,9 @@ func parse(path string, text []byte, image string) (Function, error) {
 	if f.Image != "" && lines["runtime"] == 0 {
 		f.Runtime = RuntimeProcess
 	}
+	if f.Cloned() && lines["min"] == 0 { // a clone starts in time for the first request
+		f.Min = 0
+	}
 	if err == nil {
 		err = f.Validate()
 	}
@@ -104,6 +107,7 @@ func settingsOf(f *Function) settings {
 		"runtime":         &f.Runtime,
 		"module":          &f.Module,
 		"env":             &f.Env,
+		"clone":           &f.Clone,
 		"hosts":           &f.Hosts,
 		"rate_limit":      &f.RateLimit,
 		"quota":           &f.Quota,
@@ -198,6 +202,10 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 			err = lines.decode(item, node.Content[i], requestSettings(&(*target)[i]))
 		}
 		return err
+	case *Cloning:
+		return lines.decodeClone(key, node, target)
+	case age:
+		return target.decode(key, node)
 	case size:
 		var units int
 		err := lines.decode(key, node, &units)

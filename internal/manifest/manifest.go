@@ -37,6 +37,10 @@ type Function struct {
 	Module  string            `json:"module,omitempty"` // a ready-made module; empty means build the folder's Go package
 	Env     map[string]string `json:"env,omitempty"`
 
+	Clone Cloning `json:"clone"`
+	// Started is when the start that made the revision's snapshot began. The node that takes it fills this in.
+	Started time.Time `json:"started,omitzero"`
+
 	// With a name a function's links work in a browser. That was not measured apart; journal/draining.md has the cost.
 	// There is none by default because the names are the author's. List one to serve browsers.
 	Hosts []string `json:"hosts,omitempty"` // names at which it is served, with its paths unchanged
@@ -80,7 +84,7 @@ type Function struct {
 	DatabaseConnections int      `json:"database_connections,omitempty"` // the most from one node to each database
 
 	MaxBodyBytes     int64 `json:"max_body_bytes"`     // of any request or response, outbound ones too
-	DirtyBudgetBytes int64 `json:"dirty_budget_bytes"` // private memory a clone may gather before it is reborn
+	DirtyBudgetBytes int64 `json:"dirty_budget_bytes"` // private memory that is set aside for a new instance
 	MemoryLimitBytes int64 `json:"memory_limit_bytes"` // linear memory, the snapshot's included
 
 	Sample Request `json:"sample"`
@@ -105,6 +109,7 @@ func New(name string) Function {
 		Name:             name,
 		Runtime:          RuntimeWasm,
 		Quota:            16,
+		Min:              1,
 		Deadline:         time.Second,
 		Timeout:          10 * time.Second,
 		Idle:             30 * time.Second,
@@ -119,11 +124,23 @@ func New(name string) Function {
 	}
 }
 
-// UnmarshalJSON gives the default grace to a function that was stored before there was one.
+// UnmarshalJSON completes a function that was stored before grace or clone existed.
 func (f *Function) UnmarshalJSON(text []byte) error {
 	type plain Function
+	stored := struct {
+		*plain
+		Clone *Cloning `json:"clone"`
+	}{plain: (*plain)(f)}
 	f.Grace = defaultGrace
-	return json.Unmarshal(text, (*plain)(f))
+	if err := json.Unmarshal(text, &stored); err != nil {
+		return err
+	}
+	if stored.Clone != nil {
+		f.Clone = *stored.Clone
+	} else {
+		f.Clone = f.impliedCloning()
+	}
+	return nil
 }
 
 // TakeScaling copies the settings that belong to a function as a whole, and not
@@ -222,6 +239,7 @@ func (f Function) Validate() error {
 	}
 	require(!slices.Contains(f.SharedGenerators, ""), "shared_generators", "must name generators, as the deploy's error does")
 	require(!slices.Contains(f.RepeatingJobs, ""), "repeating_jobs", "must name schedulers or jobs, as the deploy's error does")
+	f.validateClone(require)
 	f.validateHosts(require)
 	f.validateSecrets(require)
 	validateSample := func(key string, r Request) {

@@ -36,6 +36,8 @@ func eachKey(t *testing.T, visit func(key string, p property, target any, line f
 			visit(key, p, parser[key], func(value any) string { return fmt.Sprintf("%s%s: %v\n", prefix, key, value) })
 			if inner, ok := parser[key].(settings); ok {
 				walk(key+":\n  ", p, inner)
+			} else if cloning, ok := parser[key].(*Cloning); ok {
+				walk(key+":\n  ", p, cloneSettings(cloning))
 			}
 		}
 	}

@@ -12,14 +12,14 @@ func TestNameUnderTheDomainBelongsToOneFunction(t *testing.T) {
 	m, quiet := newFleet(t, "a1", "b1")["a1"], func(string, int64, int64) {}
 	m.config.Domain = "fn.test"
 	m.deploy(t)
-	blog := manifest.New("blog")
+	blog := manifest.NewCloned("blog")
 	blog.Hosts = []string{"tickets.fn.test"}
 	_, err := m.publish(t.Context(), blog, m.save(t), catalog.Rollout{}, quiet)
 	must(t, err)
 	must(t, m.config.Catalog.View().CheckDomain(blog, "fn.test"))
 
 	blog.Hosts = []string{"shop.fn.test"}
-	for owner, rival := range map[string]manifest.Function{"shop": blog, "blog": manifest.New("tickets")} {
+	for owner, rival := range map[string]manifest.Function{"shop": blog, "blog": manifest.NewCloned("tickets")} {
 		if _, err := m.Deploy(t.Context(), rival, nil, catalog.Rollout{}, quiet); err == nil || !strings.Contains(err.Error(), "belongs to the function "+owner) {
 			t.Errorf("the deploy of %s ended with %v", rival.Name, err)
 		}

@@ -104,7 +104,7 @@ func (m *member) save(t *testing.T) snapshot.Manifest {
 }
 
 func (m *member) publishSaved(t *testing.T, saved snapshot.Manifest) (catalog.Function, error) {
-	return m.publish(t.Context(), manifest.New("shop"), saved, catalog.Rollout{}, func(string, int64, int64) {})
+	return m.publish(t.Context(), manifest.NewCloned("shop"), saved, catalog.Rollout{}, func(string, int64, int64) {})
 }
 
 func (m *member) deploy(t *testing.T) catalog.Function {
@@ -279,7 +279,7 @@ func TestHolderWithoutEtcdStillReplacesALostCopy(t *testing.T) {
 }
 
 func TestManifestThatLaterRevisionsWouldNotFitBesideIsRefused(t *testing.T) {
-	fn := manifest.New("shop")
+	fn := manifest.NewCloned("shop")
 	fn.Sample.Body = strings.Repeat("x", 600_000)
 	_, err := newFleet(t, "a1")["a1"].Deploy(t.Context(), fn, nil, catalog.Rollout{}, func(string, int64, int64) {})
 	if err == nil || !strings.Contains(err.Error(), "smaller sample") {

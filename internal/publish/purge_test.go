@@ -13,7 +13,7 @@ func TestDeleteRemovesThePatchOfARevisionThatIsNoLongerKept(t *testing.T) {
 	base, next := m.deploy(t).Snapshot.ID(), m.save(t)
 	patch, err := m.config.Depot.SaveList(t.Context(), base, next.ID())
 	must(t, err)
-	_, err = m.publish(t.Context(), manifest.New("shop"), next, catalog.Rollout{Patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}, ignoreProgress)
+	_, err = m.publish(t.Context(), manifest.NewCloned("shop"), next, catalog.Rollout{Patch: &catalog.Patch{Base: base, Manifest: patch.Marshal()}}, ignoreProgress)
 	must(t, err)
 	for range catalog.SparesKept + 1 {
 		m.deploy(t)

@@ -11,7 +11,7 @@ import (
 )
 
 func shopWithQuota(quota int) manifest.Function {
-	fn := manifest.New("shop")
+	fn := manifest.NewCloned("shop")
 	fn.Quota = quota
 	return fn
 }

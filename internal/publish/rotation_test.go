@@ -51,7 +51,7 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 	f := newPatientFleet(t, "b1", "a1")
 	first, second := f["a1"], f["b1"]
 	must(t, first.config.Catalog.PutSecret(t.Context(), catalog.Command{}, "db", []byte("sealed")))
-	fn := manifest.New("shop")
+	fn := manifest.NewCloned("shop")
 	fn.WarmupTimeout, fn.Holds = 100*time.Millisecond, &manifest.HeldSecrets{Node: "a1", SetAt: map[string]time.Time{"db": {}}}
 	_, err := first.publish(t.Context(), fn, first.save(t), catalog.Rollout{}, func(string, int64, int64) {})
 	must(t, err)

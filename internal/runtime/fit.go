@@ -1,5 +1,7 @@
 package runtime
 
+import "time"
+
 // A Fit says whether a node can clone a snapshot, and at what price.
 type Fit struct {
 	// Err is why it cannot, and the cure.
@@ -12,6 +14,16 @@ type Fit struct {
 	Concurrency float64
 	// CostlyForks says that a fork keeps a core busy for as long as it takes.
 	CostlyForks bool
+	// ColdOnly says that the snapshot gives replicas alone.
+	ColdOnly bool
+	// Replica is what a start took at the deploy. It is zero if that was not recorded.
+	Replica StartCost
+}
+
+// A StartCost is what it takes a replica to start itself.
+type StartCost struct {
+	Time  time.Duration `json:"time,omitempty"`  // until it is ready
+	Bytes int64         `json:"bytes,omitempty"` // of its own memory by then
 }
 
 // Known returns the answer of a Runtime.Fit that has nothing to find out.

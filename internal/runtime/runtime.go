@@ -14,8 +14,19 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// A Runtime warms functions into snapshots and clones instances from them.
+// A Runtime turns artifacts into snapshots, and starts instances from those: as
+// replicas, which each start themselves, or as clones of one warm process.
 type Runtime interface {
+	// Package is Warm for a function that is not cloned. It tries one replica, and returns
+	// contents that hold the artifact and no process. No two calls give the same contents.
+	Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)
+
+	// Start is Clone for a replica. It takes a whole image, from Package or from Warm.
+	Start(ctx context.Context, spec CloneSpec) (Instance, error)
+
+	// Artifact returns what Package or Warm made a whole image from.
+	Artifact(ctx context.Context, img *image.Image) ([]byte, error)
+
 	// Warm cold-starts the function in a process of its own and captures it.
 	// The contents stay readable until the closer is closed.
 	Warm(ctx context.Context, fn manifest.Function, artifact []byte, progress func(step string)) (snapshot.Contents, io.Closer, error)

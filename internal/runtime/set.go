@@ -30,6 +30,30 @@ func (s Set) Warm(ctx context.Context, fn manifest.Function, artifact []byte, pr
 	return r.Warm(ctx, fn, artifact, progress)
 }
 
+func (s Set) Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
+	r, err := s.named(fn.Runtime)
+	if err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	return r.Package(ctx, fn, artifact, progress)
+}
+
+func (s Set) Start(ctx context.Context, spec CloneSpec) (Instance, error) {
+	r, err := s.named(spec.Image.Manifest().Runtime)
+	if err != nil {
+		return nil, err
+	}
+	return r.Start(ctx, spec)
+}
+
+func (s Set) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+	r, err := s.named(img.Manifest().Runtime)
+	if err != nil {
+		return nil, err
+	}
+	return r.Artifact(ctx, img)
+}
+
 // Refresh implements Refresher, for the runtimes that do.
 func (s Set) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
 	r, able := s[fn.Runtime].(Refresher)

@@ -193,7 +193,7 @@ func TestOneAddressCannotPassAServersConcurrencyByHangingUp(t *testing.T) {
 	processtest.Need(t, "shop-node")
 	folder := t.TempDir()
 	for name, text := range map[string]string{"server.js": pooledShop, "forktree.yaml": strings.Join([]string{
-		"name: " + function, "runtime: process", "command: [node, server.js]", "port: 8080", "ready: /",
+		"name: " + function, "clone: true", "runtime: process", "command: [node, server.js]", "port: 8080", "ready: /",
 		"warmup_requests: 10", "quota: 2", "grace: 0s", "concurrency: 4", "deadline: 2s",
 	}, "\n")} {
 		if err := os.WriteFile(filepath.Join(folder, name), []byte(text), 0o644); err != nil {

@@ -16,7 +16,7 @@ func cronDeploys(t *testing.T) func(library, reload, job string) (refusal string
 	sh.up(1, 2)
 	prices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, 100) }))
 	t.Cleanup(prices.Close)
-	settings := fmt.Sprintf("name: cron\nmodule: module.wasm\ngrace: 1s\nallow_hosts: [%q]\nbackground_hosts: [%[1]q]\n", prices.Listener.Addr())
+	settings := fmt.Sprintf("name: cron\nclone: true\nmodule: module.wasm\ngrace: 1s\nallow_hosts: [%q]\nbackground_hosts: [%[1]q]\n", prices.Listener.Addr())
 	folder := sh.function(settings, withLibraries(t, "cron"))
 	return func(library, reload, job string) (refusal string) {
 		said, err := sh.command("deploy", folder, "--wait", "0", "--env", "URL="+prices.URL, "--env", "LIBRARY="+library, "--env", "RELOAD="+reload, "--env", "JOB="+job).CombinedOutput()

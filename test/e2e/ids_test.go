@@ -25,7 +25,7 @@ func TestRepeatingIDsRefuseADeploy(t *testing.T) {
 	sh := newShell(t)
 	sh.up(1, 2)
 	module := withLibraries(t, "ids")
-	const plain = "name: ids\nmodule: module.wasm\ndeadline: 5s\n"
+	const plain = "name: ids\nclone: true\nmodule: module.wasm\ndeadline: 5s\n"
 	const libraries = `shared_generators: ["github.com/rs/xid", "github.com/oklog/ulid", "github.com/google/uuid.EnableRandPool"]`
 	sh.fails(libraries, "deploy", sh.function(plain, module), "--env", "ID=uuid") // the sample reaches none of them
 	const settings = plain + libraries + "\n"
@@ -70,7 +70,7 @@ func TestFrameworksDeployUnchanged(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	up, _ := sh.up(1, 2)
-	folder := sh.function("name: shop\nmodule: module.wasm\nquota: 1\ndeadline: 5s\nwarmup_timeout: 10m\nsample: {path: /seats/A1}\n", withLibraries(t, "frameworks"))
+	folder := sh.function("name: shop\nclone: true\nmodule: module.wasm\nquota: 1\ndeadline: 5s\nwarmup_timeout: 10m\nsample: {path: /seats/A1}\n", withLibraries(t, "frameworks"))
 	for _, name := range []string{"chi", "gin", "echo"} {
 		sh.run("deploy", folder, "--name", name, "--env", "FRAMEWORK="+name)
 		base := up.Gateways[0] + "/function/" + name

@@ -16,7 +16,7 @@ func TestOneRequestCannotPassTheNodesMemoryLimit(t *testing.T) {
 	sh := newShell(t)
 	up, _ := sh.up(1, 2, "--memory-limit-mb", "512")
 	_, module := wasmtest.Unruly(t)
-	sh.run("deploy", sh.function("name: greedy\nmodule: module.wasm\ndeadline: 30s\ntimeout: 2m\n", module))
+	sh.run("deploy", sh.function("name: greedy\nclone: true\nmodule: module.wasm\ndeadline: 30s\ntimeout: 2m\n", module))
 	for _, c := range []struct {
 		path string
 		want int
@@ -39,7 +39,7 @@ func TestACostlyModuleHoldsUpNoOtherDeploy(t *testing.T) {
 	checkout := sh.smallCheckout("checkout", 1)
 	sh.run("deploy", checkout) // so that it needs no compiling below
 
-	costly := sh.command("deploy", sh.function("name: costly\nmodule: module.wasm\n", wasmtest.CostlyToCompile(t)))
+	costly := sh.command("deploy", sh.function("name: costly\nclone: true\nmodule: module.wasm\n", wasmtest.CostlyToCompile(t)))
 	said, err := costly.StderrPipe()
 	must(t, err)
 	must(t, costly.Start())

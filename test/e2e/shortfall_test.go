@@ -16,7 +16,7 @@ import (
 // unruly writes a folder for the test guest, with further lines of manifest.
 func (sh *shell) unruly(name string, lines ...string) string {
 	_, module := wasmtest.Unruly(sh.t)
-	return sh.function(fmt.Sprintf("name: %s\nmodule: module.wasm\n%s\n", name, strings.Join(lines, "\n")), module)
+	return sh.function(fmt.Sprintf("name: %s\nclone: true\nmodule: module.wasm\n%s\n", name, strings.Join(lines, "\n")), module)
 }
 
 func TestRevisionThatCannotStartFailsItsDeploy(t *testing.T) {

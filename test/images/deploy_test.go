@@ -86,6 +86,7 @@ func TestImageFollowsItsSecrets(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, local.Config{Sites: []int{2}})
 	dir := project(t, `name: site
+clone: true
 image: site.tar
 command: [busybox, sh, -c, 'printf %s "$KEY" >> variable; busybox ln -s /run/secrets/key file; exec busybox httpd -f']
 secrets: [key]
@@ -110,7 +111,7 @@ secret_env: {KEY: key}
 
 func TestImageIsDeployedFromFiles(t *testing.T) {
 	t.Parallel()
-	u, dir := newUser(t, local.Config{Sites: []int{2}}), project(t, "name: site\nimage: oci:layout:blue\n")
+	u, dir := newUser(t, local.Config{Sites: []int{2}}), project(t, "name: site\nclone: true\nimage: oci:layout:blue\n")
 
 	// One name is an index, in which this machine's image follows another processor's.
 	images, err := layout.Write(dir+"/layout", empty.Index)
@@ -143,7 +144,7 @@ func TestImageIsDeployedFromFiles(t *testing.T) {
 	mustContain(t, u.fails(t, "deploy", dir, "--image", dir+"/layout"), "2 images", "green")
 	mustContain(t, u.fails(t, "deploy", dir, "--image", dir+"/forktree.yaml"), "neither an OCI layout nor an archive")
 
-	built := project(t, fmt.Sprintf("name: built\nbuild: echo step one; cp %s/saved.tgz .\nimage: saved.tgz\n", dir))
+	built := project(t, fmt.Sprintf("name: built\nclone: true\nbuild: echo step one; cp %s/saved.tgz .\nimage: saved.tgz\n", dir))
 	mustContain(t, u.run(t, "deploy", built), "step one")
 
 	blobs, _ := filepath.Glob(dir + "/layout/blobs/sha256/*")

@@ -24,7 +24,7 @@ func TestBackgroundCallsNeedListing(t *testing.T) {
 		{nil, []Call{{To: "pay.example:443"}, {To: "pay.example:443"}, {To: "[::1]:8080"}}, "refused", "[pay.example [::1]:8080]"},
 		{[]string{"*.example"}, []Call{{To: "pay.example:8443"}}, "refused", "[*.example pay.example:8443]"},
 	} {
-		fn := manifest.New("shop")
+		fn := manifest.NewCloned("shop")
 		fn.BackgroundHosts = c.listed
 		v := judgeBackground(fn, c.calls)
 		if v.outcome() != c.want {
@@ -47,7 +47,7 @@ func TestAFloodOfCallsHidesNoHost(t *testing.T) {
 	}
 	calls.observe(Call{To: "pay.example:443", Bytes: make([]byte, 64<<10)})
 	kept := calls.take()
-	if refusal := fmt.Sprint(judgeBackground(manifest.New("shop"), kept).refusal); len(kept) > 100 || !strings.Contains(refusal, "pay.example") {
+	if refusal := fmt.Sprint(judgeBackground(manifest.NewCloned("shop"), kept).refusal); len(kept) > 100 || !strings.Contains(refusal, "pay.example") {
 		t.Errorf("kept %d calls: %s", len(kept), refusal)
 	}
 }

@@ -163,7 +163,7 @@ func TestWhichValuesAreRepeatingIDs(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			for seed := range uint64(50) {
-				if v := judge(manifest.New("shop"), seed, 0, func(in clone) exchange { return inJSON(c.value(in)) }); v.outcome() != c.want {
+				if v := judge(manifest.NewCloned("shop"), seed, 0, func(in clone) exchange { return inJSON(c.value(in)) }); v.outcome() != c.want {
 					t.Fatalf("seed %d: %s, want %s: %v %v", seed, v.outcome(), c.want, v.refusal, v.warnings)
 				}
 			}
@@ -180,7 +180,7 @@ func TestStatementThatEachClonePreparesOnceMakesNoIDOfAChanceMatch(t *testing.T)
 		return exchange{calls: []Call{{To: "orders", Database: true, Bytes: []byte(text)}}}
 	}
 	for seed := range uint64(50) {
-		if v := judge(manifest.New("shop"), seed, 0, program); v.outcome() != "passed" {
+		if v := judge(manifest.NewCloned("shop"), seed, 0, program); v.outcome() != "passed" {
 			t.Fatalf("seed %d: %v %v", seed, v.refusal, v.warnings)
 		}
 	}
@@ -290,7 +290,7 @@ func TestWhatAnIDIsUsedFor(t *testing.T) {
 			return answer(nil, fmt.Sprintf("%x %x %x", draw(c.own, 16), draw(c.cloned, 16), draw(c.own, 16)))
 		}},
 	} {
-		if v := judge(manifest.New("shop"), 1, 0, c.program); v.outcome() != c.want {
+		if v := judge(manifest.NewCloned("shop"), 1, 0, c.program); v.outcome() != c.want {
 			t.Errorf("%s: %s, want %s: %v %v", c.name, v.outcome(), c.want, v.refusal, v.warnings)
 		}
 	}
@@ -299,7 +299,7 @@ func TestWhatAnIDIsUsedFor(t *testing.T) {
 func TestRecordsPickedAtRandomAreNotRefused(t *testing.T) {
 	for _, records := range []int{3, 10, 20, 100, 1000} {
 		for seed := range uint64(200) {
-			v := judge(manifest.New("shop"), seed, 0, func(c clone) exchange {
+			v := judge(manifest.NewCloned("shop"), seed, 0, func(c clone) exchange {
 				var picks []string
 				for range 1 + records/100 {
 					picks = append(picks, uuid(sum(c.own.IntN(records))[:16], 4))
@@ -325,7 +325,7 @@ func TestIDsOfTheTimeGetOneWarningThoughClonesAgreeByChance(t *testing.T) {
 				clones[i] = append(clones[i], inJSON(clone{now: time.UnixMilli(millis)}.uuid1()))
 			}
 		}
-		v := judgeIDs(manifest.New("shop"), clones[0], clones[1], now)
+		v := judgeIDs(manifest.NewCloned("shop"), clones[0], clones[1], now)
 		if v.outcome() != "warned" || len(v.warnings) != 1 || !strings.Contains(v.warnings[0], "a machine's number") {
 			t.Errorf("%s: %v %v", name, v.refusal, v.warnings)
 		}

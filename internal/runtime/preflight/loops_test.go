@@ -36,7 +36,7 @@ func TestRolesAndSchedulesOfLoops(t *testing.T) {
 			line := hostcall.AppendSighting(nil, hostcall.Sighting{Place: 7, Kind: c.kind, Delay: due - now, Due: due, Name: c.name})
 			rounds = append(rounds, hostcall.ParseSightings(line))
 		}
-		role, refusal := RolesOf(rounds)[7], CheckSchedules(manifest.New("shop"), rounds)
+		role, refusal := RolesOf(rounds)[7], CheckSchedules(manifest.NewCloned("shop"), rounds)
 		if role != c.role || (refusal != nil) != c.refused {
 			t.Errorf("%s: the role is %d, and the refusal %v", c.name, role, refusal)
 		}

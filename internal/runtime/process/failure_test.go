@@ -49,7 +49,7 @@ func TestWarmFailsWithCauseAndCure(t *testing.T) {
 }
 
 func TestWarmWithoutRootSaysSo(t *testing.T) {
-	fn := manifest.New("server")
+	fn := manifest.NewCloned("server")
 	fn.Runtime, fn.Server = manifest.RuntimeProcess, manifest.Server{Command: []string{"true"}, Port: 8080, Ready: "/"}
 	if os.Geteuid() == 0 { // no other test runs meanwhile
 		if err := syscall.Seteuid(int(warden.AccountOf(fn.Name).UID)); err != nil {

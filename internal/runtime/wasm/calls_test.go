@@ -53,7 +53,7 @@ func startCallerRig(t *testing.T) *callerRig {
 	r.runtime, err = wasm.New(wasm.Config{Log: slog.New(slog.DiscardHandler), Services: wasm.Services{Databases: pools}})
 	check()
 	t.Cleanup(func() { r.runtime.Close() })
-	r.module, err = wasm.Build(context.Background(), "testdata/caller", manifest.New("caller"))
+	r.module, err = wasm.Build(context.Background(), "testdata/caller", manifest.NewCloned("caller"))
 	check()
 	r.host = httptest.NewServer(http.HandlerFunc(r.answer))
 	t.Cleanup(r.host.Close)
@@ -77,7 +77,7 @@ func (r *callerRig) answer(w http.ResponseWriter, request *http.Request) {
 }
 
 func (r *callerRig) function(key, value string) manifest.Function {
-	fn := manifest.New("caller")
+	fn := manifest.NewCloned("caller")
 	fn.Env, fn.Timeout, fn.MaxBodyBytes = map[string]string{key: value}, patience, 16<<20
 	fn.Databases, fn.AllowHosts = []string{"orders"}, []string{r.host.Listener.Addr().String()}
 	fn.BackgroundHosts = append([]string{"orders"}, fn.AllowHosts...)

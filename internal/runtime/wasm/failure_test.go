@@ -204,7 +204,7 @@ func TestBadModules(t *testing.T) {
 		"outside its memory": assemble(t, `(module (import "forktree" "respond" (func $r (param i32 i32)))`+memory+
 			`(func (export "forktree_handle") (param i32) (call $r (i32.const -1) (i32.const 8))))`),
 	} {
-		if _, _, err := r.Warm(t.Context(), manifest.New("bad"), module, nil); err == nil || !strings.Contains(err.Error(), says) {
+		if _, _, err := r.Warm(t.Context(), manifest.NewCloned("bad"), module, nil); err == nil || !strings.Contains(err.Error(), says) {
 			t.Errorf("got %v, want an error with %q", err, says)
 		}
 	}
@@ -218,7 +218,7 @@ func TestDocumentedGuest(t *testing.T) {
 	}
 	_, text, _ := strings.Cut(string(page), "```wat\n")
 	text, _, _ = strings.Cut(text, "```")
-	dir, fn := t.TempDir(), manifest.New("tiny")
+	dir, fn := t.TempDir(), manifest.NewCloned("tiny")
 	fn.Module = "tiny.wasm"
 	if err := os.WriteFile(filepath.Join(dir, fn.Module), assemble(t, text), 0o600); err != nil {
 		t.Fatal(err)

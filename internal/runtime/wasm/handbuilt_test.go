@@ -25,7 +25,7 @@ func main() {}`
 		"seeds a generator":                   "rand.NewChaCha8([32]byte{byte(rand.Int())})",
 		"rand.NewPCG":                         "rand.NewPCG(rand.Uint64(), 0)",
 	} {
-		dir, fn := t.TempDir(), manifest.New("shop")
+		dir, fn := t.TempDir(), manifest.NewCloned("shop")
 		for name, text := range map[string]string{"go.mod": "module shop\ngo 1.26", "main.go": fmt.Sprintf(source, expression)} {
 			if err := os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600); err != nil {
 				t.Fatal(err)

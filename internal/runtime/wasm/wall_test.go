@@ -102,7 +102,7 @@ func TestADeploysErrorQuotesNoSecret(t *testing.T) {
 func TestTablesAreBoundedByTheMemoryLimit(t *testing.T) {
 	r, _ := wasm.New(wasm.Config{})
 	defer r.Close()
-	fn := manifest.New("tables")
+	fn := manifest.NewCloned("tables")
 	fn.MemoryLimitBytes = 16 << 20
 	for _, tables := range []string{"(table 1000000 funcref)", strings.Repeat("(table 60000 funcref)", 16)} {
 		module := assemble(t, `(module (memory (export "memory") 1) (func (export "forktree_handle") (param i32))`+tables+")")
@@ -115,7 +115,7 @@ func TestTablesAreBoundedByTheMemoryLimit(t *testing.T) {
 func TestCompilingIsBounded(t *testing.T) {
 	r, _ := wasm.New(wasm.Config{})
 	defer r.Close()
-	if _, _, err := r.Warm(t.Context(), manifest.New("costly"), wasmtest.CostlyToCompile(t), nil); !strings.Contains(fmt.Sprint(err), "the compiler needed over") {
+	if _, _, err := r.Warm(t.Context(), manifest.NewCloned("costly"), wasmtest.CostlyToCompile(t), nil); !strings.Contains(fmt.Sprint(err), "the compiler needed over") {
 		t.Errorf("got %v", err)
 	}
 }

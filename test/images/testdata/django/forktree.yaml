@@ -1,4 +1,5 @@
 name: django
+clone: true
 image: $REGISTRY/django:3
 quota: 8
 deadline: 10s

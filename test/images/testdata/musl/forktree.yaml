@@ -1,4 +1,5 @@
 name: musl
+clone: true
 image: $REGISTRY/musl:1
 quota: 8
 deadline: 10s

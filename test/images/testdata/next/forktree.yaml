@@ -1,4 +1,5 @@
 name: next
+clone: true
 image: $REGISTRY/next:16
 quota: 8
 deadline: 10s

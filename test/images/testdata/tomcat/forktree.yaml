@@ -1,4 +1,5 @@
 name: tomcat
+clone: true
 image: $REGISTRY/tomcat:10
 quota: 8
 deadline: 10s

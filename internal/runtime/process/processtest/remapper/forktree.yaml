@@ -1,4 +1,5 @@
 name: remapper
+clone: true
 runtime: process
 build: cc -O1 -Wall -Werror -pthread -o server server.c
 command: [./server]

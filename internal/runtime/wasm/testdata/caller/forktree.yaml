@@ -1,1 +1,2 @@
 name: caller
+clone: true

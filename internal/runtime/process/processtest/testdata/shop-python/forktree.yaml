@@ -1,4 +1,5 @@
 name: shop
+clone: true
 runtime: process
 command: [/usr/bin/python3, shop.py]
 port: 8080

@@ -1,0 +1,103 @@
+package manifest
+
+import (
+	"slices"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// A CloneMode is what a manifest says under clone.
+type CloneMode string
+
+const (
+	// CloneUnset and CloneOff both give replicas. Only CloneOff may replace a cloned revision.
+	CloneUnset CloneMode = ""
+	CloneOff   CloneMode = "off"
+	CloneOn    CloneMode = "on"
+	// CloneImplied is the mode of a function that was stored before the key existed, when all were cloned.
+	CloneImplied CloneMode = "implied"
+)
+
+// Never is the MaxAge of a snapshot that needs no renewal.
+const Never time.Duration = 0
+
+// Cloning is the author's word that instances may be copies of one paused start.
+type Cloning struct {
+	// Clones start in milliseconds and share their heap, where replicas take a whole start and their own memory. It is
+	// off because only the author knows what must be unique or fresh. Turn it on, by docs/cloning.md, for a function
+	// that meets spikes. See journal/replicas-by-default.md.
+	Mode CloneMode `json:"mode,omitempty"`
+	// WarmupHosts are the hosts and databases that start-up may call.
+	WarmupHosts []string `json:"warmup_hosts,omitempty"`
+	// MaxAge bounds the time from the beginning of the parent's start to that of a clone.
+	MaxAge time.Duration `json:"max_age,omitempty"`
+}
+
+// NewCloned is New for a manifest that says clone: true.
+func NewCloned(name string) Function {
+	f := New(name)
+	f.Clone.Mode, f.Min = CloneOn, 0
+	return f
+}
+
+// Cloned reports whether instances are clones, and not replicas that each start themselves.
+func (f Function) Cloned() bool { return f.Clone.Mode == CloneOn || f.Clone.Mode == CloneImplied }
+
+// Expiry returns the time from which no clone may start from the function's snapshot, if there is one.
+func (f Function) Expiry() (at time.Time, expires bool) {
+	return f.Started.Add(f.Clone.MaxAge), f.Cloned() && f.Clone.MaxAge != Never
+}
+
+// impliedCloning is what a function was allowed before it had to ask.
+func (f Function) impliedCloning() Cloning {
+	return Cloning{Mode: CloneImplied, WarmupHosts: slices.Concat(f.AllowHosts, f.Databases)}
+}
+
+func (f Function) validateClone(require func(ok bool, key, advice string, args ...any)) {
+	c := f.Clone
+	require(slices.Contains([]CloneMode{CloneUnset, CloneOff, CloneOn, CloneImplied}, c.Mode), "clone", "%q is unknown", c.Mode)
+	require(c.MaxAge == Never || c.MaxAge >= time.Second && c.MaxAge <= maxTime, "clone.max_age", "must be from 1s to a year, or never")
+	for _, host := range c.WarmupHosts {
+		known := hostPattern.MatchString(host) || secretPattern.MatchString(host)
+		require(known, "clone.warmup_hosts", "%q is neither a host nor a database; spell it as in allow_hosts or databases", host)
+	}
+}
+
+// An age is a time with its unit, or "never".
+type age struct{ value *time.Duration }
+
+func (a age) decode(key string, node *yaml.Node) error {
+	if node.Value == "never" {
+		*a.value = Never
+	} else if node.Decode(a.value) != nil || *a.value == Never {
+		return &settingError{key, "must be a time with its unit, such as 30m or 1h, or never"}
+	}
+	return nil
+}
+
+func cloneSettings(c *Cloning) settings {
+	return settings{"warmup_hosts": &c.WarmupHosts, "max_age": age{&c.MaxAge}}
+}
+
+// decodeClone takes true, false or a block of settings, which may be empty.
+func (lines keyLines) decodeClone(key string, node *yaml.Node, c *Cloning) error {
+	c.Mode = CloneOn
+	if node.Kind != yaml.MappingNode {
+		on := true
+		if node.Decode(&on) != nil {
+			return &settingError{key, "must be true, false, or lines with warmup_hosts and max_age"}
+		}
+		if !on {
+			c.Mode = CloneOff
+		}
+		return nil
+	}
+	if err := lines.decode(key, node, cloneSettings(c)); err != nil {
+		return err
+	}
+	if len(c.WarmupHosts) > 0 && lines[key+".max_age"] == 0 {
+		return &settingError{key + ".warmup_hosts", "needs max_age beside it: how old a new clone's data from these hosts may be, such as 1h, or never"}
+	}
+	return nil
+}
