@@ -2,7 +2,6 @@ package preflight
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"iter"
 	"slices"
@@ -59,8 +58,9 @@ func CheckIDMakers(fn manifest.Function, program []byte) error {
 	if len(libraries) == 0 {
 		return nil
 	}
-	return errors.New(strings.Join(append(lines,
-		"If they may repeat, or sdk.AfterClone makes the generator anew, put this line in "+manifest.FileName+":",
-		manifestLine("shared_generators", fn.SharedGenerators, libraries),
-	), "\n"))
+	return Finding{
+		Problem:   strings.Join(lines, "\n"),
+		Condition: "If they may repeat, or sdk.AfterClone makes the generator anew",
+		Key:       "shared_generators", Values: slices.Concat(fn.SharedGenerators, libraries),
+	}
 }

@@ -1,7 +1,6 @@
 package preflight
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -71,14 +70,13 @@ func refuseIDs(fn manifest.Function, fields []field, compared string) error {
 	if fn.Runtime == manifest.RuntimeProcess {
 		fix = "Make each id from the language's own secure random source, with no pool or counter in between, or make the generator anew at the manifest's after_clone path."
 	}
-	return errors.New(strings.Join([]string{
-		fmt.Sprintf("two trial clones gave out the same ids, in %s.", strings.Join(places, " and ")),
-		"The generator's state is in the snapshot, so every clone would give these ids to different requests. " + fix,
-		"If the values may repeat, put this line in " + manifest.FileName + ":",
-		manifestLine("repeating_ids", fn.RepeatingIDs, names),
-		"Adding it means that different clients will get equal values there, so they cannot serve as keys, session ids or tokens.",
-		compared,
-	}, "\n"))
+	return Finding{
+		Problem: fmt.Sprintf("two trial clones gave out the same ids, in %s.\n"+
+			"The generator's state is in the snapshot, so every clone would give these ids to different requests. %s\n%s",
+			strings.Join(places, " and "), fix, compared),
+		Condition: "If different clients may get equal values there, which rules out keys, session ids and tokens",
+		Key:       "repeating_ids", Values: slices.Concat(fn.RepeatingIDs, names),
+	}
 }
 
 func sampleName(fn manifest.Function) string { return fn.Sample.Method + " " + fn.Sample.Path }
