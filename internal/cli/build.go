@@ -21,7 +21,7 @@ a host name, a process id and random generators of its own in each clone.`,
 	}
 	asJSON := jsonFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		module, err := artifact.Build(cmd.Context(), args[0], manifest.New("module"))
+		module, err := artifact.Build(cmd.Context(), manifest.Folder(args[0]), manifest.New("module"))
 		if err != nil {
 			return err
 		}

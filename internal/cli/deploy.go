@@ -81,7 +81,7 @@ func loadFunction(args []string, image string) (dir string, fn manifest.Function
 		if fn, err = manifest.LoadWithImage(args[0], image); image != "" {
 			fn.Build = "" // it would make another image
 		}
-		return args[0], fn, err
+		return manifest.Folder(args[0]), fn, err
 	case image == "":
 		return "", fn, usagef("name the function's folder, or an image with --image")
 	}

@@ -32,6 +32,7 @@ own copy of the SDK, in ` + scaffold.SDKDir + `, so it builds with no network.`,
 			return err
 		}
 		if *update {
+			dir = manifest.Folder(dir)
 			if err := scaffold.UpdateSDK(dir); err != nil {
 				return err
 			}

@@ -85,7 +85,7 @@ func (lines keyLines) decodeClone(key string, node *yaml.Node, c *Cloning) error
 	c.Mode = CloneOn
 	if node.Kind != yaml.MappingNode {
 		on := true
-		if node.Decode(&on) != nil {
+		if !decodeBool(node, &on) {
 			return &settingError{key, "must be true, false, or lines with warmup_hosts and max_age"}
 		}
 		if !on {

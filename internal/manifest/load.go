@@ -10,27 +10,27 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 )
 
-// FileName is the manifest's name inside a function's folder.
-const FileName = "forktree.yaml"
-
-// Load reads and validates the manifest in dir.
-func Load(dir string) (Function, error) { return LoadWithImage(dir, "") }
+// Load reads and validates a manifest, given its folder or its own path.
+func Load(path string) (Function, error) { return LoadWithImage(path, "") }
 
 // LoadWithImage is Load with an image in place of the manifest's, unless it is empty.
-func LoadWithImage(dir, image string) (Function, error) {
-	path := filepath.Join(dir, FileName)
+func LoadWithImage(path, image string) (Function, error) {
+	path, err := find(path)
+	if err != nil {
+		return Function{}, err
+	}
 	text, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return Function{}, fmt.Errorf("%s does not exist; create it with at least the line \"name: my-function\", or start with `forktree new`", path)
+		return Function{}, errMissing(path)
 	}
 	if err != nil {
 		return Function{}, err
@@ -46,10 +46,10 @@ func Parse(path string, text []byte) (Function, error) { return parse(path, text
 func parse(path string, text []byte, image string) (Function, error) {
 	document, err := onlyDocument(text)
 	if err != nil {
-		if m := syntaxErrorPattern.FindStringSubmatch(err.Error()); m != nil {
-			return Function{}, fmt.Errorf("%s:%s: not valid YAML: %s", path, m[1], m[2])
-		}
-		return Function{}, fmt.Errorf("%s:1: not valid YAML: %w", path, err)
+		return Function{}, syntaxError(path, text, err)
+	}
+	if line, cause := findOddSpace(&document); cause != "" {
+		return Function{}, fmt.Errorf("%s:%d: %s", path, line, cause)
 	}
 	f := New("")
 	lines := keyLines{}
@@ -72,6 +72,18 @@ func parse(path string, text []byte, image string) (Function, error) {
 		return Function{}, fmt.Errorf("%s:%d: %w", path, max(lines[bad.key], 1), err)
 	}
 	return f, err
+}
+
+func syntaxError(path string, text []byte, err error) error {
+	line, complaint := 1, err.Error()
+	if m := syntaxErrorPattern.FindStringSubmatch(complaint); m != nil {
+		line, _ = strconv.Atoi(m[1]) // the pattern has only digits
+		complaint = m[2]
+	}
+	if at, cause := blameSpace(text, line-1); cause != "" {
+		return fmt.Errorf("%s:%d: %s (not valid YAML from line %d: %s)", path, at, cause, line, complaint)
+	}
+	return fmt.Errorf("%s:%d: not valid YAML: %s", path, line, complaint)
 }
 
 // onlyDocument refuses a second document that says anything, since its settings would be lost.
@@ -101,6 +113,9 @@ type size struct {
 // An opposite is a setting that is true unless the file says otherwise.
 type opposite struct{ isFalse *bool }
 
+// An upperCase is text that may be written in either case.
+type upperCase struct{ text *string }
+
 func settingsOf(f *Function) settings {
 	return settings{
 		"name":            &f.Name,
@@ -125,6 +140,7 @@ func settingsOf(f *Function) settings {
 		"memory_limit_mb": size{&f.MemoryLimitBytes, 1 << 20},
 		"image":           &f.Image,
 		"build":           &f.Build,
+		"ship":            &f.Ship,
 		"command":         &f.Command,
 		"port":            &f.Port,
 		"ready":           &f.Ready,
@@ -159,7 +175,7 @@ func settingsOf(f *Function) settings {
 }
 
 func requestSettings(r *Request) settings {
-	return settings{"method": &r.Method, "path": &r.Path, "header": &r.Header, "body": &r.Body}
+	return settings{"method": upperCase{&r.Method}, "path": &r.Path, "header": &r.Header, "body": &r.Body}
 }
 
 // keyLines remembers the line of each key seen, such as "sample.path".
@@ -216,10 +232,18 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 		err := lines.decode(key, node, &value)
 		*target.isFalse = !value
 		return err
+	case upperCase:
+		err := lines.decode(key, node, target.text)
+		*target.text = strings.ToUpper(*target.text)
+		return err
 	case *int:
+		if number, err := strconv.Atoi(node.Value); err == nil && node.Kind == yaml.ScalarNode { // in quotes too, and never octal
+			*target = number
+			return nil
+		}
 		return expect(node.ShortTag() == "!!int" && node.Decode(target) == nil, "a whole number")
 	case *bool:
-		return expect(node.Decode(target) == nil, "true or false")
+		return expect(decodeBool(node, target), "true or false")
 	case *time.Duration:
 		return expect(node.Decode(target) == nil, "a time with its unit, such as 250ms or 30s")
 	case *[]string:
@@ -227,6 +251,15 @@ func (lines keyLines) decode(key string, node *yaml.Node, target any) error {
 	default:
 		return expect(node.Decode(target) == nil, "text; put it in quotes")
 	}
+}
+
+// decodeBool takes the value with or without quotes.
+func decodeBool(node *yaml.Node, target *bool) bool {
+	bare := *node
+	if bare.Kind == yaml.ScalarNode && bare.Value != "" {
+		bare.Tag, bare.Style = "", 0
+	}
+	return bare.Decode(target) == nil
 }
 
 func decodeMap[V any](lines keyLines, key string, node *yaml.Node, target *map[string]V) error {

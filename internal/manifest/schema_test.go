@@ -91,7 +91,7 @@ var bases = []map[string]string{
 // valuesFor returns right and wrong values for a setting.
 func valuesFor(p property, target any) []any {
 	switch target.(type) {
-	case *string: // the parser also takes a number for text, and the schema need not
+	case *string, upperCase: // the parser also takes a number for text, and the schema need not
 		return []any{"wasm", "POST", "/a", "a-b", "a_b", "[a]", "{a: b}"}
 	case *bool, opposite:
 		return []any{true, false, 7, "[a]"}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"net/url"
+	"path"
 	"slices"
 	"strings"
 )
@@ -30,6 +31,7 @@ type Server struct {
 	InsecureRegistries []string `json:"insecure_registries,omitempty"`
 
 	Build      string   `json:"build,omitempty"` // a shell command that the client runs in a copy of the folder
+	Ship       []string `json:"ship,omitempty"`  // patterns of files that ship, though an ignore file lists them or they may hold secrets
 	Command    []string `json:"command,omitempty"`
 	Port       int      `json:"port,omitempty"`
 	Ready      string   `json:"ready,omitempty"`       // a path that answers GET with 2xx once the server is warm
@@ -95,6 +97,7 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 		require(len(f.ScratchVolumes) == 0, "scratch_volumes", advice)
 		require(len(f.InsecureRegistries) == 0, "insecure_registries", advice)
 		require(f.Build == "", "build", advice)
+		require(len(f.Ship) == 0, "ship", advice)
 		require(len(f.Command) == 0, "command", advice)
 		require(f.Port == 0, "port", advice)
 		require(f.Ready == "", "ready", advice)
@@ -128,6 +131,10 @@ func (f Function) validateServer(require func(ok bool, key, advice string, args 
 	require(f.BeforeCheckpoint == "" || isPath(f.BeforeCheckpoint), "before_checkpoint", "%q is not a path that starts with /", f.BeforeCheckpoint)
 	require(f.Concurrency >= 0 && f.Concurrency <= 1024, "concurrency", "must be from 1 to 1024")
 	require(f.WarmupRequests >= 0, "warmup_requests", "cannot be negative")
+	for _, pattern := range f.Ship {
+		_, err := path.Match(pattern, "")
+		require(err == nil && strings.TrimSpace(pattern) != "", "ship", "%q is not a pattern such as .env or config/*.json", pattern)
+	}
 	for _, name := range f.ScratchVolumes {
 		require(strings.HasPrefix(name, "/"), "scratch_volumes", "%q is not a path that starts with /", name)
 	}
