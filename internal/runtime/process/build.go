@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,54 +25,113 @@ func Build(ctx context.Context, dir string, fn manifest.Function) ([]byte, error
 }
 
 // BuildAloud is Build, and passes on what the command prints unless output is nil.
+//
+// As with Docker, the ignore file applies to the folder and not to what the command makes
+// of it. The command may ask .git for a version, but no .git is ever in the archive.
 func BuildAloud(ctx context.Context, dir string, fn manifest.Function, output io.Writer) ([]byte, error) {
-	if fn.Image != "" && fn.Build == "" {
-		return oci.Pack(ctx, dir, fn.Image)
+	if fn.Image != "" {
+		return buildImage(ctx, dir, fn, output)
 	}
-	packed, err := pack(dir)
+	rules, err := readIgnoreRules(dir, fn.Ship)
 	if err != nil {
 		return nil, err
 	}
+	source, err := rules.selectFrom(dir, fn.Build != "")
+	if err != nil {
+		return nil, err
+	}
+	if err := rules.checkDotenvs(dir, source.dotenvs, false); err != nil {
+		return nil, err
+	}
+	built, shipped := dir, source
+	if fn.Build != "" {
+		if built, err = buildInCopy(ctx, dir, source.kept, fn.Build, output); err != nil {
+			if len(source.ignored) > 0 {
+				err = fmt.Errorf("%w\nThe build ran without %s, which %s lists. %s", err, listOf(source.ignored), rules.file, shipAdvice)
+			}
+			return nil, err
+		}
+		defer os.RemoveAll(built)
+		if shipped, err = (ignoreRules{}).selectFrom(built, false); err != nil {
+			return nil, err
+		}
+		if err := rules.checkDotenvs(dir, shipped.dotenvs, true); err != nil {
+			return nil, err
+		}
+	}
+	if err := checkLinks(dir, built, shipped.links); err != nil {
+		return nil, err
+	}
+	absent := slices.DeleteFunc(source.ignored, func(name string) bool { return shipped.has[name] })
+	if user, name := rules.neededButIgnored(dir, built, fn.Command, shipped); name != "" {
+		return nil, fmt.Errorf("%s needs %s, which %s leaves out and no build makes. %s", user, name, rules.file, shipAdvice)
+	}
+	if len(absent) > 0 && output != nil {
+		fmt.Fprintf(output, "Left out, as %s says: %s. %s\n", rules.file, listOf(absent), shipAdvice)
+	}
+	return pack(built, shipped.kept)
+}
+
+const shipAdvice = "If any of that is needed, name it under ship in " + manifest.FileName + ", or have build make it."
+
+// buildImage gives the command the whole folder. None of it ships, and an image's builder heeds its own ignore file.
+func buildImage(ctx context.Context, dir string, fn manifest.Function, output io.Writer) ([]byte, error) {
 	if fn.Build == "" {
-		return packed, checkLinks(dir, dir)
+		return oci.Pack(ctx, dir, fn.Image)
+	}
+	all, err := ignoreRules{}.selectFrom(dir, true)
+	if err != nil {
+		return nil, err
+	}
+	built, err := buildInCopy(ctx, dir, all.kept, fn.Build, output)
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(built)
+	return oci.Pack(ctx, built, fn.Image)
+}
+
+// buildInCopy runs a command in a copy of the named entries of dir. The caller removes the copy.
+func buildInCopy(ctx context.Context, dir string, names []string, command string, output io.Writer) (_ string, err error) {
+	packed, err := pack(dir, names)
+	if err != nil {
+		return "", err
 	}
 	scratch, err := os.MkdirTemp("", "forktree-build-")
 	if err != nil {
-		return nil, err
+		return "", err
 	}
-	defer os.RemoveAll(scratch)
+	defer func() {
+		if err != nil {
+			os.RemoveAll(scratch)
+		}
+	}()
 	root, err := os.OpenRoot(scratch)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
 	defer root.Close()
 	if err := archive.Unpack(bytes.NewReader(packed), root, -1); err != nil {
-		return nil, err
+		return "", err
 	}
-	cmd := exec.CommandContext(ctx, "sh", "-ec", fn.Build)
+	cmd := exec.CommandContext(ctx, "sh", "-ec", command)
 	var unseen bytes.Buffer
 	output = cmp.Or[io.Writer](output, &unseen)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = scratch, output, output
 	if err := cmd.Run(); err != nil {
-		return nil, fmt.Errorf("building %s: %w%s", dir, err, strings.TrimRight("\n"+unseen.String(), " \n"))
+		return "", fmt.Errorf("building %s: %w%s", dir, err, strings.TrimRight("\n"+unseen.String(), " \n"))
 	}
-	if fn.Image != "" {
-		return oci.Pack(ctx, scratch, fn.Image)
-	}
-	if err := checkLinks(dir, scratch); err != nil {
-		return nil, err
-	}
-	return pack(scratch)
+	return scratch, nil
 }
 
-func pack(dir string) ([]byte, error) {
+func pack(dir string, names []string) ([]byte, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer root.Close()
 	var packed bytes.Buffer
-	if err := archive.Pack(&packed, root, shareable, "."); err != nil {
+	if err := archive.PackOnly(&packed, root, shareable, names); err != nil {
 		return nil, fmt.Errorf("packing %s: %w", dir, err)
 	}
 	return packed.Bytes(), nil

@@ -2,7 +2,6 @@ package process
 
 import (
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -12,22 +11,20 @@ import (
 // checkLinks refuses a symbolic link that leads to something here and would not in a
 // clone. built is the folder that is packed: source, or the copy that a build ran in,
 // where a relative link out of source already dangles.
-func checkLinks(source, built string) error {
-	return fs.WalkDir(os.DirFS(built), ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.Type() != fs.ModeSymlink {
-			return err
-		}
+func checkLinks(source, built string, links []string) error {
+	for _, name := range links {
 		target, err := os.Readlink(filepath.Join(built, name))
 		if err != nil {
 			return err
 		}
 		original, _ := os.Readlink(filepath.Join(source, name)) // the build may have made it
 		if breaksInClone(built, name, target) || original == target && breaksInClone(source, name, target) {
-			return fmt.Errorf("%s is a link to %s, which a clone will not see: it has only the function's folder, as /app, and its node's /usr and /opt; "+
-				"put a copy in the link's place, use a relative link within the folder, or remove it", filepath.Join(source, name), target)
+			return fmt.Errorf("%s is a link to %s, which a clone will not see: it has only the function's folder, as /app, "+
+				"and its node's /usr and /opt; put a copy in the link's place, use a relative link within the folder, or remove it",
+				filepath.Join(source, name), target)
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
 // breaksInClone judges one step of a link. A link in the folder that it leads to has its own turn.

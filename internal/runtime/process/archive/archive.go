@@ -39,6 +39,19 @@ func Pack(w io.Writer, root *os.Root, amend func(*tar.Header), folders ...string
 	})
 }
 
+// PackOnly is Pack for the named entries, in which each folder comes before what it holds.
+func PackOnly(w io.Writer, root *os.Root, amend func(*tar.Header), names []string) error {
+	var entries []entry
+	for _, name := range names {
+		info, err := root.Lstat(name)
+		if err != nil {
+			return err
+		}
+		entries = appendEntry(entries, name, info)
+	}
+	return pack(w, root, entries, writeWhole, func(header *tar.Header, _ entry) { amend(header) })
+}
+
 // PackInUse is Pack for a whole tmpfs whose files a program has been using. It keeps holes, and adds times
 // of access and inode numbers, by which SQLite and others tell that a file has been
 // replaced. A new tmpfs numbers its files in turn, so they are packed in that order.
@@ -68,9 +81,7 @@ func PackInUse(w io.Writer, root *os.Root, limit int64) error {
 func list(root *os.Root, folders []string) (entries []entry, err error) {
 	for _, folder := range folders {
 		err := Walk(root, folder, MaxListing, func(name string, info fs.FileInfo) error {
-			if name != "." && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink|fs.ModeNamedPipe) == 0 {
-				entries = append(entries, entry{name, info, info.Sys().(*syscall.Stat_t)})
-			}
+			entries = appendEntry(entries, name, info)
 			return nil
 		})
 		if err != nil {
@@ -78,6 +89,14 @@ func list(root *os.Root, folders []string) (entries []entry, err error) {
 		}
 	}
 	return entries, nil
+}
+
+// appendEntry leaves out what an archive cannot hold.
+func appendEntry(entries []entry, name string, info fs.FileInfo) []entry {
+	if name == "." || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink|fs.ModeNamedPipe) != 0 {
+		return entries
+	}
+	return append(entries, entry{name, info, info.Sys().(*syscall.Stat_t)})
 }
 
 // A fileWriter writes the entry of a regular file that is not empty.
