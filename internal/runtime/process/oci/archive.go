@@ -13,6 +13,7 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 )
 
 // Files at the top of an OCI layout, and of what `docker save` writes.
@@ -114,16 +115,13 @@ func (a archive) fromLayout(wanted string) (s source, err error) {
 	if err != nil {
 		return s, fmt.Errorf("for %v %w", platform, err)
 	}
-	d := offered[i]
-	for s.digest = d.Digest; d.MediaType.IsIndex(); { // digests cannot form a loop
-		var inner v1.IndexManifest
-		if err := a.decode(d, &inner); err != nil {
-			return s, err
-		}
-		if offered = slices.DeleteFunc(inner.Manifests, isForeign); len(offered) == 0 {
-			return s, fmt.Errorf("it has no image for %v", platform)
-		}
-		d = offered[0]
+	s.digest = offered[i].Digest
+	d, err := imageIn(offered[i], func(d v1.Descriptor) (*v1.IndexManifest, error) {
+		inner := &v1.IndexManifest{}
+		return inner, a.decode(d, inner)
+	})
+	if err != nil {
+		return s, err
 	}
 	var manifest v1.Manifest
 	if err := a.decode(d, &manifest); err != nil {
@@ -136,8 +134,28 @@ func (a archive) fromLayout(wanted string) (s source, err error) {
 	return s, a.decode(manifest.Config, s.config)
 }
 
-// isForeign is also true of the attestations that builders put beside an image.
-func isForeign(d v1.Descriptor) bool { return d.Platform != nil && !d.Platform.Satisfies(platform) }
+// imageIn follows indexes to the first image for this platform. Digests cannot form a loop.
+func imageIn(d v1.Descriptor, readIndex func(v1.Descriptor) (*v1.IndexManifest, error)) (v1.Descriptor, error) {
+	for d.MediaType.IsIndex() {
+		index, err := readIndex(d)
+		if err != nil {
+			return d, err
+		}
+		first := slices.IndexFunc(index.Manifests, func(d v1.Descriptor) bool { return !isForeign(d) })
+		if first < 0 {
+			return d, fmt.Errorf("it has no image for %v", platform)
+		}
+		d = index.Manifests[first]
+	}
+	return d, nil
+}
+
+// isForeign is true of another platform's image, and of what is no image, such as the attestations and
+// signatures that builders put beside one. An index may list media types that nobody knows yet.
+func isForeign(d v1.Descriptor) bool {
+	isArtifact := d.ArtifactType != "" && !types.MediaType(d.ArtifactType).IsConfig()
+	return !d.MediaType.IsImage() && !d.MediaType.IsIndex() || isArtifact || d.Platform != nil && !d.Platform.Satisfies(platform)
+}
 
 func (a archive) blob(d v1.Descriptor) []byte {
 	return a[path.Join("blobs", d.Digest.Algorithm, d.Digest.Hex)]

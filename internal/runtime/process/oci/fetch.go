@@ -155,13 +155,13 @@ func (l layer) apply(tree *rootfs.Tree, diffID v1.Hash, meter *meter) error {
 
 // decompress goes by the first bytes, since an archive of Docker's does not say.
 func decompress(stored *bufio.Reader) (io.ReadCloser, error) {
-	start, err := stored.Peek(4)
+	start, err := stored.Peek(zstd.HeaderMaxSize)
 	switch {
 	case err != nil && err != io.EOF:
 		return nil, err
 	case bytes.HasPrefix(start, []byte{0x1f, 0x8b}):
 		return gzip.NewReader(stored)
-	case bytes.Equal(start, []byte{0x28, 0xb5, 0x2f, 0xfd}):
+	case isZstd(start):
 		decoder, err := zstd.NewReader(stored, zstd.WithDecoderConcurrency(1))
 		if err != nil {
 			return nil, err
@@ -169,6 +169,12 @@ func decompress(stored *bufio.Reader) (io.ReadCloser, error) {
 		return decoder.IOReadCloser(), nil
 	}
 	return io.NopCloser(stored), nil
+}
+
+// isZstd is also true of a stream that opens with a skippable frame.
+func isZstd(start []byte) bool {
+	var header zstd.Header
+	return header.Decode(start) == nil
 }
 
 // A meter counts what is written to it.

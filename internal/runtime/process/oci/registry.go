@@ -1,6 +1,7 @@
 package oci
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,8 @@ import (
 	"slices"
 
 	"github.com/google/go-containerregistry/pkg/authn"
+	"github.com/google/go-containerregistry/pkg/name"
+	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/remote"
 	"github.com/google/go-containerregistry/pkg/v1/remote/transport"
 )
@@ -34,6 +37,31 @@ func (t tlsOnly) RoundTrip(request *http.Request) (*http.Response, error) {
 		"or accept that in the manifest with `insecure_registries: [%[1]q]`", to.Host)
 }
 
+// pullImage returns the image that was named, or this platform's from the index that was.
+func pullImage(ctx context.Context, puller *remote.Puller, repository name.Repository, named *remote.Descriptor) (v1.Image, error) {
+	get := func(d v1.Descriptor) (*remote.Descriptor, error) {
+		if d.Digest == named.Digest {
+			return named, nil
+		}
+		return puller.Get(ctx, repository.Digest(d.Digest.String()))
+	}
+	d, err := imageIn(named.Descriptor, func(d v1.Descriptor) (*v1.IndexManifest, error) {
+		index, err := get(d)
+		if err != nil {
+			return nil, err
+		}
+		return v1.ParseIndexManifest(bytes.NewReader(index.Manifest))
+	})
+	if err != nil {
+		return nil, err
+	}
+	image, err := get(d)
+	if err != nil {
+		return nil, err
+	}
+	return image.Image()
+}
+
 // fromRegistry uses the node's own credential files if the client had none.
 func fromRegistry(ctx context.Context, reference string, credentials []byte, insecure []string) (source, error) {
 	ref, err := parse(reference)
@@ -48,15 +76,19 @@ func fromRegistry(ctx context.Context, reference string, credentials []byte, ins
 		}
 		login = remote.WithAuth(authn.FromConfig(config))
 	}
+	puller, err := remote.NewPuller(login, remote.WithContext(ctx), remote.WithTransport(tlsOnly{insecure}))
+	if err != nil {
+		return source{}, err
+	}
 	// What is pinned is what the tag names, which may be an index of several platforms.
-	named, err := remote.Get(ref, login, remote.WithContext(ctx), remote.WithPlatform(platform), remote.WithTransport(tlsOnly{insecure}))
+	named, err := puller.Get(ctx, ref)
 	if refusal, ok := errors.AsType[*transport.Error](err); ok && (refusal.StatusCode == http.StatusUnauthorized || refusal.StatusCode == http.StatusForbidden) {
 		err = fmt.Errorf("%w; check its name, and run `docker login %s`", err, ref.Context().RegistryStr())
 	}
 	if err != nil {
 		return source{}, err
 	}
-	img, err := named.Image()
+	img, err := pullImage(ctx, puller, ref.Context(), named)
 	if err != nil {
 		return source{}, err
 	}
