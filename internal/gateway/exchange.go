@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/hop"
 )
 
 const (
@@ -25,6 +26,7 @@ type connection struct {
 	conn     stream  // the account, or TLS over it
 	peer     address // the other end, which may be a proxy
 	https    bool    // the client speaks TLS
+	unnamed  bool    // a proxy has left out the PROXY header that it owes
 	hangUp   *hangUp
 	account  *account
 	owner    *share // of the account, between requests; nil for a trusted proxy
@@ -39,6 +41,7 @@ type Exchange struct {
 	request fasthttp.Request
 	parsed  int // the most bytes that request has held
 
+	uri, host   string   // empty if the request is unreadable
 	unreadable  *problem // set if the header was not HTTP, or too long
 	head        bool     // the method is HEAD
 	last        bool     // the connection ends with this answer
@@ -80,6 +83,7 @@ func (x *Exchange) refusal() *problem {
 
 // trim lets go of what one large request or answer has made grow.
 func (x *Exchange) trim() {
+	x.uri, x.host = "", ""
 	if cap(x.encoded) > keptBuffer {
 		x.dropEncoded()
 	}
@@ -110,14 +114,7 @@ func (x *Exchange) chunked() bool { return x.request.Header.ContentLength() == -
 func (x *Exchange) moreArrived() bool { return x.in.Buffered()+x.short.Buffered() > 0 }
 
 // Target returns the request's path and query as they were sent, and its host.
-func (x *Exchange) Target() (uri, host string) {
-	uri, host = string(x.request.Header.RequestURI()), string(x.request.Header.Host())
-	if scheme, rest, ok := strings.Cut(uri, "://"); ok && !strings.HasPrefix(scheme, "/") {
-		host, uri, _ = strings.Cut(rest, "/") // the form that proxies send
-		uri = "/" + uri
-	}
-	return uri, host
-}
+func (x *Exchange) Target() (uri, host string) { return x.uri, x.host }
 
 // answer sends the response, with the platform's own fields after the others.
 // Of those others it drops any that HTTP forbids, or that do not pass through.
@@ -125,9 +122,13 @@ func (x *Exchange) answer(r abi.Response, own ...abi.Field) {
 	out := strconv.AppendInt(append(x.out[:0], "HTTP/1.1 "...), int64(r.Status), 10)
 	out = append(append(append(out, ' '), http.StatusText(r.Status)...), "\r\n"...)
 	typed, dated := false, false
+	var named hop.Named
+	for _, field := range r.Header {
+		named.Note(field.Name, field.Value)
+	}
 	for _, field := range r.Header {
 		value, valid := oneLine(field.Value)
-		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) {
+		if !valid || !httpguts.ValidHeaderFieldName(field.Name) || !passesThrough(field.Name) || named.Has(field.Name) {
 			continue
 		}
 		isType := strings.EqualFold(field.Name, "Content-Type")

@@ -74,22 +74,37 @@ func (x *Exchange) readHeader() error {
 	if err == nil && x.endsInDoubt() {
 		err = errDoubtful
 	}
+	isConnect := err == nil && bytes.EqualFold(header.Method(), []byte("CONNECT"))
+	if err == nil && !isConnect {
+		x.uri, x.host, err = parseTarget(string(header.RequestURI()), string(header.Host()))
+	}
 	x.unreadable, x.answering, x.answered = nil, false, false
 	x.head, x.last = header.IsHead(), err != nil || header.ConnectionClose() || !header.IsHTTP11()
 	x.bodyUnread = header.ContentLength() > 0 || x.chunked()
 	switch {
-	case err == nil && bytes.EqualFold(header.Method(), []byte("CONNECT")):
+	case isConnect:
 		// A balancer takes any 2xx for the start of a tunnel, and then passes its client's bytes on unread.
 		x.unreadable, x.last = noTunnel, true
+	case err == nil && x.unnamed && !isHealthCheck(x.uri):
+		x.unreadable, x.last = noProxyHeader, true
 	case err == nil:
 	case err == errNoRoom:
 		x.unreadable = x.refusal()
+	case err == bufio.ErrBufferFull && x.targetFillsBuffer():
+		x.unreadable = targetTooLong
 	case err == bufio.ErrBufferFull:
 		x.unreadable = tooManyHeaders
 	default:
 		x.unreadable = malformed
 	}
 	return err
+}
+
+// targetFillsBuffer reports whether most of a header that is too long is its first line.
+func (x *Exchange) targetFillsBuffer() bool {
+	text, _ := x.in.Peek(x.in.Buffered())
+	line, _, _ := bytes.Cut(bytes.TrimLeft(text, "\r\n"), []byte("\n"))
+	return len(line) > len(text)/2
 }
 
 var errDoubtful = errors.New("the end of the request is in doubt")

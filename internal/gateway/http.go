@@ -7,6 +7,7 @@ import (
 
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/dispatch"
+	"github.com/forktree/forktree/internal/hop"
 	"github.com/forktree/forktree/internal/panics"
 	"github.com/forktree/forktree/internal/plan/route"
 	"github.com/forktree/forktree/internal/tracing"
@@ -150,12 +151,14 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit
 	if traced {
 		b.AddField([]byte(tracing.Header), []byte(x.traceparent))
 	}
+	named := x.namedByConnection()
 	for rawName, value := range x.request.Header.AllInOrder() {
-		if name := string(rawName); passesThrough(name) && from.maySend(rawName) &&
+		if name := string(rawName); passesThrough(name) && !named.Has(name) && from.maySend(rawName) &&
 			!strings.EqualFold(name, "Host") && !(traced && strings.EqualFold(name, tracing.Header)) {
 			b.AddField(rawName, value)
 		}
 	}
+	b.AddField([]byte("Via"), x.via())
 	from.addTo(&b)
 	b.AddField([]byte(id.Name), []byte(id.Value))
 	if b.Fields() > abi.MaxFields {
@@ -169,15 +172,29 @@ func (x *Exchange) encode(uri, host string, from sender, id abi.Field, bodyLimit
 	return trouble
 }
 
-var connectionHeaders = []string{"Connection", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade", "Http2-Settings", "Content-Length"}
+func (x *Exchange) namedByConnection() (named hop.Named) {
+	const connection = "Connection"
+	for _, value := range x.request.Header.PeekAll(connection) {
+		named.Note(connection, string(value))
+	}
+	return named
+}
+
+var viaHTTP10, viaHTTP11 = []byte("1.0 forktree"), []byte("1.1 forktree")
+
+// via is this hop's entry in Via, which tells the version that the request came in.
+func (x *Exchange) via() []byte {
+	if x.request.Header.IsHTTP11() {
+		return viaHTTP11
+	}
+	return viaHTTP10
+}
 
 // passesThrough keeps clients and functions from forging the platform's headers,
 // and from speaking for the connection.
 func passesThrough(name string) bool {
-	for _, reserved := range connectionHeaders {
-		if len(name) == len(reserved) && strings.EqualFold(name, reserved) {
-			return false
-		}
+	if hop.Is(name) {
+		return false
 	}
 	// Servers in the manner of CGI read an underscore as a hyphen, and some any punctuation.
 	at := len(ownHeaders)

@@ -122,7 +122,7 @@ func first(items iter.Seq[[]byte]) []byte {
 // TrustProxies makes the server read the PROXY protocol from them, if they speak it. Call it before Serve.
 func (s *Server) TrustProxies(p Proxies) { s.proxies = p }
 
-// A proxiedStream may begin with a header of the PROXY protocol.
+// A proxiedStream must begin with a header of the PROXY protocol.
 type proxiedStream struct {
 	stream
 	ahead []byte // read with the header, but no part of it
@@ -131,13 +131,14 @@ type proxiedStream struct {
 // proxyHeaderBytes holds a usual header in one read.
 const proxyHeaderBytes = 256
 
-// readHeader makes the connection the client's. One with no header, or whose
-// header names no client, stays the proxy's own, as for a health check.
+// readHeader makes the connection the client's. One whose header names no client stays the proxy's own.
+// One with no header gets only health checks: if a proxy that sends none seemed to work, its clients could send their own.
 func (p *proxiedStream) readHeader(c *connection) error {
 	in := bufio.NewReaderSize(p.stream, proxyHeaderBytes)
 	header, err := proxyproto.Read(in)
 	p.ahead, _ = in.Peek(in.Buffered())
 	if errors.Is(err, proxyproto.ErrNoProxyProtocol) {
+		c.unnamed = true
 		return nil
 	} else if err != nil {
 		return err

@@ -60,8 +60,7 @@ func TestTheFunctionGetsTheClientsRealAddress(t *testing.T) {
 		{trusting(Forwarded), "", `Forwarded: for=6.6.6.6;a=", for="1.2.3.4:5"` + "\r\n", "http shop 1.2.3.4:5"},
 		{trusting(Forwarded), "", `Forwarded: for=1.2.3.4;by="\", for=6.6.6.6;a=\"\\"` + "\r\n", "http shop 1.2.3.4:0"},
 
-		{trusting(ProxyProtocol), "", forged + secure + port, "http shop self"},
-		{trusting(ProxyProtocol), "PROXY UNKNOWN\r\n", forged, "http shop self"},
+		{trusting(ProxyProtocol), "PROXY UNKNOWN\r\n", forged + secure + port, "http shop self"},
 		{trusting(ProxyProtocol), proxyHeader(t, 1, "10.2.3.4:5"), forged + secure, "http shop 10.2.3.4:5"},
 		{trusting(ProxyProtocol), proxyHeader(t, 2, "[2001:db8::1]:80", padding, overTLS), forged, "https shop [2001:db8::1]:80"},
 	} {
@@ -75,7 +74,7 @@ func TestTheFunctionGetsTheClientsRealAddress(t *testing.T) {
 			node = `"[` + ip + `]"`
 		}
 		want := http.Header{
-			"X-Zip": {"1"}, forwardedFor: {ip}, forwardedHost: {host}, forwardedProto: {scheme}, abi.ClientAddrHeader: {socket},
+			"Via": {"1.1 forktree"}, "X-Zip": {"1"}, forwardedFor: {ip}, forwardedHost: {host}, forwardedProto: {scheme}, abi.ClientAddrHeader: {socket},
 			forwarded: {fmt.Sprintf("for=%s;host=%q;proto=%s", node, host, scheme)},
 		}
 		for _, name := range words[3:] {
@@ -91,8 +90,8 @@ func TestTheFunctionGetsTheClientsRealAddress(t *testing.T) {
 }
 
 func TestAHostCannotForgeAClient(t *testing.T) {
-	s := newShop(t, false, Options{})
-	for _, host := range []string{`a",for=6.6.6.6;b="`, "a;for=6.6.6.6"} {
+	s := newShop(t, false, Options{Proxies: trusting(XForwardedFor)})
+	for _, host := range []string{"a;for=6.6.6.6", "a,for=6.6.6.6", "a\r\nX-Forwarded-Host: a\";for=6.6.6.6;b=\""} {
 		call(t, s.Server, "GET /function/f HTTP/1.1\r\nHost: "+host+"\r\n\r\n")
 		i := s.next(t, "/")
 		i.answer()
@@ -108,6 +107,14 @@ func TestTheProxyProtocolIsReadOnlyFromTrustedProxies(t *testing.T) {
 		s := newShop(t, false, Options{Proxies: proxies})
 		call(t, s.Server, proxyHeader(t, 1, "6.6.6.6:1")+getOf("/")).expect(t, "GET", 400, "bad_request")
 	}
+}
+
+func TestAProxyThatSendsNoHeaderGetsOnlyHealthChecks(t *testing.T) {
+	s := newShop(t, false, Options{Proxies: trusting(ProxyProtocol)})
+	c := call(t, s.Server, "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n"+getOf("/"))
+	c.expect(t, "GET", 200, "")
+	c.expect(t, "GET", 400, "must begin each connection with a PROXY header")
+	c.expectEnd(t)
 }
 
 func TestTheProxyProtocolComesBeforeTLS(t *testing.T) {

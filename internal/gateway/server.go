@@ -145,7 +145,7 @@ type client struct {
 	connection
 	server  *Server
 	socket  *net.TCPConn
-	proxied *proxiedStream // nil unless the peer may send the PROXY protocol
+	proxied *proxiedStream // nil unless the peer must send the PROXY protocol
 
 	mu   sync.Mutex // guards idle, and the deadline that goes with it
 	idle bool

@@ -39,7 +39,7 @@ func echo(x *Exchange) {
 	x.answer(abi.Response{
 		Status: http.StatusOK,
 		Header: []abi.Field{{Name: "Split", Value: "a\r\nForged: 1"}, {Name: "Forged: 1\r\nSplit"}, {Name: "content-length", Value: "1"}},
-		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-5], r.Body),
+		Body:   fmt.Appendf(nil, "%s %s %s %v %s", r.Method, r.Host, r.URI, r.Header[:len(r.Header)-6], r.Body),
 	}, testID)
 }
 
@@ -104,6 +104,9 @@ const (
 var wellFormed = []struct{ raw, seen string }{
 	{"GET /a%2Fb/../c?u=http://d HTTP/1.1\r\nHost: shop\r\n\r\n", "GET shop /a%2Fb/../c?u=http://d [] "},
 	{"GET http://other/a HTTP/1.1\r\nHost: shop\r\n\r\n", "GET other /a [] "},
+	{"GET http://a?next=/function/f/x HTTP/1.1\r\nHost: shop\r\n\r\n", "GET a /?next=/function/f/x [] "},
+	{"GET HTTPS://[::1]:80 HTTP/1.1\r\nHost: shop_1.:\r\n\r\n", "GET [::1]:80 / [] "},
+	{post + "A: 1\r\nConnection: keep-alive ,a\r\nconnection: B\r\nb: 2\r\nC: 3\r\n\r\n", "/ [{C 3}] "},
 	{post + "cookie: a=\"b\";c\r\nforktree-sample: 1\r\nTE: trailers\r\nContent-Length: 2\r\n\r\nhi", `/ [{Cookie a="b";c}] hi`},
 	{post + "Transfer-Encoding: chunked\r\n\r\n1\r\nh\r\n1\r\no\r\n0\r\nForktree-Sample: 1\r\n\r\n", "/ [] ho"},
 	{"HEAD / HTTP/1.1\r\nHost: shop\r\n\r\n", ""},
@@ -150,7 +153,20 @@ func TestNothingIsReadAsARequestAfterADoubtfulOne(t *testing.T) {
 		{post + "A: b\r\n\n", 400},
 		{post + "Transfer-Encoding : chunked\r\n\r\n", 400},
 		{post + "A: " + strings.Repeat("b", maxHeaderBytes) + "\r\n\r\n", 431},
+		{"GET /" + strings.Repeat("b", maxHeaderBytes) + " HTTP/1.1\r\nHost: shop\r\n\r\n", 414},
+		{"GET /" + strings.Repeat("b", maxHeaderBytes-20) + " HTTP/1.1\r\nHost: shop\r\n\r\n", 414},
 		{"GET / HTTP/1.1\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: a b/c@d\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: a\",for=6.6.6.6;b=\"\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: a:b\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: [a]\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: :80\r\n\r\n", 400},
+		{"GET / HTTP/1.1\r\nHost: a\r\nHost: b\r\n\r\n", 400},
+		{"GET http://a/ HTTP/1.1\r\nHost: a b\r\n\r\n", 400},
+		{"GET http://a#/function/f HTTP/1.1\r\nHost: a\r\n\r\n", 400},
+		{"GET http://user@a/ HTTP/1.1\r\nHost: a\r\n\r\n", 400},
+		{"GET http:///a HTTP/1.1\r\nHost: a\r\n\r\n", 400},
+		{"GET ftp://a/ HTTP/1.1\r\nHost: a\r\n\r\n", 400},
 		{"GET / HTTP/1.0\r\n\r\n", 200},
 		{"CONNECT x://shop:80/healthz HTTP/1.1\r\nHost: shop:80\r\n\r\n", 501}, // any 2xx would make a balancer open a tunnel
 		{"CONNECT shop:80 HTTP/1.1\r\nHost: shop:80\r\n\r\n", 501},

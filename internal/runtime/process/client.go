@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/hop"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
@@ -27,9 +28,6 @@ const (
 	// spoilerLimit is for a write that waits only if the sockets' buffers are full.
 	spoilerLimit = 100 * time.Millisecond
 )
-
-// hopByHop are the header fields that speak of one connection, not of the message.
-var hopByHop = []string{"Connection", "Content-Length", "Expect", "Keep-Alive", "Proxy-Connection", "Te", "Trailer", "Transfer-Encoding", "Upgrade"}
 
 var errHungUp = fmt.Errorf("%w: its client hung up", runtime.ErrBadResponse)
 
@@ -159,7 +157,7 @@ func fitsOnLines(r abi.Request) bool {
 func appendRequest(dst []byte, r abi.Request) []byte {
 	dst = fmt.Appendf(dst, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.Method, r.URI, cmp.Or(r.Host, "function"))
 	for _, f := range r.Header {
-		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && !slices.Contains(hopByHop, name) {
+		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && name != "Expect" && !hop.Is(name) {
 			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
 		}
 	}
@@ -173,13 +171,16 @@ func appendRequest(dst []byte, r abi.Request) []byte {
 }
 
 func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64) (_ []byte, f framing, err error) {
-	limit := io.LimitedReader{R: from, N: maxHeaderBytes}
+	// dst has no other use until the header has been read.
+	limit := headerTap{LimitedReader: io.LimitedReader{R: from, N: maxHeaderBytes}, text: dst[len(dst):]}
+	var named hop.Named
 	reader := bufio.NewReader(&limit)
 	var response *http.Response
 	for response == nil || response.StatusCode < http.StatusOK {
 		if response, err = http.ReadResponse(reader, &http.Request{Method: method}); err != nil {
 			return nil, f, fmt.Errorf("reading its response: %w", err)
 		}
+		named = limit.named(response, reader)
 	}
 	f.couldChunk, f.selfEnding = response.ProtoAtLeast(1, 1), !response.Close || len(response.TransferEncoding) > 0
 	fields := 0
@@ -192,7 +193,7 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	if abi.IsEventStream(response.Header.Get("Content-Type")) {
 		return abi.AppendResponse(dst, http.StatusNotImplemented, http.Header{"Content-Type": {abi.EventStream}}, nil), f, nil
 	}
-	limit.N = math.MaxInt64
+	limit.N, limit.done = math.MaxInt64, true
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxBodyBytes+1))
 	if err != nil {
 		return nil, f, fmt.Errorf("reading its response: %w", err)
@@ -203,13 +204,14 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 	if len(response.Trailer) > 0 { // one may say that the body is not to be trusted
 		return nil, f, errors.New("the response has trailers, which cannot be passed on")
 	}
-	if response.Header["Content-Type"] == nil {
-		response.Header.Set("Content-Type", "") // so that the gateway guesses none
-	}
-	for _, name := range hopByHop {
-		if name != "Content-Length" || method != http.MethodHead { // which has no body to tell it by
+	for name := range response.Header {
+		tellsLength := name == "Content-Length" && method == http.MethodHead // which has no body to tell it by
+		if hop.Is(name) && !tellsLength || named.Has(name) {
 			delete(response.Header, name)
 		}
+	}
+	if response.Header["Content-Type"] == nil {
+		response.Header.Set("Content-Type", "") // so that the gateway guesses none
 	}
 	f.unframed = response.Body != http.NoBody && response.ContentLength < 0 && len(response.TransferEncoding) == 0
 	return abi.AppendResponse(dst, response.StatusCode, response.Header, body), f, nil
