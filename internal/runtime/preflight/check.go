@@ -38,6 +38,11 @@ func CheckBackground(ctx context.Context, fn manifest.Function, start Starter, w
 	if err != nil {
 		return fmt.Errorf("watching a trial clone's background calls: %w", err)
 	}
+	return JudgeBackground(fn, calls, warn)
+}
+
+// JudgeBackground is CheckBackground for a runtime that has watched the trial clone itself.
+func JudgeBackground(fn manifest.Function, calls []Call, warn func(string)) error {
 	return judgeBackground(fn, calls).report(warn)
 }
 

@@ -16,13 +16,13 @@ const weighedRequests, weighingLimit = 1000, 2 * time.Second
 
 // weigh records in the snapshot's state what a clone needs and can do. It gives the
 // clone no more samples than the parent had.
-func (w *warmup) weigh(clone *instance) error {
+func (w *warmup) weigh(clone *instance, parent parentEvidence) error {
 	var p platform
 	if err := json.Unmarshal(w.state, &p); err != nil {
 		return err
 	}
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
-		if _, err := w.sendSamples(clone, w.fn.Lanes(), min(weighedRequests, w.answered-1), weighingLimit); err != nil {
+		if _, err := new(workload).send(clone, w.fn.Lanes(), min(weighedRequests, parent.answered-1), weighingLimit); err != nil {
 			return err
 		}
 	}
@@ -33,10 +33,8 @@ func (w *warmup) weigh(clone *instance) error {
 	if w.fn.DirtyBudgetBytes == manifest.DefaultDirtyBudgetBytes {
 		p.CopyBytes = max(p.CopyBytes, used.Anonymous)
 	}
-	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, w.concurrency
-	p.Reconnects, p.Spared = w.reconnects, w.sparedHosts()
-	w.sources.allow(clone.polls)
-	p.Sources, p.Seeds, p.Twisters, p.Cut, p.ExactLimit = w.sources, w.seeds, w.twisters, w.cuts.kinds, w.cuts.exactLimit
+	p.CopyBytes, p.FilesWeighed, p.Concurrency = p.CopyBytes+used.Files, true, parent.concurrency
+	p.Reconnects = parent.reopened
 	w.state, err = json.Marshal(p)
 	return err
 }

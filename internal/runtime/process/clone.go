@@ -35,7 +35,7 @@ func (r *processRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (run
 	if err := in.start(ctx, t, birth{memory: img, trace: traceOf(spec), hot: hotChunks(img.Manifest()), files: jail.Files{Memory: img.ServersMemoryFile(), Mark: img.CodeFile()}}); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	go in.watch(spec, t.platform)
+	go in.watch(img, newBudget(spec, t.platform))
 	go in.watchFiles()
 	return in, nil
 }
@@ -64,10 +64,8 @@ type birth struct {
 	trace  *snapshot.Manifest // if the clone is to show what it touches
 
 	tap          egress.Tap
-	dateAhead    time.Duration
-	ahead        time.Duration
+	ahead        time.Duration // its monotonic clocks show that much more than the snapshot's age
 	whileStopped func()
-	caughtUp     func() // called after its hook and its overdue timers, before it is asked anything else
 }
 
 // start returns once the clone has had its hook, has run its overdue timers and says that
@@ -75,34 +73,27 @@ type birth struct {
 // process is left.
 func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	supervised := false
-	if first := b.whileStopped; in.fn.AfterClone != "" && len(t.checkpoint.Extents) > 1 { // which has an entry for each process
-		b.whileStopped = func() {
-			if first != nil {
-				first()
-			}
-			supervised = in.listeners().supervised(in.cell)
-		}
+	if in.fn.AfterClone != "" && len(t.checkpoint.Extents) > 1 { // which has an entry for each process
+		b.whileStopped = func() { supervised = in.listeners().supervised(in.cell) }
 	}
 	if err := in.restore(ctx, t, b); err != nil {
 		return err
 	}
-	in.sources = t.sources
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
-	in.letClientsReconnect(ctx, t)
-	err := in.afterClone(ctx, supervised)
-	if err == nil {
-		err = in.awaitCutReloads(ctx, t.cut, t.exactLimit)
+	if reconnects := t.platform.Reconnects; len(reconnects) > 0 { // calls might fail meanwhile
+		in.awaitConnections(ctx, reconnects)
+		in.awaitRest(ctx, longestPause) // for the handshakes
 	}
+	err := in.afterClone(ctx, supervised)
 	if err == nil {
 		err = in.catchUp(ctx)
 	}
-	if err == nil && b.caughtUp != nil {
-		b.caughtUp()
-	}
+	var waited bool
 	if err == nil {
-		if in.wasUnready, err = in.awaitReady(ctx, readyLimit); in.wasUnready && err == nil && !in.restless {
-			err = in.catchUp(ctx) // for what follows a reconnection
-		}
+		waited, err = in.awaitReady(ctx, readyLimit)
+	}
+	if err == nil && waited && !in.restless {
+		err = in.catchUp(ctx) // for what follows a reconnection
 	}
 	if err != nil {
 		return in.postMortem("starting a clone", err)
@@ -127,9 +118,7 @@ func (in *instance) awaitReady(ctx context.Context, limit time.Duration) (waited
 }
 
 // Settle lets a cache that answered the sample with an old value fetch the new one.
-// Calls that ended before that answer were the sample's own to judge.
 func (in *instance) Settle(ctx context.Context) error {
-	defer in.calls.EndStart()
 	if len(in.fn.AllowHosts) == 0 || in.restless {
 		return nil
 	}
@@ -137,29 +126,16 @@ func (in *instance) Settle(ctx context.Context) error {
 	return in.catchUp(ctx)
 }
 
-// catchUp waits for rest, and returns an error if a call has failed for good, or
-// if one that may be a reload gets no answer.
+// catchUp waits for rest, within a limit, since a long poll never ends. It returns an error only if the instance or ctx has ended.
 func (in *instance) catchUp(ctx context.Context) error {
-	const stale = "while the clone caught up, so it might serve the data of its deploy"
-	began := time.Now()
-	early := began.Add(restLimit - restLimit/5) // a later call is no overdue timer's
-	for in.restless = !in.awaitRest(ctx, restLimit); in.restless; in.restless = !in.awaitRest(ctx, time.Second) {
-		if err := cmp.Or(in.cell.Err(), context.Cause(ctx)); err != nil {
-			return err
-		}
-		in.polls = in.calls.Unanswered(early)
-		host := in.sources.overdue(in.polls)
-		if host == "" {
-			fmt.Fprintf(in.output, "forktree: this clone takes requests although it is still busy %v after its start\n", restLimit)
-			break
-		}
-		if time.Since(began) > answerLimit {
-			return fmt.Errorf("a call to %s got no answer within %v %s", host, answerLimit, stale)
-		}
+	if in.awaitRest(ctx, restLimit) {
+		return nil
 	}
-	if failure := in.calls.Failure(); failure != nil {
-		return fmt.Errorf("%w %s", failure, stale)
+	if err := cmp.Or(in.cell.Err(), context.Cause(ctx)); err != nil {
+		return err
 	}
+	in.restless = true
+	fmt.Fprintf(in.output, "forktree: this instance takes requests although it is still busy %v after its start\n", restLimit)
 	return nil
 }
 
@@ -182,7 +158,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	}
 	whileStopped := func() {
 		defer context.AfterFunc(ctx, func() { in.cell.Kill(context.Cause(ctx)) })() // it may wait for a page
-		if err := reseed.RenewTwisters(t.twisters, in.cell.OuterPID); err != nil {
+		if err := reseed.RenewTwisters(t.platform.Twisters, in.cell.OuterPID); err != nil {
 			in.cell.Kill(fmt.Errorf("renewing its generators: %w", err))
 		} else if b.whileStopped != nil {
 			b.whileStopped()
@@ -191,7 +167,7 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + t.scratch, OneFolder: t.scratch == tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.seeds, b.dateAhead, b.ahead > 0)},
+			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + t.scratch, OneFolder: t.scratch == tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds, 0, false)},
 	})
 	if err != nil {
 		in.end()

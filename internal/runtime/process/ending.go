@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/poll"
-	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
@@ -52,7 +52,7 @@ func (in *instance) Stop() {
 func (in *instance) terminate() {
 	defer time.AfterFunc(in.fn.Grace, func() {
 		if in.cell.Err() == nil && in.fn.Grace > 0 {
-			fmt.Fprintf(in.output, "forktree: this clone is killed, and its work cut off, since it is still running %v after SIGTERM; see grace\n", in.fn.Grace)
+			fmt.Fprintf(in.output, "forktree: this instance is killed, and its work cut off, since it is still running %v after SIGTERM; see grace\n", in.fn.Grace)
 		}
 		in.cell.Kill(errGraceOver)
 	}).Stop()
@@ -101,10 +101,8 @@ func (in *instance) letFinish() {
 	<-in.gone
 }
 
-// watch kills a clone whose image is lost, and retires one that outgrows its
-// memory. weighed has what the deploy found that a clone needs.
-func (in *instance) watch(spec runtime.CloneSpec, weighed platform) {
-	b := newBudget(spec, weighed)
+// watch kills an instance whose image is lost, and retires one that outgrows its memory.
+func (in *instance) watch(img *image.Image, b *budget) {
 	for readings := in.cell.Usage(); ; {
 		select {
 		case used := <-readings:
@@ -113,16 +111,16 @@ func (in *instance) watch(spec runtime.CloneSpec, weighed platform) {
 			}
 			switch {
 			case b.outgrown(used):
-				fmt.Fprintf(in.output, "forktree: this clone is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used.Bytes()>>20)
+				fmt.Fprintf(in.output, "forktree: this instance is replaced, since it has %d MB of its own; see dirty_budget_mb and memory_limit_mb, and the node's --memory-limit-mb\n", used.Bytes()>>20)
 			case used.Zombies > maxZombies:
-				fmt.Fprintf(in.output, "forktree: this clone is replaced, since %d of its processes have ended and not been reaped; have the server wait for its children\n", used.Zombies)
+				fmt.Fprintf(in.output, "forktree: this instance is replaced, since %d of its processes have ended and not been reaped; have the server wait for its children\n", used.Zombies)
 			default:
 				continue
 			}
 			close(in.retiring)
 			readings = nil
-		case <-spec.Image.Lost():
-			in.cell.Kill(spec.Image.Err())
+		case <-img.Lost():
+			in.cell.Kill(img.Err())
 			return
 		case <-in.gone:
 			return

@@ -10,9 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/forktree/forktree/internal/runtime/preflight"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
 )
 
 const (
@@ -26,69 +23,75 @@ const (
 	mostCalls = 500
 	// timedRequests are sent for each lane to find a server's concurrency, within timingLimit.
 	timedRequests, timingLimit = 16, time.Second
-	// fewTimedRequests take their place if samples have effects.
+	// fewTimedRequests take their place if samples call a host.
 	fewTimedRequests = 3
 	// zombiesEvery is how many samples are sent between looks for zombies.
 	zombiesEvery = 8
 )
 
+// A workload is what the samples showed of a parent.
+type workload struct {
+	answered    int     // samples
+	calls       bool    // they called a host, and may have changed something there
+	concurrency float64 // see runtime.Fit
+}
+
 // exercise leaves the server warm.
-func (w *warmup) exercise(ctx context.Context, parent *instance) (err error) {
-	if w.unused {
-		return nil
-	}
+func (w *warmup) exercise(ctx context.Context, p parent) (load workload, err error) {
 	w.progress("warming up")
-	defer w.limit(ctx, parent, "lower warmup_requests")()
-	w.answered, w.effects, w.concurrency = 0, false, 1
+	defer w.limit(ctx, p.instance, "lower warmup_requests")()
+	load.concurrency = 1
 	if w.fn.WarmupRequests > 0 {
-		_, err = w.sendSamples(parent, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
+		_, err = load.send(p.instance, w.fn.Lanes(), max(w.fn.WarmupRequests, len(w.fn.WarmupSamples())), w.fn.WarmupTimeout)
 	} else {
-		err = w.awaitCompiler(ctx, parent)
+		err = w.awaitCompiler(ctx, p, &load)
 	}
 	if err == nil {
-		err = w.measureConcurrency(parent)
+		err = load.measureConcurrency(p.instance)
 	}
 	if errors.Is(err, errManyZombies) {
-		w.progress(fmt.Sprintf("warming up ends after %d requests, since %v; it could go on if the server waited for its children, or ran under an init such as `tini -s`", w.answered, err))
+		w.progress(fmt.Sprintf("warming up ends after %d requests, since %v; it could go on if the server waited for its children, "+
+			"or ran under an init such as `tini -s`", load.answered, err))
 	} else if err != nil {
-		return err
+		return load, err
 	}
-	if w.effects {
-		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; warmup_requests sets that number", w.answered))
+	if load.calls {
+		w.progress(fmt.Sprintf("the sample calls other hosts, and may change something there, so the warm-up ran it only %d times; "+
+			"warmup_requests sets that number", load.answered))
 	}
-	return nil
+	return load, nil
 }
 
 // awaitCompiler sends samples until they lead to hardly any more compiled code, since every
 // clone would compile the rest at the height of a spike. A server that has no such
-// code gets each sample once, and so does one whose samples have effects.
-func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
-	callsSoFar := func() []preflight.Call {
+// code gets each sample once, and so does one whose samples call a host.
+func (w *warmup) awaitCompiler(ctx context.Context, p parent, load *workload) error {
+	callsSoFar := func() int {
 		if len(w.fn.AllowHosts) > 0 {
-			parent.awaitRest(ctx, time.Second) // a call may follow an answer
+			p.awaitRest(ctx, time.Second) // a call may follow an answer
 		}
-		return w.sent.all()
+		return p.log.soFar().total()
 	}
-	earlier := len(callsSoFar())
-	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/2), w.sent.added.Load()
-	if _, err := w.sendSamples(parent, 1, len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
+	until, callsBefore := time.Now().Add(w.fn.WarmupTimeout/2), callsSoFar()
+	if _, err := load.send(p.instance, 1, len(w.fn.WarmupSamples()), w.fn.WarmupTimeout); err != nil {
 		return err
 	}
-	w.effects = slices.ContainsFunc(callsSoFar()[earlier:], func(c preflight.Call) bool { return egress.EffectOf(c.Bytes) >= egress.Write })
-	for code := parent.cell.CompiledBytes(); code > 0 && !w.effects; {
+	load.calls = callsSoFar() > callsBefore
+	for code := p.cell.CompiledBytes(); code > 0 && !load.calls; {
 		if time.Until(until) <= 0 {
-			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; a longer warmup_timeout would let it finish", w.answered))
+			w.progress(fmt.Sprintf("warming up ends after %d requests, with the server still compiling; "+
+				"a longer warmup_timeout would let it finish", load.answered))
 			break
 		}
-		codeBefore, answeredBefore := code, w.answered
-		if _, err := w.sendSamples(parent, w.fn.Lanes(), max(w.answered, firstRound), time.Until(until)); err != nil {
+		codeBefore, answeredBefore := code, load.answered
+		if _, err := load.send(p.instance, w.fn.Lanes(), max(load.answered, firstRound), time.Until(until)); err != nil {
 			return err
 		}
-		if w.sent.added.Load()-callsBefore > mostCalls {
+		if p.log.soFar().total()-callsBefore > mostCalls {
 			break
 		}
-		parent.awaitRest(ctx, time.Second) // compilers work in the background
-		if code = parent.cell.CompiledBytes(); code-codeBefore <= settledBytes*int64(w.answered-answeredBefore) {
+		p.awaitRest(ctx, time.Second) // compilers work in the background
+		if code = p.cell.CompiledBytes(); code-codeBefore <= settledBytes*int64(load.answered-answeredBefore) {
 			break
 		}
 	}
@@ -97,31 +100,31 @@ func (w *warmup) awaitCompiler(ctx context.Context, parent *instance) error {
 
 // measureConcurrency finds how many times more the server gets done with all its lanes
 // busy than with one. That is 1 if it computes on one thread, whatever its manifest says.
-func (w *warmup) measureConcurrency(parent *instance) error {
-	lanes := w.fn.Lanes()
+func (load *workload) measureConcurrency(in *instance) error {
+	lanes := in.fn.Lanes()
 	if lanes == 1 {
 		return nil
 	}
 	each := timedRequests
-	if w.effects {
+	if load.calls {
 		each = fewTimedRequests
 	}
-	alone, err := w.sendSamples(parent, 1, timedRequests, timingLimit)
+	alone, err := load.send(in, 1, timedRequests, timingLimit)
 	if err != nil {
 		return err
 	}
-	together, err := w.sendSamples(parent, lanes, each*lanes, timingLimit)
+	together, err := load.send(in, lanes, each*lanes, timingLimit)
 	if err != nil {
 		return err
 	}
-	w.concurrency = min(max(float64(lanes)*alone.Seconds()/together.Seconds(), 1), float64(lanes))
+	load.concurrency = min(max(float64(lanes)*alone.Seconds()/together.Seconds(), 1), float64(lanes))
 	return nil
 }
 
-// sendSamples sends the samples in turn, until count have gone or the time is up. It
+// send sends the samples in turn, until count have gone or the time is up. It
 // returns the median of their times.
-func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration) (time.Duration, error) {
-	samples, began := w.fn.WarmupSamples(), time.Now()
+func (load *workload) send(in *instance, lanes, count int, limit time.Duration) (time.Duration, error) {
+	samples, began := in.fn.WarmupSamples(), time.Now()
 	var mu sync.Mutex // guards these three
 	var sent int
 	var full error
@@ -156,7 +159,8 @@ func (w *warmup) sendSamples(in *instance, lanes, count int, limit time.Duration
 	}
 	err := all.Wait()
 	err = cmp.Or(err, full)
-	if w.answered += sent; err != nil || sent == 0 {
+	load.answered += sent
+	if err != nil || sent == 0 {
 		return 0, err
 	}
 	slices.Sort(times)

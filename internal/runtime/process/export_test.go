@@ -5,14 +5,13 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 const DoubtAfter = doubtAfter
 
 // ColdStart starts a server as Warm does, but takes no snapshot of it.
 func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, artifact []byte) (runtime.Instance, error) {
-	w := &warmup{runtime: of.(*processRuntime), fn: fn, progress: func(string) {}}
+	w := &warmup{runtime: of.(*processRuntime), fn: fn, artifact: artifact, progress: func(string) {}}
 	tool, err := w.runtime.criu()
 	if err != nil {
 		return nil, err
@@ -22,15 +21,10 @@ func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, ar
 		return nil, err
 	}
 	context.AfterFunc(ctx, j.Close)
-	if fn.Image != "" {
-		if w.container, err = openContainer(artifact, warden.AccountOf(fn.Name)); err != nil {
-			return nil, err
-		}
-		context.AfterFunc(ctx, w.container.close)
-	}
-	parent, pid, err := w.startParent(ctx, j, artifact)
+	p, err := w.startParent(ctx, j)
+	context.AfterFunc(ctx, w.container.close)
 	if err == nil {
-		parent.pid, err = parent.cell.OuterPID(pid)
+		p.pid, err = p.cell.OuterPID(p.first)
 	}
-	return parent, err
+	return p.instance, err
 }

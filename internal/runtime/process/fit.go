@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
 	"lukechampine.com/blake3"
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -34,15 +32,12 @@ type platform struct {
 
 	Image bool // its files are a container image's
 
-	Seeds    []string         `json:",omitempty"` // those whose generators clones renew
-	Twisters []reseed.Twister `json:",omitempty"` // likewise
-	Sources  sources          `json:",omitempty"`
-	Cut      []egress.Kind    `json:",omitempty"` // the reloads that a clone must make again
+	Reconnects hostCounts `json:",omitempty"` // that a clone opens before it is asked anything
 
-	ExactLimit time.Duration `json:",omitempty"` // see awaitCutReloads
-
-	Reconnects connectionCounts `json:",omitempty"` // that a clone opens before it is asked anything
-	Spared     []string         `json:",omitempty"` // those of its hosts that may be down meanwhile
+	// Only snapshots from before the key clone have these.
+	Seeds    []string          `json:",omitempty"` // those whose generators clones renew
+	Twisters []reseed.Twister  `json:",omitempty"` // likewise
+	Cut      []json.RawMessage `json:",omitempty"` // reloads that the checkpoint cut; a clone would lack their data, so it is only started
 
 	// See runtime.Fit.
 	CopyBytes   int64
@@ -112,7 +107,7 @@ func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
 	if err == nil { // CRIU's first trial takes longer than a deploy waits
 		_, err = r.criu()
 	}
-	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency, CostlyForks: true}
+	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency, CostlyForks: true, ColdOnly: len(want.Cut) > 0}
 }
 
 func (r *processRuntime) compare(want platform) error {

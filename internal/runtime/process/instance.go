@@ -31,22 +31,14 @@ type instance struct {
 	pid     int
 
 	adoptsNoMore atomic.Bool // see stopAdopting
-	slowCalls    atomic.Bool // in a trial clone, so that its requests overlap; see replacesAll
 
 	client client
 	calls  *egress.Session
 	missed atomic.Int64 // requests in a row that it left unanswered
 	gone   chan struct{}
 
-	sources    sources           // of its snapshot; a trial clone has none
-	polls      map[string]int    // the calls that it left open as it started, by host
-	inherited  map[string]string // in a trial clone, the host of each socket that the parent held, by its name
-	wasUnready bool              // it had to be asked at ready more than once
-	restless   bool              // it did not come to rest as it started, and is not waited for again
-	retiring   chan struct{}     // closed once it has more memory than it may keep
-
-	notReloaded   []egress.Kind // see awaitCutReloads
-	reloadedAfter time.Duration
+	restless bool          // it did not come to rest as it started, and is not waited for again
+	retiring chan struct{} // closed once it has more memory than it may keep
 
 	dismissal atomic.Pointer[error] // why it was told to end before it had served
 	ordering  sync.Mutex            // the warden takes one order at a time

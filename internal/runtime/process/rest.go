@@ -10,9 +10,8 @@ import (
 const (
 	// restLimit is how long a new clone may take over its overdue timers.
 	restLimit = 5 * time.Second
-	// answerLimit is how long it may wait for a reload's answer, and readyLimit how long it may
-	// then say that it is not ready. It is asked again after ever longer pauses.
-	answerLimit, readyLimit, longestReadyPeriod = 15 * time.Second, 20 * time.Second, 100 * time.Millisecond
+	// readyLimit is how long it may then say that it is not ready. It is asked again after ever longer pauses.
+	readyLimit, longestReadyPeriod = 20 * time.Second, 100 * time.Millisecond
 	// Threads are looked at one by one, so work that passes between them can escape
 	// one look. It takes restLooks in a row, restPeriod apart.
 	restLooks, restPeriod = 3, 2 * time.Millisecond

@@ -8,12 +8,10 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
-	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
@@ -36,16 +34,10 @@ type template struct {
 	jail       *jail.Jail
 	checkpoint criu.Checkpoint
 	image      savedImage // zero without a container image
-	platform   platform   // zero for trial clones
-	reconnects connectionCounts
-	scratch    string // scratchPath or tmpPath
+	platform   platform   // a trial clone's has only Reconnects
+	scratch    string     // scratchPath or tmpPath
 	secrets    *secretFiles
 	names      []string
-	seeds      []string         // whose generators clones renew
-	twisters   []reseed.Twister // likewise
-	sources    sources
-	cut        []egress.Kind // the reloads that a clone must make again
-	exactLimit time.Duration // see awaitCutReloads
 }
 
 // template returns the image's, which lasts as long as the image does. The
@@ -70,9 +62,6 @@ func (r *processRuntime) template(img *image.Image) (*template, error) {
 				return nil, err
 			}
 			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
-			t.sources, t.seeds, t.twisters = t.platform.Sources, t.platform.Seeds, t.platform.Twisters
-			t.cut, t.exactLimit = t.platform.Cut, t.platform.ExactLimit
-			t.reconnects = t.platform.Reconnects
 			r.spawn(func() {
 				r.followSecrets(t.secrets, img.Lost())
 				forget()

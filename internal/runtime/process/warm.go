@@ -1,11 +1,9 @@
 package process
 
 import (
-	"archive/tar"
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -33,18 +31,9 @@ import (
 
 const (
 	readyPeriod = 10 * time.Millisecond
-	// settleTime lets the server notice that its connections have closed.
-	settleTime = 100 * time.Millisecond
-	severTries = 3
-	// parentRestLimit is how long the parent may go on working after its last request.
-	parentRestLimit = 10 * time.Second
 	// warmupPath is a file that only the parent has.
 	warmupPath = "etc/forktree-warmup"
 )
-
-// errCalledTooLate is chance. That call, or its connection, would be dead in every clone.
-var errCalledTooLate = errors.New("the server called a host in the moment between coming to rest and its checkpoint; deploy again, " +
-	"or have its timers wait for the file $FORKTREE_WARMUP to go")
 
 // A warmup turns a function into a snapshot's contents.
 type warmup struct {
@@ -52,7 +41,6 @@ type warmup struct {
 	fn       manifest.Function
 	artifact []byte
 	progress func(string)
-	unused   bool // its parent gets no sample
 
 	secrets  map[string][]byte // all of the function's, by name
 	given    startSecrets      // to the parent
@@ -63,40 +51,6 @@ type warmup struct {
 	state  []byte
 
 	container *container // nil unless the function has an image
-
-	answered    int     // samples, by the parent
-	concurrency float64 // see runtime.Fit
-	effects     bool    // the samples made calls other than reads
-
-	severed    []heldConnection // what the parent held before its connections were closed
-	reconnects connectionCounts // what it opened again, unasked, each time
-	heirs      *heirs           // the children that spoke on their parents' connections
-	fragile    bool             // an earlier parent died of that
-
-	checkpoints    int       // that have been taken
-	began, settled time.Time // when the parent was started, and when it was last seen at rest, or given up on
-	frozen         time.Time // when its checkpoint was taken
-	routine        *routine
-	rested         bool                   // the parent was at rest at its checkpoint
-	connections    []heldConnection       // that it held then
-	held           []warden.HeldFile      // the files that it held then
-	holds          []egress.Hold          // that hosts kept for it
-	reopened       map[string]int         // those that it had again, unasked, after they were closed
-	hosts          map[string]egress.Host // that had answered it
-	sources        sources
-	libraries      []string // see loadedLibraries
-	seeds          []string // see reseed.TakeSeeds
-	twisters       []reseed.Twister
-	sleepers       *criu.Sleepers
-	owners         []reseed.ID       // see possibleOwners
-	goValues       map[string]string // see goOwners
-	open           map[string]int    // connections that it had after its warm-up, by host
-	sent           *transcript       // by the parent
-	taken          *transcript       // the answers to those of its calls that had effects
-	answers        *answerBook       // to its plain HTTP calls, and its reads from databases
-	lastSent       transcript        // by the clone that ended in its place
-	startUp        []preflight.Call  // the part of that from before it was ready
-	cuts           cuts
 
 	whole chan struct{} // closed once trial clones may have all the memory
 	mu    sync.Mutex    // guards hot
@@ -116,14 +70,9 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	}
 	w := &warmup{runtime: r, fn: fn, artifact: artifact, memory: memory, whole: make(chan struct{})}
 	w.progress = func(step string) { progress(w.redactor.Redact(step)) }
-	if err = w.readSecrets(); err == nil {
-		err = w.captureSurely(ctx, artifact)
-	}
-	if err == nil {
-		err = w.tryClones(ctx)
-	}
+	err = w.run(ctx)
 	size, seekErr := w.memory.Seek(0, io.SeekEnd)
-	if err := errors.Join(err, seekErr); err != nil {
+	if err := cmp.Or(err, seekErr); err != nil {
 		w.Close()
 		return snapshot.Contents{}, nil, w.redactor.RedactError(err)
 	}
@@ -137,118 +86,22 @@ func (r *processRuntime) Warm(ctx context.Context, fn manifest.Function, artifac
 	return contents, w, nil
 }
 
+func (w *warmup) run(ctx context.Context) error {
+	if err := w.readSecrets(); err != nil {
+		return err
+	}
+	parent, err := w.captureSurely(ctx)
+	if err != nil {
+		return preflight.Join(preflight.CheckWarmupHosts(w.fn, parent.called.calls()), parent.findings, err)
+	}
+	w.warnAll(parentWarnings(w.fn, parent))
+	return w.examine(ctx, parent)
+}
+
 // Close frees the snapshot's contents.
 func (w *warmup) Close() error {
 	w.container.close()
 	return w.memory.Close()
-}
-
-// captureSurely tries again after a failure that is chance. Each of the two kinds has its own tries.
-func (w *warmup) captureSurely(ctx context.Context, artifact []byte) error {
-	err := w.capture(ctx, artifact)
-	if w.fragile = errors.Is(err, errDiedOfSevering); w.fragile {
-		w.progress("the server ended when its connections were closed, so it is started again, and given time to close them itself")
-		err = w.capture(ctx, artifact)
-	}
-	for tries := 1; errors.Is(err, criu.ErrNothingLazy) && tries-w.checkpoints < criu.Tries || errors.Is(err, errCalledTooLate) && w.checkpoints < criu.Tries; tries++ {
-		w.runtime.log.Warn("warming the server up again", "function", w.fn.Name, "err", err)
-		if _, err = w.memory.Seek(0, io.SeekStart); err == nil {
-			err = errors.Join(w.memory.Truncate(0), w.capture(ctx, artifact))
-		}
-	}
-	return err
-}
-
-// newJail returns one for a parent, and opens the function's image if it has one.
-func (w *warmup) newJail(artifact []byte) (tool *criu.Tool, j *jail.Jail, err error) {
-	if tool, err = w.runtime.criu(); err != nil {
-		return nil, nil, err
-	}
-	if w.container.close(); w.fn.Image != "" { // there is one from an earlier try, or none
-		if w.container, err = openContainer(artifact, warden.AccountOf(w.fn.Name)); err != nil {
-			return nil, nil, err
-		}
-	}
-	j, err = tool.NewJail()
-	return tool, j, err
-}
-
-// capture runs the parent, and returns only when it is gone.
-func (w *warmup) capture(ctx context.Context, artifact []byte) error {
-	tool, j, err := w.newJail(artifact)
-	if err != nil {
-		return err
-	}
-	defer j.Close()
-	parent, pid, err := w.startParent(ctx, j, artifact)
-	if err != nil {
-		return err
-	}
-	defer parent.letFinish()
-	w.startUp, w.cuts = w.sent.all(), cuts{startUp: parent.calls.Succeeded()}
-	ids, files := w.startUpIDs(parent), writtenFiles(parent.cell)
-	if err = w.exercise(ctx, parent); err == nil {
-		err = w.settle(ctx, parent)
-	}
-	if err != nil {
-		return w.adviseOnSecrets(parent.postMortem("warming up", err))
-	}
-	w.owners, w.goValues = w.possibleOwners(parent, ids), w.goOwners(parent.cell)
-	w.seeds = takeSeeds(parent.cell)
-	written := stateFiles(parent.cell, files)
-	if err := w.judgeVolumes(written); err != nil {
-		return err
-	}
-	if len(written) > 0 {
-		w.warn(filesWarning(written))
-	}
-	if names := parent.cell.Strays(pid); len(names) > 0 {
-		w.warn(fmt.Sprintf("clones will not have the processes that have left the server's (%s); start them in the foreground, and not as daemons", strings.Join(names, ", ")))
-	}
-	w.progress("checkpointing")
-	ctx, cancel := w.within(ctx, "see whether the machine is short of memory")
-	defer cancel()
-	checkpoint, err := tool.Dump(ctx, j, parent.cell, pid, w.memory, !w.fn.CopyMemory)
-	if err != nil {
-		return err
-	}
-	w.frozen = time.Now()
-	checkpoint.Sleeps = w.sleepers.Shorten(checkpoint.Sleeps)
-	parent.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
-	if w.calledTooLate(parent) {
-		return errCalledTooLate
-	}
-	w.noteCuts(parent)
-	w.held, err = parent.cell.HeldFiles(ctx)
-	if err := cmp.Or(err, checkDevices(w.held)); err != nil {
-		return err
-	}
-	checkpoint.Account = w.account()
-	w.warnOfNamesake()
-	if w.container != nil {
-		if err := w.container.save(j, parent.cell, w.memory, w.held, w.fn.MemoryLimitBytes, w.warn); err != nil {
-			return fmt.Errorf("keeping the files that the server has written: %w", err)
-		}
-	}
-	if err := criu.PlaceSockets(j, parent.cell); err != nil {
-		return err
-	}
-	server := reseed.Server{Name: serversName, Proc: parent.cell.Path("/proc"), PIDs: slices.Collect(maps.Keys(checkpoint.Extents)), Memory: w.memory, Function: w.fn}
-	w.twisters = w.findTwisters(parent.cell, server.PIDs)
-	if err := reseed.Examine(server, runtime.Warner(w.progress)); err != nil {
-		return err
-	}
-	if len(w.fn.AllowHosts) > 0 { // they matter only for calls
-		if w.libraries, err = loadedLibraries(w.memory); err != nil {
-			return err
-		}
-		w.libraries = append(w.libraries, compiledIn(server)...)
-	}
-	if err := j.Root.WriteFile(namesPath, []byte(strings.Join(parent.calls.Names(), "\n")), 0o600); err != nil {
-		return err
-	}
-	defer parent.end() // its work is in the snapshot, and finishParentsWork sees to it
-	return w.packCode(j, parent.cell, checkpoint)
 }
 
 // account is the function's own, unless its image names a user other than root.
@@ -302,7 +155,13 @@ func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
 }
 
 // startParent returns once the server says that it is ready.
-func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte) (parent *instance, pid int, err error) {
+func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err error) {
+	w.container.close() // there is one from an earlier try, or none
+	if w.fn.Image != "" {
+		if w.container, err = openContainer(w.artifact, warden.AccountOf(w.fn.Name)); err != nil {
+			return p, err
+		}
+	}
 	if w.container != nil && w.account().UID == warden.AccountOf(w.fn.Name).UID {
 		w.progress("starting the server, not as the image's root but as an ordinary user that owns all its files")
 	} else {
@@ -311,53 +170,43 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail, artifact []byte)
 	if w.container != nil {
 		w.progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; TMPDIR under env can name another folder")
 	}
-	if err := w.install(j, artifact); err != nil {
-		return nil, 0, err
+	if err := w.install(j, w.artifact); err != nil {
+		return p, err
 	}
 	env, err := w.environment(j)
 	if err != nil {
-		return nil, 0, err
+		return p, err
 	}
 	if _, err := newSecretFiles(j.Root, w.given); err != nil {
-		return nil, 0, err
+		return p, err
 	}
 	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, Account: w.account(), MemoryLimit: w.fn.MemoryLimitBytes}
-	if len(w.fn.AllowHosts) > 0 {
-		order.Notes = map[string]string{reseed.WatchIDs: ""}
-	}
 	if w.container != nil {
 		if err := w.container.mount(j, &order); err != nil {
-			return nil, 0, err
+			return p, err
 		}
 	}
-	parent = w.runtime.newInstance("warm-up", w.fn)
+	p = parent{instance: w.runtime.newInstance("warm-up", w.fn), jail: j, log: newCallLog()}
 	for _, value := range w.secrets {
-		parent.output.Hide(value)
+		p.output.Hide(value)
 	}
-	w.sent, w.taken, w.answers = &transcript{}, &transcript{}, newAnswerBook()
-	w.began, w.routine = time.Now(), &routine{early: map[string]bool{}}
-	w.heirs = &heirs{}
-	keep, note := w.sent.tap().Copy, w.routine.note
-	tap := egress.Tap{Copy: func(target string, data []byte) { keep(target, data); note(target, data) }, Sending: w.heirs.look,
-		Taken: w.taken.tap().Copy, Answer: w.answers.record, Result: w.answers.recordResult}
-	if err := parent.open(j, jail.Files{}, egress.Config{Tap: tap}, func() {}); err != nil {
-		return nil, 0, err
+	if err := p.open(j, jail.Files{}, egress.Config{Tap: p.log.tap()}, func() {}); err != nil {
+		return p, err
 	}
-	w.sleepers = criu.WatchSleepers(parent.cell)
-	w.heirs.watch(parent)
-	pid, err = parent.cell.Run(ctx, order)
-	defer w.limit(ctx, parent, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
+	p.sleepers = criu.WatchSleepers(p.cell)
+	p.first, err = p.cell.Run(ctx, order)
+	defer w.limit(ctx, p.instance, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
 	status := 0
-	for ; err == nil; err = parent.cell.Err() {
-		if status = cmp.Or(parent.readyStatus(), status); w.fn.MeansReady(status) {
-			return parent, pid, nil
+	for ; err == nil; err = p.cell.Err() {
+		if status = cmp.Or(p.readyStatus(), status); w.fn.MeansReady(status) {
+			return p, nil
 		}
 		time.Sleep(readyPeriod)
 	}
 	if status != 0 {
 		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that. Requests come from %v, and not from loopback", err, status, w.fn.ProbeHost(), jail.Peer)
 	}
-	return nil, 0, w.adviseOnSecrets(parent.postMortem("starting the server", err))
+	return p, w.adviseOnSecrets(p.postMortem("starting the server", err))
 }
 
 // within returns a context for one step.
@@ -371,48 +220,6 @@ func (w *warmup) limit(ctx context.Context, in *instance, advice string) (done f
 	ctx, cancel := w.within(ctx, advice)
 	stop := context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })
 	return func() { stop(); cancel() }
-}
-
-// settle lets the server finish what it is doing, or each clone would do the rest.
-// It also ends the server's connections.
-func (w *warmup) settle(ctx context.Context, parent *instance) error {
-	defer w.limit(ctx, parent, "see what it does when it has no request")()
-	if err := w.checkHooksReach(ctx, parent); err != nil {
-		return err
-	}
-	if err := w.beforeCheckpoint(parent); err != nil {
-		return err
-	}
-	if err := w.dropGarbage(ctx, parent); err != nil {
-		return err
-	}
-	if w.routine.watch(); w.checkpoints == criu.Tries-1 { // the last try must know which calls are usual
-		poll.Sleep(ctx, min(restLimit, w.fn.WarmupTimeout/8))
-	}
-	parent.awaitRest(ctx, parentRestLimit) // or it waits for an answer that no clone would get
-	polls := parent.calls.Unanswered(time.Now())
-	if err := w.noteHolds(parent); err != nil {
-		return err
-	}
-	w.open = parent.calls.Open()
-	w.warnOfFloods(w.open, parent.calls.Hosts())
-	if err := w.sever(ctx, parent); err != nil {
-		return err
-	}
-	w.rested = w.rested && parent.awaitRest(ctx, parentRestLimit) // so any later call shows in what those have sent
-	w.settled = time.Now()
-	if cause := parent.dismissal.Load(); cause != nil {
-		return *cause
-	}
-	w.hosts, w.reopened, w.sources = parent.calls.Hosts(), parent.calls.Open(), sources{}
-	for host := range w.hosts {
-		w.sources[host] = polls[host]
-	}
-	if !w.rested {
-		w.warn(fmt.Sprintf("the server had not come to rest, with nothing to run and no call open, within %v of its last request. Every clone will go on with that work, "+
-			"and may wait %v for it before it serves. Start workers only once the file $FORKTREE_WARMUP is gone, or in the after_clone hook", 2*parentRestLimit, restLimit))
-	}
-	return nil
 }
 
 func (in *instance) sample(request []byte) error {
@@ -437,30 +244,13 @@ func (in *instance) postMortem(step string, err error) error {
 	return fmt.Errorf("%s: %w", step, err)
 }
 
-func (w *warmup) packCode(j *jail.Jail, parent *jail.Cell, checkpoint criu.Checkpoint) (err error) {
-	if w.state, err = w.runtime.describeMachine(checkpoint, w.container != nil); err != nil {
-		return err
-	}
-	tmp, err := os.OpenRoot(parent.Path(warden.Scratch))
-	if err != nil {
-		return err
-	}
-	defer tmp.Close()
-	var packedTmp bytes.Buffer
-	if err := archive.PackInUse(&packedTmp, tmp, w.fn.MemoryLimitBytes); err != nil {
-		return fmt.Errorf("packing the server's /tmp: %w", err)
-	}
-	if err := w.packSecrets(j.Root, checkpoint); err != nil {
-		return err
-	}
-	text, err := json.Marshal(checkpoint)
-	if err := errors.Join(err, j.Root.WriteFile(checkpointPath, text, 0o600), j.Root.WriteFile(scratchPath, packedTmp.Bytes(), 0o600)); err != nil {
-		return err
-	}
-	return archive.Pack(&w.code, j.Root, func(h *tar.Header) { h.Mode &^= 0o022 }, codePaths...)
-}
-
 func (w *warmup) warn(warning string) { runtime.Warner(w.progress)(warning) }
+
+func (w *warmup) warnAll(warnings []string) {
+	for _, warning := range warnings {
+		w.warn(warning)
+	}
+}
 
 // takeHot returns the chunks that trial clones have asked for since it was last called.
 func (w *warmup) takeHot() (hot []int64) {

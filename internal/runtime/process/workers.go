@@ -54,26 +54,26 @@ func (l listeners) supervised(cell *jail.Cell) bool {
 }
 
 // checkHooksReach refuses a server whose requests are answered by processes that a hook cannot be aimed at.
-func (w *warmup) checkHooksReach(ctx context.Context, parent *instance) error {
-	if w.fn.AfterClone == "" && w.fn.BeforeCheckpoint == "" {
+func (in *instance) checkHooksReach(ctx context.Context) error {
+	if in.fn.AfterClone == "" && in.fn.BeforeCheckpoint == "" {
 		return nil
 	}
 	refuse := func(because, cure string) error {
 		return fmt.Errorf("a hook would not reach every process that answers requests, because %s. %s, or do without after_clone and before_checkpoint", because, cure)
 	}
-	parent.awaitRest(ctx, parentRestLimit) // a worker may still be starting
-	l := parent.listeners()
+	in.awaitRest(ctx, parentRestLimit) // a worker may still be starting
+	l := in.listeners()
 	if len(l.behind) > 1 {
-		return refuse(fmt.Sprintf("%d processes listen elsewhere than on port %d, as those behind a proxy do", len(l.behind), w.fn.Port), "Have the workers listen on that port themselves")
+		return refuse(fmt.Sprintf("%d processes listen elsewhere than on port %d, as those behind a proxy do", len(l.behind), in.fn.Port), "Have the workers listen on that port themselves")
 	}
-	if l.deferred && l.supervised(parent.cell) {
+	if l.deferred && l.supervised(in.cell) {
 		return refuse("TCP_DEFER_ACCEPT hides which of them a request will go to", "Turn that option off")
 	}
-	if at := parent.innerHandOver(ctx, l); at != "" {
-		return refuse(fmt.Sprintf("the process that listens on %s, behind the one on port %d, hands each connection to another process or forks one for it", at, w.fn.Port),
-			fmt.Sprintf("Have the workers listen on port %d themselves, with no proxy before them (for Node's cluster, set NODE_CLUSTER_SCHED_POLICY to none)", w.fn.Port))
+	if at := in.innerHandOver(ctx, l); at != "" {
+		return refuse(fmt.Sprintf("the process that listens on %s, behind the one on port %d, hands each connection to another process or forks one for it", at, in.fn.Port),
+			fmt.Sprintf("Have the workers listen on port %d themselves, with no proxy before them (for Node's cluster, set NODE_CLUSTER_SCHED_POLICY to none)", in.fn.Port))
 	}
-	conn, err := parent.cell.Dial(w.fn.Port, time.Now().Add(w.fn.Timeout))
+	conn, err := in.cell.Dial(in.fn.Port, time.Now().Add(in.fn.Timeout))
 	if err != nil {
 		return err
 	}
@@ -81,8 +81,8 @@ func (w *warmup) checkHooksReach(ctx context.Context, parent *instance) error {
 	if l.deferred {
 		_, _ = conn.Write([]byte("G")) // Holder tells if the connection has failed
 	}
-	parent.awaitRest(ctx, acceptLimit)
-	if p, _ := parent.cell.Holder(conn, w.fn.Port); p.PID != 0 && l.onPort[p.PID] == nil {
+	in.awaitRest(ctx, acceptLimit)
+	if p, _ := in.cell.Holder(conn, in.fn.Port); p.PID != 0 && l.onPort[p.PID] == nil {
 		return refuse("the server hands each connection to another process, or forks one for it",
 			"Use threads, or workers that accept for themselves (for Node's cluster, set NODE_CLUSTER_SCHED_POLICY to none)")
 	}

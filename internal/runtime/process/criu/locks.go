@@ -223,3 +223,15 @@ func (t *tracee) call(instruction int64, number, a, b, c uint64) error {
 	}
 	return err
 }
+
+// vdsoOf returns the addresses of a process's vDSO.
+func vdsoOf(pid int) (start, end int64, err error) {
+	maps, err := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	for line := range strings.Lines(string(maps)) {
+		if strings.HasSuffix(line, " [vdso]\n") && !strings.Contains(line, "/") {
+			_, err = fmt.Sscanf(line, "%x-%x", &start, &end)
+			return start, end, err
+		}
+	}
+	return 0, 0, errors.Join(err, errors.New("it has no vDSO"))
+}

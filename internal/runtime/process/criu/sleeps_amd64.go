@@ -36,19 +36,3 @@ func (t *tracee) sleep(s Sleep) error {
 	}
 	return nil
 }
-
-// keepCall has a wait begin anew as the call that it was, which restart_syscall would hide from the next skip.
-func (t *tracee) keepCall() {
-	if own := &t.registers; unix.Errno(-own.Rax) == errRestartBlock {
-		own.Rax += uint64(errRestartBlock - errRestartNoHand)
-	}
-}
-
-// endWait has a call return, unless it had ended before the thread was stopped.
-func (t *tracee) endWait(call uint64, result unix.Errno) {
-	const noRestart = ^uint64(0)
-	own := &t.registers
-	if failure := unix.Errno(-own.Rax); own.Orig_rax == call && (failure == unix.EINTR || failure >= errRestartSys && failure <= errRestartBlock) {
-		own.Orig_rax, own.Rax = noRestart, -uint64(result)
-	}
-}

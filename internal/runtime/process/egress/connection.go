@@ -27,18 +27,14 @@ type connection struct {
 	inside, outside atomic.Pointer[net.TCPConn] // nil until they are open
 	accepted        chan *net.TCPConn
 	target          string
-	outcomes        *outcomes
 	limited         bool         // it needs a permit
 	severed         atomic.Bool  // the node has closed it, and no server
 	resendPause     atomic.Int64 // the kernel's, if the host was silent as it was closed
 	unheard         bool         // once it has been carried: nothing shows that the host knows of its end
 
 	mu         sync.Mutex // guards the rest
-	dialogue   dialogue
-	latest     string // the subject of the last call to end
 	tls        bool
 	taken      uint64    // bytes from the server; its end counts as one, as it does in TCP
-	since      time.Time // when the server opened it, or last spoke while its calls were followed
 	asked      bool      // the server has spoken last
 	delivering bool      // the host's bytes are on their way to the server
 	delivered  time.Time // when some last arrived, if the server may want more
@@ -48,8 +44,8 @@ type connection struct {
 // busy asks the kernel too, since the relay may not have had a core to notice.
 func (c *connection) busy() bool {
 	inside := c.inside.Load()
-	if inside == nil || c.outside.Load() == nil {
-		return inside == nil // a stand-in is never waited for
+	if inside == nil {
+		return true
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -57,32 +53,13 @@ func (c *connection) busy() bool {
 	if c.tls {
 		silence = tlsSilence
 	}
-	return !c.done && (c.asked || c.delivering || c.dialogue.answer.partial() && !c.dialogue.left || time.Since(c.delivered) < silence || infoOf(inside).Bytes_received > c.taken)
+	return !c.done && (c.asked || c.delivering || time.Since(c.delivered) < silence || infoOf(inside).Bytes_received > c.taken)
 }
 
 func (c *connection) note(f func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	f()
-}
-
-// follow calls f, under the lock, while the session's calls are followed.
-func (c *connection) follow(f func(*dialogue)) {
-	if !c.outcomes.over.Load() {
-		c.note(func() { f(&c.dialogue) })
-	}
-}
-
-// report needs the lock.
-func (c *connection) report(subject, failure string) {
-	c.latest = subject
-	c.outcomes.note(call{c.target, subject}, failure)
-	if failure == "" {
-		c.outcomes.noteExact(call{c.target, subject}, c.dialogue.query)
-	}
-	if failure == "" && (time.Since(c.since) < pollTime || !c.dialogue.answer.empty()) {
-		c.outcomes.noteNews(call{c.target, subject})
-	}
 }
 
 func (c *connection) close() {
@@ -112,7 +89,7 @@ type end struct {
 // carry passes on bytes, clean ends and resets, each as what it is. But after a reset nothing shows when a host lets go,
 // and PostgreSQL and MySQL count a connection until its statement ends. So under a limit they get a clean end, which means the same to them.
 // Nor are they reset for the notices that they send meanwhile.
-func (c *connection) carry(sent, received func([]byte)) {
+func (c *connection) carry(tap Tap) {
 	inside, outside := &end{TCPConn: c.inside.Load()}, &end{TCPConn: c.outside.Load()}
 	var both sync.WaitGroup
 	var refused atomic.Bool
@@ -121,14 +98,12 @@ func (c *connection) carry(sent, received func([]byte)) {
 	var writeErr error // of the last write to the host
 	both.Go(func() {
 		if !pour(inside, outside, func(data []byte) error {
-			c.follow(func(d *dialogue) { d.received(data, c.report); c.outcomes.answered(c.target, d) })
 			c.note(func() {
 				if c.limited && !heard && c.taken == 0 && greetsAsMySQL(data) {
 					inside.soft.Store(true)
 				}
 				heard, c.asked, c.delivering = true, false, true
 			})
-			received(data)
 			_, err := inside.Write(data)
 			c.note(func() { c.delivering, c.delivered = false, time.Now() })
 			if inside.soft.Load() && isReset(err) && discarded < mostDiscarded {
@@ -136,7 +111,7 @@ func (c *connection) carry(sent, received func([]byte)) {
 				return nil
 			}
 			return err
-		}, func(clean bool) { c.follow(func(d *dialogue) { d.hostEnded(clean, c.report) }) }) {
+		}) {
 			refused.Store(true)
 		}
 		c.note(func() { c.done = true })
@@ -151,11 +126,12 @@ func (c *connection) carry(sent, received func([]byte)) {
 			}
 			c.taken, c.asked = c.taken+uint64(len(data)), true
 		})
-		c.follow(func(d *dialogue) { d.sent(data); c.since = time.Now() })
-		sent(data)
+		if tap.Copy != nil {
+			tap.Copy(c.target, data)
+		}
 		_, writeErr = outside.Write(data)
 		return writeErr
-	}, func(bool) { c.note(func() { c.dialogue.left = true }) }) {
+	}) {
 		refused.Store(true)
 	}
 	c.note(func() { c.taken, c.delivered = c.taken+1, time.Time{} })
@@ -172,19 +148,16 @@ func isReset(err error) bool { return errors.Is(err, unix.ECONNRESET) || errors.
 // isUnheard reports whether a call failed for a reason that did not come from the peer.
 func isUnheard(err error) bool { return err != nil && err != io.EOF && !isReset(err) }
 
-// pour copies one direction, and reports whether to took all of it. It calls ended
-// before to can know that from has ended.
-func pour(to, from *end, write func([]byte) error, ended func(clean bool)) bool {
+// pour copies one direction, and reports whether to took all of it.
+func pour(to, from *end, write func([]byte) error) bool {
 	for buffer := make([]byte, 16<<10); ; {
 		n, err := from.Read(buffer)
 		switch from.err = err; {
 		case err == io.EOF && !from.wasReset(), err != nil && from.soft.Load() && !errors.Is(err, net.ErrClosed):
-			ended(true)
 			to.shut.Store(true)
 			_ = to.CloseWrite() // if it has been reset, the other direction reads that
 			return true
 		case err != nil:
-			ended(false)
 			reset(to.TCPConn)
 			reset(from.TCPConn)
 			return true

@@ -31,13 +31,12 @@ func socketPair(t *testing.T) (near, far *net.TCPConn) {
 func carryLimited(t *testing.T) (c *connection, server, host *net.TCPConn, carried chan struct{}) {
 	inside, server := socketPair(t)
 	outside, host := socketPair(t)
-	c, carried = &connection{limited: true, outcomes: new(outcomes)}, make(chan struct{})
-	c.outcomes.over.Store(true)
+	c, carried = &connection{limited: true}, make(chan struct{})
 	c.inside.Store(inside)
 	c.outside.Store(outside)
 	go func() {
 		defer close(carried)
-		c.carry(Tap{}.watch("", 0))
+		c.carry(Tap{})
 	}()
 	return c, server, host, carried
 }

@@ -128,19 +128,15 @@ func (s *Session) resolve(name string, kind dnsmessage.Type) ([]dnsmessage.Resou
 	defer cancel()
 	records, err := s.records(ctx, name, kind)
 	failure, _ := errors.AsType[*net.DNSError](err)
-	switch lookup := (call{name, "a lookup"}); {
+	switch {
 	case errors.Is(err, errors.ErrUnsupported):
 		return nil, dnsmessage.RCodeNotImplemented
 	case failure != nil && failure.IsNotFound && kind != dnsmessage.TypeA:
 		return nil, dnsmessage.RCodeSuccess // the name may have records of other kinds
 	case failure != nil && failure.IsNotFound:
-		s.outcomes.note(lookup, "found no such host")
 		return nil, dnsmessage.RCodeNameError
 	case err != nil:
-		s.outcomes.note(lookup, "could not look it up")
 		return nil, dnsmessage.RCodeServerFailure
-	case kind == dnsmessage.TypeA:
-		s.outcomes.note(lookup, "")
 	}
 	return records, dnsmessage.RCodeSuccess
 }

@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -70,53 +69,18 @@ func (r *Relay) turn(target string) (wait time.Duration, ok bool) {
 	return wait, wait <= synRetry
 }
 
-// A Tap lets a deploy see a trial clone's connections. The zero value is none.
+// A Tap lets a deploy see the connections of a parent or a trial clone. The zero value is none.
 type Tap struct {
+	// Dial is told of each connection that the server begins, whether or not that succeeds.
+	Dial func(target string)
 	// Copy is shown all that is sent.
 	Copy func(target string, sent []byte)
-	// Sending is told the port that each piece comes from, before the host gets it.
-	Sending func(port int)
-	// Taken is shown the answers to calls with effects, which may hand over work.
-	Taken func(target string, answer []byte)
-	// Answer is told of each plain HTTP request. What it returns, if anything, is shown the answer.
-	Answer func(target, subject string) func(piece []byte)
-	// Result is the same for each read in PostgreSQL's or Redis's protocol, which it is given whole.
-	Result func(target string, read []byte) func(piece []byte)
-	// StandIn is given each connection in place of its host, which is never dialled.
-	// It must return once the connection is closed.
-	StandIn func(target string, conn net.Conn)
+	// HoldBack has each connection refused after holdTime, and no host dialled.
+	HoldBack bool
 }
 
-// watch returns what is called with each piece of one connection, in either direction.
-func (t Tap) watch(target string, port int) (sent, received func([]byte)) {
-	var takes atomic.Bool
-	var show atomic.Pointer[func([]byte)]
-	return func(data []byte) {
-			if t.Copy != nil {
-				t.Copy(target, data)
-			}
-			if t.Sending != nil {
-				t.Sending(port)
-			}
-			if t.Answer != nil && Subject(data) != "" {
-				show.Store(new(t.Answer(target, Subject(data))))
-			} else if t.Result != nil && (postgresMessage.Match(data) || redisCommand.Match(data)) {
-				if show.Store(nil); EffectOf(data) == Read {
-					show.Store(new(t.Result(target, data)))
-				}
-			}
-			if t.Taken != nil && !postgresBind.Match(data) { // which runs the statement before it
-				takes.Store(EffectOf(data) == Write || postgresClaim.Match(data))
-			}
-		}, func(data []byte) {
-			if f := show.Load(); f != nil && *f != nil {
-				(*f)(data)
-			}
-			if takes.Load() {
-				t.Taken(target, data)
-			}
-		}
-}
+// holdTime lets a server's other timers make their calls before it learns that the first has failed, which may end it.
+const holdTime = 100 * time.Millisecond
 
 // A Config describes one instance's way out.
 type Config struct {
@@ -134,8 +98,7 @@ type Session struct {
 	config Config
 	ctx    context.Context // ends with the instance
 
-	outcomes outcomes
-	lookups  chan struct{} // holds one for each that is under way
+	lookups chan struct{} // holds one for each that is under way
 
 	naming   sync.Mutex // guards these two once lookups are served, and is taken before mu
 	names    []string
@@ -155,11 +118,6 @@ type ends struct{ from, to netip.AddrPort }
 // Connections to hosts then go on as any that a server has closed.
 func (r *Relay) NewSession(ctx context.Context, config Config) (*Session, error) {
 	s := &Session{relay: r, config: config, ctx: ctx, conns: map[ends]*connection{}, lookups: make(chan struct{}, maxLookups)}
-	s.outcomes.failed, s.outcomes.succeeded, s.outcomes.hosts = map[call]string{}, map[Kind]bool{}, map[string]Host{}
-	s.outcomes.news, s.outcomes.exact = map[string]bool{}, map[Kind]bool{}
-	if config.Tap.StandIn != nil {
-		s.afterDrain(func() { s.each((*connection).close) })
-	}
 	return s, s.open()
 }
 
@@ -199,8 +157,11 @@ func (s *Session) dialAll(g *gate, route Route) {
 		if s.conns[key] != nil {
 			return
 		}
+		if s.config.Tap.Dial != nil {
+			s.config.Tap.Dial(route.Target())
+		}
 		wait, ok := time.Duration(0), len(places) < cap(places)
-		if ok && dials < pacedDials && s.config.Tap.StandIn == nil {
+		if ok && dials < pacedDials && !s.config.Tap.HoldBack {
 			wait, ok = s.relay.turn(route.Target())
 		}
 		if !ok {
@@ -209,7 +170,7 @@ func (s *Session) dialAll(g *gate, route Route) {
 		}
 		dials++
 		places <- struct{}{}
-		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target(), outcomes: &s.outcomes, since: time.Now()}
+		c := &connection{accepted: make(chan *net.TCPConn, 1), target: route.Target()}
 		c.limited = s.relay.Permits != nil && LimitOf(s.config.Limits, c.target) > 0
 		s.conns[key] = c
 		time.AfterFunc(wait, func() {
@@ -247,41 +208,37 @@ func (s *Session) acceptAll(g *gate, route Route) {
 }
 
 func (s *Session) serve(c *connection, g *gate, first syn, target string) {
-	if s.config.Tap.StandIn == nil {
-		opening := call{target, aConnection}
-		release, err := s.awaitPermit(target)
-		if err != nil {
-			s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
-			s.outcomes.note(opening, "was refused: "+err.Error())
-			g.refuse(first)
-			return
-		}
-		defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
-		outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
-		if err != nil {
-			s.outcomes.note(opening, "could not connect")
-			g.refuse(first)
-			return
-		}
-		s.outcomes.note(opening, "")
-		c.outside.Store(outside.(*net.TCPConn))
-		defer s.relay.track(c, s)()
-		if c.limited {
-			control(c.outside.Load(), sharePort)
-		}
+	if s.config.Tap.HoldBack {
+		time.Sleep(holdTime)
+		g.refuse(first)
+		return
+	}
+	release, err := s.awaitPermit(target)
+	if err != nil {
+		s.sayOnce(fmt.Sprintf("a connection to %s was refused: %v", target, err))
+		g.refuse(first)
+		return
+	}
+	defer func() { c.close(); s.relay.releaseOnceHeard(c, release) }()
+	outside, err := (&net.Dialer{Timeout: dialTimeout, Resolver: s.relay.Resolver}).DialContext(s.ctx, "tcp", target)
+	if err != nil {
+		g.refuse(first)
+		return
+	}
+	c.outside.Store(outside.(*net.TCPConn))
+	defer s.relay.track(c, s)()
+	if c.limited {
+		control(c.outside.Load(), sharePort)
 	}
 	g.admit(first)
-	switch inside := c.awaitInside(); {
-	case inside == nil: // the server has given up
-	case s.config.Tap.StandIn != nil:
-		s.config.Tap.StandIn(target, inside)
-	default:
-		carried := make(chan struct{})
-		defer close(carried)
-		go s.closeIfAbandoned(c, carried)
-		go s.copyTimeouts(c, carried)
-		c.carry(s.config.Tap.watch(target, int(first.from().Port())))
+	if c.awaitInside() == nil {
+		return // the server has given up
 	}
+	carried := make(chan struct{})
+	defer close(carried)
+	go s.closeIfAbandoned(c, carried)
+	go s.copyTimeouts(c, carried)
+	c.carry(s.config.Tap)
 }
 
 // LimitOf returns the lowest of a manifest's connection_limits that covers a host, or 0.
@@ -330,6 +287,11 @@ func (s *Session) Busy() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.ignored) < 2*synRetry || slices.ContainsFunc(slices.Collect(maps.Values(s.conns)), (*connection).busy)
+}
+
+// ForgetAnswered takes each call whose host has spoken last for finished.
+func (s *Session) ForgetAnswered() {
+	s.each(func(c *connection) { c.note(func() { c.delivered = time.Time{} }) })
 }
 
 // Open counts the connections to each host.

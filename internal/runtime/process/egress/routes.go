@@ -126,7 +126,7 @@ func (s *Session) addressOf(ctx context.Context, name string) (netip.Addr, error
 			return route.Inside.Addr(), nil
 		}
 	}
-	if s.config.Tap.StandIn == nil && !slices.Contains(s.Names(), name) {
+	if !s.config.Tap.HoldBack && !slices.Contains(s.Names(), name) {
 		if _, err := s.relay.Resolver.LookupHost(ctx, name); err != nil {
 			return netip.Addr{}, err
 		}

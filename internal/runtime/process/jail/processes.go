@@ -111,26 +111,6 @@ func (c *Cell) Activity() (busy bool, faults int64) {
 	return false, faults
 }
 
-// Naps counts how often the threads that are now in a plain sleep have gone to sleep.
-// It changes while a loop of short sleeps runs, and not for one that waits for events.
-func (c *Cell) Naps() (count int64) {
-	for _, process := range c.processes() {
-		for _, thread := range list(process + "/task") {
-			folder := process + "/task/" + thread
-			var call int
-			var first string // argument
-			fmt.Sscan(read(folder, "syscall"), &call, &first)
-			if call == unix.SYS_CLOCK_NANOSLEEP || call == unix.SYS_PSELECT6 && first == "0x0" {
-				var switches int64
-				_, rest, _ := strings.Cut(read(folder, "status"), "\nvoluntary_ctxt_switches:")
-				fmt.Sscan(rest, &switches)
-				count += switches
-			}
-		}
-	}
-	return count
-}
-
 // mayWaitForPage takes the place where a thread sleeps, perhaps on an image's file. The kernel names none for one that
 // is still on its core's queue, where it can stay long on a busy machine.
 func mayWaitForPage(place string) bool {
