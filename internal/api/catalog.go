@@ -23,6 +23,7 @@ func (s *Server) Functions(context.Context, *apiv1.FunctionsRequest) (*apiv1.Fun
 func (s *Server) Members(context.Context, *apiv1.MembersRequest) (*apiv1.MembersResponse, error) {
 	return &apiv1.MembersResponse{
 		Members: describeMembers(s.config.Catalog.View()), AnsweredBy: s.config.Name, Hosts: s.config.Hosts, Domain: s.config.Domain,
+		HeedsClone: true,
 	}, nil
 }
 

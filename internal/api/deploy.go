@@ -25,6 +25,9 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	if err := fn.Validate(); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if fn.Clone.Mode == manifest.CloneImplied {
+		return errorf(connect.CodeInvalidArgument, "this forktree command is older than the cluster, and cannot say whether to clone; upgrade it")
+	}
 	rollout, err := s.rollout(ctx, request.Command, request.TrafficPercent)
 	if err != nil {
 		return err
@@ -54,6 +57,7 @@ func (s *Server) Deploy(ctx context.Context, request *apiv1.DeployRequest, strea
 	}
 	warn := runtime.Warner(func(step string) { progress.send(step, 0, 0) })
 	s.warnOfUnfit(ctx, published, warn)
+	warnOfShortAge(published, warn)
 	warnOfOtherLimits(s.config.Catalog.View(), fn, warn)
 	for _, warning := range s.shortfallsOf(ctx, fn.Name) {
 		warn(warning)

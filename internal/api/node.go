@@ -30,6 +30,8 @@ func (s *Server) NodeStatus(_ context.Context, request *apiv1.NodeStatusRequest)
 		Now:         timestamppb.Now(),
 		Functions:   map[string]*apiv1.FunctionState{},
 		Depot:       describeDepot(stats),
+
+		RepublishFailures: s.config.Publisher.RepublishFailures(),
 	}
 	for _, i := range state.Instances {
 		status.Instances = append(status.Instances, &apiv1.Instance{

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/forktree/forktree/internal/api/apiv1"
@@ -100,8 +102,15 @@ func (s *Server) describeRevisions(ctx context.Context, fn catalog.Function) *ap
 	for _, r := range fn.Revisions() {
 		id := r.Snapshot.ID().String()
 		described := &apiv1.Revision{
-			Number: int32(r.Number), Code: int32(r.Code), Snapshot: id, Percent: int32(r.Percent), InUse: r.Number == fn.Main || r.Number == fn.Canary.Revision,
+			Number: int32(r.Number), Code: int32(r.Code), Snapshot: id, Percent: int32(r.Percent), InUse: fn.InUse(r.Number),
 			Published: timestamppb.New(r.Published), StoredOn: r.Stored, Instances: ready[id],
+			Cloned: r.Spec.Cloned(), MaxAge: durationpb.New(r.Spec.Clone.MaxAge),
+		}
+		if start := r.Spec.Start; !start.At.IsZero() {
+			described.Started = timestamppb.New(start.At)
+		}
+		if !r.Spec.ClonedAt(time.Now()) {
+			described.StartTime = durationpb.New(r.Spec.Start.Took)
 		}
 		if patch, ok := r.PatchManifest(); ok && r.Refreshed() {
 			described.RefreshedFrom, described.PatchBytes = r.Patch.Base.String(), patch.WireBytes

@@ -41,10 +41,13 @@ func (c census) shortfalls() (list []*apiv1.Shortfall) {
 			list = append(list, &apiv1.Shortfall{Function: name, Future: future, Text: fmt.Sprintf(format, args...)})
 		}
 		for _, r := range fn.Revisions() {
-			if (r.Number == fn.Main || r.Number == fn.Canary.Revision) && !c.hasCopy(r.Snapshot.ID().String()) {
+			if fn.InUse(r.Number) && !c.hasCopy(r.Snapshot.ID().String()) {
 				add(false, "%s cannot start instances: %s", name, r.Unreachable())
 			} else if text, lost := c.shortOfCopies(r); text != "" {
 				add(!lost, "revision %d of %s %s", r.Number, name, text)
+			}
+			if trouble := c.renewalTrouble(r); trouble != "" && fn.InUse(r.Number) {
+				add(false, "revision %d of %s %s", r.Number, name, trouble)
 			}
 			if stale := c.view.RotatedSince(r.Spec); len(stale) > 0 && r.Percent > 0 {
 				cure := "a new snapshot is on its way, unless `forktree events` says that it failed"

@@ -65,6 +65,17 @@ func (f Function) History() []Publication {
 	return append([]Publication{{f.Snapshot.ID(), f.Main, f.Published, f.Stored, nil}}, f.Previous...)
 }
 
+// CheckCloning refuses a deploy that would turn clones into replicas without saying so.
+func (f Function) CheckCloning(next manifest.Function) error {
+	cloned := func(r Revision) bool { return f.InUse(r.Number) && r.Spec.Cloned() }
+	if f.Deleted || next.Clone.Mode != manifest.CloneUnset || !slices.ContainsFunc(f.Revisions(), cloned) {
+		return nil
+	}
+	return fmt.Errorf(`nothing was published, because %s runs as clones, and its manifest does not say whether it still should. Add one of these to %s:
+    clone: true    # copies of one start, ready in milliseconds; docs/cloning.md says what that asks of the program
+    clone: false   # replicas, which each start themselves, and are right for any program`, next.Name, manifest.FileName)
+}
+
 // functionRecord keeps the snapshot's manifest as the bytes that its ID hashes.
 type functionRecord struct {
 	Function
@@ -111,8 +122,12 @@ type Rollout struct {
 	// Percent, if set, is its share. The main revision keeps the rest.
 	Percent *int
 	// Base is set for a refresh, and is the snapshot of the main revision at Since.
-	Base  snapshot.ID
-	Patch *Patch
+	Base snapshot.ID
+	// BaseNumber is that revision's number. With it, a renewal meanwhile does not overtake the refresh.
+	BaseNumber int64
+	// Renews is set for a renewal, which makes no revision. It is the snapshot to replace.
+	Renews snapshot.ID
+	Patch  *Patch
 	// Automatic says that no operator asked for the refresh, so that it overtakes no command.
 	Automatic bool
 	// Domain is that under which the nodes give each function a name, if any.
@@ -154,6 +169,12 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return nil, err
 		}
+		if rollout.Renews != (snapshot.ID{}) {
+			if next, err = old.renewed(rollout.Renews, Revision{Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}); err != nil {
+				return nil, err
+			}
+			return []clientv3.Op{putFunction(key, next)}, nil
+		}
 		spec := spec
 		if rollout.Base != (snapshot.ID{}) && err == nil {
 			spec.TakeScaling(old.Spec) // only a deploy sets these, and one may have come since the refresh began
@@ -161,6 +182,11 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		view := c.View()
 		if err := errors.Join(view.CheckFormats(), view.CheckSecrets(spec), view.CheckHosts(spec), view.CheckDomain(spec, rollout.Domain)); err != nil {
 			return nil, err
+		}
+		if rollout.Base == (snapshot.ID{}) {
+			if err := old.CheckCloning(spec); err != nil {
+				return nil, err
+			}
 		}
 		var writes []clientv3.Op
 		if old.Deleted {
@@ -174,7 +200,7 @@ func (c *Catalog) PublishSince(ctx context.Context, since int64, spec manifest.F
 		}
 		revision := Revision{Number: old.Generation + 1, Code: old.Generation + 1, Spec: spec, Snapshot: m, Patch: rollout.Patch, Stored: stored}
 		if rollout.Base != (snapshot.ID{}) {
-			if old.Snapshot.ID() != rollout.Base || old.Canary != (Canary{}) {
+			if old.Snapshot.ID() != rollout.Base && old.Main != rollout.BaseNumber || old.Canary != (Canary{}) {
 				return nil, fmt.Errorf("the traffic of %s %w", spec.Name, ErrOvertaken)
 			}
 			revision.Code = old.Code

@@ -30,7 +30,7 @@ func CheckSize(fn manifest.Function) error {
 }
 
 // A Revision is a published snapshot and the settings that it was published
-// with. Only Stored and Percent ever change.
+// with. Stored and Percent may change, and a renewal replaces the snapshot.
 type Revision struct {
 	Number    int64
 	Code      int64 // the number of the deploy that its code came with; a refresh keeps it

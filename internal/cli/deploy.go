@@ -17,9 +17,10 @@ import (
 func deployCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "deploy [FOLDER]",
-		Short: "Build, warm and snapshot a function, and publish it",
-		Long: `Build the function that FOLDER/forktree.yaml describes, warm it on a node and
-take its snapshot. The snapshot is synced to disk on two nodes, and then published.
+		Short: "Build a function, try it, and publish it",
+		Long: `Build the function that FOLDER/forktree.yaml describes, and start it on a node. Its
+instances are replicas, which each start themselves, unless the manifest says clone:.
+What they start from, the snapshot, is synced to disk on two nodes, and then published.
 If a step fails, the function stays as it was, unless the error says that the
 snapshot is or may be published.
 
@@ -40,6 +41,7 @@ each node that is still behind after --wait, or does not answer.`,
 	name := cmd.Flags().String("name", "", "deploy under this name instead of the manifest's")
 	image := cmd.Flags().String("image", "", "run this container image, instead of the manifest's")
 	quota := cmd.Flags().Int("quota", 0, "most instances in the fleet, instead of the manifest's")
+	clone := cmd.Flags().Bool("clone", false, "with --image and no FOLDER: as clone: true in a manifest, or with =false as clone: false")
 	env := cmd.Flags().StringArrayP("env", "e", nil, "set a variable for the function, as `NAME=VALUE` (repeatable)")
 	share := trafficFlag(cmd)
 	wait := waitFlag(cmd)
@@ -51,6 +53,15 @@ each node that is still behind after --wait, or does not answer.`,
 			return err
 		}
 		fn.Name = cmp.Or(*name, fn.Name)
+		switch {
+		case !cmd.Flags().Changed("clone"):
+		case len(args) > 0:
+			return usagef("--clone is for an image with no manifest; write clone: in %s", manifest.FileName)
+		case *clone:
+			fn.Clone.Mode, fn.Min, fn.KeepsReplica = manifest.CloneOn, 0, true
+		default:
+			fn.Clone.Mode = manifest.CloneOff
+		}
 		if cmd.Flags().Changed("quota") {
 			fn.Quota = *quota
 		}
@@ -133,9 +144,13 @@ func deploy(cmd *cobra.Command, dir string, fn manifest.Function, percent *int32
 	if asJSON {
 		return printJSON(cmd.OutOrStdout(), published)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s of memory, %s on the wire, stored on %s.\n",
-		published.Name, shortID(published.Snapshot), took.Seconds(),
-		megabytes(published.MemoryBytes), megabytes(published.WireBytes), strings.Join(published.StoredOn, " and "))
+	size := megabytes(published.WireBytes) + " on the wire"
+	if fn.Cloned() {
+		size = megabytes(published.MemoryBytes) + " of memory, " + size
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Published %s as snapshot %s in %.1f s: %s, stored on %s.\n%s\n",
+		published.Name, shortID(published.Snapshot), took.Seconds(), size, strings.Join(published.StoredOn, " and "),
+		describeStart(specOf(published)))
 	printShare(cmd, published, false)
 	return nil
 }

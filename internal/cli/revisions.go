@@ -78,8 +78,9 @@ func rollbackCommand() *cobra.Command {
 		Use:   "rollback FUNCTION [REVISION]",
 		Short: "Give all of a function's traffic back to an earlier revision",
 		Long: `Give all of a function's traffic back to the code that had it before, as that was
-last refreshed, or to the revision named. Its code, data and settings come back
-with it; quota, min, idle, every_site and the schedule stay as they are.
+last refreshed, or to the revision named. Its code and settings come back
+with it; quota, min, idle, every_site and the schedule stay as they are. Replicas load
+today's data. Clones have that of their snapshot, and the command says how old it is.
 
 To undo only a refresh, name the revision before it. A function that has never had
 other code goes back to that one by itself.
@@ -125,16 +126,22 @@ func moveFlags(cmd *cobra.Command) func(cluster *client.Client, function string,
 		if err != nil {
 			return err
 		}
-		revisions, lost := awaitMove(cmd.Context(), revisions, *wait, func(ctx context.Context) (*apiv1.RevisionsResponse, error) {
+		for _, r := range revisions.Revisions {
+			if r.Percent > 0 {
+				cmd.PrintErrln(describeData(function, r, time.Now()))
+			}
+		}
+		wait := patience(cmd, *wait, startPatience(revisions))
+		revisions, lost := awaitMove(cmd.Context(), revisions, wait, func(ctx context.Context) (*apiv1.RevisionsResponse, error) {
 			return cluster.Revisions(ctx, function)
 		})
-		if err := printRevisions(cmd, revisions, *asJSON); err != nil || *wait <= 0 || moved(revisions) {
+		if err := printRevisions(cmd, revisions, *asJSON); err != nil || wait <= 0 || moved(revisions) {
 			return err
 		}
 		if lost != nil {
 			return fmt.Errorf("the change is recorded, but it is not known whether the nodes have followed: %w", lost)
 		}
-		return fmt.Errorf("the change is recorded, but after %v other revisions may still run%s", *wait, where(revisions))
+		return fmt.Errorf("the change is recorded, but after %v other revisions may still run%s", wait.Round(time.Second), where(revisions))
 	}
 }
 
@@ -156,6 +163,11 @@ func printRevisions(cmd *cobra.Command, list *apiv1.RevisionsResponse, asJSON bo
 			notes = append(notes, fmt.Sprintf("refreshed from %s, with the code of revision %d", shortID(r.RefreshedFrom), r.Code))
 		} else if r.Code != 0 && r.Code != r.Number {
 			notes = append(notes, fmt.Sprintf("refreshed, with the code of revision %d", r.Code))
+		}
+		if !r.Cloned {
+			notes = append(notes, "replicas")
+		} else if r.StartTime != nil {
+			notes = append(notes, "past its max_age")
 		}
 		if r.Number == list.RollbackTo {
 			notes = append(notes, "rollback returns here")

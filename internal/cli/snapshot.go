@@ -18,13 +18,13 @@ const maxRefreshInput = 64 << 20
 func snapshotCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "snapshot FUNCTION",
-		Short: "Refresh a function's data, and publish the result without a cold start",
+		Short: "Refresh a function's data, and publish the result",
 		Long: `Run the function's refresh hook (sdk.OnRefresh) in a fresh copy of its warm
 instance, and publish the result as a new revision. A node that holds the old
 image is sent only what changed. If the hook fails, nothing is published.
 
-A cloned server has no such hook. It is started and warmed up again, from the files
-that it was deployed with.`,
+Only a cloned Go function with no max_age has that hook run. Any other function takes
+no input, and is started afresh from the files that it was deployed with.`,
 		Example: `  forktree snapshot checkout --input prices.txt
   echo "42 9900" | forktree snapshot checkout --input - --traffic 10`,
 		Args: cobra.ExactArgs(1),

@@ -23,7 +23,15 @@ const (
 )
 
 func waitFlag(cmd *cobra.Command) *time.Duration {
-	return cmd.Flags().Duration("wait", movePatience, "how long to wait for the nodes to follow; 0 returns at once")
+	return cmd.Flags().Duration("wait", movePatience, "how long to wait for the nodes to follow, by default with time for replicas to start; 0 returns at once")
+}
+
+// patience is --wait, to which the default adds the time for replicas.
+func patience(cmd *cobra.Command, wait, forReplicas time.Duration) time.Duration {
+	if cmd.Flags().Changed("wait") {
+		return wait
+	}
+	return wait + forReplicas
 }
 
 // lingers reports whether a revision still answers though it has no share of the traffic.
@@ -58,8 +66,15 @@ func awaitTakeover(cmd *cobra.Command, cluster *client.Client, published *apiv1.
 	if wait <= 0 {
 		return
 	}
+	fn := specOf(published)
+	needsReplica := !fn.Cloned() && fn.Min > 0 && published.TrafficPercent == 100
+	if !fn.Cloned() {
+		wait = patience(cmd, wait, 2*fn.Start.Took)
+	}
 	if published.Revision > 1 {
 		steps.print("taking over", 0, 0)
+	} else if needsReplica {
+		steps.print("starting the first replica", 0, 0)
 	}
 	ctx, cancel := context.WithTimeout(cmd.Context(), wait)
 	defer cancel()
@@ -71,7 +86,7 @@ func awaitTakeover(cmd *cobra.Command, cluster *client.Client, published *apiv1.
 		}
 		last = list
 		working := slices.ContainsFunc(list.Laggards, func(l *apiv1.Laggard) bool { return !l.Silent })
-		if working || !tookOver(list.Revisions, published.Revision) {
+		if working || !tookOver(list.Revisions, published.Revision) || needsReplica && awaitsInstance(list, published.Revision) {
 			continue
 		}
 		done = published.Revision == 1 || !slices.ContainsFunc(list.Laggards, (*apiv1.Laggard).GetMayServe)
@@ -80,9 +95,20 @@ func awaitTakeover(cmd *cobra.Command, cluster *client.Client, published *apiv1.
 		}
 	}
 	steps.endLine()
-	if printLaggards(cmd, last); !done && published.Revision > 1 {
+	printLaggards(cmd, last)
+	if needsReplica && awaitsInstance(last, published.Revision) {
+		cmd.PrintErrf("No replica is ready after %v; `forktree status` says why.\n", wait.Round(time.Second))
+	}
+	if !done && published.Revision > 1 {
 		cmd.PrintErrf("Older revisions may still answer%s.\n", where(last))
 	}
+}
+
+// awaitsInstance reports whether a revision has all the traffic, and no instance for it.
+func awaitsInstance(list *apiv1.RevisionsResponse, number int32) bool {
+	return slices.ContainsFunc(list.Revisions, func(r *apiv1.Revision) bool {
+		return r.Number == number && r.Percent == 100 && r.Instances == 0
+	})
 }
 
 // where ends a sentence about the revisions that may still run.

@@ -157,7 +157,7 @@ func (h *holder) describeInstances() string {
 		}
 	}
 	var parts []string
-	for _, kind := range []string{event.ModeFull, event.ModeLazy, event.ModeLocal, "starting"} {
+	for _, kind := range []string{event.ModeFull, event.ModeLazy, event.ModeLocal, event.ModeCold, "starting"} {
 		if kinds[kind] > 0 {
 			parts = append(parts, fmt.Sprintf("%d %s", kinds[kind], kind))
 		}

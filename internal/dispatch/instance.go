@@ -24,6 +24,8 @@ const (
 	// sampleTries is how often a clone with its whole image may miss the deadline,
 	// and how often any clone may answer 5xx.
 	sampleTries = 5
+	// coldSampleTries is how often a replica may miss it, since it has yet to compile its code.
+	coldSampleTries = 100
 	// samplePause is how much longer a server is left alone after each further failure.
 	samplePause = 500 * time.Millisecond
 	// After a fork fails, the next waits, longer each time.
@@ -33,8 +35,8 @@ const (
 // Info describes an instance.
 type Info struct {
 	ID, Function, Snapshot string
-	Mode                   string // local, lazy or full
-	Parent                 string // the node's own name for a local fork
+	Mode                   string // local, lazy, full or cold
+	Parent                 string // the node's own name for a local fork, and empty for a replica
 	PID                    int
 	Ready                  bool
 	Started                time.Time
@@ -72,6 +74,12 @@ func (p *Pool) Instances() []Info {
 	return infos
 }
 
+// AsCold returns the source as one of replicas.
+func (s Source) AsCold() Source {
+	s.Cold, s.StartTime, s.CopyBytes, s.CostlyForks = true, s.Function.Start.Took, s.Function.Start.Bytes, true
+	return s
+}
+
 // fork starts an instance, with mu held and its room taken.
 func (p *Pool) fork(source Source) {
 	in := &instance{snapshot: source.Snapshot, lanes: source.Function.Lanes(), Info: Info{
@@ -80,9 +88,14 @@ func (p *Pool) fork(source Source) {
 	}}
 	in.idempotent = source.Function.Idempotent
 	in.concurrency = cmp.Or(source.Concurrency, float64(in.lanes))
-	traced := p.beginTrace(in, source)
+	if _, expires := source.Function.Expiry(); expires && !source.Cold && !source.Function.ClonedAt(p.node.Now()) {
+		source = source.AsCold() // it has expired since the pool was given it
+	}
+	traced := !source.Cold && p.beginTrace(in, source)
 	in.privateBytes = source.CopyBytes + source.Function.DirtyBudgetBytes
-	if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
+	if source.Cold {
+		in.Mode, in.Parent = event.ModeCold, ""
+	} else if source.Mode == "" || source.Whole && (p.forkedFor == source.Snapshot || p.runs(source.Snapshot)) {
 		in.Mode, in.Parent = event.ModeLocal, p.node.Name
 	}
 	p.instances = append(p.instances, in)
@@ -103,9 +116,13 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	defer unpin()
 	wholeAtBirth := poll.Closed(img.Whole())
 
-	ctx, cancel := context.WithTimeout(p.ctx, startLimit)
+	start, limit, tries := p.node.Runtime.Clone, startLimit, sampleTries
+	if in.Mode == event.ModeCold {
+		start, limit, tries = p.startReplica, startLimit+fn.WarmupTimeout, coldSampleTries
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, limit)
 	defer cancel()
-	process, err := p.node.Runtime.Clone(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
+	process, err := start(ctx, runtime.CloneSpec{ID: in.ID, Function: fn, Image: img, Trace: traced, Grow: func(bytes int64) bool { return p.grow(in, bytes) }})
 	if err != nil {
 		p.end(in, err)
 		return
@@ -115,14 +132,14 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 	in.process, in.whole, in.PID = process, img.Whole(), process.PID()
 	p.mu.Unlock()
 
-	sample, err := prove(ctx, process, fn, img.Whole())
+	sample, err := prove(ctx, process, fn, img.Whole(), tries)
 	if settler, ok := process.(runtime.Settler); ok && err == nil {
 		err = settler.Settle(ctx)
 	}
 	if err == nil {
 		err = p.awaitPages(ctx, in)
 	}
-	if err != nil && fn.Runtime == manifest.RuntimeProcess && len(fn.AllowHosts) > 0 {
+	if err != nil && len(fn.AllowHosts)+len(fn.Databases) > 0 {
 		process.Stop() // its hook or a timer may have taken work from a host
 	} else if err != nil {
 		process.Kill()
@@ -140,6 +157,18 @@ func (p *Pool) live(in *instance, fn manifest.Function, traced bool) {
 		p.log(in, event.Event{Kind: event.WorkCutOff, Reason: work})
 	}
 	p.end(in, err)
+}
+
+// startReplica waits for the whole image, which a clone need not.
+func (p *Pool) startReplica(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
+	select {
+	case <-spec.Image.Whole():
+		return p.node.Runtime.Start(ctx, spec)
+	case <-spec.Image.Lost():
+		return nil, spec.Image.Err()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 }
 
 // grow sets more of the node's memory aside for an instance, if it has that to spare.
@@ -165,7 +194,7 @@ func (p *Pool) replace(in *instance) {
 
 // prove runs the sample until it is answered within the deadline, and not with 5xx.
 // A buyer's request should not be the one that waits for a new clone's first pages.
-func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}) (time.Duration, error) {
+func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, whole <-chan struct{}, mostTries int) (time.Duration, error) {
 	for tries, failures := 0, 0; ; {
 		if poll.Closed(whole) {
 			tries++
@@ -192,7 +221,7 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 		if took <= fn.Deadline {
 			return took, nil
 		}
-		if tries >= sampleTries || ctx.Err() != nil {
+		if tries >= mostTries || ctx.Err() != nil {
 			return 0, fmt.Errorf("the sample request takes %v; raise the manifest's deadline above %v", took.Round(time.Millisecond), fn.Deadline)
 		}
 	}

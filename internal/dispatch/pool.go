@@ -34,6 +34,8 @@ type Node struct {
 	// Changed says that the planner should hear from the node. It must not block.
 	Changed func()
 	Log     func(event.Event)
+	// Now is the agreed time of day. It may be nil if no snapshot has a max_age.
+	Now func() time.Time
 }
 
 // Room counts the instances that a node can still take.

@@ -32,7 +32,7 @@ const (
 
 	CopyRepaired Kind = "copy-repaired" // a stored copy was rebuilt
 
-	Republished     Kind = "republished"      // a secret that a snapshot held was replaced: Snapshot is the new one; Reason, Took
+	Republished     Kind = "republished"      // a snapshot was too old, or held a former secret: Snapshot is the new one; Reason, Took
 	RepublishFailed Kind = "republish-failed" // Reason
 
 	Fenced    Kind = "fenced"     // Node is off, and its rights are in use again; Took
@@ -62,7 +62,7 @@ type Event struct {
 	Instance  string        `json:"instance,omitempty"`
 	Node      string        `json:"node,omitempty"` // the node it is about, when not the one that logs it
 	Parent    string        `json:"parent,omitempty"`
-	Mode      string        `json:"mode,omitempty"` // local, lazy or full
+	Mode      string        `json:"mode,omitempty"` // local, lazy, full or cold
 	ScaleOut  string        `json:"scale_out,omitempty"`
 	Wanted    int           `json:"wanted,omitempty"`
 	Ready     int           `json:"ready,omitempty"`

@@ -34,10 +34,20 @@ type Cloning struct {
 	MaxAge time.Duration `json:"max_age,omitempty"`
 }
 
+// A Start describes the fresh start that a revision's snapshot came from. The node that
+// takes the snapshot fills it in, whatever the client has sent.
+type Start struct {
+	At   time.Time `json:"at"` // when it began, by the agreed clock
+	Node string    `json:"node"`
+	// These are what a replica takes until it is ready.
+	Took  time.Duration `json:"took"`
+	Bytes int64         `json:"bytes"`
+}
+
 // NewCloned is New for a manifest that says clone: true.
 func NewCloned(name string) Function {
 	f := New(name)
-	f.Clone.Mode, f.Min = CloneOn, 0
+	f.Clone.Mode, f.Min, f.KeepsReplica = CloneOn, 0, true
 	return f
 }
 
@@ -46,7 +56,13 @@ func (f Function) Cloned() bool { return f.Clone.Mode == CloneOn || f.Clone.Mode
 
 // Expiry returns the time from which no clone may start from the function's snapshot, if there is one.
 func (f Function) Expiry() (at time.Time, expires bool) {
-	return f.Started.Add(f.Clone.MaxAge), f.Cloned() && f.Clone.MaxAge != Never
+	return f.Start.At.Add(f.Clone.MaxAge), f.Cloned() && f.Clone.MaxAge != Never
+}
+
+// ClonedAt reports whether an instance that starts at that time is a clone.
+func (f Function) ClonedAt(now time.Time) bool {
+	expiry, expires := f.Expiry()
+	return f.Cloned() && (!expires || now.Before(expiry))
 }
 
 // impliedCloning is what a function was allowed before it had to ask.

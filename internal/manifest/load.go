@@ -63,7 +63,7 @@ func parse(path string, text []byte, image string) (Function, error) {
 		f.Runtime = RuntimeProcess
 	}
 	if f.Cloned() && lines["min"] == 0 { // a clone starts in time for the first request
-		f.Min = 0
+		f.Min, f.KeepsReplica = 0, true
 	}
 	if err == nil {
 		err = f.Validate()

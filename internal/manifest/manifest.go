@@ -38,8 +38,7 @@ type Function struct {
 	Env     map[string]string `json:"env,omitempty"`
 
 	Clone Cloning `json:"clone"`
-	// Started is when the start that made the revision's snapshot began. The node that takes it fills this in.
-	Started time.Time `json:"started,omitzero"`
+	Start Start   `json:"start,omitzero"`
 
 	// With a name a function's links work in a browser. That was not measured apart; journal/draining.md has the cost.
 	// There is none by default because the names are the author's. List one to serve browsers.
@@ -52,6 +51,8 @@ type Function struct {
 
 	Quota int `json:"quota"` // most instances in the whole fleet
 	Min   int `json:"min"`   // instances kept when there is no traffic
+	// KeepsReplica says that a cloned function's manifest has no min, so that one is kept whenever instances are replicas.
+	KeepsReplica bool `json:"keeps_replica,omitempty"`
 
 	// With this a spike's first forks have a parent nearby; the gain was not measured. It is off because it holds memory
 	// outside the standby limit, and standby copies usually do the same. Turn it on for unannounced sales where those may be
@@ -147,7 +148,7 @@ func (f *Function) UnmarshalJSON(text []byte) error {
 // to one of its revisions.
 func (f *Function) TakeScaling(from Function) {
 	f.Quota, f.Min, f.Idle, f.EverySite = from.Quota, from.Min, from.Idle, from.EverySite
-	f.Hosts, f.RateLimit = from.Hosts, from.RateLimit
+	f.Hosts, f.RateLimit, f.KeepsReplica = from.Hosts, from.RateLimit, from.KeepsReplica
 }
 
 // Alongside returns f with limits that also suit a request that the other

@@ -3,8 +3,10 @@ package node
 import (
 	"time"
 
+	"github.com/forktree/forktree/internal/dispatch"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
@@ -20,12 +22,26 @@ type fitness struct {
 	known    bool
 	asked    <-chan runtime.Fit // nil unless an answer is due
 	askedAt  time.Time
+	// cold says that a new instance would be a replica.
+	cold bool
+}
+
+// apply completes what the node has of a snapshot, or nil, and returns nil if nothing can be started from it.
+func (f *fitness) apply(from *dispatch.Source) *dispatch.Source {
+	if from == nil || !f.fits() {
+		return nil
+	}
+	from.CopyBytes, from.Concurrency, from.CostlyForks = f.CopyBytes, f.Concurrency, f.CostlyForks
+	if f.cold {
+		return new(from.AsCold())
+	}
+	return from
 }
 
 func (f *fitness) fits() bool { return f.known && f.Err == nil }
 
 // syncFit never waits: until the first answer the node counts as unfit.
-func (l *loop) syncFit(fit *fitness, function string, m snapshot.Manifest, id snapshot.ID) {
+func (l *loop) syncFit(fit *fitness, spec manifest.Function, m snapshot.Manifest, id snapshot.ID) {
 	if fit.snapshot != id {
 		*fit = fitness{snapshot: id}
 	}
@@ -35,8 +51,8 @@ func (l *loop) syncFit(fit *fitness, function string, m snapshot.Manifest, id sn
 	select {
 	case answer := <-fit.asked:
 		if answer.Err != nil && (fit.Err == nil || fit.Err.Error() != answer.Err.Error()) {
-			l.Log.Warn("this node cannot run the snapshot", "function", function, "why", answer.Err)
-			l.events.Add(event.Event{Kind: event.Refused, Function: function, Snapshot: id.String(), Reason: "unfit, and never chosen: " + answer.Err.Error()})
+			l.Log.Warn("this node cannot run the snapshot", "function", spec.Name, "why", answer.Err)
+			l.events.Add(event.Event{Kind: event.Refused, Function: spec.Name, Snapshot: id.String(), Reason: "unfit, and never chosen: " + answer.Err.Error()})
 		}
 		fit.Fit, fit.known, fit.asked = answer, true, nil
 	default:
@@ -44,6 +60,7 @@ func (l *loop) syncFit(fit *fitness, function string, m snapshot.Manifest, id sn
 			l.changed() // look again soon
 		}
 	}
+	fit.cold = fit.ColdOnly || !spec.ClonedAt(l.clock.Now())
 }
 
 // setCeilings tells the pools, and the planner through locals.
@@ -70,16 +87,20 @@ func (l *loop) setCeilings(locals []plan.Local, freeMemory int64) {
 // ceiling returns the most instances that fitness and memory allow, or nil if
 // only the node's room limits them. live instances are already paid for.
 func (f *function) ceiling(live int, freeMemory int64) *int {
+	ownBytes := f.fit.CopyBytes
+	if f.fit.cold {
+		ownBytes = f.record.Spec.Start.Bytes
+	}
 	switch {
 	case !f.fit.known:
 		return &live
 	case f.fit.Err != nil:
 		return new(0)
-	case f.fit.CopyBytes == 0:
+	case ownBytes == 0:
 		return nil
 	}
 	if live == 0 && f.copy != plan.Arriving { // the image is absent, or counts as free for being idle
 		freeMemory -= image.Footprint(f.record.Snapshot)
 	}
-	return new(live + int(max(freeMemory, 0)/(f.fit.CopyBytes+f.record.Spec.DirtyBudgetBytes)))
+	return new(live + int(max(freeMemory, 0)/(ownBytes+f.record.Spec.DirtyBudgetBytes)))
 }

@@ -47,6 +47,7 @@ type function struct {
 	changedAt time.Time     // when the revisions in use last changed
 	takeover  takeover.Tracker[snapshot.ID]
 	scheduled calendar.Demand
+	min       int // the manifest's, as the agent was last told it
 
 	copySearch copySearch
 }
@@ -100,12 +101,12 @@ func (l *loop) syncPlanned() {
 	var planned []*plan.Function
 	for _, f := range *l.functions.Load() {
 		record := f.record
-		f.scheduled = calendar.At(l.clock.Now(), record.Windows)
+		f.scheduled, f.min = calendar.At(l.clock.Now(), record.Windows), f.minimum()
 		planned = append(planned, &plan.Function{
 			Name: f.name, Snapshot: f.snapshot.String(), Publishers: record.Stored,
 			ImageBytes: image.Footprint(record.Snapshot), WireBytes: record.Snapshot.WireBytes,
 			Quota: record.Spec.Quota, Minted: record.Minted, Idle: record.Spec.Idle,
-			Min: max(record.Spec.Min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
+			Min: max(f.min, f.scheduled.Min), Staged: f.scheduled.Staged, Scheduled: f.scheduled.Coming,
 			EverySite: record.Spec.EverySite,
 		})
 		if f.canary != nil {
@@ -115,10 +116,18 @@ func (l *loop) syncPlanned() {
 	l.agent.SetFunctions(planned)
 }
 
-// syncCalendar notices that a scheduled window has moved on to its next phase.
+// minimum keeps a replica warm for a function that would keep no clone.
+func (f *function) minimum() int {
+	if f.fit.cold && f.record.Spec.KeepsReplica {
+		return max(f.record.Spec.Min, 1)
+	}
+	return f.record.Spec.Min
+}
+
+// syncCalendar notices that a scheduled window has moved on to its next phase, or that a snapshot has expired.
 func (l *loop) syncCalendar() {
 	for _, f := range *l.functions.Load() {
-		if len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows) != f.scheduled {
+		if f.min != f.minimum() || len(f.record.Windows) > 0 && calendar.At(l.clock.Now(), f.record.Windows) != f.scheduled {
 			l.syncPlanned()
 			l.agent.Stir(l.now())
 			return

@@ -69,6 +69,7 @@ func (l *loop) syncImages() {
 	images, stored := l.depot.Images(), l.depot.Stored()
 	for _, f := range *l.functions.Load() {
 		var from *dispatch.Source
+		l.syncFit(&f.fit, f.record.Spec, f.record.Snapshot, f.snapshot)
 		status := f.holding.update(f.snapshot, images, stored)
 		if status.Preload {
 			f.use.Preloading(l.now())
@@ -83,11 +84,7 @@ func (l *loop) syncImages() {
 		} else if slices.Contains(stored, f.snapshot) {
 			from = l.storedSource(f)
 		}
-		if l.syncFit(&f.fit, f.name, f.record.Snapshot, f.snapshot); !f.fit.fits() {
-			from = nil
-		} else if from != nil {
-			from.CopyBytes, from.Concurrency, from.CostlyForks = f.fit.CopyBytes, f.fit.Concurrency, f.fit.CostlyForks
-		}
+		from = f.fit.apply(from)
 		l.makeReady(f)
 		l.syncCanary(f, status, images, stored)
 		l.syncKeep(f)

@@ -26,7 +26,7 @@ func (l *loop) syncLazy(f *function, status depot.ImageStatus) {
 		f.lazy.arriving = false // the last forecast still says how the first clones started
 		return
 	}
-	if !status.Startable {
+	if !status.Startable || f.fit.cold { // a replica needs the whole image
 		f.lazy = lazyState{}
 		return
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/forktree/forktree/internal/plan/heat"
 )
 
-var forkModes = []string{event.ModeLocal, event.ModeLazy, event.ModeFull}
+var forkModes = []string{event.ModeLocal, event.ModeLazy, event.ModeFull, event.ModeCold}
 
 // gather reports the node's metrics; docs/monitoring.md lists the main ones.
 func (n *node) gather(sink metrics.Sink) {

@@ -142,7 +142,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.loop.start(&dispatch.Node{
 		Name: n.Name, Runtime: n.runtime, Room: dispatch.NewRoom(n.Room),
-		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add,
+		Acquire: n.depot.Acquire, Changed: n.loop.changed, Log: n.events.Add, Now: n.clock.Now,
 	})
 	n.transport.Handle(transport.Pages, n.depot.ServeConn)
 	n.transport.Handle(mesh.Protocol, n.mesh.Accept)

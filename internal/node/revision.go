@@ -23,14 +23,16 @@ type canary struct {
 	catalog.Revision
 	snapshot snapshot.ID
 	holding
+	fit fitness
 }
 
-// syncRevisions follows a publish, a rollback or a change of split.
+// syncRevisions follows a publish, a renewal, a rollback or a change of split.
 func (l *loop) syncRevisions(f *function, record catalog.Function) {
 	old := f.record
 	f.record = record
 	second, split := record.Numbered(record.Canary.Revision)
-	if record.Generation == old.Generation && record.Main == old.Main && record.Canary == old.Canary {
+	renewed := !record.Published.Equal(old.Published) || f.canary != nil && !second.Published.Equal(f.canary.Published)
+	if record.Generation == old.Generation && record.Main == old.Main && record.Canary == old.Canary && !renewed {
 		if f.canary != nil && split {
 			f.canary.Revision = second
 		}
@@ -98,7 +100,8 @@ func (l *loop) syncCanary(f *function, main depot.ImageStatus, images []depot.Im
 	if status.Whole {
 		from = memorySource(c.Spec, status)
 	}
-	f.pool.SetCanary(from, c.Percent)
+	l.syncFit(&c.fit, c.Spec, c.Snapshot, c.snapshot)
+	f.pool.SetCanary(c.fit.apply(from), c.Percent)
 	l.loadCanary(f, main, status)
 }
 

@@ -27,7 +27,7 @@ func (n *node) serve(stop context.Context) error {
 	scrape := metrics.Handler(n.gather)
 	publisher := publish.New(publish.Config{
 		Name: n.Name, Domain: n.Hosts.Domain, Catalog: n.catalog, Depot: n.depot, Runtime: n.runtime,
-		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep,
+		Peers: n.peers, Events: &n.events, Log: n.Log, Step: n.Hooks.PublishStep, Now: n.clock.Now,
 	})
 	go publisher.Run(ctx)
 	go cores.Govern(ctx)

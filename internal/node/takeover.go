@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/plan/source"
-	"github.com/forktree/forktree/internal/plan/takeover"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -22,8 +22,12 @@ func (f *function) hasShare(id snapshot.ID) bool {
 // endOverdue stops the revisions that were withdrawn too long ago, even with no successor
 // here. The node then forwards the function's requests, or refuses them.
 func (l *loop) endOverdue(f *function) {
+	f.takeover.StartTime = 0
+	if f.fit.cold {
+		f.takeover.StartTime = f.record.Spec.Start.Took
+	}
 	for _, id := range f.takeover.Step(l.now(), f.pool.Serves(), f.hasShare) {
-		l.withdraw(f, id, fmt.Sprintf("its revision was replaced %v ago", takeover.Limit))
+		l.withdraw(f, id, fmt.Sprintf("its revision was replaced %v ago", f.takeover.Limit().Round(time.Second)))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/forktree/forktree/internal/catalog"
 	"github.com/forktree/forktree/internal/manifest"
@@ -22,7 +21,7 @@ var ErrOneNode = errors.New("a snapshot is published only once it is stored on t
 // may be called from several goroutines, but not after Deploy has returned.
 type Progress func(step string, done, total int64)
 
-// Deploy warms a function here, stores its snapshot here and on a second node,
+// Deploy starts a function here, stores its snapshot here and on a second node,
 // and then publishes it in one transaction. After an error the function is as
 // it was, unless the error says otherwise.
 func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact []byte, rollout catalog.Rollout, progress Progress) (catalog.Function, error) {
@@ -34,6 +33,9 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 	}
 	view := p.config.Catalog.View()
 	if err := errors.Join(view.CheckFormats(), view.CheckSecrets(fn), view.CheckHosts(fn), view.CheckDomain(fn, p.config.Domain)); err != nil {
+		return catalog.Function{}, err
+	}
+	if err := view.Functions[fn.Name].CheckCloning(fn); err != nil {
 		return catalog.Function{}, err
 	}
 	if len(view.Members) < 2 {
@@ -55,23 +57,19 @@ func (p *Publisher) Deploy(ctx context.Context, fn manifest.Function, artifact [
 			return catalog.Function{}, err
 		}
 	}
-	m, err := p.capture(ctx, progress, func(step func(string)) (snapshot.Contents, io.Closer, error) {
-		p.mark(&fn)
-		return p.config.Runtime.Warm(ctx, fn, artifact, step)
-	})
+	m, err := p.start(ctx, &fn, artifact, progress)
 	if err != nil {
 		return catalog.Function{}, err
 	}
-	if rollout.Patch, err = p.shareFiles(ctx, fn, m); err != nil {
+	if rollout.Patch, err = p.shareFiles(ctx, p.config.Catalog.View().Functions[fn.Name].Revisions()[0], fn, m); err != nil {
 		return catalog.Function{}, err
 	}
 	return p.release(ctx, fn, m, rollout, progress)
 }
 
-// shareFiles returns a patch with which the nodes that hold the main revision keep the
+// shareFiles returns a patch with which the nodes that hold a former revision keep the
 // files that its container image has in common with the new one. It is nil if either has none.
-func (p *Publisher) shareFiles(ctx context.Context, fn manifest.Function, m snapshot.Manifest) (*catalog.Patch, error) {
-	former := p.config.Catalog.View().Functions[fn.Name]
+func (p *Publisher) shareFiles(ctx context.Context, former catalog.Revision, fn manifest.Function, m snapshot.Manifest) (*catalog.Patch, error) {
 	if fn.Image == "" || former.Spec.Image == "" {
 		return nil, nil
 	}
@@ -97,36 +95,12 @@ func (p *Publisher) release(ctx context.Context, fn manifest.Function, m snapsho
 		return catalog.Function{}, err
 	}
 	p.config.Step(StepCommitted)
-	p.config.Log.Info("published", "function", fn.Name, "revision", published.Generation, "snapshot", m.ID().Short())
+	revision, _ := published.RevisionOf(m.ID())
+	p.config.Log.Info("published", "function", fn.Name, "revision", revision.Number, "snapshot", m.ID().Short())
+	if rollout.Renews != (snapshot.ID{}) { // which leaves the quota alone
+		return published, nil
+	}
 	return p.awaitOwnQuota(ctx, published, m.ID(), progress)
-}
-
-// capture makes the snapshot, and its first stored copy.
-func (p *Publisher) capture(ctx context.Context, progress Progress, warmUp func(step func(string)) (snapshot.Contents, io.Closer, error)) (snapshot.Manifest, error) {
-	if len(p.warming) > 0 {
-		progress("waiting for another deploy on "+p.config.Name, 0, 0)
-	}
-	select {
-	case p.warming <- struct{}{}:
-		defer func() { <-p.warming }()
-	case <-ctx.Done():
-		return snapshot.Manifest{}, ctx.Err()
-	}
-	contents, warm, err := warmUp(func(step string) { progress(step, 0, 0) })
-	if err != nil {
-		return snapshot.Manifest{}, err
-	}
-	defer warm.Close()
-	p.config.Step(StepWarmed)
-
-	step := "storing the snapshot on " + p.config.Name
-	progress(step, 0, 0)
-	m, err := p.config.Depot.Save(ctx, contents, func(done, total int64) { progress(step, done, total) })
-	if err != nil {
-		return snapshot.Manifest{}, fmt.Errorf("%s: %w", step, err)
-	}
-	p.shelf.adopt(m.ID())
-	return m, nil
 }
 
 // publish gets both copies promised, and commits unless either node has raised

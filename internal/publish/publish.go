@@ -16,6 +16,7 @@ import (
 	"github.com/forktree/forktree/internal/depot"
 	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/poll"
+	"github.com/forktree/forktree/internal/reserve"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -37,7 +38,8 @@ type Config struct {
 	Runtime runtime.Runtime
 	Peers   Peers
 	Events  *event.Log
-	Log     *slog.Logger // default slog.Default
+	Log     *slog.Logger     // default slog.Default
+	Now     func() time.Time // the agreed time of day; default time.Now
 
 	// Step, if set, is called after each of Steps. It lets the lab crash a
 	// node between any two.
@@ -85,11 +87,13 @@ var defaultTiming = timing{
 
 // A Publisher is one node's part in publishing.
 type Publisher struct {
-	config Config
-	timing timing
-	shelf  *shelf
-	// warming admits one deploy at a time, since each holds a whole heap.
-	warming chan struct{}
+	config  Config
+	timing  timing
+	shelf   *shelf
+	warmUps admission
+	// republishing admits the warm-ups that no operator has asked for.
+	republishing chan struct{}
+	failures     failures
 	// moving admits one hand-over at a time in each lane, so that no copy goes to two successors.
 	moving [handOverLanes]chan struct{}
 	// owners is purge's own; see noteOwners.
@@ -102,18 +106,22 @@ func New(config Config) *Publisher {
 	if config.Step == nil {
 		config.Step = func(string) {}
 	}
-	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), warming: make(chan struct{}, 1)}
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	p := &Publisher{config: config, timing: defaultTiming, shelf: newShelf(config.Depot), republishing: make(chan struct{}, republishesAtOnce)}
+	p.warmUps.available, p.failures.last = reserve.Available, map[string]string{}
 	for lane := range p.moving {
 		p.moving[lane] = make(chan struct{}, 1)
 	}
 	return p
 }
 
-// Run repairs and collects stored copies, and follows rotations of secrets, until ctx ends.
+// Run repairs and collects stored copies, and replaces snapshots that are out of date, until ctx ends.
 func (p *Publisher) Run(ctx context.Context) {
 	var loops sync.WaitGroup
 	loops.Go(func() { p.repair(ctx) })
-	loops.Go(func() { p.rotate(ctx) })
+	loops.Go(func() { p.republish(ctx) })
 	loops.Go(func() {
 		for poll.Sleep(ctx, p.timing.grace/10) {
 			if err := p.collect(ctx); err != nil {

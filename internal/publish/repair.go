@@ -26,6 +26,7 @@ func (p *Publisher) repair(ctx context.Context) {
 		for d, stop := range running {
 			if !slices.Contains(duties, d) {
 				stop()
+				p.shelf.age(d.snapshot, p.timing.grace-p.timing.grace/10)
 				delete(running, d)
 			}
 		}

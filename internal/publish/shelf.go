@@ -145,6 +145,16 @@ func (s *shelf) ensure(ctx context.Context, m snapshot.Manifest, sources []strin
 	return damage, nil
 }
 
+// age makes a copy count as last wanted so long ago. That is for one that has been published, and so needs little of
+// the grace that deploys get. Frequent renewals would otherwise fill the disk.
+func (s *shelf) age(id snapshot.ID, by time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if state := s.copies[id]; state != nil {
+		state.wanted = time.Now().Add(-by)
+	}
+}
+
 // pin makes a copy count as wanted until unpin is called.
 func (s *shelf) pin(id snapshot.ID) (unpin func()) {
 	s.mu.Lock()

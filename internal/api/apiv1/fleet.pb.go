@@ -1420,8 +1420,10 @@ type MembersResponse struct {
 	// The node that gave this answer.
 	AnsweredBy string `protobuf:"bytes,2,opt,name=answered_by,json=answeredBy,proto3" json:"answered_by,omitempty"`
 	// Its --host flags, as the function by the host, and its --domain.
-	Hosts         map[string]string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Domain        string            `protobuf:"bytes,4,opt,name=domain,proto3" json:"domain,omitempty"`
+	Hosts  map[string]string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Domain string            `protobuf:"bytes,4,opt,name=domain,proto3" json:"domain,omitempty"`
+	// The node that answered heeds a manifest's clone key. One of 0.2 would clone everything.
+	HeedsClone    bool `protobuf:"varint,20,opt,name=heeds_clone,json=heedsClone,proto3" json:"heeds_clone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1482,6 +1484,13 @@ func (x *MembersResponse) GetDomain() string {
 		return x.Domain
 	}
 	return ""
+}
+
+func (x *MembersResponse) GetHeedsClone() bool {
+	if x != nil {
+		return x.HeedsClone
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -2320,13 +2329,15 @@ const file_forktree_v1_fleet_proto_rawDesc = "" +
 	"controlUrl\x12\x12\n" +
 	"\x04room\x18\x06 \x01(\x05R\x04room\x12\x16\n" +
 	"\x06fenced\x18\x14 \x01(\bR\x06fenced\"\x10\n" +
-	"\x0eMembersRequest\"\xf2\x01\n" +
+	"\x0eMembersRequest\"\x93\x02\n" +
 	"\x0fMembersResponse\x12-\n" +
 	"\amembers\x18\x01 \x03(\v2\x13.forktree.v1.MemberR\amembers\x12\x1f\n" +
 	"\vanswered_by\x18\x02 \x01(\tR\n" +
 	"answeredBy\x12=\n" +
 	"\x05hosts\x18\x03 \x03(\v2'.forktree.v1.MembersResponse.HostsEntryR\x05hosts\x12\x16\n" +
-	"\x06domain\x18\x04 \x01(\tR\x06domain\x1a8\n" +
+	"\x06domain\x18\x04 \x01(\tR\x06domain\x12\x1f\n" +
+	"\vheeds_clone\x18\x14 \x01(\bR\n" +
+	"heedsClone\x1a8\n" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

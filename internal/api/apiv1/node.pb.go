@@ -109,9 +109,11 @@ type NodeStatusResponse struct {
 	// It started without etcd, and uses no right until etcd has confirmed it.
 	Unconfirmed bool `protobuf:"varint,35,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// It has lost etcd, and has the catalog from other nodes.
-	WithoutEtcd   bool `protobuf:"varint,80,opt,name=without_etcd,json=withoutEtcd,proto3" json:"without_etcd,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WithoutEtcd bool `protobuf:"varint,80,opt,name=without_etcd,json=withoutEtcd,proto3" json:"without_etcd,omitempty"`
+	// By snapshot: why the node's last attempt to replace it with one from a fresh start failed.
+	RepublishFailures map[string]string `protobuf:"bytes,50,rep,name=republish_failures,json=republishFailures,proto3" json:"republish_failures,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeStatusResponse) Reset() {
@@ -324,6 +326,13 @@ func (x *NodeStatusResponse) GetWithoutEtcd() bool {
 		return x.WithoutEtcd
 	}
 	return false
+}
+
+func (x *NodeStatusResponse) GetRepublishFailures() map[string]string {
+	if x != nil {
+		return x.RepublishFailures
+	}
+	return nil
 }
 
 // An Instance is a process that counts against its function's quota.
@@ -1858,7 +1867,8 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"\x16forktree/v1/node.proto\x12\vforktree.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"8\n" +
 	"\x11NodeStatusRequest\x12#\n" +
-	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\xf1\b\n" +
+	"\rchunk_bitmaps\x18\x01 \x01(\bR\fchunkBitmaps\"\x9e\n" +
+	"\n" +
 	"\x12NodeStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -1889,10 +1899,14 @@ const file_forktree_v1_node_proto_rawDesc = "" +
 	"\bdraining\x18\x1e \x01(\bR\bdraining\x12,\n" +
 	"\x03now\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\x03now\x12 \n" +
 	"\vunconfirmed\x18# \x01(\bR\vunconfirmed\x12!\n" +
-	"\fwithout_etcd\x18P \x01(\bR\vwithoutEtcd\x1aX\n" +
+	"\fwithout_etcd\x18P \x01(\bR\vwithoutEtcd\x12e\n" +
+	"\x12republish_failures\x182 \x03(\v26.forktree.v1.NodeStatusResponse.RepublishFailuresEntryR\x11republishFailures\x1aX\n" +
 	"\x0eFunctionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
-	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\"\x8d\x02\n" +
+	"\x05value\x18\x02 \x01(\v2\x1a.forktree.v1.FunctionStateR\x05value:\x028\x01\x1aD\n" +
+	"\x16RepublishFailuresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\x02\n" +
 	"\bInstance\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bfunction\x18\x02 \x01(\tR\bfunction\x12\x12\n" +
@@ -2058,7 +2072,7 @@ func file_forktree_v1_node_proto_rawDescGZIP() []byte {
 	return file_forktree_v1_node_proto_rawDescData
 }
 
-var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_forktree_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_forktree_v1_node_proto_goTypes = []any{
 	(*NodeStatusRequest)(nil),     // 0: forktree.v1.NodeStatusRequest
 	(*NodeStatusResponse)(nil),    // 1: forktree.v1.NodeStatusResponse
@@ -2081,46 +2095,48 @@ var file_forktree_v1_node_proto_goTypes = []any{
 	(*FitRequest)(nil),            // 18: forktree.v1.FitRequest
 	(*FitResponse)(nil),           // 19: forktree.v1.FitResponse
 	nil,                           // 20: forktree.v1.NodeStatusResponse.FunctionsEntry
-	(*timestamppb.Timestamp)(nil), // 21: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	nil,                           // 21: forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_forktree_v1_node_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.NodeStatusResponse.instances:type_name -> forktree.v1.Instance
 	20, // 1: forktree.v1.NodeStatusResponse.functions:type_name -> forktree.v1.NodeStatusResponse.FunctionsEntry
 	5,  // 2: forktree.v1.NodeStatusResponse.images:type_name -> forktree.v1.Image
 	6,  // 3: forktree.v1.NodeStatusResponse.depot:type_name -> forktree.v1.DepotStats
-	21, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
-	21, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
-	21, // 6: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
-	4,  // 7: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
-	22, // 8: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
-	22, // 9: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
-	22, // 10: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
-	7,  // 11: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
-	10, // 12: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
-	21, // 13: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
-	21, // 14: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
-	22, // 15: forktree.v1.Event.took:type_name -> google.protobuf.Duration
-	11, // 16: forktree.v1.Event.why:type_name -> forktree.v1.Why
-	22, // 17: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
-	12, // 18: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
-	13, // 19: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
-	3,  // 20: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
-	0,  // 21: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
-	8,  // 22: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
-	18, // 23: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
-	14, // 24: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
-	16, // 25: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
-	1,  // 26: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
-	9,  // 27: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
-	19, // 28: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
-	15, // 29: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
-	17, // 30: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	22, // 4: forktree.v1.NodeStatusResponse.started:type_name -> google.protobuf.Timestamp
+	22, // 5: forktree.v1.NodeStatusResponse.now:type_name -> google.protobuf.Timestamp
+	21, // 6: forktree.v1.NodeStatusResponse.republish_failures:type_name -> forktree.v1.NodeStatusResponse.RepublishFailuresEntry
+	22, // 7: forktree.v1.Instance.started:type_name -> google.protobuf.Timestamp
+	4,  // 8: forktree.v1.FunctionState.readiness:type_name -> forktree.v1.NodeReadiness
+	23, // 9: forktree.v1.NodeReadiness.start:type_name -> google.protobuf.Duration
+	23, // 10: forktree.v1.NodeReadiness.copy:type_name -> google.protobuf.Duration
+	23, // 11: forktree.v1.NodeReadiness.load:type_name -> google.protobuf.Duration
+	7,  // 12: forktree.v1.DepotStats.traffic:type_name -> forktree.v1.Traffic
+	10, // 13: forktree.v1.EventsResponse.events:type_name -> forktree.v1.Event
+	22, // 14: forktree.v1.EventsResponse.started:type_name -> google.protobuf.Timestamp
+	22, // 15: forktree.v1.Event.time:type_name -> google.protobuf.Timestamp
+	23, // 16: forktree.v1.Event.took:type_name -> google.protobuf.Duration
+	11, // 17: forktree.v1.Event.why:type_name -> forktree.v1.Why
+	23, // 18: forktree.v1.Event.predicted:type_name -> google.protobuf.Duration
+	12, // 19: forktree.v1.Why.candidates:type_name -> forktree.v1.Rating
+	13, // 20: forktree.v1.Rating.terms:type_name -> forktree.v1.Term
+	3,  // 21: forktree.v1.NodeStatusResponse.FunctionsEntry.value:type_name -> forktree.v1.FunctionState
+	0,  // 22: forktree.v1.NodeService.NodeStatus:input_type -> forktree.v1.NodeStatusRequest
+	8,  // 23: forktree.v1.NodeService.Events:input_type -> forktree.v1.EventsRequest
+	18, // 24: forktree.v1.NodeService.Fit:input_type -> forktree.v1.FitRequest
+	14, // 25: forktree.v1.StoreService.Store:input_type -> forktree.v1.StoreRequest
+	16, // 26: forktree.v1.StoreService.HasCopy:input_type -> forktree.v1.HasCopyRequest
+	1,  // 27: forktree.v1.NodeService.NodeStatus:output_type -> forktree.v1.NodeStatusResponse
+	9,  // 28: forktree.v1.NodeService.Events:output_type -> forktree.v1.EventsResponse
+	19, // 29: forktree.v1.NodeService.Fit:output_type -> forktree.v1.FitResponse
+	15, // 30: forktree.v1.StoreService.Store:output_type -> forktree.v1.StoreResponse
+	17, // 31: forktree.v1.StoreService.HasCopy:output_type -> forktree.v1.HasCopyResponse
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_node_proto_init() }
@@ -2135,7 +2151,7 @@ func file_forktree_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forktree_v1_node_proto_rawDesc), len(file_forktree_v1_node_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -162,7 +162,15 @@ type Revision struct {
 	// Ready ones, on the nodes that answered.
 	Instances int32 `protobuf:"varint,9,opt,name=instances,proto3" json:"instances,omitempty"`
 	// The number of the deploy that its code came with.
-	Code          int32 `protobuf:"varint,10,opt,name=code,proto3" json:"code,omitempty"`
+	Code int32 `protobuf:"varint,10,opt,name=code,proto3" json:"code,omitempty"`
+	// Its manifest asks for clones. Otherwise each instance starts itself.
+	Cloned bool `protobuf:"varint,11,opt,name=cloned,proto3" json:"cloned,omitempty"`
+	// When the start that its snapshot came from began. Absent for a revision of 0.2 or earlier.
+	Started *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=started,proto3" json:"started,omitempty"`
+	// Zero is never.
+	MaxAge *durationpb.Duration `protobuf:"bytes,13,opt,name=max_age,json=maxAge,proto3" json:"max_age,omitempty"`
+	// What a new instance takes to start itself. Zero while new instances are clones.
+	StartTime     *durationpb.Duration `protobuf:"bytes,14,opt,name=start_time,json=startTime,proto3" json:"start_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -265,6 +273,34 @@ func (x *Revision) GetCode() int32 {
 		return x.Code
 	}
 	return 0
+}
+
+func (x *Revision) GetCloned() bool {
+	if x != nil {
+		return x.Cloned
+	}
+	return false
+}
+
+func (x *Revision) GetStarted() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Started
+	}
+	return nil
+}
+
+func (x *Revision) GetMaxAge() *durationpb.Duration {
+	if x != nil {
+		return x.MaxAge
+	}
+	return nil
+}
+
+func (x *Revision) GetStartTime() *durationpb.Duration {
+	if x != nil {
+		return x.StartTime
+	}
+	return nil
 }
 
 type SetTrafficRequest struct {
@@ -778,7 +814,7 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"\vrollback_to\x18\x03 \x01(\x05R\n" +
 	"rollbackTo\x120\n" +
 	"\blaggards\x18\x04 \x03(\v2\x14.forktree.v1.LaggardR\blaggards\x12#\n" +
-	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError\"\xc0\x02\n" +
+	"\rcatalog_error\x18\x0e \x01(\tR\fcatalogError\"\xfc\x03\n" +
 	"\bRevision\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\tR\bsnapshot\x12\x18\n" +
@@ -791,7 +827,12 @@ const file_forktree_v1_release_proto_rawDesc = "" +
 	"patchBytes\x12\x1c\n" +
 	"\tinstances\x18\t \x01(\x05R\tinstances\x12\x12\n" +
 	"\x04code\x18\n" +
-	" \x01(\x05R\x04code\"\x82\x02\n" +
+	" \x01(\x05R\x04code\x12\x16\n" +
+	"\x06cloned\x18\v \x01(\bR\x06cloned\x124\n" +
+	"\astarted\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\astarted\x122\n" +
+	"\amax_age\x18\r \x01(\v2\x19.google.protobuf.DurationR\x06maxAge\x128\n" +
+	"\n" +
+	"start_time\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\tstartTime\"\x82\x02\n" +
 	"\x11SetTrafficRequest\x12\x1a\n" +
 	"\bfunction\x18\x01 \x01(\tR\bfunction\x12H\n" +
 	"\bpercents\x18\x02 \x03(\v2,.forktree.v1.SetTrafficRequest.PercentsEntryR\bpercents\x12\x1a\n" +
@@ -866,41 +907,44 @@ var file_forktree_v1_release_proto_goTypes = []any{
 	nil,                           // 11: forktree.v1.SetTrafficRequest.PercentsEntry
 	(*Laggard)(nil),               // 12: forktree.v1.Laggard
 	(*timestamppb.Timestamp)(nil), // 13: google.protobuf.Timestamp
-	(*Command)(nil),               // 14: forktree.v1.Command
-	(*durationpb.Duration)(nil),   // 15: google.protobuf.Duration
+	(*durationpb.Duration)(nil),   // 14: google.protobuf.Duration
+	(*Command)(nil),               // 15: forktree.v1.Command
 	(*DeployResponse)(nil),        // 16: forktree.v1.DeployResponse
 }
 var file_forktree_v1_release_proto_depIdxs = []int32{
 	2,  // 0: forktree.v1.RevisionsResponse.revisions:type_name -> forktree.v1.Revision
 	12, // 1: forktree.v1.RevisionsResponse.laggards:type_name -> forktree.v1.Laggard
 	13, // 2: forktree.v1.Revision.published:type_name -> google.protobuf.Timestamp
-	11, // 3: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
-	14, // 4: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
-	14, // 5: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
-	13, // 6: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
-	13, // 7: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
-	15, // 8: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
-	5,  // 9: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
-	14, // 10: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
-	14, // 11: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
-	5,  // 12: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
-	0,  // 13: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
-	3,  // 14: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
-	4,  // 15: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
-	6,  // 16: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
-	7,  // 17: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
-	9,  // 18: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
-	1,  // 19: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
-	1,  // 20: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
-	16, // 21: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
-	5,  // 22: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
-	8,  // 23: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
-	10, // 24: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
-	19, // [19:25] is the sub-list for method output_type
-	13, // [13:19] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	13, // 3: forktree.v1.Revision.started:type_name -> google.protobuf.Timestamp
+	14, // 4: forktree.v1.Revision.max_age:type_name -> google.protobuf.Duration
+	14, // 5: forktree.v1.Revision.start_time:type_name -> google.protobuf.Duration
+	11, // 6: forktree.v1.SetTrafficRequest.percents:type_name -> forktree.v1.SetTrafficRequest.PercentsEntry
+	15, // 7: forktree.v1.SetTrafficRequest.command:type_name -> forktree.v1.Command
+	15, // 8: forktree.v1.RefreshRequest.command:type_name -> forktree.v1.Command
+	13, // 9: forktree.v1.Window.start:type_name -> google.protobuf.Timestamp
+	13, // 10: forktree.v1.Window.end:type_name -> google.protobuf.Timestamp
+	14, // 11: forktree.v1.Window.stage:type_name -> google.protobuf.Duration
+	5,  // 12: forktree.v1.AddWindowRequest.window:type_name -> forktree.v1.Window
+	15, // 13: forktree.v1.AddWindowRequest.command:type_name -> forktree.v1.Command
+	15, // 14: forktree.v1.RemoveWindowRequest.command:type_name -> forktree.v1.Command
+	5,  // 15: forktree.v1.WindowsResponse.windows:type_name -> forktree.v1.Window
+	0,  // 16: forktree.v1.ReleaseService.Revisions:input_type -> forktree.v1.RevisionsRequest
+	3,  // 17: forktree.v1.ReleaseService.SetTraffic:input_type -> forktree.v1.SetTrafficRequest
+	4,  // 18: forktree.v1.ReleaseService.Refresh:input_type -> forktree.v1.RefreshRequest
+	6,  // 19: forktree.v1.ReleaseService.AddWindow:input_type -> forktree.v1.AddWindowRequest
+	7,  // 20: forktree.v1.ReleaseService.RemoveWindow:input_type -> forktree.v1.RemoveWindowRequest
+	9,  // 21: forktree.v1.ReleaseService.Windows:input_type -> forktree.v1.WindowsRequest
+	1,  // 22: forktree.v1.ReleaseService.Revisions:output_type -> forktree.v1.RevisionsResponse
+	1,  // 23: forktree.v1.ReleaseService.SetTraffic:output_type -> forktree.v1.RevisionsResponse
+	16, // 24: forktree.v1.ReleaseService.Refresh:output_type -> forktree.v1.DeployResponse
+	5,  // 25: forktree.v1.ReleaseService.AddWindow:output_type -> forktree.v1.Window
+	8,  // 26: forktree.v1.ReleaseService.RemoveWindow:output_type -> forktree.v1.RemoveWindowResponse
+	10, // 27: forktree.v1.ReleaseService.Windows:output_type -> forktree.v1.WindowsResponse
+	22, // [22:28] is the sub-list for method output_type
+	16, // [16:22] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_forktree_v1_release_proto_init() }

@@ -50,6 +50,12 @@ func (c *Client) DeployShare(ctx context.Context, fn manifest.Function, artifact
 		return nil, err
 	}
 	return c.publish(ctx, progress, func(ctx context.Context, node *Node, cmd *apiv1.Command) (*deployStream, error) {
+		if members, err := node.Members(ctx, &apiv1.MembersRequest{}); err != nil {
+			return nil, err
+		} else if !members.HeedsClone {
+			return nil, connect.NewWireError(connect.CodeFailedPrecondition,
+				fmt.Errorf("nothing was published, because %s runs an older version of forktree; upgrade the nodes first", members.AnsweredBy))
+		}
 		request := &apiv1.DeployRequest{Command: cmd, ManifestJson: manifestJSON, Artifact: artifact, TrafficPercent: percent}
 		if len(artifact) > maxInlineBytes {
 			var err error

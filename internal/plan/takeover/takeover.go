@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// Limit is the longest that a node serves a revision which it knows to be withdrawn.
+	// Limit is the longest that a node serves a revision which it knows to be withdrawn, if clones succeed it.
 	Limit = 40 * time.Second
 	// hurryAfter is how long the successor's image may wait its turn, and be held back
 	// for the sake of requests. It leaves the rest of Limit for a copy at full speed.
@@ -23,9 +23,15 @@ const (
 // A Tracker follows one function on one node. ID names a revision, and times are on any
 // one clock that starts at 0 or later. The zero value is ready for use.
 type Tracker[ID comparable] struct {
+	// StartTime is what the successor's instances take to start, if they are replicas.
+	StartTime time.Duration
+
 	withdrawnAt  map[ID]time.Duration
 	freeingUntil time.Duration
 }
+
+// Limit is the package's, and time for replicas to start on a busy node.
+func (t *Tracker[ID]) Limit() time.Duration { return Limit + 2*t.StartTime }
 
 // Step compares the revisions that the node serves with those that have a share of the
 // traffic. It returns the ones that must stop now.
@@ -39,7 +45,7 @@ func (t *Tracker[ID]) Step(now time.Duration, served []ID, hasShare func(ID) boo
 			t.withdrawnAt = map[ID]time.Duration{id: now}
 		case !known:
 			t.withdrawnAt[id] = now
-		case now >= since+Limit:
+		case now >= since+t.Limit():
 			overdue = append(overdue, id)
 		}
 	}

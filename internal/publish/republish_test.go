@@ -21,16 +21,17 @@ func TestRotationBeginsAnewOnceTheLastOldNodeIsUpgraded(t *testing.T) {
 	node := newFleet(t, "a1", "b1")["a1"]
 	fn, upgraded := node.deploy(t), node.config.Catalog.View()
 	cause := func(old ...string) string {
-		view := &catalog.View{}
+		view := &catalog.View{Functions: upgraded.Functions}
 		for _, name := range old {
 			view.Members = append(view.Members, catalog.Member{Name: name})
 		}
-		return rotationCause(view, fn)
+		n, _ := needOf(view, "shop", fn.Main, time.Now())
+		return n.cause
 	}
 	if cause("a1", "b1") != cause("b1") {
 		t.Error("it begins anew while an old node is left")
 	}
-	if cause("b1") == rotationCause(upgraded, fn) {
+	if cause("b1") == cause() {
 		t.Error("it waits out its pause, though no old node is left")
 	}
 }
@@ -39,6 +40,11 @@ func TestRotationBeginsAnewOnceTheLastOldNodeIsUpgraded(t *testing.T) {
 type starter struct {
 	runtime.Runtime
 	asked *atomic.Bool
+}
+
+func (s starter) Artifact(context.Context, *image.Image) ([]byte, error) {
+	s.asked.Store(true)
+	return nil, errors.New("it only notes")
 }
 
 func (s starter) Refresh(context.Context, manifest.Function, *image.Image, []byte, func(string)) (snapshot.Contents, io.Closer, error) {
@@ -52,6 +58,7 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 	first, second := f["a1"], f["b1"]
 	must(t, first.config.Catalog.PutSecret(t.Context(), catalog.Command{}, "db", []byte("sealed")))
 	fn := manifest.NewCloned("shop")
+	fn.Runtime, fn.Command, fn.Port, fn.Ready = manifest.RuntimeProcess, []string{"server"}, 8080, "/"
 	fn.WarmupTimeout, fn.Holds = 100*time.Millisecond, &manifest.HeldSecrets{Node: "a1", SetAt: map[string]time.Time{"db": {}}}
 	_, err := first.publish(t.Context(), fn, first.save(t), catalog.Rollout{}, func(string, int64, int64) {})
 	must(t, err)
@@ -70,10 +77,10 @@ func TestRotationPassesFromANodeThatAnswersButPublishesNothing(t *testing.T) {
 // A node decides on the catalog that it has, and may then wait many seconds for etcd.
 func TestLateRotationLeavesARevisionThatNeedsNone(t *testing.T) {
 	m := newFleet(t, "a1", "b1")["a1"]
-	m.deploy(t)
+	fn := m.deploy(t)
 	var asked atomic.Bool
 	m.config.Runtime = starter{asked: &asked}
-	m.republish(t.Context(), "shop", []string{"db"})
+	must(t, m.meet(t.Context(), need{revision: fn.Revisions()[0], rotation: true}))
 	if asked.Load() {
 		t.Error("a revision that holds no former secret was refreshed")
 	}
