@@ -20,7 +20,7 @@ func (c *Catalog) Operate(ctx context.Context, cmd Command) error {
 	}
 	subject, holder := nodeSubject(c.self.Name), holderKey(c.self.Name)
 	r, err := c.read(ctx, subject, holder)
-	if err == nil && (string(r.get(subject).GetValue()) != encode(cmd.ID) || r.get(holder).GetModRevision() > cmd.Since) {
+	if err == nil && (stringIn(r.get(subject)) != cmd.ID || r.get(holder).GetModRevision() > cmd.Since) {
 		err = fmt.Errorf("%s %w", operation.what, ErrOvertaken)
 	}
 	return err

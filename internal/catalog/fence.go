@@ -17,7 +17,8 @@ var ErrFenced = errors.New("a node has removed unused snapshots since it stored 
 func (c *Catalog) FenceCopies(ctx context.Context) ([]Function, error) {
 	// A second or late fence only makes a deploy ask again. But the list must be
 	// that of the catalog which this process has joined.
-	joined := []clientv3.Cmp{clientv3.Compare(clientv3.Value(holderKey(c.self.Name)), "=", encode(c.holder))}
+	holder := holderKey(c.self.Name)
+	joined := []clientv3.Cmp{clientv3.Compare(clientv3.Value(holder), "=", storedForm(holder, c.holder))}
 	fence := []clientv3.Op{put(fenceKey(c.self.Name), true)}
 	response, err := c.commit(ctx, joined, append(fence, gets(functionsPrefix)...), nil)
 	if err != nil {

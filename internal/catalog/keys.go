@@ -7,10 +7,13 @@ import (
 	"net/url"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/catalog/checksum"
 )
 
-// The keys, whose values are JSON:
+// The keys, whose values are JSON followed by a checksum:
 //
 //	fleet/members/<node>           Member
 //	fleet/functions/<function>     functionRecord
@@ -99,4 +102,12 @@ func encode(value any) string {
 	return string(text)
 }
 
-func put(key string, value any) clientv3.Op { return clientv3.OpPut(key, encode(value)) }
+func put(key string, value any) clientv3.Op { return clientv3.OpPut(key, storedForm(key, value)) }
+
+func storedForm(key string, value any) string { return checksum.Append(key, encode(value)) }
+
+// stringIn returns the string in a record, and none if it is absent.
+func stringIn(record *mvccpb.KeyValue) string {
+	s, _ := decodeJSON[string](record)
+	return s
+}

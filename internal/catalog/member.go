@@ -42,7 +42,7 @@ func (c *Catalog) register(ctx context.Context) error {
 	keys := []string{memberKey(c.self.Name), holderKey(c.self.Name)}
 	for r := c.cache.guess(keys); holderError(r.get(keys[1]), c.holder) != nil; {
 		writes := []clientv3.Op{put(keys[1], c.holder)}
-		if string(r.get(keys[0]).GetValue()) != encode(c.self) {
+		if string(r.get(keys[0]).GetValue()) != storedForm(keys[0], c.self) {
 			writes = append(writes, put(keys[0], c.self))
 		}
 		response, err := c.send(ctx, r.unchanged(keys), append(writes, gets(keys...)...), gets(keys...))
@@ -64,13 +64,17 @@ func (c *Catalog) register(ctx context.Context) error {
 // that was sent while it did not exist may still be on its way.
 const nobody = "nobody"
 
+// evict lets no process write in a node's name until one registers again. Format 2 compares this
+// value byte for byte, so it has no checksum. It needs none: damaged, it still names no process.
+func evict(node string) clientv3.Op { return clientv3.OpPut(holderKey(node), encode(nobody)) }
+
 // holderError says why a process may not act as the node whose holder record
 // this is.
 func holderError(record *mvccpb.KeyValue, holder string) error {
 	switch {
-	case record == nil || string(record.Value) == `"`+nobody+`"`:
+	case record == nil || stringIn(record) == nobody:
 		return ErrRemoved
-	case string(record.Value) != `"`+holder+`"`:
+	case stringIn(record) != holder:
 		return ErrSuperseded
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forktree/forktree/internal/catalog/checksum"
 	"github.com/forktree/forktree/internal/catalog/voter"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -181,6 +182,9 @@ func (c *Catalog) fetchCopy(ctx context.Context, addr string, has int64) (theirs
 		}
 		return json.NewDecoder(io.LimitReader(watchedReader{conn, silence}, maxAnswerBytes)).Decode(&theirs)
 	})
+	if err == nil {
+		err = checksum.Check(theirs.Records...)
+	}
 	return theirs, err
 }
 

@@ -95,16 +95,15 @@ func (c *Catalog) SetPermits(ctx context.Context, host string, limit int, need f
 // sortPermits returns this node's numbers below the limit and from it on, and everyone's records.
 func (c *Catalog) sortPermits(records []*mvccpb.KeyValue, limit int) (held, beyond []int, taken map[int]*mvccpb.KeyValue) {
 	taken = map[int]*mvccpb.KeyValue{}
-	self := encode(c.self.Name)
 	for _, record := range records {
 		key := string(record.Key)
 		n, err := strconv.Atoi(key[strings.LastIndexByte(key, '/')+1:])
 		switch {
 		case err != nil:
 			continue
-		case string(record.Value) == self && n < limit:
+		case stringIn(record) == c.self.Name && n < limit:
 			held = append(held, n)
-		case string(record.Value) == self:
+		case stringIn(record) == c.self.Name:
 			beyond = append(beyond, n)
 		}
 		taken[n] = record
@@ -122,7 +121,7 @@ func (c *Catalog) claims(host string, limit, count int, taken map[int]*mvccpb.Ke
 		key := permitKey(host, n)
 		free := []clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(key), "=", taken[n].GetModRevision())}
 		if taken[n] != nil {
-			owner, _ := decodeJSON[string](taken[n]) // what names no node belongs to no member
+			owner := stringIn(taken[n]) // what names no node belongs to no member
 			keys := []string{memberKey(owner)}
 			membership := c.cache.guess(keys)
 			if membership.mayRun(owner) {

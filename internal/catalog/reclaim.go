@@ -73,7 +73,7 @@ func rightsKeys(node string) []string {
 func (c *Catalog) takeRights(r *reading, node string) []clientv3.Op {
 	prefix, holder := rightsPrefix(node), holderKey(node)
 	writes := []clientv3.Op{
-		put(holder, nobody), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
+		evict(node), clientv3.OpDelete(receiptsPrefix(node), clientv3.WithPrefix()),
 		// All but the holder's key, which one transaction cannot both delete and write.
 		clientv3.OpDelete(prefix, clientv3.WithRange(holder)),
 		clientv3.OpDelete(holder+"\x00", clientv3.WithRange(clientv3.GetPrefixRangeEnd(prefix))),

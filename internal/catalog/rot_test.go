@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // rot flips a bit of the function's record in a running voter's database, if it is there.
@@ -81,13 +79,12 @@ func TestRottenRecordIsNotServed(t *testing.T) {
 
 func TestRecordThatRotsAsItIsWrittenIsNotServed(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J960")
 	c := newCluster(t, 1, 0).start()
 	writer := c.join("writer")
 	want := writer.publish(t, 1).Generation
 	eventually(t, "the record", c.voters[0].rot)
 	time.Sleep(time.Second)
 	if got := writer.generation(t); got != want {
-		bug.Errorf("generation %d, want %d", got, want)
+		t.Errorf("generation %d, want %d", got, want)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/forktree/forktree/internal/catalog/checksum"
 	"github.com/forktree/forktree/internal/catalog/voter"
 	"github.com/forktree/forktree/internal/poll"
 )
@@ -244,7 +245,19 @@ func (s *session) commit(ctx context.Context, conditions []clientv3.Cmp, then, o
 	if err != nil && ctx.Err() != nil {
 		s.checkQuorum()
 	}
+	if err == nil {
+		err = s.checkRecords((*etcdserverpb.TxnResponse)(response))
+	}
 	return response, err
+}
+
+// checkRecords ends the session if an answer holds a damaged record. Another server may have it whole.
+func (s *session) checkRecords(answer any) error {
+	err := checksum.Check(checksum.RecordsIn(answer)...)
+	if err != nil {
+		s.end(err)
+	}
+	return err
 }
 
 // checkQuorum waits for an answer in place of a caller that has given up. If all

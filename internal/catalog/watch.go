@@ -58,6 +58,9 @@ func (w *watcher) watch(s *section) error {
 	if err != nil {
 		return err
 	}
+	if err := w.session.checkRecords((*etcdserverpb.RangeResponse)(response)); err != nil {
+		return err
+	}
 	if seen.AheadOf(position(response.Header)) {
 		return voter.ErrRolledBack
 	}
@@ -79,6 +82,9 @@ func (w *watcher) watch(s *section) error {
 func (w *watcher) receive() error {
 	response, err := w.stream.Recv()
 	if err != nil {
+		return err
+	}
+	if err := w.session.checkRecords(response); err != nil {
 		return err
 	}
 	s := w.sections[response.WatchId]

@@ -4,18 +4,24 @@ import (
 	"context"
 	"hash/crc32"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/catalog/checksum"
 )
 
 // A client keeps what it reads, and may write it back. So records are compared with their
 // checksums on the way out too. A mismatch only brings the next scrub forward, and that decides.
 
-// checkAnswer is an interceptor for calls.
+// checkAnswer is an interceptor for calls. It also keeps a damaged write out of the log, where it would end every member.
 func (m *member) checkAnswer(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+	if err := checksum.Check(checksum.RecordsIn(request)...); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	answer, err := handle(ctx, request)
 	if err == nil {
 		err = m.checkOutgoing(answer)
@@ -41,31 +47,13 @@ func (s checkedStream) SendMsg(message any) error {
 }
 
 func (m *member) checkOutgoing(message any) error {
-	if m.scrubber.knows(recordsIn(message)) || m.scrub() == nil {
+	if m.scrubber.knows(checksum.RecordsIn(message)) || m.scrub() == nil {
 		return nil
 	}
 	return rpctypes.ErrGRPCStopped // which it is about to be; a write may have taken effect
 }
 
-// recordsIn returns the records in one of etcd's answers.
-func recordsIn(message any) (records []*mvccpb.KeyValue) {
-	switch answer := message.(type) {
-	case *etcdserverpb.RangeResponse:
-		return answer.GetKvs()
-	case *etcdserverpb.TxnResponse:
-		for _, part := range answer.GetResponses() {
-			records = append(records, part.GetResponseRange().GetKvs()...)
-			records = append(records, recordsIn(part.GetResponseTxn())...)
-		}
-	case *etcdserverpb.WatchResponse:
-		for _, event := range answer.GetEvents() {
-			records = append(records, event.GetKv())
-		}
-	}
-	return records
-}
-
-// knows reports whether each record is as the last scrub found it, or newer than that.
+// knows reports whether each record is as the last scrub found it, or is newer and as its writer sent it.
 func (s *scrubber) knows(records []*mvccpb.KeyValue) bool {
 	if len(records) == 0 {
 		return true
@@ -74,7 +62,13 @@ func (s *scrubber) knows(records []*mvccpb.KeyValue) bool {
 	defer s.mu.RUnlock()
 	var stored []byte
 	for _, record := range records {
-		if len(record.GetValue()) == 0 || record.ModRevision > s.sums.newest.Main { // a deletion has no value
+		if len(record.GetValue()) == 0 { // a deletion
+			continue
+		}
+		if record.ModRevision > s.sums.newest.Main {
+			if checksum.Check(record) != nil {
+				return false
+			}
 			continue
 		}
 		stored, _ = proto.MarshalOptions{}.MarshalAppend(stored[:0], record) // a failure is a mismatch

@@ -6,16 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forktree/forktree/internal/catalog/checksum"
 )
 
 // etcd's database has no checksums, but it never changes a record: each write adds
-// one under a new revision. So the member notes each record's checksum while the
-// record is fresh, and compares from then on. If one differs the member ends, and
-// recovers as after any crash. It asks no other voter, and a new process starts with
-// no checksums, so a false alarm could cost one restart and no more.
+// one under a new revision. So the member checks each new record against its writer's
+// checksum, notes one of its own over the whole record, and compares from then on.
+// If one differs the member ends, and recovers as after any crash.
 
 const (
 	// A member rests between scrubs for one interval, and one more for each step of its database's size.
@@ -26,13 +29,13 @@ const (
 
 // checksums describes the records that the last scrub found.
 type checksums struct {
-	of     map[mvcc.BucketKey]checksum
+	of     map[mvcc.BucketKey]noted
 	sound  map[stamp]bool // the same, for a record that has left the database and lost its key
 	newest mvcc.Revision
 	round  uint32
 }
 
-type checksum struct{ crc, round uint32 }
+type noted struct{ crc, round uint32 }
 
 type stamp struct {
 	revision int64
@@ -43,7 +46,7 @@ type stamp struct {
 // that were compacted. current returns the store's revision.
 func (c *checksums) compare(each func(visit func(key, value []byte) error) error, current func() int64) error {
 	if c.of == nil {
-		c.of, c.sound = map[mvcc.BucketKey]checksum{}, map[stamp]bool{}
+		c.of, c.sound = map[mvcc.BucketKey]noted{}, map[stamp]bool{}
 	}
 	c.round++
 	before := c.newest
@@ -53,7 +56,11 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 		if known && old.crc != crc || !known && !at.GreaterThan(before) {
 			return fmt.Errorf("the record of revision %d has changed", at.Main)
 		}
-		if c.of[at] = (checksum{crc, c.round}); !known {
+		c.of[at] = noted{crc, c.round}
+		if !known {
+			if err := checkStored(value); err != nil {
+				return err
+			}
 			c.sound[stamp{at.Main, crc}] = true
 		}
 		if at.GreaterThan(c.newest) {
@@ -74,6 +81,15 @@ func (c *checksums) compare(each func(visit func(key, value []byte) error) error
 		}
 	}
 	return nil
+}
+
+// checkStored checks a record, as the database encodes it, against its writer's checksum.
+func checkStored(stored []byte) error {
+	var record mvccpb.KeyValue
+	if err := proto.Unmarshal(stored, &record); err != nil {
+		return err
+	}
+	return checksum.Check(&record)
 }
 
 // A scrubber holds the checksums of a member's database.
