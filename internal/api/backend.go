@@ -12,6 +12,8 @@ import (
 // A Backend is the running node, as far as the API needs it beyond the
 // catalog, the depot, the publisher and the logs.
 type Backend interface {
+	// NoteOrder says that a scale-out request has just got its order. It replaces those that the node knows of now.
+	NoteOrder(function string, order int64)
 	// Scale starts a scale-out request and returns when it has ended, at its
 	// deadline at the latest. It records the request and the result in the
 	// catalog when it can, but works without it.

@@ -9,6 +9,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/plan"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
@@ -67,6 +68,7 @@ func (c *Catalog) endHolds(r *reading, name string) []clientv3.Op {
 	id, now, order := newID(), time.Now(), orderWithEtcd(last, c.agreedTime())
 	return []clientv3.Op{put(holdKey(name), order), put(scaleOutKey(id), ScaleOut{
 		ID: id, Function: name, Order: order, Created: now, Deadline: now, HoldUntil: now, Result: &ScaleResult{Outcome: OutcomeReady},
+		Sequence: plan.Sequence{Replaces: plan.Earlier{Below: order}},
 	})}
 }
 

@@ -3,10 +3,11 @@ package catalog
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/plan"
 )
 
 // An order places a scale-out request among its function's others. Its high bits
@@ -42,13 +43,18 @@ func (c *Catalog) OrderHold(ctx context.Context, function string, heard func() i
 		return []clientv3.Op{put(holdKey(function), order)}, nil
 	})
 	if err != nil {
-		agreed := c.agreedTime()
-		if slices.ContainsFunc(c.View().Members, func(m Member) bool { return m.Format < 2 && !m.Fenced }) { // their orders do not keep up with the time
-			agreed = time.Time{}
-		}
-		return orderWithoutEtcd(max(heard(), c.lastOrder(c.cache.guess(keys), function)), agreed, time.Now())
+		return orderWithoutEtcd(max(heard(), c.lastOrder(c.cache.guess(keys), function)), c.agreedTime(), time.Now())
 	}
 	return order
+}
+
+// SequenceOf returns the place of a request that got its order at an agreed time, which may be zero.
+func SequenceOf(order int64, agreed time.Time) plan.Sequence {
+	s := plan.Sequence{Unordered: order&orderLowMask != 0}
+	if !agreed.IsZero() {
+		s.Given, s.Replaces.Before = agreed.UnixMilli(), agreed.Add(-clockSpread).UnixMilli()
+	}
+	return s
 }
 
 // orderWithEtcd passes every order that was made before, even without etcd and unheard of.

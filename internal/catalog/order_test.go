@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forktree/forktree/internal/testenv"
+	"github.com/forktree/forktree/internal/plan"
 )
 
 var orderedAt = time.Unix(1_800_000_000, 0)
@@ -35,10 +35,11 @@ func TestOrderWithoutEtcdPassesAnEarlierOneThatItHasNotHeardOf(t *testing.T) {
 	}
 }
 
-func TestOrderOfANodeWithNoAgreedTimePassesAnEarlierOne(t *testing.T) {
-	bug := testenv.KnownBug(t, "J965")
-	if early, late := orderWithEtcd(0, orderedAt), orderWithoutEtcd(0, time.Time{}, orderedAt.Add(time.Minute)); early >= late {
-		bug.Errorf("%d passed %d", early, late)
+func TestRequestOfANodeWithNoAgreedTimeIsNotReplacedByOneThatHasNotHeardOfIt(t *testing.T) {
+	early, late := orderWithEtcd(0, orderedAt), orderWithoutEtcd(0, time.Time{}, orderedAt.Add(time.Minute))
+	hold := plan.Hold{Order: late, Sequence: SequenceOf(late, time.Time{})}
+	if other := SequenceOf(early, orderedAt); other.Unordered || !hold.Unordered || other.Replaces.Has(hold) {
+		t.Errorf("%+v replaces %+v", other, hold)
 	}
 }
 
@@ -53,7 +54,9 @@ func TestHoldThatACutOffNodeTookForADeletedFunctionIsNotTheNextOnes(t *testing.T
 	must(t, a.Delete(ctx, Command{}, "f"))
 	cutOff := orderWithoutEtcd(known, now(), time.Time{})
 	a.publish(t, 1)
-	if !slices.ContainsFunc(slices.Collect(maps.Values(a.View().ScaleOuts)), func(s ScaleOut) bool { return s.Order > cutOff && s.Instances == 0 }) {
+	if !slices.ContainsFunc(slices.Collect(maps.Values(a.View().ScaleOuts)), func(s ScaleOut) bool {
+		return s.Order > cutOff && s.Instances == 0 && s.Replaces.Has(plan.Hold{Order: cutOff})
+	}) {
 		t.Errorf("nothing outranks %d among %v", cutOff, a.View().ScaleOuts)
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/forktree/forktree/internal/plan"
 )
 
 // The outcomes of a scale-out.
@@ -36,6 +38,7 @@ type ScaleOut struct {
 	// ClockError is how far those three were ahead of the time that most members agree on.
 	ClockError time.Duration `json:"clock_error,omitempty"`
 	Result     *ScaleResult  `json:"result,omitempty"` // nil until it has ended
+	plan.Sequence
 
 	// Revision orders recorded requests without a clock. The catalog sets it.
 	Revision int64 `json:"-"`

@@ -35,6 +35,8 @@ type scaleOuts struct {
 	watches  []*watch
 	// newest has, for each function, the order of the last request that this node took. Any goroutine may read it.
 	newest sync.Map
+	// ordered are the last requests that got their orders here, maxWatches at most.
+	ordered []plan.Hold
 }
 
 // A watch is one request that is still open.
@@ -66,6 +68,40 @@ func (n *node) Scale(_ context.Context, request catalog.ScaleOut) (catalog.Scale
 	}
 }
 
+// NoteOrder implements api.Backend.
+func (n *node) NoteOrder(function string, order int64) {
+	l := n.loop
+	l.do(func() {
+		l.syncCatalog()
+		l.scaleOuts.noteSequence(function, order)
+	})
+}
+
+// noteSequence fixes what a request replaces before it is sent, so that a late copy replaces no more.
+func (s *scaleOuts) noteSequence(function string, order int64) {
+	hold := plan.Hold{Function: function, Order: order, Sequence: catalog.SequenceOf(order, s.clock.Confirmed())}
+	var onTheirWay plan.Earlier
+	for _, earlier := range s.ordered {
+		if earlier.Function == function && earlier.Unordered {
+			onTheirWay.Orders = append(onTheirWay.Orders, earlier.Order)
+		}
+	}
+	hold.Replaces = hold.Replaces.Union(onTheirWay).Union(s.agent.HoldsHeardBy(s.now(), function))
+	s.ordered = append(s.ordered[max(0, len(s.ordered)+1-maxWatches):], hold)
+}
+
+func (s *scaleOuts) sequenceOf(request catalog.ScaleOut) plan.Sequence {
+	for _, hold := range s.ordered {
+		if hold.Function == request.Function && hold.Order == request.Order {
+			return hold.Sequence
+		}
+	}
+	// Its client got the order from a node that it has lost since, and goes on for only so long.
+	sequence := catalog.SequenceOf(request.Order, time.Time{})
+	sequence.Replaces = s.agent.HoldsHeardBy(s.now()-scaleLimit-apiv1.ScaleGrace, request.Function)
+	return sequence
+}
+
 // take starts a client's request, or joins the one that has its ID.
 func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	if s.function(request.Function) == nil {
@@ -76,6 +112,8 @@ func (s *scaleOuts) take(request catalog.ScaleOut) (*watch, error) {
 	}
 	if recorded, ok := s.catalog.View().ScaleOuts[request.ID]; ok {
 		request = recorded
+	} else {
+		request.Sequence = s.sequenceOf(request)
 	}
 	if w := s.watching(request.ID); w != nil {
 		return w, nil
@@ -90,6 +128,7 @@ func (s *scaleOuts) holdOf(request catalog.ScaleOut) plan.Hold {
 	hold := plan.Hold{
 		Function: request.Function, Order: request.Order, Instances: request.Instances, Nodes: request.Nodes,
 		Remaining: request.HoldUntil.Sub(request.Deadline) + min(request.TimeLeft(s.clock.Now()), scaleLimit),
+		ID:        request.ID, Sequence: request.Sequence,
 	}
 	if request.Result != nil {
 		// This node heard of it late, and can only guess what is left. The word of one
@@ -147,6 +186,10 @@ func (l *loop) publishHolds() {
 		hold := l.agent.CurrentHold(l.now(), f.name)
 		if known := f.hold.Load(); known == nil || known.Order != hold.Order || known.Instances != hold.Instances {
 			f.hold.Store(new(hold))
+			if all := l.agent.Holds(l.now(), f.name); len(all) > 1 && hold.Instances > 0 {
+				l.Log.Warn("it is not known which scale request came last, so the largest total holds; scale again to settle it",
+					"function", f.name, "requests", len(all), "held", hold.Instances)
+			}
 		}
 	}
 }

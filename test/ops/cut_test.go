@@ -50,28 +50,55 @@ func TestCommandsPassOverANodeThatAloneLacksEtcd(t *testing.T) {
 	})
 }
 
-func TestLaterScaleOfACutOffNodeOutlastsAnEarlierOne(t *testing.T) {
-	t.Parallel()
-	cluster, heal := startWithACut(t)
-	scale := func(via string, instances int) {
-		request := trial.Hold("echo", instances)
-		request.Within = durationpb.New(2 * time.Second) // the hold counts even if it is not met by then
-		_, err := client.New(cluster.APIToken(), cluster.Node(via).ControlURL()).Scale(t.Context(), request)
-		must(t, err)
-	}
-	scale("s0-n0", 0)
-	time.Sleep(4 * time.Second)
-	scale("s1-n0", 1)
-	heal()
+func scaleThrough(t *testing.T, cluster *local.Cluster, via string, instances int) {
+	t.Helper()
+	request := trial.Hold("echo", instances)
+	request.Within = durationpb.New(2 * time.Second) // the hold counts even if it is not met by then
+	_, err := client.New(cluster.APIToken(), cluster.Node(via).ControlURL()).Scale(t.Context(), request)
+	must(t, err)
+}
+
+// awaitHeld waits until all nodes know of the same requests, and hold the total.
+func awaitHeld(t *testing.T, cluster *local.Cluster, want int32) {
+	t.Helper()
 	clustertest.Eventually(t, func() error {
+		orders := map[int64]bool{}
 		for _, node := range cluster.Nodes {
 			status, err := node.Client().NodeStatus(t.Context(), &apiv1.NodeStatusRequest{})
-			if held := status.GetFunctions()["echo"].GetHeld(); held != 1 {
-				return fmt.Errorf("%s holds %d (%v)", node.Name, held, err)
+			state := status.GetFunctions()["echo"]
+			orders[state.GetHoldOrder()] = true
+			if err != nil || state.GetHeld() != want || len(orders) > 1 {
+				return fmt.Errorf("%s holds %d, and the orders are %v (%v)", node.Name, state.GetHeld(), orders, err)
 			}
 		}
 		return nil
 	})
+}
+
+func TestLaterScaleOfACutOffNodeOutlastsAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	cluster, heal := startWithACut(t)
+	scaleThrough(t, cluster, "s0-n0", 0)
+	time.Sleep(4 * time.Second)
+	scaleThrough(t, cluster, "s1-n0", 1)
+	heal()
+	awaitHeld(t, cluster, 1)
+}
+
+// Each request takes up a second of etcd's orders, so a burst puts them ahead of the time.
+func TestScaleOfACutOffNodeOutlastsAnEarlierOneWithAHigherOrder(t *testing.T) {
+	t.Parallel()
+	cluster, heal := startWithACut(t)
+	for range 60 {
+		_, err := cluster.Node("s0-n0").Client().OrderScale(t.Context(), &apiv1.OrderScaleRequest{Function: "echo"})
+		must(t, err)
+	}
+	scaleThrough(t, cluster, "s0-n0", 0)
+	scaleThrough(t, cluster, "s1-n0", 1)
+	heal()
+	awaitHeld(t, cluster, 1)
+	scaleThrough(t, cluster, "s0-n1", 0)
+	awaitHeld(t, cluster, 0)
 }
 
 func TestHoldIsRecordedThoughItsNodeRestartsBeforeEtcdIsBack(t *testing.T) {

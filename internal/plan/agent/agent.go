@@ -55,7 +55,7 @@ type Agent struct {
 
 // New returns the agent of the named node, which must be in the fleet.
 func New(self string, fleet *plan.Fleet, policy plan.Policy, random *rand.Rand) *Agent {
-	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]heldUntil{}}, witness: witness{}}
+	a := &Agent{self: self, policy: policy, random: random, holds: holds{byFunction: map[string]functionHolds{}}, witness: witness{}}
 	a.member = reporter{Agent: a, decisions: member.New()}
 	a.member.uplink = uplink{Follower: follow.New(tuning.SiteSlack), agent: a, role: plan.Planner}
 	a.SetFleet(fleet)
@@ -100,7 +100,7 @@ func (a *Agent) Hold(now time.Duration, hold plan.Hold) { a.learn(now, []plan.Ho
 // Renew keeps a hold from running out. Call it at every turn while its request is
 // open, or the planners would give up instances that somebody is still waiting for.
 func (a *Agent) Renew(now time.Duration, hold plan.Hold) {
-	known := a.holds.byFunction[hold.Function]
+	known := a.holds.byFunction[hold.Function].highest
 	if known.Order == hold.Order && hold.Instances > 0 && known.until < now+tuning.Renewal/2 {
 		hold.Remaining, hold.Renewals = tuning.Renewal, known.Renewals+1
 		a.Hold(now, hold)
@@ -108,9 +108,22 @@ func (a *Agent) Renew(now time.Duration, hold plan.Hold) {
 }
 
 // HoldOrder returns the Order of the newest hold known for the function.
-func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].Order }
+func (a *Agent) HoldOrder(function string) int64 { return a.holds.byFunction[function].highest.Order }
 
-// CurrentHold returns that hold, with no instances if it has ended.
+// Holds returns the function's holds that still count: that one, and any that could not be ordered against it.
+func (a *Agent) Holds(now time.Duration, function string) []plan.Hold {
+	if f, ok := a.holds.byFunction[function]; ok {
+		return f.all(now)
+	}
+	return nil
+}
+
+// HoldsHeardBy returns what a request replaces that was given at that time or later.
+func (a *Agent) HoldsHeardBy(then time.Duration, function string) plan.Earlier {
+	return a.holds.heardBy(then, function)
+}
+
+// CurrentHold returns the one of Holds that asks for most, with no instances if all have ended.
 func (a *Agent) CurrentHold(now time.Duration, function string) plan.Hold {
 	return a.holds.Current(now, function)
 }

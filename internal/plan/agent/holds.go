@@ -14,30 +14,101 @@ import (
 // they need neither the catalog nor the node that took them. Ended holds stay,
 // to outrank older ones that are still going round.
 type holds struct {
-	byFunction map[string]heldUntil
+	byFunction map[string]functionHolds
 	stamp      uint64
+}
+
+// maxRivals bounds a function's rivals. Those that ask for least go first.
+const maxRivals = 8
+
+// functionHolds are the requests for one function that still count.
+type functionHolds struct {
+	highest heldUntil
+	// rivals have lower orders, and yet may have been given later, as on the other side of a cut.
+	rivals   []heldUntil
+	replaced plan.Earlier // by any hold that was ever offered
 }
 
 type heldUntil struct {
 	plan.Hold
-	until time.Duration
+	heard, until time.Duration
 }
 
 // learn reports whether any of the holds was news.
 func (h *holds) learn(now time.Duration, offered []plan.Hold) (news bool) {
 	for _, hold := range offered {
 		known, ok := h.byFunction[hold.Function]
-		if ok && cmp.Or(cmp.Compare(known.Order, hold.Order), cmp.Compare(known.Renewals, hold.Renewals)) >= 0 {
-			continue
-		}
+		var before uint64
 		if ok {
-			h.stamp -= stampOf(known.Hold)
+			before = known.stamp()
+		} else {
+			known.highest = heldUntil{hold, now, now + hold.Remaining}
 		}
-		h.byFunction[hold.Function] = heldUntil{hold, now + hold.Remaining}
-		h.stamp += stampOf(hold)
-		news = true
+		known.add(now, hold)
+		h.byFunction[hold.Function] = known
+		h.stamp += known.stamp() - before
+		news = news || !ok || known.stamp() != before
 	}
 	return news
+}
+
+func (f *functionHolds) add(now time.Duration, hold plan.Hold) {
+	f.replaced = f.replaced.Union(hold.Replaces)
+	held := heldUntil{hold, now, now + hold.Remaining}
+	switch {
+	case hold.Order > f.highest.Order:
+		f.highest, f.rivals = held, append(f.rivals, f.highest)
+	case hold.Order == f.highest.Order:
+		f.highest.renew(held)
+	case hold.Unordered:
+		if at := slices.IndexFunc(f.rivals, func(r heldUntil) bool { return r.Order == hold.Order }); at >= 0 {
+			f.rivals[at].renew(held)
+		} else {
+			f.rivals = append(f.rivals, held)
+		}
+	}
+	f.rivals = slices.DeleteFunc(f.rivals, func(r heldUntil) bool { return !r.Unordered || f.replaced.Has(r.Hold) })
+	slices.SortFunc(f.rivals, func(a, b heldUntil) int {
+		return cmp.Or(cmp.Compare(b.at(now).Instances, a.at(now).Instances), cmp.Compare(b.Order, a.Order))
+	})
+	for _, dropped := range f.rivals[min(len(f.rivals), maxRivals):] {
+		f.replaced = f.replaced.Union(plan.Earlier{Orders: []int64{dropped.Order}})
+	}
+	f.rivals = f.rivals[:min(len(f.rivals), maxRivals)]
+}
+
+// renew takes another copy of the same hold, if that has been renewed more often.
+func (h *heldUntil) renew(other heldUntil) {
+	if other.Renewals > h.Renewals {
+		h.Hold, h.until = other.Hold, other.until
+	}
+}
+
+// at returns the hold with the time that it has left, and with no instances if it has ended.
+func (h heldUntil) at(now time.Duration) plan.Hold {
+	if h.until <= now {
+		return plan.Hold{Function: h.Function, Order: h.Order, Renewals: h.Renewals, Sequence: h.Sequence}
+	}
+	h.Remaining = h.until - now
+	return h.Hold
+}
+
+// all returns what another node must learn in order to hold the same, the highest first.
+func (f functionHolds) all(now time.Duration) []plan.Hold {
+	all := []plan.Hold{f.highest.at(now)}
+	all[0].Replaces = f.replaced
+	for _, rival := range f.rivals {
+		all = append(all, rival.at(now))
+	}
+	return all
+}
+
+func (f functionHolds) stamp() uint64 {
+	stamp := stampOf(f.highest.Hold)
+	for _, rival := range f.rivals {
+		stamp += stampOf(rival.Hold)
+	}
+	return stamp
 }
 
 func stampOf(hold plan.Hold) uint64 {
@@ -46,13 +117,29 @@ func stampOf(hold plan.Hold) uint64 {
 	return (name.Sum64() | 1) * (uint64(hold.Order) + uint64(hold.Renewals)<<40)
 }
 
-// Current returns the function's hold, with no instances if it has ended.
+// Current returns the largest total that still counts, under the function's highest Order.
 func (h *holds) Current(now time.Duration, function string) plan.Hold {
-	held := h.byFunction[function]
-	if held.Remaining = held.until - now; held.Remaining <= 0 {
-		return plan.Hold{Function: function, Order: held.Order, Renewals: held.Renewals}
+	f := h.byFunction[function]
+	current := f.highest.at(now)
+	for _, rival := range f.rivals {
+		if hold := rival.at(now); hold.Instances > current.Instances {
+			current = hold
+		}
 	}
-	return held.Hold
+	current.Function, current.Order = function, f.highest.Order
+	return current
+}
+
+// heardBy returns the Unordered holds that the node had heard of by some time, and those that were replaced.
+func (h *holds) heardBy(then time.Duration, function string) plan.Earlier {
+	f := h.byFunction[function]
+	var orders []int64
+	for _, held := range append([]heldUntil{f.highest}, f.rivals...) {
+		if held.Unordered && held.heard <= then {
+			orders = append(orders, held.Order)
+		}
+	}
+	return f.replaced.Union(plan.Earlier{Orders: orders})
 }
 
 // beat opens a message to a peer whose last message had the given stamp.
@@ -60,7 +147,7 @@ func (h *holds) beat(now, next time.Duration, peerStamp uint64) plan.Beat {
 	b := plan.Beat{Next: next, HoldStamp: h.stamp}
 	if peerStamp != h.stamp {
 		for _, function := range slices.Sorted(maps.Keys(h.byFunction)) {
-			b.Holds = append(b.Holds, h.Current(now, function))
+			b.Holds = append(b.Holds, h.byFunction[function].all(now)...)
 		}
 	}
 	return b
