@@ -36,7 +36,8 @@ type scaleOuts struct {
 	// newest has, for each function, the order of the last request that this node took. Any goroutine may read it.
 	newest sync.Map
 	// ordered are the last requests that got their orders here, maxWatches at most.
-	ordered []plan.Hold
+	ordered    []plan.Hold
+	unrecorded unrecordedHolds
 }
 
 // A watch is one request that is still open.
@@ -180,8 +181,9 @@ func (s *scaleOuts) sync(view *catalog.View) {
 	}
 }
 
-// publishHolds shows the agent's holds to other goroutines.
+// publishHolds shows the agent's holds to other goroutines, and to the catalog.
 func (l *loop) publishHolds() {
+	l.recordMissingHolds()
 	for _, f := range *l.functions.Load() {
 		hold := l.agent.CurrentHold(l.now(), f.name)
 		if known := f.hold.Load(); known == nil || known.Order != hold.Order || known.Instances != hold.Instances {

@@ -14,7 +14,6 @@ import (
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/linkmodel"
 	"github.com/forktree/forktree/internal/local"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // startWithACut returns a cluster whose node s1-n0 reaches neither etcd nor any other node.
@@ -120,10 +119,14 @@ func TestHoldIsRecordedThoughItsNodeRestartsBeforeEtcdIsBack(t *testing.T) {
 		return nil
 	})
 	must(t, errors.Join(taker.Kill(), voter.Restart(), taker.Restart(), voter.WaitReady(t.Context()), taker.WaitReady(t.Context())))
-	time.Sleep(5 * time.Second)
+	clustertest.Eventually(t, func() error {
+		record, err := voter.Client().GetScaleOut(t.Context(), &apiv1.GetScaleOutRequest{Id: "mine"})
+		if record.GetScaleOut().GetOutcome() == "" {
+			return fmt.Errorf("the catalog has no result of the request: %v (%v)", record, err)
+		}
+		return nil
+	})
 
-	bug := testenv.KnownBug(t, "J978")
-	if _, err := voter.Client().GetScaleOut(t.Context(), &apiv1.GetScaleOutRequest{Id: "mine"}); err != nil {
-		bug.Errorf("the catalog lacks the request: %v", err)
-	}
+	must(t, errors.Join(voter.Kill(), taker.Kill(), other.Kill(), voter.Restart(), taker.Restart(), other.Restart()))
+	awaitHeld(t, cluster, 1)
 }
