@@ -167,11 +167,11 @@ func (in *instance) restore(ctx context.Context, t *template, b birth) error {
 	in.pid, err = t.tool.Restore(ctx, criu.Restoration{
 		Checkpoint: t.checkpoint, Jail: t.jail, Cell: in.cell, Pager: pages, Hot: b.hot, Ahead: b.ahead, WhileStopped: whileStopped,
 		SetUp: warden.Order{Account: t.checkpoint.Account, Inodes: t.image.Inodes, Copies: t.image.Copies, ReadOnly: t.image.ReadOnly, StopSignal: t.image.StopSignal,
-			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + t.scratch, OneFolder: t.scratch == tmpPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds, 0, false)},
+			MemoryLimit: in.fn.MemoryLimitBytes, Scratch: "/" + scratchPath, Mark: b.files.Mark != nil, Notes: reseed.Notes(t.platform.Seeds, 0, false)},
 	})
 	if err != nil {
 		in.end()
-		return fmt.Errorf("restoring: %w", t.image.explain(err))
+		return fmt.Errorf("restoring: %w", err)
 	}
 	// This wakes an event loop that has miscounted its sleep. libuv's does, after
 	// more milliseconds than 31 bits hold, and would serve before it ran its timers.

@@ -1,24 +1,327 @@
 package process
 
 import (
+	"bufio"
+	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/process/archive"
+	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/egress"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-func (r *processRuntime) Package(context.Context, manifest.Function, []byte, func(string)) (snapshot.Contents, io.Closer, error) {
-	return snapshot.Contents{}, nil, errors.ErrUnsupported
+// This file runs replicas. Their snapshot is laid out as a cloned function's is, less the
+// checkpoint: the code has the folder and the start secrets, and the memory has the
+// container image. So replicas start from either kind.
+
+// Package implements runtime.Runtime. The contents refer to the artifact.
+func (r *processRuntime) Package(ctx context.Context, fn manifest.Function, artifact []byte, progress func(string)) (
+	snapshot.Contents, io.Closer, error) {
+	if err := errors.Join(fn.Validate(), needRoot()); err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	var redactor output.Redactor
+	_, given, err := r.readSecrets(fn, &redactor)
+	if err != nil {
+		return snapshot.Contents{}, nil, err
+	}
+	contents, err := r.pack(ctx, fn, artifact, given, func(step string) {
+		if progress != nil {
+			progress(redactor.Redact(step))
+		}
+	})
+	if err != nil {
+		return snapshot.Contents{}, nil, redactor.RedactError(err)
+	}
+	return contents, io.NopCloser(nil), nil
 }
 
-func (r *processRuntime) Start(context.Context, runtime.CloneSpec) (runtime.Instance, error) {
-	return nil, errors.ErrUnsupported
+func (r *processRuntime) pack(ctx context.Context, fn manifest.Function, artifact []byte, given startSecrets, progress func(string)) (
+	contents snapshot.Contents, err error) {
+	var code bytes.Buffer
+	t, err := newReplicaTemplate(fn, sectionOf(artifact), func(root *os.Root) error {
+		err := errors.Join(installFolder(root, fn, bytes.NewReader(artifact)), root.Mkdir(criu.Images, 0o700), given.save(root))
+		if err == nil && fn.Image != "" {
+			err = writeJSON(root, savedImagePath, savedImage{BundleBytes: int64(len(artifact))})
+		}
+		if err != nil {
+			return err
+		}
+		return archive.Pack(&code, root, nil, criu.Images, appPath)
+	})
+	if err != nil {
+		return contents, err
+	}
+	defer t.close()
+	p := platform{Format: format, Architecture: thisMachine().Architecture, Image: fn.Image != "", Package: rand.Text()}
+	if p.Replica, err = r.tryReplica(ctx, fn, t, progress); err != nil {
+		return contents, err
+	}
+	contents = snapshot.Contents{Runtime: manifest.RuntimeProcess, Code: sectionOf(code.Bytes())}
+	if p.Image {
+		contents.Memory = sectionOf(artifact)
+	} else {
+		p.Program = programOnNodes(t.jail.Root, fn.Command[0], environment(fn, nil, given, "")["PATH"])
+	}
+	contents.State, err = json.Marshal(p)
+	return contents, err
 }
 
-func (r *processRuntime) Artifact(context.Context, *image.Image) ([]byte, error) {
-	return nil, errors.ErrUnsupported
+// tryReplica shows that one can serve, and returns when it has ended.
+func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t *replicaTemplate, progress func(string)) (
+	cost runtime.StartCost, err error) {
+	t.container.announce(fn, progress)
+	in := r.newInstance("warm-up", fn)
+	l, err := in.launchReplica(ctx, t, jail.Files{})
+	if err != nil {
+		return cost, err
+	}
+	defer in.letFinish()
+	late := fmt.Errorf("it had not finished after %v; choose a quicker sample, or raise warmup_timeout in the manifest", fn.WarmupTimeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, fn.WarmupTimeout, late)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
+
+	progress("trying a replica")
+	err = (&warmup{fn: fn}).checkHooksReach(ctx, in)
+	began := time.Now()
+	if err == nil {
+		err = in.passHooks(ctx, t)
+	}
+	l.took += time.Since(began)
+	files := writtenFiles(in.cell)
+	if err == nil {
+		err = t.container.explainVolumes(fn, in.sample(fn.SampleRequest()))
+	}
+	if err == nil {
+		err = t.container.judgeFiles(fn, stateFiles(in.cell, files), runtime.Warner(progress))
+	}
+	if err == nil {
+		cost, err = in.startCost(ctx, l)
+	}
+	if err != nil {
+		return cost, in.postMortem("trying a replica", err)
+	}
+	return cost, nil
+}
+
+// Start implements runtime.Runtime.
+func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
+	img := spec.Image
+	p, err := readPlatform(img.Manifest())
+	if err != nil {
+		return nil, err
+	}
+	if err := awaitCode(ctx, img); err != nil {
+		return nil, err
+	}
+	t, err := r.replicaTemplate(img, spec.Function, p)
+	if err != nil {
+		return nil, cmp.Or(img.Err(), err)
+	}
+	in := r.newInstance(spec.ID, spec.Function)
+	if err := in.startReplica(ctx, t, img); err != nil {
+		return nil, cmp.Or(img.Err(), err)
+	}
+	// What it writes is not a copy of anything, so dirty_budget_mb is only the first reservation.
+	reserved := p.Replica.Bytes + spec.Function.DirtyBudgetBytes
+	spec.Function.DirtyBudgetBytes = manifest.DefaultDirtyBudgetBytes
+	go in.watch(spec, platform{CopyBytes: reserved - manifest.DefaultDirtyBudgetBytes, FilesWeighed: true})
+	go in.watchFiles()
+	return struct{ runtime.Instance }{in}, nil // it has nothing to settle, and no pages to trace
+}
+
+// startReplica returns once the replica can be given the sample. After an error no process is left.
+func (in *instance) startReplica(ctx context.Context, t *replicaTemplate, img *image.Image) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-img.Lost():
+			cancel(img.Err())
+		case <-ctx.Done():
+		}
+	}()
+	if _, err := in.launchReplica(ctx, t, jail.Files{Mark: img.CodeFile()}); err != nil {
+		return err
+	}
+	stop := context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })
+	err := in.passHooks(ctx, t)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return in.postMortem("starting a replica", err)
+	}
+	return nil
+}
+
+// launchReplica is launch in a new cell, under a name of the replica's own.
+func (in *instance) launchReplica(ctx context.Context, t *replicaTemplate, files jail.Files) (launched, error) {
+	leave, err := t.secrets.admit(in.runtime.secrets, in.fn.Secrets, in.output)
+	if err != nil {
+		return launched{}, err
+	}
+	in.secrets = t.secrets
+	in.adoptsNoMore.Store(true) // the warden reaps its orphans from the start
+	if err := in.open(t.jail, files, egress.Config{}, leave); err != nil {
+		return launched{}, err
+	}
+	hostname := newHostname(in.fn.Name)
+	env := environment(in.fn, t.container, t.secrets.given, hostname)
+	env[warmupVariable] = warden.ReplicaWarmup
+	order := serverOrder(in.fn, t.container, env)
+	order.Mark, order.ReadOnly = files.Mark != nil, t.container.lastingVolumes(in.fn)
+	// Its name comes first, so that a lookup of its own address gives that too.
+	hosts := fmt.Sprintf("127.0.0.1 %s\n%s", hostname, egress.HostsFile(egress.Routes(in.fn.AllowHosts)))
+	order.Replica = &warden.Identity{Hostname: hostname, Hosts: hosts}
+	l, err := in.launch(ctx, order)
+	if err != nil {
+		return l, err
+	}
+	if in.pid, err = in.cell.OuterPID(l.pid); err != nil {
+		return l, in.postMortem("starting the server", err)
+	}
+	return l, nil
+}
+
+// newHostname returns one label of a domain name, with 60 random bits.
+func newHostname(function string) string {
+	const random, longest = 12, 63
+	return function[:min(len(function), longest-random-1)] + "-" + strings.ToLower(rand.Text()[:random])
+}
+
+// passHooks takes a replica that is ready through the steps that a parent and its clone take
+// between them, since programs start their workers in those.
+func (in *instance) passHooks(ctx context.Context, t *replicaTemplate) error {
+	hooked := in.fn.BeforeCheckpoint != "" || in.fn.AfterClone != ""
+	if hooked {
+		in.awaitRest(ctx, time.Second) // a worker may still be starting
+	}
+	if in.fn.BeforeCheckpoint != "" {
+		if err := (&warmup{fn: in.fn}).beforeCheckpoint(in); err != nil {
+			return err
+		}
+	}
+	in.ordering.Lock()
+	_, err := in.cell.Run(ctx, warden.Order{EndWarmup: true})
+	in.ordering.Unlock()
+	if err != nil {
+		return t.container.explainVolumes(in.fn, err)
+	}
+	if in.fn.AfterClone != "" {
+		if err := in.afterClone(ctx, in.listeners().supervised(in.cell)); err != nil {
+			return t.container.explainVolumes(in.fn, err)
+		}
+	}
+	if hooked {
+		_, err = in.awaitReady(ctx, in.fn.WarmupTimeout)
+	}
+	return err
+}
+
+// Artifact implements runtime.Runtime.
+func (r *processRuntime) Artifact(ctx context.Context, img *image.Image) ([]byte, error) {
+	if err := awaitCode(ctx, img); err != nil {
+		return nil, err
+	}
+	artifact, err := recoverArtifact(codeOf(img), imageReader{ctx, img})
+	if err != nil {
+		return nil, fmt.Errorf("reading the function's files from its snapshot: %w", err)
+	}
+	return artifact, nil
+}
+
+// A replicaTemplate is a function's files as they were deployed, for all of a node's replicas.
+type replicaTemplate struct {
+	jail      *jail.Jail
+	container *container // nil unless the function has an image
+	secrets   *secretFiles
+}
+
+// replicaTemplate returns the image's, which lasts as long as the image does.
+func (r *processRuntime) replicaTemplate(img *image.Image, fn manifest.Function, p platform) (*replicaTemplate, error) {
+	return r.replicaTemplates.get(img, func(forget func()) (*replicaTemplate, error) {
+		if err := p.canStart(); err != nil {
+			return nil, err
+		}
+		t, err := newReplicaTemplate(fn, imageReader{r.ctx, img}, func(root *os.Root) error {
+			return archive.Unpack(bufio.NewReaderSize(codeOf(img), 128<<10), root, -1)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("unpacking the snapshot's files: %w", err)
+		}
+		r.spawn(func() {
+			r.followSecrets(t.secrets, img.Lost())
+			forget()
+			t.close()
+		})
+		return t, nil
+	})
+}
+
+// newReplicaTemplate has unpack put a snapshot's code in a new jail. It reads memory only if there is a container image.
+func newReplicaTemplate(fn manifest.Function, memory io.ReaderAt, unpack func(*os.Root) error) (*replicaTemplate, error) {
+	j, err := jail.New()
+	if err != nil {
+		return nil, err
+	}
+	t := &replicaTemplate{jail: j}
+	if err = unpack(j.Root); err == nil {
+		err = t.furnish(fn, memory)
+	}
+	if err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *replicaTemplate) furnish(fn manifest.Function, memory io.ReaderAt) (err error) {
+	root := t.jail.Root
+	var saved savedImage
+	if err := ignoreMissing(readJSON(root, savedImagePath, &saved)); err != nil {
+		return err
+	}
+	if saved.BundleBytes > 0 {
+		if t.container, err = openBundle(io.NewSectionReader(memory, saved.Start, saved.BundleBytes), warden.AccountOf(fn.Name)); err != nil {
+			return err
+		}
+	}
+	if t.secrets, err = restoreSecretFiles(root); err != nil {
+		return err
+	}
+	// A cloned function's code also has its checkpoint, its parent's files and the agents.
+	err = errors.Join(root.RemoveAll(criu.Images), root.RemoveAll(reseed.Dir), t.jail.NameUser(t.container.accountOr(fn)))
+	for _, name := range slices.Sorted(maps.Keys(warden.Identity{}.Files())) { // each cell mounts its own on these
+		err = errors.Join(err, writeForAll(root, name, nil))
+	}
+	if err != nil || t.container == nil {
+		return err
+	}
+	return t.container.serve(t.jail, func(contents io.ReaderAt) io.ReaderAt { return contents })
+}
+
+func (t *replicaTemplate) close() {
+	t.jail.Close()
+	t.container.close()
 }

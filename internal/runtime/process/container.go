@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/image/memfile"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/oci"
@@ -28,9 +29,9 @@ import (
 const standardPath = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
 // addedPaths are the files of a jail that a server from an image gets in its own root.
-var addedPaths = []string{hostsPath, jail.ResolvConf, warmupPath, reseed.Dir, reseed.PreloadList}
+var addedPaths = []string{hostsPath, "etc/hostname", jail.ResolvConf, warmupPath, reseed.Dir, reseed.PreloadList}
 
-// A container is an image while its server is being warmed up.
+// A container is an image whose server is to be started: once as a parent, or many times as replicas.
 type container struct {
 	bundle  oci.Bundle
 	account warden.Account
@@ -40,7 +41,7 @@ type container struct {
 	// The files as the server sees them now. Their contents are the bundle as it came,
 	// and then whatever has been added.
 	index    rootfs.Index
-	original []byte
+	original *io.SectionReader
 	added    *os.File
 	contents *io.SectionReader
 
@@ -52,9 +53,19 @@ type container struct {
 	clonesRead chunkRecorder // of the snapshot's memory, by trial clones
 }
 
-func openContainer(artifact []byte, own warden.Account) (c *container, err error) {
-	c = &container{original: artifact, contents: sectionOf(artifact)}
-	if c.bundle, err = oci.Open(artifact); err != nil {
+func openContainer(artifact []byte, own warden.Account) (*container, error) {
+	return openBundle(sectionOf(artifact), own)
+}
+
+// openBundle goes on reading the bundle for as long as the container is open.
+func openBundle(bundle *io.SectionReader, own warden.Account) (*container, error) {
+	c := &container{original: bundle, contents: bundle}
+	config, index, err := oci.ReadConfig(bundle)
+	if err != nil {
+		return nil, err
+	}
+	c.bundle = oci.Bundle{Config: config, Index: make(rootfs.Index, index.Size())}
+	if _, err := io.ReadFull(index, c.bundle.Index); err != nil {
 		return nil, err
 	}
 	c.index = c.bundle.Index
@@ -91,7 +102,7 @@ func (c *container) edit(change func(*rootfs.Tree) error) error {
 		return err
 	}
 	size, err := c.added.Seek(0, io.SeekCurrent)
-	c.contents = join(sectionOf(c.original), int64(len(c.original)), io.NewSectionReader(c.added, 0, size))
+	c.contents = join(c.original, c.original.Size(), io.NewSectionReader(c.added, 0, size))
 	return err
 }
 
@@ -141,25 +152,57 @@ func (c *container) dir() string { return path.Join("/", c.bundle.Config.Working
 
 // setDefaults replaces the variables that describe a jail with the image's own.
 func (c *container) setDefaults(env map[string]string) {
-	env["PATH"], env["HOME"], env["HOSTNAME"] = standardPath, c.home, warden.Hostname
+	env["PATH"], env["HOME"] = standardPath, c.home
 	delete(env, "LANG")
 	for name, value := range oci.Variables(c.bundle.Config.Env) {
-		switch ours := env[name]; {
-		case name == "PORT": // the manifest's was chosen with this in view
-		case name == "GODEBUG":
-			env[name] = ours + "," + value
-		default:
+		if name != "PORT" { // the manifest's was chosen with this in view
 			env[name] = value
 		}
 	}
 }
 
-// mount gives the jail the image's files, and completes the order that starts its server.
-func (c *container) mount(j *jail.Jail, order *warden.Order) error {
+// accountOr returns the function's own, unless its image names a user other than root. It may be called on nil.
+func (c *container) accountOr(fn manifest.Function) warden.Account {
+	if c == nil {
+		return warden.AccountOf(fn.Name)
+	}
+	return c.account
+}
+
+// announce tells whoever deploys that the server starts, and how that differs from a container. It may be called on nil.
+func (c *container) announce(fn manifest.Function, progress func(string)) {
+	if c != nil && c.account.UID == warden.AccountOf(fn.Name).UID {
+		progress("starting the server, not as the image's root but as an ordinary user that owns all its files")
+	} else {
+		progress("starting the server")
+	}
+	if c != nil {
+		progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; TMPDIR under env can name another folder")
+	}
+}
+
+// complete adds what the image says to the order that starts its server.
+func (c *container) complete(order *warden.Order) {
 	if len(order.Argv) == 0 {
 		order.Argv = slices.Concat(c.bundle.Config.Entrypoint, c.bundle.Config.Cmd)
 	}
-	order.Dir = c.dir()
+	order.Dir, order.StopSignal = c.dir(), c.stopSignal()
+}
+
+// mount is complete and serve, for a parent.
+func (c *container) mount(j *jail.Jail, order *warden.Order) error {
+	c.complete(order)
+	return c.serve(j, c.recordParent)
+}
+
+// recordParent returns the contents as a parent is to read them.
+func (c *container) recordParent(contents io.ReaderAt) io.ReaderAt {
+	c.parentRead.from = contents
+	return &c.parentRead
+}
+
+// serve adds the jail's files to the image's, and mounts the result there. It reads what through returns for the contents.
+func (c *container) serve(j *jail.Jail, through func(io.ReaderAt) io.ReaderAt) error {
 	err := c.edit(func(tree *rootfs.Tree) (err error) {
 		for _, name := range addedPaths {
 			err = errors.Join(err, addFiles(tree, j.Root, name))
@@ -169,8 +212,7 @@ func (c *container) mount(j *jail.Jail, order *warden.Order) error {
 	if err != nil {
 		return err
 	}
-	c.parentRead.from = c.contents
-	return rootfs.Serve(c.index, rootfs.InodeShift, &c.parentRead, j.MountImage)
+	return rootfs.Serve(c.index, rootfs.InodeShift, through(c.contents), j.MountImage)
 }
 
 // addFiles copies a file or folder of the jail, if it exists.
@@ -240,7 +282,18 @@ func (c *container) stopSignal() unix.Signal {
 
 // holds reports whether the image came with a value. It may be called on nil.
 func (c *container) holds(value string) bool {
-	return c != nil && bytes.Contains(c.original, []byte(value))
+	if c == nil {
+		return false
+	}
+	const step = 1 << 20
+	window := make([]byte, step+len(value))
+	for offset := int64(0); offset < c.original.Size(); offset += step {
+		n, _ := c.original.ReadAt(window, offset) // a parent's bundle is in memory
+		if bytes.Contains(window[:n], []byte(value)) {
+			return true
+		}
+	}
+	return false
 }
 
 // serversName turns the jail's name for a file into the server's.

@@ -70,7 +70,7 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		state[key] = value
 		return <-s.Fit(snapshot.Manifest{State: must(json.Marshal(state))})
 	}
-	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Concurrency: got.Concurrency, CostlyForks: true}) {
+	if got := fit("CopyBytes", 123); got != (runtime.Fit{CopyBytes: 123, Concurrency: got.Concurrency, Replica: got.Replica, CostlyForks: true}) {
 		t.Errorf("on its own machine: %+v", got)
 	}
 	if got := fit("Concurrency", 1.5); got.Concurrency != 1.5 {
@@ -80,7 +80,7 @@ func TestFitSaysWhatDiffers(t *testing.T) {
 		t.Errorf("the state does not name the language runtime: %s", s.contents.State)
 	}
 	for want, got := range map[string]runtime.Fit{
-		"taken on s390x":             fit("Arch", "s390x"),
+		"taken on s390x":             fit("Architecture", "s390x"),
 		"CPU lacks avx1024":          fit("CPU", []string{"avx1024"}),
 		"taken on Linux 2.6":         fit("Kernel", "2.6"),
 		"/usr/bin/python3 is not":    fit("Files", map[string]string{"/usr/bin/python3": "00"}),

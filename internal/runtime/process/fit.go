@@ -2,10 +2,12 @@ package process
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"path"
 	"regexp"
 	goruntime "runtime"
 	"slices"
@@ -17,20 +19,33 @@ import (
 
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
+	"github.com/forktree/forktree/internal/runtime/process/jail"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
+	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
 // A platform is what a snapshot took from the machine that it was made on. It
 // is the snapshot's state, so a node can judge it before it has any chunk.
 type platform struct {
-	Arch   string
+	// Format is 0 in a snapshot of release 0.2 or earlier. Their nodes do not know it, and
+	// find themselves unfit since they look for the architecture under another name.
+	Format       int
+	Architecture string
+	Image        bool // its files are a container image's
+
+	Replica runtime.StartCost
+	// Package is set in a snapshot that holds no process, and makes it unlike any other.
+	Package string `json:",omitempty"`
+	// Program lists the files of a node that can serve as such a snapshot's command, unless it brings its own.
+	Program []string `json:",omitempty"`
+
+	// The rest is for clones.
+	CRIU   criu.Version      `json:",omitzero"` // the version that took the checkpoint
 	Kernel string            // the series, such as 6.1; the vDSO's functions and the saved registers vary with it
 	CPU    []string          // the server may have chosen, or compiled, code for any of these
 	Files  map[string]string // the digests of the machine's files that are open or mapped
-
-	Image bool // its files are a container image's
 
 	Reconnects hostCounts `json:",omitempty"` // that a clone opens before it is asked anything
 
@@ -46,12 +61,35 @@ type platform struct {
 	FilesWeighed bool `json:",omitempty"` // CopyBytes has a clone's files
 }
 
-// laterFormat follows a snapshot's Arch, so that a node of 0.1 finds itself unfit and
-// says why. It would guard the shared memory of a server's first process alone.
-const laterFormat = " by a forktree later than 0.1"
+const (
+	// format is that of the snapshots that this release makes, and the latest that it reads.
+	format = 3
+	// clonableFormat is release 0.2's. An earlier checkpoint took /dev/shm for /tmp, and has
+	// inode numbers that Node.js cannot tell apart. No clone of it can be put right.
+	clonableFormat = 2
+)
 
-// scratchFormat follows that, for the nodes after 0.1 that know no scratchPath, and would let clones write in Volumes.
-const scratchFormat = ", which has a /dev/shm for each clone"
+func readPlatform(m snapshot.Manifest) (platform, error) {
+	var state struct {
+		platform
+		Arch string // in place of Format and Architecture, up to release 0.2
+	}
+	if err := json.Unmarshal(m.State, &state); err != nil {
+		return platform{}, fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)
+	}
+	p := state.platform
+	if p.Format == 0 {
+		p.Architecture, _, _ = strings.Cut(state.Arch, " ")
+		if strings.Contains(state.Arch, "/dev/shm") { // in a remark that 0.2 added
+			p.Format = clonableFormat
+		}
+	}
+	return p, nil
+}
+
+func (p platform) coldOnly() bool {
+	return p.Package != "" || p.Format < clonableFormat || len(p.Cut) > 0
+}
 
 var (
 	kernelSeries = regexp.MustCompile(`^\d+\.\d+`)
@@ -65,11 +103,11 @@ var (
 var thisMachine = sync.OnceValue(func() platform {
 	var name unix.Utsname
 	_ = unix.Uname(&name) // cannot fail
-	p := platform{Arch: goruntime.GOARCH, Kernel: string(kernelSeries.Find(name.Release[:]))}
+	p := platform{Format: format, Architecture: goruntime.GOARCH, Kernel: string(kernelSeries.Find(name.Release[:]))}
 	info, _ := os.ReadFile("/proc/cpuinfo")
 	if line := cpuFeatures.FindSubmatch(info); line != nil {
 		p.CPU = slices.DeleteFunc(strings.Fields(string(line[2])), func(flag string) bool {
-			return p.Arch == "amd64" && !x86Instructions.MatchString(flag)
+			return p.Architecture == "amd64" && !x86Instructions.MatchString(flag)
 		})
 	}
 	return p
@@ -88,7 +126,11 @@ func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bo
 		}
 	}
 	p.Image = hasImage
-	p.Arch += laterFormat + scratchFormat
+	tool, err := r.criu()
+	if err != nil {
+		return nil, err
+	}
+	p.CRIU = tool.Version()
 	return json.Marshal(p)
 }
 
@@ -99,30 +141,93 @@ func (r *processRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
 }
 
 func (r *processRuntime) fit(m snapshot.Manifest) runtime.Fit {
-	var want platform
-	if err := json.Unmarshal(m.State, &want); err != nil {
-		return runtime.Fit{Err: fmt.Errorf("the snapshot's state cannot be read (%w); deploy it again", err)}
+	p, err := readPlatform(m)
+	if err != nil {
+		return runtime.Fit{Err: err}
 	}
-	err := r.compare(want)
-	if err == nil { // CRIU's first trial takes longer than a deploy waits
-		_, err = r.criu()
+	if p.coldOnly() {
+		return runtime.Fit{Err: p.canStart(), ColdOnly: true, Replica: p.Replica, CostlyForks: true}
 	}
-	return runtime.Fit{Err: err, CopyBytes: want.CopyBytes, Concurrency: want.Concurrency, CostlyForks: true, ColdOnly: len(want.Cut) > 0}
+	return runtime.Fit{Err: r.canClone(p), Replica: p.Replica, CopyBytes: p.CopyBytes, Concurrency: p.Concurrency, CostlyForks: true}
+}
+
+func needRoot() error {
+	if os.Geteuid() != 0 {
+		return errors.New("runtime: process needs root, and this node does not run as root; start it as root, or use runtime: wasm")
+	}
+	return nil
+}
+
+// canStart returns what this node lacks for a replica.
+func (p platform) canStart() error {
+	switch have := thisMachine(); {
+	case p.Format > format:
+		return fmt.Errorf("the snapshot has format %d, and this node reads none after %d; upgrade forktree on it", p.Format, format)
+	case p.Architecture != have.Architecture:
+		return fmt.Errorf("the snapshot was taken on %s, and this node is %s", p.Architecture, have.Architecture)
+	case len(p.Program) > 0 && !slices.ContainsFunc(p.Program, isExecutable):
+		return fmt.Errorf("the function's command needs %s, which this node lacks; install it on every node", strings.Join(p.Program, " or "))
+	}
+	if err := needRoot(); err != nil || !p.Image {
+		return err
+	}
+	return rootfs.Supported()
+}
+
+func isExecutable(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.Mode().IsRegular() && info.Mode()&0o111 != 0
+}
+
+// programOnNodes returns where on a node a command may be found. It returns nothing for one that the jail's /app has.
+func programOnNodes(root *os.Root, command, searchPath string) (names []string) {
+	folders := strings.Split(searchPath, ":")
+	if strings.Contains(command, "/") {
+		folders, command = []string{path.Dir(command)}, path.Base(command)
+	}
+	for _, folder := range folders {
+		if !path.IsAbs(folder) {
+			folder = path.Join(warden.App, folder)
+		}
+		name := path.Join(folder, command)
+		if jail.Has(name) {
+			names = append(names, name)
+		} else if _, err := root.Lstat(name[1:]); err == nil {
+			return nil
+		}
+	}
+	return names
+}
+
+// canClone returns what this node lacks for a clone.
+func (r *processRuntime) canClone(want platform) error {
+	if want.coldOnly() {
+		return errors.New("the snapshot holds no process that can be cloned")
+	}
+	if err := want.canStart(); err != nil {
+		return err
+	}
+	if err := r.compare(want); err != nil {
+		return err
+	}
+	tool, err := r.criu() // last, since its first trial takes longer than a deploy waits
+	if err != nil {
+		return err
+	}
+	return tool.CanRestore(want.CRIU)
 }
 
 func (r *processRuntime) compare(want platform) error {
 	have := thisMachine()
-	lacking := slices.DeleteFunc(want.CPU, func(flag string) bool { return slices.Contains(have.CPU, flag) })
+	lacking := slices.DeleteFunc(slices.Clone(want.CPU), func(flag string) bool { return slices.Contains(have.CPU, flag) })
 	switch {
-	case strings.TrimSuffix(strings.TrimSuffix(want.Arch, scratchFormat), laterFormat) != have.Arch:
-		return fmt.Errorf("the snapshot was taken on %s, and this node is %s", want.Arch, have.Arch)
 	case len(lacking) > 0:
 		return fmt.Errorf("this node's CPU lacks %s; deploy through a node with the fleet's oldest CPU", strings.Join(lacking, ", "))
 	case want.Kernel != have.Kernel:
 		return fmt.Errorf("the snapshot was taken on Linux %s, and this node runs %s; run one series on all nodes, and deploy again", want.Kernel, have.Kernel)
 	}
 	if want.Image {
-		return rootfs.Supported()
+		return nil
 	}
 	for _, path := range slices.Sorted(maps.Keys(want.Files)) {
 		digest, err := r.digests.of(path)

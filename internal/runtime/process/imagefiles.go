@@ -3,9 +3,7 @@ package process
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -42,8 +40,6 @@ type savedImage struct {
 	Copies     [][]warden.Path
 	ReadOnly   []string
 	StopSignal unix.Signal
-
-	unchecked bool // its deploy did not look at what the server writes in ReadOnly
 }
 
 // save puts the files, with the stopped parent's changes, after its pages. It leaves in
@@ -57,8 +53,8 @@ func (c *container) save(j *jail.Jail, parent *jail.Cell, pages *os.File, held [
 	c.memory = join(io.NewSectionReader(pages, 0, size), c.start, c.contents)
 	c.clonesRead.from = c.memory
 	inodes, copies := planCopies(parent, held, warn)
-	text, err := json.Marshal(savedImage{c.start, int64(len(c.original)), rootfs.InodeShift, inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal(), false})
-	return errors.Join(err, j.Root.WriteFile(savedImagePath, text, 0o600), j.Root.WriteFile(indexPath, c.index, 0o600))
+	saved := savedImage{c.start, c.original.Size(), rootfs.InodeShift, inodes, copies, slices.Sorted(maps.Values(c.volumes)), c.stopSignal()}
+	return errors.Join(writeJSON(j.Root, savedImagePath, saved), j.Root.WriteFile(indexPath, c.index, 0o600))
 }
 
 // addTo completes a snapshot's contents. What trial clones have read is sent first.
@@ -69,19 +65,12 @@ func (c *container) addTo(contents *snapshot.Contents) {
 
 // mount reads s from a jail with a snapshot's code, and mounts the files, if there are any.
 func (s *savedImage) mount(j *jail.Jail, memory io.ReaderAt) error {
-	text, err := j.Root.ReadFile(savedImagePath)
-	if err != nil {
+	if err := readJSON(j.Root, savedImagePath, s); err != nil {
 		return ignoreMissing(err)
 	}
 	index, err := j.Root.ReadFile(indexPath)
-	var fields struct{ ReadOnly json.RawMessage } // which is null, and not missing, if there is no Volume
-	if err := errors.Join(err, json.Unmarshal(text, s), json.Unmarshal(text, &fields), j.Root.Remove(indexPath)); err != nil {
+	if err := errors.Join(err, j.Root.Remove(indexPath)); err != nil {
 		return err
-	}
-	if fields.ReadOnly == nil {
-		if err := s.findVolumes(index, memory); err != nil {
-			return fmt.Errorf("finding the Volumes of an older snapshot's image: %w", err)
-		}
 	}
 	return rootfs.Serve(index, s.InodeShift, io.NewSectionReader(memory, s.Start, snapshot.MaxChunks*snapshot.ChunkSize), j.MountImage)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"strings"
 
@@ -21,9 +20,12 @@ func (r *processRuntime) Refresh(ctx context.Context, fn manifest.Function, img 
 	if len(input) > 0 {
 		return snapshot.Contents{}, nil, errors.New("a server has no refresh hook to take input; without any, it is started and warmed up again")
 	}
-	artifact, err := recoverArtifact(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes), imageReader{ctx, img})
+	artifact, err := r.Artifact(ctx, img)
 	if err != nil {
-		return snapshot.Contents{}, nil, fmt.Errorf("reading the function's files from its snapshot: %w", err)
+		return snapshot.Contents{}, nil, err
+	}
+	if !fn.Cloned() {
+		return r.Package(ctx, fn, artifact, progress)
 	}
 	return r.Warm(ctx, fn, artifact, progress)
 }

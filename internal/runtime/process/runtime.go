@@ -16,7 +16,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/cgroup"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -54,13 +53,15 @@ type processRuntime struct {
 	finding sync.Mutex // guards tool
 	tool    *criu.Tool
 
-	mu        sync.Mutex // guards templates, and orders additions to running before Close's wait
-	templates map[*image.Image]func() (*template, error)
+	templates        perImage[*template]
+	replicaTemplates perImage[*replicaTemplate]
+
+	mu sync.Mutex // orders additions to running before Close's wait
 }
 
 // New returns a runtime. Closing it kills all its processes.
 func New(config Config) runtime.Runtime {
-	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output, templates: map[*image.Image]func() (*template, error){}}
+	r := &processRuntime{log: cmp.Or(config.Log, slog.Default()), keep: config.Output}
 	r.secrets = cmp.Or[Secrets](config.Secrets, noSecrets{})
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.relay.Resolver, r.relay.Permits, r.relay.Closed = config.Resolver, config.Permits, r.ctx.Done()

@@ -2,10 +2,8 @@ package process
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -13,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 )
@@ -20,7 +19,7 @@ import (
 const (
 	// secretsDir is where container runtimes put secrets, and so where servers look.
 	secretsDir = "run/secrets"
-	// startSecretsPath has the values that the parent was given, for root alone.
+	// startSecretsPath has the values that the server starts with, for root alone.
 	startSecretsPath = criu.Images + "/secrets.json"
 )
 
@@ -40,36 +39,42 @@ type noSecrets struct{}
 func (noSecrets) Read(string) ([]byte, error) { return nil, errors.New("this node has no secrets") }
 func (noSecrets) Changed() <-chan struct{}    { return nil }
 
-// startSecrets are the values that a parent gets. They end up in its snapshot.
+// startSecrets are the values that a server gets as it starts. The snapshot has them, so a wrong
+// value that is set later fails a new revision, and not the replicas of this one.
 type startSecrets struct {
 	Files map[string][]byte // by the secret's name
 	Env   map[string][]byte // by the variable's
 }
 
-// readSecrets fetches what the parent is to get, and keeps all of the function's
-// secrets out of what the deploy says.
-func (w *warmup) readSecrets() error {
-	w.given = startSecrets{Files: map[string][]byte{}, Env: map[string][]byte{}}
-	w.secrets = map[string][]byte{}
-	for _, name := range w.fn.SecretsUsed() {
-		value, err := w.runtime.secrets.Read(name)
-		if err != nil {
-			return err
+// readSecrets returns all of a function's secrets by name, and what its server gets as it starts. It has the redactor hide them.
+func (r *processRuntime) readSecrets(fn manifest.Function, redactor *output.Redactor) (all map[string][]byte, given startSecrets, err error) {
+	all, given = map[string][]byte{}, startSecrets{Files: map[string][]byte{}, Env: map[string][]byte{}}
+	for _, name := range fn.SecretsUsed() {
+		if all[name], err = r.secrets.Read(name); err != nil {
+			return nil, given, err
 		}
-		w.secrets[name] = value
-		w.redactor.Hide(value)
+		redactor.Hide(all[name])
 	}
-	for _, name := range w.fn.StartSecrets {
-		w.given.Files[name] = w.secrets[name]
+	for _, name := range fn.StartSecrets {
+		given.Files[name] = all[name]
 	}
-	for variable, name := range w.fn.SecretEnv {
-		if bytes.IndexByte(w.secrets[name], 0) >= 0 {
-			return fmt.Errorf("the secret %s holds a zero byte, so it cannot be the variable %s; list it under start_secrets, which gives it as a file", name, variable)
+	for variable, name := range fn.SecretEnv {
+		if bytes.IndexByte(all[name], 0) >= 0 {
+			return nil, given, fmt.Errorf("the secret %s holds a zero byte, so it cannot be the variable %s; "+
+				"list it under start_secrets, which gives it as a file", name, variable)
 		}
-		w.given.Env[variable] = w.secrets[name]
+		given.Env[variable] = all[name]
 	}
-	return nil
+	return all, given, nil
 }
+
+func (w *warmup) readSecrets() (err error) {
+	w.secrets, w.given, err = w.runtime.readSecrets(w.fn, &w.redactor)
+	return err
+}
+
+// save leaves the values where the snapshot's code will have them.
+func (s startSecrets) save(root *os.Root) error { return writeJSON(root, startSecretsPath, s) }
 
 // adviseOnSecrets adds to the error of a parent that may have looked for a secret too early.
 func (w *warmup) adviseOnSecrets(err error) error {
@@ -88,8 +93,7 @@ func (w *warmup) packSecrets(root *os.Root, checkpoint criu.Checkpoint) error {
 			return fmt.Errorf("the server keeps %s open, which a rotation replaces; close it before reporting ready, or list the secret under start_secrets alone", path)
 		}
 	}
-	text, err := json.Marshal(w.given)
-	return errors.Join(err, root.WriteFile(startSecretsPath, text, 0o600))
+	return w.given.save(root)
 }
 
 // secretFiles keeps the folder of secrets in one jail, which all its instances see.
@@ -115,11 +119,7 @@ func newSecretFiles(root *os.Root, given startSecrets) (*secretFiles, error) {
 // restoreSecretFiles is for a jail with a snapshot's code. An older snapshot has no secrets.
 func restoreSecretFiles(root *os.Root) (*secretFiles, error) {
 	var given startSecrets
-	text, err := root.ReadFile(startSecretsPath)
-	if err == nil {
-		err = json.Unmarshal(text, &given)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := ignoreMissing(readJSON(root, startSecretsPath, &given)); err != nil {
 		return nil, err
 	}
 	return newSecretFiles(root, given)

@@ -1,11 +1,8 @@
 package process_test
 
 import (
-	"archive/tar"
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net/http"
 	"os/exec"
 	"strings"
@@ -65,34 +62,6 @@ func TestNothingWrittenInAVolumeIsLostUnasked(t *testing.T) {
 		in := s.clone(s.whole())
 		expect(t, in, order, "7")
 		expect(t, in, `open("/other/order", "w")`, "OSError 30")
-	})
-}
-
-func TestVolumeOfAnOlderSnapshotLosesNoWrite(t *testing.T) {
-	older := func(t *testing.T, before string) *subject {
-		fn, bundle := unrulyImage(t, v1.Config{Volumes: map[string]struct{}{"/data": {}, "/var/cache/shop": {}}}, before, texts("data/.keep", ""))
-		fn.ScratchVolumes = []string{"/data"} // so that the deploy passes, as it did then
-		s := warm(t, fn, bundle)
-		code, list := must(io.ReadAll(s.contents.Code)), []byte(`"ReadOnly":null,`)
-		if !bytes.Contains(code, list) {
-			t.Fatal("the snapshot does not list its Volumes")
-		}
-		code = bytes.Replace(code, list, bytes.Repeat([]byte(" "), len(list)), 1)
-		s.contents.Code, s.fn.ScratchVolumes = io.NewSectionReader(bytes.NewReader(code), 0, int64(len(code))), nil
-		return s
-	}
-	inParallel(t, map[string]func(*testing.T){
-		"a new file": func(t *testing.T) {
-			s := older(t, "pass")
-			in := s.clone(s.whole())
-			expect(t, in, `open("/data/order", "w")`, refused(syscall.EROFS))
-			expect(t, in, `open("/var/cache/shop/page", "w")`, "")
-		},
-		"an open file": func(t *testing.T) {
-			if _, err := older(t, `log = open("/data/log", "a")`).startAfter(0); !strings.Contains(fmt.Sprint(err), "Volumes (/data)") {
-				t.Errorf("the clone's start gave %v", err)
-			}
-		},
 	})
 }
 
@@ -160,27 +129,6 @@ put("/dev/shm/seats", "in memory"); put("/tmp/seats", "on disk"); turn = multipr
 	}
 	t.Run("folder", func(t *testing.T) { check(t, warmUnruly(t, before+keptDatabase)) })
 	t.Run("image", func(t *testing.T) { check(t, warmImage(t, v1.Config{}, before+keptDatabase)) })
-}
-
-func TestSharedMemoryFolderOfAnOlderSnapshotIsNotTmp(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J151")
-	s := warmUnruly(t, "")
-	var code bytes.Buffer
-	for in, out := tar.NewReader(s.contents.Code), tar.NewWriter(&code); ; {
-		header, err := in.Next()
-		if err == io.EOF {
-			break
-		}
-		header.Name = strings.Replace(must(header, err).Name, "/scratch.tar", "/tmp.tar", 1)
-		if _, err := io.Copy(must(out, out.WriteHeader(header)), in); err != nil || out.Flush() != nil {
-			t.Fatal("the snapshot could not be rewritten: ", err)
-		}
-	}
-	s.contents.Code = io.NewSectionReader(bytes.NewReader(code.Bytes()), 0, int64(code.Len()))
-	if ask(t, s.clone(s.whole()), python(`open("/dev/shm/seats", "w"); answer = os.path.exists("/tmp/seats")`)) != "False" {
-		bug.Errorf("a file in /dev/shm is in /tmp too")
-	}
 }
 
 func TestWatchedFileChangesOnlyWhenItDoes(t *testing.T) {

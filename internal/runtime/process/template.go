@@ -2,10 +2,12 @@ package process
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 
@@ -23,7 +25,6 @@ const (
 	checkpointPath = criu.Images + "/forktree.json"
 	namesPath      = criu.Images + "/names"       // the hosts that wildcards allowed the parent, one to a line
 	scratchPath    = criu.Images + "/scratch.tar" // each clone gets a /tmp and a /dev/shm of its own from it
-	tmpPath        = criu.Images + "/tmp.tar"     // what an older snapshot has instead
 )
 
 var codePaths = []string{criu.Images, hostsPath, appPath, reseed.Dir}
@@ -35,7 +36,6 @@ type template struct {
 	checkpoint criu.Checkpoint
 	image      savedImage // zero without a container image
 	platform   platform   // a trial clone's has only Reconnects
-	scratch    string     // scratchPath or tmpPath
 	secrets    *secretFiles
 	names      []string
 }
@@ -43,36 +43,88 @@ type template struct {
 // template returns the image's, which lasts as long as the image does. The
 // image's code must be there.
 func (r *processRuntime) template(img *image.Image) (*template, error) {
+	return r.templates.get(img, func(forget func()) (*template, error) {
+		p, err := readPlatform(img.Manifest())
+		if err != nil {
+			return nil, err
+		}
+		if err := r.canClone(p); err != nil {
+			return nil, err
+		}
+		t, err := r.unpack(codeOf(img), imageReader{r.ctx, img})
+		if err != nil {
+			return nil, err
+		}
+		t.platform = p
+		r.spawn(func() {
+			r.followSecrets(t.secrets, img.Lost())
+			forget()
+			t.jail.Close()
+		})
+		return t, nil
+	})
+}
+
+// perImage keeps one value for each image. The zero value works.
+type perImage[T any] struct {
+	mu     sync.Mutex
+	values map[*image.Image]func() (T, error)
+}
+
+// get builds the value if there is none. That is kept until forget is called, and a failure is not kept.
+func (p *perImage[T]) get(img *image.Image, build func(forget func()) (T, error)) (T, error) {
 	forget := func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		delete(r.templates, img)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		delete(p.values, img)
 	}
-	r.mu.Lock()
-	get := r.templates[img]
+	p.mu.Lock()
+	if p.values == nil {
+		p.values = map[*image.Image]func() (T, error){}
+	}
+	get := p.values[img]
 	if get == nil {
-		get = sync.OnceValues(func() (*template, error) {
-			var t *template
-			err := r.fit(img.Manifest()).Err
-			if err == nil {
-				t, err = r.unpack(io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes), imageReader{r.ctx, img})
-			}
+		get = sync.OnceValues(func() (T, error) {
+			value, err := build(forget)
 			if err != nil {
 				forget()
-				return nil, err
 			}
-			_ = json.Unmarshal(img.Manifest().State, &t.platform) // fit has read it
-			r.spawn(func() {
-				r.followSecrets(t.secrets, img.Lost())
-				forget()
-				t.jail.Close()
-			})
-			return t, nil
+			return value, err
 		})
-		r.templates[img] = get
+		p.values[img] = get
 	}
-	r.mu.Unlock()
+	p.mu.Unlock()
 	return get()
+}
+
+func awaitCode(ctx context.Context, img *image.Image) error {
+	select {
+	case <-img.CodeReady():
+		return img.Err()
+	case <-img.Lost():
+		return img.Err()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// codeOf must follow awaitCode.
+func codeOf(img *image.Image) io.Reader {
+	return io.NewSectionReader(img.CodeFile(), 0, img.Manifest().CodeBytes)
+}
+
+// writeJSON makes a file that only root can read.
+func writeJSON(root *os.Root, name string, value any) error {
+	text, err := json.Marshal(value)
+	return errors.Join(err, root.WriteFile(name, text, 0o600))
+}
+
+func readJSON(root *os.Root, name string, value any) error {
+	text, err := root.ReadFile(name)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, value)
 }
 
 // spareCells wait for each image's next clones. Each takes about 5 MB.
@@ -81,20 +133,18 @@ const spareCells = 2
 // Ready implements runtime.Readier.
 func (r *processRuntime) Ready(img *image.Image) {
 	r.spawn(func() {
-		select {
-		case <-img.CodeReady():
-			if t, err := r.template(img); err == nil { // Clone would try again, and say why not
-				t.jail.KeepSpares(spareCells)
-			}
-		case <-img.Lost():
-		case <-r.ctx.Done():
+		if awaitCode(r.ctx, img) != nil {
+			return
+		}
+		if t, err := r.template(img); err == nil { // or it is not for cloning, or Clone will say why not
+			t.jail.KeepSpares(spareCells)
 		}
 	})
 }
 
 // unpack reads memory only if the snapshot has a container image.
 func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template, err error) {
-	t := &template{scratch: scratchPath}
+	t := &template{}
 	if t.tool, err = r.criu(); err != nil {
 		return nil, err
 	}
@@ -102,15 +152,11 @@ func (r *processRuntime) unpack(code io.Reader, memory io.ReaderAt) (_ *template
 		return nil, err
 	}
 	if err = archive.Unpack(bufio.NewReaderSize(code, 128<<10), t.jail.Root, -1); err == nil {
-		text, readErr := t.jail.Root.ReadFile(checkpointPath)
-		err = errors.Join(readErr, json.Unmarshal(text, &t.checkpoint), t.image.mount(t.jail, memory))
+		err = errors.Join(readJSON(t.jail.Root, checkpointPath, &t.checkpoint), t.image.mount(t.jail, memory))
 		err = errors.Join(err, t.jail.NameUser(t.checkpoint.Account), criu.Check(t.jail.Root, t.checkpoint.Account))
 	}
 	if err == nil {
-		names, _ := t.jail.Root.ReadFile(namesPath) // an older snapshot has none
-		if _, missing := t.jail.Root.Stat(scratchPath); missing != nil {
-			t.scratch = tmpPath
-		}
+		names, _ := t.jail.Root.ReadFile(namesPath) // without it there are none
 		t.names = strings.Fields(string(names))
 		t.secrets, err = restoreSecretFiles(t.jail.Root)
 	}

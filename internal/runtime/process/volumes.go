@@ -3,7 +3,6 @@ package process
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"path"
 	"slices"
@@ -11,13 +10,13 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
-	"github.com/forktree/forktree/internal/runtime/process/oci"
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime/process/rootfs"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
-// What a container writes in a Volume outlasts it, and nothing that a clone writes does.
-// So clones cannot write in one, unless it is scratch, and a server that is seen to is refused.
+// What a container writes in a Volume outlasts it, and nothing that an instance writes does.
+// So instances cannot write in one, unless it is scratch, and a server that is seen to is refused.
 
 // alwaysScratch are the folders whose contents no program may count on finding again.
 var alwaysScratch = slices.Concat([]string{"/var/tmp", "/var/cache", "/run", "/var/run"}, warden.ImageMounts)
@@ -50,27 +49,6 @@ func makeVolumes(tree *rootfs.Tree, config v1.Config) (map[string]string, error)
 	return volumes, nil
 }
 
-// findVolumes is for a snapshot from before they were listed. It still has the image's configuration.
-func (s *savedImage) findVolumes(index rootfs.Index, memory io.ReaderAt) error {
-	bundle := io.NewSectionReader(memory, s.Start, s.BundleBytes)
-	config, _, err := oci.ReadConfig(bundle)
-	if err != nil || len(config.Volumes) == 0 {
-		return err
-	}
-	volumes, err := makeVolumes(index.Tree(bundle, nil), config)
-	s.ReadOnly, s.unchecked = slices.Sorted(maps.Values(volumes)), len(volumes) > 0
-	return err
-}
-
-// explain adds to the error of a restore. One fails if the parent had a file in a Volume open for writing.
-func (s *savedImage) explain(err error) error {
-	if !s.unchecked {
-		return err
-	}
-	return fmt.Errorf("%w. The snapshot is from an earlier release, which let the server write in its image's Volumes (%s); "+
-		"if it has a file open there, deploy it again", err, strings.Join(s.ReadOnly, ", "))
-}
-
 // checkVolumesStayed keeps a warden from following a link that the server has put in a Volume's place.
 func (c *container) checkVolumesStayed(tree *rootfs.Tree) error {
 	for name, was := range c.volumes {
@@ -81,28 +59,72 @@ func (c *container) checkVolumesStayed(tree *rootfs.Tree) error {
 	return nil
 }
 
-// judgeVolumes takes the files that requests write, or are likely to.
-func (w *warmup) judgeVolumes(written []string) error {
-	if w.container == nil {
+// lastingVolumes returns the real paths of those that the manifest does not call scratch either. It may be called on nil.
+func (c *container) lastingVolumes(fn manifest.Function) (paths []string) {
+	for _, name := range c.lastingNames(fn) {
+		paths = append(paths, c.volumes[name])
+	}
+	slices.Sort(paths) // a folder before what it holds
+	return slices.Compact(paths)
+}
+
+func (c *container) lastingNames(fn manifest.Function) []string {
+	if c == nil {
 		return nil
 	}
-	volumes := w.container.volumes
-	maps.DeleteFunc(volumes, func(name, _ string) bool {
-		return slices.ContainsFunc(w.fn.ScratchVolumes, func(scratch string) bool { return path.Clean(scratch) == name })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(c.volumes)), func(name string) bool {
+		return slices.ContainsFunc(fn.ScratchVolumes, func(scratch string) bool { return path.Clean(scratch) == name })
 	})
-	for _, name := range slices.Sorted(maps.Keys(volumes)) {
-		if i := slices.IndexFunc(written, func(file string) bool { return isWithin(file, volumes[name]) && !isWithin(file, warden.ImageMounts...) }); i >= 0 {
-			return fmt.Errorf("the server writes to %s, in the image's Volume %s. %s", written[i], name, w.volumeAdvice(name))
+}
+
+// judgeVolumes takes the files that requests write, or are likely to. It may be called on nil.
+func (c *container) judgeVolumes(fn manifest.Function, written []string, warn func(string)) error {
+	names := c.lastingNames(fn)
+	for _, name := range names {
+		for _, file := range written {
+			if isWithin(file, c.volumes[name]) && !isWithin(file, warden.ImageMounts...) {
+				return fmt.Errorf("the server writes to %s, in the image's Volume %s. %s", file, name, volumeAdvice(fn, name))
+			}
 		}
 	}
-	if names := slices.Sorted(maps.Keys(volumes)); len(names) > 0 {
-		w.warn(fmt.Sprintf("clones cannot write in the image's Volumes (%s), and a request that tries fails with EROFS. %s", strings.Join(names, ", "), w.volumeAdvice(names...)))
+	if len(names) > 0 {
+		warn(fmt.Sprintf("instances cannot write in the image's Volumes (%s), and a request that tries fails with EROFS. %s",
+			strings.Join(names, ", "), volumeAdvice(fn, names...)))
 	}
 	return nil
 }
 
-func (w *warmup) volumeAdvice(names ...string) string {
-	list, _ := json.Marshal(slices.Concat(w.fn.ScratchVolumes, names)) // strings cannot fail
-	return fmt.Sprintf("A clone's files are its own and end with it, so keep what must last in a database. "+
+// judgeFiles is judgeVolumes, and also warns of the files elsewhere.
+func (c *container) judgeFiles(fn manifest.Function, written []string, warn func(string)) error {
+	err := c.judgeVolumes(fn, written, warn)
+	if err == nil && len(written) > 0 {
+		warn(filesWarning(written))
+	}
+	return err
+}
+
+// judgeVolumes also takes the scratch ones off the list that the snapshot will have.
+func (w *warmup) judgeVolumes(written []string) error {
+	if w.container == nil {
+		return nil
+	}
+	lasting := w.container.lastingNames(w.fn)
+	maps.DeleteFunc(w.container.volumes, func(name, _ string) bool { return !slices.Contains(lasting, name) })
+	return w.container.judgeVolumes(w.fn, written, w.warn)
+}
+
+// explainVolumes adds to an error of a replica's that a read-only Volume may have caused. It may be called on nil.
+func (c *container) explainVolumes(fn manifest.Function, err error) error {
+	names := c.lastingNames(fn)
+	if err == nil || len(names) == 0 {
+		return err
+	}
+	return fmt.Errorf("%w. Once the server is ready, it cannot write in the image's Volumes (%s). %s",
+		err, strings.Join(names, ", "), volumeAdvice(fn, names...))
+}
+
+func volumeAdvice(fn manifest.Function, names ...string) string {
+	list, _ := json.Marshal(slices.Concat(fn.ScratchVolumes, names)) // strings cannot fail
+	return fmt.Sprintf("An instance's files are its own and end with it, so keep what must last in a database. "+
 		"If all that is written there may be lost, say so in the manifest: `scratch_volumes: %s`", list)
 }

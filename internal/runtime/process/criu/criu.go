@@ -31,6 +31,7 @@ const (
 // A Tool is a CRIU that works on this machine.
 type Tool struct {
 	path    string
+	version Version
 	preload [][]byte // libraries to load into it
 	shimmed bool
 	facts   []byte // what CRIU has found out about the kernel, which takes it 35 ms
@@ -46,6 +47,9 @@ func Find(ctx context.Context) (*Tool, error) {
 		return nil, err
 	}
 	t := &Tool{path: path}
+	if t.version, err = versionOf(ctx, path); err != nil {
+		return nil, err
+	}
 	if err := t.prove(ctx); err != nil {
 		return nil, err
 	}

@@ -82,10 +82,9 @@ func (s *splitter) checkFilters(account warden.Account) error {
 // checkRights looks at every thread of a clone that has not run yet.
 func checkRights(cell *jail.Cell, account warden.Account) error {
 	const none = "0000000000000000"
-	user := account.Credential()
 	four := func(id uint32) string { return fmt.Sprint(id, id, id, id) }
 	want := map[string]string{
-		"Uid": four(user.Uid), "Gid": four(user.Gid), "Groups": strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(user.Groups))), "[]"),
+		"Uid": four(account.UID), "Gid": four(account.GID), "Groups": strings.Trim(fmt.Sprint(slices.Sorted(slices.Values(account.Groups))), "[]"),
 		"CapInh": none, "CapPrm": none, "CapEff": none, "CapAmb": none, "NoNewPrivs": "1", "Seccomp": "2",
 	}
 	checked := 0

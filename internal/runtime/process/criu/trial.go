@@ -24,6 +24,8 @@ const (
 	Tries = 4
 )
 
+var specimenAccount = warden.AccountOf(specimen.Path)
+
 // try clones a threaded, listening process as a function would be cloned.
 // `criu check` proves little: it passes where no such process can be saved.
 func (t *Tool) try(ctx context.Context) error {
@@ -86,7 +88,7 @@ func (t *Tool) saveSpecimen(ctx context.Context, j *jail.Jail, memory io.Writer)
 		return Checkpoint{}, err
 	}
 	defer cell.Close()
-	pid, err := cell.Run(ctx, warden.Order{Argv: []string{specimen.Path}, Server: true, MemoryLimit: trialMemory})
+	pid, err := cell.Run(ctx, warden.Order{Argv: []string{specimen.Path}, Server: true, Account: specimenAccount, MemoryLimit: trialMemory})
 	if err == nil {
 		err = askSpecimen(cell)
 	}
@@ -110,7 +112,9 @@ func (t *Tool) restoreSpecimen(ctx context.Context, j *jail.Jail, checkpoint Che
 	}
 	defer cell.Close()
 	defer context.AfterFunc(failed, func() { cell.Kill(context.Cause(failed)) })()
-	_, err = t.Restore(ctx, Restoration{Checkpoint: checkpoint, Jail: j, Cell: cell, Pager: pages, SetUp: warden.Order{MemoryLimit: trialMemory}})
+	checkpoint.Account = specimenAccount
+	setUp := warden.Order{Account: specimenAccount, MemoryLimit: trialMemory}
+	_, err = t.Restore(ctx, Restoration{Checkpoint: checkpoint, Jail: j, Cell: cell, Pager: pages, SetUp: setUp})
 	if err != nil {
 		return err
 	}

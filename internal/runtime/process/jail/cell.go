@@ -195,7 +195,9 @@ func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply,
 		}
 		reply = <-c.replies
 	}
-	if reply.Error != "" {
+	if reply.Error != "" && len(order.Argv) == 0 {
+		return reply, errors.New(reply.Error)
+	} else if reply.Error != "" {
 		return reply, fmt.Errorf("%s %s", filepath.Base(order.Argv[0]), reply.Error)
 	}
 	return reply, nil

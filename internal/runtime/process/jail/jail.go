@@ -110,10 +110,9 @@ func (j *Jail) Close() {
 
 // NameUser makes the function's user known to programs that look it up.
 func (j *Jail) NameUser(account warden.Account) error {
-	user := account.Credential()
 	return errors.Join(
-		j.Root.WriteFile("etc/passwd", fmt.Appendf(nil, "function:x:%d:%d::/tmp:/bin/false\n", user.Uid, user.Gid), 0o644),
-		j.Root.WriteFile("etc/group", fmt.Appendf(nil, "function:x:%d:\n", user.Gid), 0o644),
+		j.Root.WriteFile("etc/passwd", fmt.Appendf(nil, "function:x:%d:%d::/tmp:/bin/false\n", account.UID, account.GID), 0o644),
+		j.Root.WriteFile("etc/group", fmt.Appendf(nil, "function:x:%d:\n", account.GID), 0o644),
 	)
 }
 

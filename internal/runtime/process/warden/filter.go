@@ -15,13 +15,17 @@ import (
 
 var absent, forbidden = seccomp.Fail(unix.ENOSYS), seccomp.Fail(unix.EPERM)
 
-// refusals come before the container profile. They are for calls that it allows, but
-// that set up what a clone would lose, and for those that programs do without more
-// readily if the kernel seems to lack them.
+// refusals come before the container profile. They are for calls that it forbids, and that
+// programs do without more readily if the kernel seems to lack them.
 func refusals() (rules []seccomp.Rule) {
 	for _, call := range []uint32{unix.SYS_KEYCTL, unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_IO_URING_SETUP} {
 		rules = append(rules, seccomp.On(call, absent))
 	}
+	return rules
+}
+
+// cloningRefusals are for calls that the profile allows, but that set up what a clone would lose.
+func cloningRefusals() (rules []seccomp.Rule) {
 	// A clone would lack a memory protection key, and Node.js would abort as it next compiled WebAssembly.
 	rules = append(rules, seccomp.On(unix.SYS_PKEY_ALLOC, absent))
 	if runtime.GOARCH == "amd64" {

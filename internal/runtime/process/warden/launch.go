@@ -48,11 +48,15 @@ func launch(order Order, files []uintptr) (int, error) {
 	}
 	launcher := os.NewFile(uintptr(pair[0]), launcherName)
 	defer launcher.Close()
-	var pid int
-	if err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, FirstServerPID-1), 0); err == nil {
-		// CRIU wants a session that lies wholly inside what it saves.
+	attr := &syscall.SysProcAttr{Setsid: true} // CRIU wants a session that lies wholly inside what it saves
+	hideFromNamesakes(order, attr)
+	pid, err := firstPID(order)
+	if err == nil {
+		err = os.WriteFile("/proc/sys/kernel/ns_last_pid", fmt.Append(nil, pid-1), 0)
+	}
+	if err == nil {
 		pid, err = syscall.ForkExec("/proc/self/exe", []string{launcherName}, &syscall.ProcAttr{
-			Env: []string{"GOMAXPROCS=1"}, Files: append(files, uintptr(pair[1])), Sys: &syscall.SysProcAttr{Setsid: true},
+			Env: []string{"GOMAXPROCS=1"}, Files: append(files, uintptr(pair[1])), Sys: attr,
 		})
 	}
 	if unix.Close(pair[1]); err != nil {
@@ -68,26 +72,34 @@ func launch(order Order, files []uintptr) (int, error) {
 
 // become returns only if the server cannot be started.
 func become(order Order) error {
-	// In a container the first process adopts daemons, and CRIU saves only its descendants.
-	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
-		return err
+	if order.Account.UID == 0 {
+		return errors.New("a server may not run as root")
 	}
 	var rules []seccomp.Rule
+	if order.Replica != nil {
+		syscall.CloseOnExec(AnchorFD)
+	} else {
+		// In a container the first process adopts daemons, and CRIU saves only its descendants.
+		if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+			return err
+		}
+		rules = cloningRefusals()
+	}
 	inImage := hasImage()
 	if inImage {
 		if IsFunctionUser(order.Account.UID) {
-			rules = standInRules(order.Account)
+			rules = append(rules, standInRules(order.Account)...)
 		}
 		if err := errors.Join(unix.Chroot(ImageRoot), unix.Chdir("/")); err != nil {
 			return err
 		}
 	}
-	account := order.Account.Credential()
+	account := order.Account
 	var groups []int
 	for _, group := range account.Groups {
 		groups = append(groups, int(group))
 	}
-	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.Gid)), syscall.Setuid(int(account.Uid)), installFilter(rules)); err != nil {
+	if err := errors.Join(syscall.Setgroups(groups), syscall.Setgid(int(account.GID)), syscall.Setuid(int(account.UID)), installFilter(rules)); err != nil {
 		return err
 	}
 	// As root this could leave an image, by way of /proc.

@@ -39,7 +39,7 @@ func hasImage() bool {
 }
 
 // mountImage needs /tmp to be mounted.
-func mountImage(order Order) error {
+func mountImage(order Order) ([]*volume, error) {
 	const work = changesMount + "/work"
 	err := errors.Join(
 		os.MkdirAll(ImageRoot, 0o755), os.MkdirAll(changesMount, 0o700),
@@ -48,27 +48,24 @@ func mountImage(order Order) error {
 		keepInodes(order.Inodes), copyAttributes("/"),
 	)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// With these features off the parent's changes are plain files, whiteouts and opaque folders.
-	// A clone's are never saved, and it needs redirects to rename the folders that its parent made.
+	// An instance's are never saved, and it needs redirects to rename the folders that it was given.
 	redirects := "on"
-	if order.Server {
+	if order.Server && order.Replica == nil {
 		redirects = "off"
 	}
 	options := "lowerdir=" + ImageFiles + ",upperdir=" + ImageChanges + ",workdir=" + work + ",xino=on,index=off,metacopy=off,redirect_dir=" + redirects
 	if err := unix.Mount("overlay", ImageRoot, "overlay", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOATIME, options); err != nil {
-		return fmt.Errorf("mounting an overlay on the image's files: %w", err)
+		return nil, fmt.Errorf("mounting an overlay on the image's files: %w", err)
 	}
 	if err := copyUp(order.Copies); err != nil {
-		return fmt.Errorf("copying the files that the server has written: %w", err)
+		return nil, fmt.Errorf("copying the files that the server has written: %w", err)
 	}
-	for _, name := range order.ReadOnly {
-		const flags = unix.MS_BIND | unix.MS_REMOUNT | unix.MS_RDONLY | unix.MS_NOSUID | unix.MS_NODEV
-		_ = os.MkdirAll(ImageRoot+name, 0o755) // an older snapshot may lack it, and otherwise the mount says what is wrong
-		if err := errors.Join(unix.Mount(ImageRoot+name, ImageRoot+name, "", unix.MS_BIND, ""), unix.Mount("", ImageRoot+name, "", flags, "")); err != nil {
-			return fmt.Errorf("making the image's Volume %s read-only: %w", name, err)
-		}
+	volumes, err := mountVolumes(order.ReadOnly)
+	if err != nil {
+		return nil, err
 	}
 	if order.Server {
 		err = copyFolder(ImageRoot+"/tmp", "/tmp", order.Account)
@@ -79,10 +76,10 @@ func mountImage(order Order) error {
 		}
 	}
 	// Many images listen on port 80, and container runtimes allow that.
-	return errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
+	return volumes, errors.Join(err, os.WriteFile("/proc/sys/net/ipv4/ip_unprivileged_port_start", []byte("0"), 0))
 }
 
-// ownApp gives a clone inodes of its own for the function's folder, so that its locks on them
+// ownApp gives an instance inodes of its own for the function's folder, so that its locks on them
 // are its own too. The contents stay shared. Nothing can be written to the upper layer, since
 // the files are root's. Without one a write would fail with another error than the parent's did.
 // With xino, the files' inode numbers would be so large that Node.js took them all for one.
@@ -121,5 +118,5 @@ func unpackInto(folder string, packed io.Reader, owner Account) error {
 		return err
 	}
 	defer root.Close()
-	return archive.UnpackFor(packed, root, int(owner.Credential().Uid), int(owner.Credential().Gid))
+	return archive.UnpackFor(packed, root, int(owner.UID), int(owner.GID))
 }

@@ -31,9 +31,6 @@ func mountScratch(order Order) error {
 		}
 	}
 	for name, folder := range ScratchFolders {
-		if order.OneFolder {
-			folder = Scratch
-		}
 		err := errors.Join(os.MkdirAll(folder, 0o700), unix.Chown(folder, 0, 0), unix.Chmod(folder, 0o1777), unix.Mount(folder, name, "", unix.MS_BIND, ""))
 		if err != nil {
 			return err

@@ -23,7 +23,7 @@ import (
 const (
 	// Name is the argv[0] that makes the binary a warden.
 	Name = "forktree-warden"
-	// Hostname is every server's.
+	// Hostname is every clone's.
 	Hostname = "function"
 	// The numbers below FirstServerPID stay free for the warden and CRIU, since
 	// a clone's processes must get those of its parent's.
@@ -61,6 +61,11 @@ type Order struct {
 	Inspect bool
 	// Measure starts no program, but asks for Reply.Usage.
 	Measure bool
+	// EndWarmup starts no program, but takes ReplicaWarmup away and applies a replica's ReadOnly.
+	EndWarmup bool
+
+	// Replica is set for a server that will never be checkpointed. It gets none of the settings that are for that.
+	Replica *Identity
 
 	Dir        string          // where the server starts, if not in /app
 	Account    Account         // the server's, and the owner of what /tmp starts with
@@ -74,7 +79,6 @@ type Order struct {
 	MemoryLimit int64  // bytes
 	InCgroup    bool   // that holds the cell to about that
 	Scratch     string // an archive of what the folder Scratch starts with
-	OneFolder   bool   // the archive is an older snapshot's, whose /dev/shm is its /tmp
 	Mark        bool   // map the image, so that /proc shows which snapshot runs here
 }
 
@@ -138,7 +142,8 @@ func run(replies *json.Encoder) error {
 	if err := errors.Join(prepare(), receiveFiles(AnchorFD, MemoryFD), orders.Decode(&first)); err != nil {
 		return err
 	}
-	if err := furnish(first); err != nil {
+	volumes, err := furnish(first)
+	if err != nil {
 		return fmt.Errorf("setting up the namespaces: %w", err)
 	}
 	if first.Restores != 0 {
@@ -182,6 +187,14 @@ func run(replies *json.Encoder) error {
 				if err = followLinks(true); err == nil {
 					err = errors.Join(unix.Kill(-1, unix.SIGCONT), replies.Encode(Reply{}))
 				}
+				break
+			}
+			if order.EndWarmup {
+				var reply Reply
+				if failure := endWarmup(volumes); failure != nil {
+					reply.Error = failure.Error()
+				}
+				err = replies.Encode(reply)
 				break
 			}
 			if order.Inspect {
@@ -269,25 +282,30 @@ func prepare() error {
 	)
 }
 
-func furnish(order Order) error {
+// furnish returns the volumes that are yet to be made read-only.
+func furnish(order Order) (volumes []*volume, err error) {
 	if err := mountScratch(order); err != nil {
-		return err
+		return nil, err
 	}
 	// Opening /dev/stdout needs the pipe's permission.
-	owner := order.Account.Credential()
-	if err := unix.Fchown(OutputFD, int(owner.Uid), int(owner.Gid)); err != nil {
-		return err
+	if err := unix.Fchown(OutputFD, int(order.Account.UID), int(order.Account.GID)); err != nil {
+		return nil, err
 	}
 	if hasImage() {
-		if err := mountImage(order); err != nil {
-			return err
-		}
-	} else if order.Restores != 0 {
-		if err := ownApp(); err != nil {
-			return err
-		}
+		volumes, err = mountImage(order)
+	} else if order.Restores != 0 || order.Replica != nil {
+		err = ownApp()
 	}
-	return errors.Join(writeDevices(), writeNotes(order.Notes))
+	if err != nil {
+		return nil, err
+	}
+	if order.Replica != nil {
+		return volumes, assumeIdentity(order)
+	}
+	for _, v := range volumes {
+		err = errors.Join(err, v.seal(), v.mount.Close())
+	}
+	return nil, errors.Join(err, writeDevices(), writeNotes(order.Notes))
 }
 
 func start(order Order) (int, error) {
@@ -303,7 +321,11 @@ func start(order Order) (int, error) {
 	if !order.Server {
 		return syscall.ForkExec(order.Argv[0], order.Argv, attr)
 	}
-	anchor, err := os.Open("/" + AnchorPath)
+	anchorPath := "/" + AnchorPath
+	if order.Replica != nil {
+		anchorPath = os.DevNull // the launcher closes it
+	}
+	anchor, err := os.Open(anchorPath)
 	if err != nil {
 		return 0, err
 	}
