@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
@@ -60,6 +61,7 @@ type parent struct {
 	*instance
 	jail     *jail.Jail
 	first    int // its first process, by the cell's number
+	cost     runtime.StartCost
 	log      *callLog
 	sleepers *criu.Sleepers
 }
@@ -91,7 +93,7 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 		return e, w.adviseOnSecrets(p.postMortem("warming up", err))
 	}
 	e.written, e.strays = stateFiles(p.cell, files), p.cell.Strays(p.first)
-	e.findings = preflight.Join(e.findings, w.judgeVolumes(e.written))
+	e.findings = preflight.Join(e.findings, w.judgeVolumes(e.written), checkNamesake(w.exposedUser()))
 
 	w.progress("checkpointing")
 	ctx, cancel := w.within(ctx, "see whether the machine is short of memory")
@@ -100,7 +102,7 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 	if err != nil {
 		return e, err
 	}
-	checkpoint.Sleeps, checkpoint.Account = p.sleepers.Shorten(checkpoint.Sleeps), w.account()
+	checkpoint.Sleeps, checkpoint.Account = p.sleepers.Shorten(checkpoint.Sleeps), w.container.accountOr(w.fn)
 	p.cell.KillStrays(ctx, func(pid int) bool { _, saved := checkpoint.Extents[pid]; return saved }) // they could change its files
 	atRest := e.called
 	e.called, e.held = p.log.soFar(), p.heldConnections()
@@ -143,7 +145,6 @@ func (w *warmup) settle(ctx context.Context, p parent, fragile bool, e *parentEv
 
 // keepFiles takes a parent that its checkpoint has left stopped.
 func (w *warmup) keepFiles(p parent, held []warden.HeldFile) error {
-	w.warnOfNamesake()
 	if w.container != nil {
 		if err := w.container.save(p.jail, p.cell, w.memory, held, w.fn.MemoryLimitBytes, w.warn); err != nil {
 			return fmt.Errorf("keeping the files that the server has written: %w", err)
@@ -153,7 +154,7 @@ func (w *warmup) keepFiles(p parent, held []warden.HeldFile) error {
 }
 
 func (w *warmup) packCode(p parent, checkpoint criu.Checkpoint) (err error) {
-	if w.state, err = w.runtime.describeMachine(checkpoint, w.container != nil); err != nil {
+	if w.state, err = w.describe(p, checkpoint); err != nil {
 		return err
 	}
 	tmp, err := os.OpenRoot(p.cell.Path(warden.Scratch))

@@ -102,7 +102,7 @@ func (r *processRuntime) tryReplica(ctx context.Context, fn manifest.Function, t
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
 
 	progress("trying a replica")
-	err = (&warmup{fn: fn}).checkHooksReach(ctx, in)
+	err = in.checkHooksReach(ctx)
 	began := time.Now()
 	if err == nil {
 		err = in.passHooks(ctx, t)
@@ -142,10 +142,9 @@ func (r *processRuntime) Start(ctx context.Context, spec runtime.CloneSpec) (run
 	if err := in.startReplica(ctx, t, img); err != nil {
 		return nil, cmp.Or(img.Err(), err)
 	}
-	// What it writes is not a copy of anything, so dirty_budget_mb is only the first reservation.
-	reserved := p.Replica.Bytes + spec.Function.DirtyBudgetBytes
-	spec.Function.DirtyBudgetBytes = manifest.DefaultDirtyBudgetBytes
-	go in.watch(spec, platform{CopyBytes: reserved - manifest.DefaultDirtyBudgetBytes, FilesWeighed: true})
+	b := newBudget(spec, platform{CopyBytes: p.Replica.Bytes, FilesWeighed: true})
+	b.grow = spec.Grow // what it writes is no copy of anything, so dirty_budget_mb is only the first reservation
+	go in.watch(img, b)
 	go in.watchFiles()
 	return struct{ runtime.Instance }{in}, nil // it has nothing to settle, and no pages to trace
 }

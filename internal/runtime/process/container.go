@@ -53,10 +53,6 @@ type container struct {
 	clonesRead chunkRecorder // of the snapshot's memory, by trial clones
 }
 
-func openContainer(artifact []byte, own warden.Account) (*container, error) {
-	return openBundle(sectionOf(artifact), own)
-}
-
 // openBundle goes on reading the bundle for as long as the container is open.
 func openBundle(bundle *io.SectionReader, own warden.Account) (*container, error) {
 	c := &container{original: bundle, contents: bundle}
@@ -187,12 +183,6 @@ func (c *container) complete(order *warden.Order) {
 		order.Argv = slices.Concat(c.bundle.Config.Entrypoint, c.bundle.Config.Cmd)
 	}
 	order.Dir, order.StopSignal = c.dir(), c.stopSignal()
-}
-
-// mount is complete and serve, for a parent.
-func (c *container) mount(j *jail.Jail, order *warden.Order) error {
-	c.complete(order)
-	return c.serve(j, c.recordParent)
 }
 
 // recordParent returns the contents as a parent is to read them.

@@ -1,6 +1,7 @@
 package process
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,6 +49,8 @@ type platform struct {
 	Files  map[string]string // the digests of the machine's files that are open or mapped
 
 	Reconnects hostCounts `json:",omitempty"` // that a clone opens before it is asked anything
+
+	ExposedUser uint32 `json:",omitempty"` // see checkNamesake
 
 	// Only snapshots from before the key clone have these.
 	Seeds    []string          `json:",omitempty"` // those whose generators clones renew
@@ -113,8 +116,9 @@ var thisMachine = sync.OnceValue(func() platform {
 	return p
 })
 
-func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bool) ([]byte, error) {
-	p := thisMachine()
+// describe returns the state of a parent's snapshot.
+func (w *warmup) describe(parent parent, checkpoint criu.Checkpoint) ([]byte, error) {
+	r, p := w.runtime, thisMachine()
 	p.Files, p.CopyBytes = map[string]string{}, checkpoint.CopyBytes
 	for _, path := range checkpoint.Files {
 		if !strings.HasPrefix(path, "/usr/") && !strings.HasPrefix(path, "/opt/") && !strings.HasPrefix(path, "/lib") {
@@ -125,7 +129,7 @@ func (r *processRuntime) describeMachine(checkpoint criu.Checkpoint, hasImage bo
 			return nil, err
 		}
 	}
-	p.Image = hasImage
+	p.Image, p.Replica, p.ExposedUser = w.container != nil, parent.cost, w.exposedUser()
 	tool, err := r.criu()
 	if err != nil {
 		return nil, err
@@ -207,7 +211,7 @@ func (r *processRuntime) canClone(want platform) error {
 	if err := want.canStart(); err != nil {
 		return err
 	}
-	if err := r.compare(want); err != nil {
+	if err := cmp.Or(r.compare(want), checkNamesake(want.ExposedUser)); err != nil {
 		return err
 	}
 	tool, err := r.criu() // last, since its first trial takes longer than a deploy waits

@@ -17,12 +17,6 @@ import (
 	"github.com/forktree/forktree/internal/poll"
 )
 
-// jvmOptions go before the manifest's own, which win. A JVM sizes its heap by its
-// cgroup, or else by the machine. The listener is for dropGarbage.
-func jvmOptions(memoryLimit int64) string {
-	return fmt.Sprintf("-XX:MaxRAM=%d -XX:MaxRAMPercentage=70.0 -XX:+StartAttachListener", memoryLimit)
-}
-
 const (
 	// uncommitDelay outlasts the 100 ms for which G1 keeps the regions that it has given up.
 	uncommitDelay = 200 * time.Millisecond

@@ -9,49 +9,70 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
-// readAsUser warms an image that has a secret, and has a process of the machine's with that number read a clone's.
-func readAsUser(t *testing.T, config v1.Config, id uint32) (secret, said string) {
-	fn, bundle := unrulyImage(t, config, "pass")
+const nobody = 65534
+
+// imageWithSecret returns a subject that has yet to be warmed or packaged.
+func imageWithSecret(t *testing.T, user string) (*subject, []byte) {
+	fn, bundle := unrulyImage(t, v1.Config{User: user}, "pass")
 	fn.Secrets = []string{"db"}
 	s := &subject{t: t, fn: fn, Runtime: process.New(process.Config{Secrets: newVault(map[string]string{"db": "swordfish"})})}
 	t.Cleanup(func() { s.Close() })
-	contents, closer, err := s.Warm(t.Context(), fn, bundle, func(step string) { said += step + "\n" })
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { closer.Close() })
-	s.contents = contents
-	in := s.clone(s.whole())
-	expect(t, in, `answer = open("/run/secrets/db").read()`, "swordfish")
-	cat := exec.Command("cat", fmt.Sprintf("/proc/%d/root/run/secrets/db", in.PID()))
-	cat.Dir, cat.SysProcAttr = "/", &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: id, Gid: id}}
-	read, _ := cat.Output() // it should fail
-	return string(read), said
+	return s, bundle
 }
 
-const namesakeWarning = "can so read the function's secrets"
+// checkNobodyReadsNothing has a process of the machine's account nobody look at an instance.
+func checkNobodyReadsNothing(t *testing.T, in runtime.Instance) {
+	t.Helper()
+	expect(t, in, `answer = open("/run/secrets/db").read()`, "swordfish")
+	for _, name := range []string{"root/run/secrets/db", "environ", "maps"} {
+		cat := exec.Command("cat", fmt.Sprintf("/proc/%d/%s", in.PID(), name))
+		cat.Dir, cat.Env = "/", []string{"LC_ALL=C"}
+		cat.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobody, Gid: nobody}}
+		if said, err := cat.CombinedOutput(); err == nil || !strings.Contains(string(said), "Permission denied") {
+			t.Errorf("reading its %s gave %.80q, %v", name, said, err)
+		}
+	}
+}
 
 func TestMachinesUserWithTheImagesNumberReadsNoSecret(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J264")
-	secret, said := readAsUser(t, v1.Config{User: "65534:65534"}, 65534) // nobody
-	if secret != "" {
-		bug.Errorf("it read %q", secret)
-		if !strings.Contains(said, namesakeWarning) {
-			t.Errorf("the deploy did not warn of it:\n%s", said)
-		}
+	s, bundle := imageWithSecret(t, "65534:65534")
+	if _, _, err := s.Warm(t.Context(), s.fn, bundle, nil); !strings.Contains(fmt.Sprint(err), "this node's account nobody") {
+		t.Errorf("cloning it gave %v", err)
 	}
+	s, _, err := tryPackage(t, s.Runtime, s.fn, bundle)
+	if err != nil {
+		t.Fatal(err)
+	}
+	in := s.replica(s.whole())
+	expect(t, in, `answer = os.getuid(), os.getgid(), os.stat("/etc/passwd").st_uid, os.stat("/app").st_uid`, "(65534, 65534, 0, 1000)")
+	checkNobodyReadsNothing(t, in)
 }
 
 func TestMachinesOtherUsersReadNoSecretOfAnImage(t *testing.T) {
 	t.Parallel()
 	for _, user := range []string{"", "54321:54321"} {
-		if secret, said := readAsUser(t, v1.Config{User: user}, 65534); secret != "" || strings.Contains(said, namesakeWarning) {
-			t.Errorf("with the User %q it read %q, and the deploy said:\n%s", user, secret, said)
+		s, bundle := imageWithSecret(t, user)
+		contents, closer, err := s.Warm(t.Context(), s.fn, bundle, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { closer.Close() })
+		s.contents = contents
+		checkNobodyReadsNothing(t, s.clone(s.whole()))
+		if user == "" {
+			continue
+		}
+		// A node other than the deploy's may have the account.
+		if !strings.Contains(string(contents.State), `"ExposedUser":54321`) {
+			t.Errorf("the state does not name the image's user: %s", contents.State)
+		}
+		if err := s.fitWith(map[string]any{"ExposedUser": nobody}).Err; !strings.Contains(fmt.Sprint(err), "this node's account nobody") {
+			t.Errorf("a node with the image's account gave %v", err)
 		}
 	}
 }

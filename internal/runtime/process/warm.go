@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -20,11 +17,9 @@ import (
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
-	"github.com/forktree/forktree/internal/runtime/process/archive"
 	"github.com/forktree/forktree/internal/runtime/process/criu"
 	"github.com/forktree/forktree/internal/runtime/process/egress"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
-	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/runtime/process/warden"
 	"github.com/forktree/forktree/internal/snapshot"
 )
@@ -104,88 +99,14 @@ func (w *warmup) Close() error {
 	return w.memory.Close()
 }
 
-// account is the function's own, unless its image names a user other than root.
-func (w *warmup) account() warden.Account {
-	if w.container != nil {
-		return w.container.account
-	}
-	return warden.AccountOf(w.fn.Name)
-}
-
-func (w *warmup) install(j *jail.Jail, artifact []byte) error {
-	err := errors.Join(j.NameUser(w.account()), j.Root.Mkdir(appPath, 0o755), j.Root.Chmod(appPath, 0o755),
-		j.Root.WriteFile(hostsPath, egress.HostsFile(egress.Routes(w.fn.AllowHosts)), 0o644), j.Root.Chmod(hostsPath, 0o644),
-		j.Root.WriteFile(warmupPath, nil, 0o644))
-	if err != nil || w.container != nil {
-		return err
-	}
-	app, err := j.Root.OpenRoot(appPath)
-	if err != nil {
-		return err
-	}
-	defer app.Close()
-	if err := archive.Unpack(bytes.NewReader(artifact), app, -1); err != nil {
-		return fmt.Errorf("the function's folder is not a sound archive: %w", err)
-	}
-	return nil
-}
-
-// environment also installs the agents that it names.
-func (w *warmup) environment(j *jail.Jail) (pairs []string, err error) {
-	env := map[string]string{
-		"PATH": "/usr/local/bin:/usr/bin:/bin", "HOME": "/tmp", "LANG": "C.UTF-8", "PORT": fmt.Sprint(w.fn.Port), "FORKTREE_WARMUP": "/" + warmupPath,
-		"GODEBUG": "multipathtcp=0", // CRIU cannot save Go's multipath sockets
-		// gunicorn and uvicorn believe X-Forwarded-For and -Proto only from these.
-		"FORWARDED_ALLOW_IPS": "127.0.0.1,::1," + jail.Peer.String(),
-	}
-	if w.container != nil {
-		w.container.setDefaults(env)
-	}
-	maps.Copy(env, w.fn.Env)
-	for variable, value := range w.given.Env {
-		env[variable] = string(value)
-	}
-	env["JAVA_TOOL_OPTIONS"] = strings.TrimSpace(jvmOptions(w.fn.MemoryLimitBytes) + " " + env["JAVA_TOOL_OPTIONS"])
-	env["NODE_OPTIONS"] = strings.TrimSpace(nodeOptions(w.fn.MemoryLimitBytes) + " " + env["NODE_OPTIONS"])
-	err = reseed.Install(j.Root, env)
-	for _, name := range slices.Sorted(maps.Keys(env)) {
-		pairs = append(pairs, name+"="+env[name])
-	}
-	return pairs, err
-}
-
 // startParent returns once the server says that it is ready.
 func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err error) {
 	w.container.close() // there is one from an earlier try, or none
-	if w.fn.Image != "" {
-		if w.container, err = openContainer(w.artifact, warden.AccountOf(w.fn.Name)); err != nil {
-			return p, err
-		}
-	}
-	if w.container != nil && w.account().UID == warden.AccountOf(w.fn.Name).UID {
-		w.progress("starting the server, not as the image's root but as an ordinary user that owns all its files")
-	} else {
-		w.progress("starting the server")
-	}
-	if w.container != nil {
-		w.progress("its /tmp is a file system of its own, so a rename into or out of that fails with EXDEV; TMPDIR under env can name another folder")
-	}
-	if err := w.install(j, w.artifact); err != nil {
+	var order warden.Order
+	if w.container, order, err = prepareParent(j, w.fn, w.artifact, w.given); err != nil {
 		return p, err
 	}
-	env, err := w.environment(j)
-	if err != nil {
-		return p, err
-	}
-	if _, err := newSecretFiles(j.Root, w.given); err != nil {
-		return p, err
-	}
-	order := warden.Order{Argv: w.fn.Command, Env: env, Server: true, Account: w.account(), MemoryLimit: w.fn.MemoryLimitBytes}
-	if w.container != nil {
-		if err := w.container.mount(j, &order); err != nil {
-			return p, err
-		}
-	}
+	w.container.announce(w.fn, w.progress)
 	p = parent{instance: w.runtime.newInstance("warm-up", w.fn), jail: j, log: newCallLog()}
 	for _, value := range w.secrets {
 		p.output.Hide(value)
@@ -194,19 +115,15 @@ func (w *warmup) startParent(ctx context.Context, j *jail.Jail) (p parent, err e
 		return p, err
 	}
 	p.sleepers = criu.WatchSleepers(p.cell)
-	p.first, err = p.cell.Run(ctx, order)
-	defer w.limit(ctx, p.instance, fmt.Sprintf("check that the server answers GET %s on 127.0.0.1:%d", w.fn.ReadyPath(), w.fn.Port))()
-	status := 0
-	for ; err == nil; err = p.cell.Err() {
-		if status = cmp.Or(p.readyStatus(), status); w.fn.MeansReady(status) {
-			return p, nil
-		}
-		time.Sleep(readyPeriod)
+	l, err := p.launch(ctx, order)
+	if err != nil {
+		return p, w.adviseOnSecrets(err)
 	}
-	if status != 0 {
-		err = fmt.Errorf("%w. Its last answer was %d, to \"Host: %s\"; a Host among the sample's headers replaces that. Requests come from %v, and not from loopback", err, status, w.fn.ProbeHost(), jail.Peer)
+	p.first = l.pid
+	if p.cost, err = p.startCost(ctx, l); err != nil {
+		return p, p.postMortem("starting the server", err)
 	}
-	return p, w.adviseOnSecrets(p.postMortem("starting the server", err))
+	return p, nil
 }
 
 // within returns a context for one step.

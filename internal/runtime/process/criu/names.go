@@ -23,7 +23,7 @@ import (
 var showsRootMore = regexp.MustCompile(`^/proc/(kallsyms|modules|iomem|ioports|keys|bus/pci/\S+/\S+|\d+(/task/\d+)?/(pagemap|stack))$`)
 
 // Check refuses a jail's checkpoint that would give clones more than their parent had.
-func Check(jail *os.Root, account warden.Account) error {
+func Check(jail *os.Root) error {
 	s := splitter{root: jail}
 	files, err := s.decode("files.img", &fdinfo.FileEntry{})
 	if err != nil {
@@ -40,7 +40,7 @@ func Check(jail *os.Root, account warden.Account) error {
 				"it must close that before it reports ready", name)
 		}
 	}
-	return s.checkFilters(account)
+	return s.checkFilters()
 }
 
 // PlaceSockets gives the Unix sockets of a stopped parent's checkpoint names without links, and

@@ -8,8 +8,6 @@ import (
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/fdinfo"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/fown"
 	"github.com/checkpoint-restore/go-criu/v8/crit/images/regfile"
-
-	"github.com/forktree/forktree/internal/runtime/process/warden"
 )
 
 func TestFileOfAProcessThatIsRootsInACloneIsRefused(t *testing.T) {
@@ -31,7 +29,7 @@ func TestFileOfAProcessThatIsRootsInACloneIsRefused(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := Check(root, warden.Account{}); (err != nil) != refused {
+		if err := Check(root); (err != nil) != refused {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

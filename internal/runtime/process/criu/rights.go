@@ -36,11 +36,8 @@ var restorersCalls = []systemCall{
 	{"futex", unix.SYS_FUTEX}, {"close", unix.SYS_CLOSE}, {"munmap", unix.SYS_MUNMAP}, {"rt_sigreturn", unix.SYS_RT_SIGRETURN},
 }
 
-// hasWardensFilter is false for a snapshot of 0.1, which names no account.
-func hasWardensFilter(account warden.Account) bool { return account.UID != 0 }
-
 // checkFilters refuses a checkpoint with a filter of the server's own that may act on one of those.
-func (s *splitter) checkFilters(account warden.Account) error {
+func (s *splitter) checkFilters() error {
 	image, err := s.decode("seccomp.img", &seccompimage.SeccompEntry{})
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // checkRights finds it if its threads should have one
@@ -57,7 +54,7 @@ func (s *splitter) checkFilters(account warden.Account) error {
 			}
 		}
 		for i, filter := range filters {
-			if !added[i] && hasWardensFilter(account) {
+			if !added[i] {
 				continue
 			}
 			program := make([]bpf.RawInstruction, len(filter.Filter)/binary.Size(bpf.RawInstruction{}))
@@ -100,7 +97,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 				continue // one of CRIU's helpers
 			}
 			if err == nil {
-				err = checkStatus(string(status), want, hasWardensFilter(account))
+				err = checkStatus(string(status), want)
 			}
 			if err != nil {
 				return fmt.Errorf("thread %s of the clone: %w", thread.Name(), err)
@@ -116,7 +113,7 @@ func checkRights(cell *jail.Cell, account warden.Account) error {
 
 func hasGone(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.ESRCH) }
 
-func checkStatus(status string, want map[string]string, filtered bool) error {
+func checkStatus(status string, want map[string]string) error {
 	got := map[string]string{}
 	for line := range strings.Lines(status) {
 		name, value, _ := strings.Cut(line, ":")
@@ -132,7 +129,7 @@ func checkStatus(status string, want map[string]string, filtered bool) error {
 			return fmt.Errorf("its %s is %q, and should be %q", name, got[name], want[name])
 		}
 	}
-	if filtered && got["Seccomp_filters"] == "1" {
+	if got["Seccomp_filters"] == "1" {
 		return errors.New("it has only the pager's seccomp filter")
 	}
 	return nil
