@@ -5,6 +5,7 @@ go 1.26.8
 require (
 	connectrpc.com/connect v1.21.1
 	github.com/anishathalye/porcupine v1.3.1
+	github.com/bluekeyes/go-gitdiff v0.9.0
 	github.com/bytecodealliance/wasmtime-go/v48 v48.0.0
 	github.com/checkpoint-restore/go-criu/v8 v8.5.0
 	github.com/chromedp/cdproto v0.160.1

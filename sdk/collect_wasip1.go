@@ -16,8 +16,7 @@ import (
 
 // A collector decides that, once the life has made some garbage.
 type collector struct {
-	budget   uintptr // of the life's own memory; 0 if its node has not said
-	nextLook uintptr // the size of memory at which to decide again, or 0
+	budget uintptr // of the life's own memory; 0 if its node has not said
 
 	uses      map[use]bool       // of locks and atomics that outlast a request
 	newLocks  map[uintptr]uint32 // the request in which each of the life's own was first seen; the budget bounds it between requests
@@ -25,9 +24,6 @@ type collector struct {
 	latest    uint32             // the last to add to newLocks
 	ofLatest  int                // how many it has added
 	keepsWork bool
-	isOn      bool
-
-	snapshotHeap, snapshotPointers uint64 // bytes
 }
 
 var garbage collector
@@ -37,13 +33,8 @@ func (c *collector) begin() {
 	if c.budget == 0 {
 		return
 	}
-	c.nextLook, c.uses, c.newLocks = goruntime.MemoryBytes()+c.budget/8, map[use]bool{}, map[uintptr]uint32{}
+	c.uses, c.newLocks = map[use]bool{}, map[uintptr]uint32{}
 	goruntime.WatchWrite = c.noteWrite
-	// Its first request may make a whole budget of garbage. But a collection must not begin
-	// at once, while the life may still be fetching its pages.
-	if c.keepsWork && goruntime.BytesSinceCollection() < uint64(c.budget/8) {
-		c.decide()
-	}
 }
 
 // A use is the unlocking of a mutex, or a write to an atomic. A mutex is made of one, so an address may have both.
@@ -103,46 +94,9 @@ func (c *collector) outlastsARequest(lock uintptr) bool {
 	return seen && first != c.request
 }
 
-// isDue needs a caller that is pinned.
-func (c *collector) isDue() bool { return c.nextLook != 0 && goruntime.MemoryBytes() >= c.nextLook }
-
-// decide is for a time when no request is open.
-func (c *collector) decide() {
-	if c.isOn { // it has fallen behind, since it takes its share by the clock of a machine that may be crowded
-		runtime.GC()
-		c.nextLook = goruntime.MemoryBytes() + c.budget/32
-		return
-	}
-	if !c.mayKeepWork() {
-		c.nextLook = goruntime.MemoryBytes() + c.budget/8
-		return
-	}
-	c.nextLook = 0
-	if all, pointers := goruntime.HeapBytes(); c.canCollect(all, pointers) {
-		goruntime.CollectEvery(uint64(c.budget / 4))
-		if c.isOn = true; all <= uint64(c.budget) { // or else catching up would hold requests for long
-			c.nextLook = goruntime.MemoryBytes() + c.budget*3/8
-		}
-	}
-}
-
-// canCollect goes by a collection's cost. It reads every pointer, and writes a little for each part of the heap.
-func (c *collector) canCollect(all, pointers uint64) bool {
-	const mostHeapPerBudget = 16
-	return pointers <= uint64(c.budget) && all <= mostHeapPerBudget*uint64(c.budget)
-}
-
-func (c *collector) weighSnapshot() { c.snapshotHeap, c.snapshotPointers = goruntime.HeapBytes() }
-
-// reclaim is for a life that has used up its memory, which may be only because garbage came faster than
-// it was collected. It reports whether it has tried to give that back.
+// reclaim reports whether it has tried to give garbage back.
 func (c *collector) reclaim() bool {
-	if !c.isOn && !c.canCollect(c.snapshotHeap, c.snapshotPointers) || !c.mayKeepWork() {
-		return false
-	}
-	if debug.FreeOSMemory(); !c.isOn {
-		c.decide()
-	}
+	debug.FreeOSMemory()
 	return true
 }
 

@@ -66,9 +66,7 @@ func restOrFail(after string) {
 
 //go:wasmexport forktree_serve
 func serve() {
-	for !host.Serve(&requests, func() bool { return requests.cancel == nil && garbage.isDue() }) {
-		garbage.decide()
-	}
+	host.Serve(&requests, func() bool { return false })
 }
 
 //go:wasmexport forktree_keeps_work
@@ -86,8 +84,6 @@ func finish(graceMillis, isLast uint32) {
 		if requests.beganAlone {
 			return
 		}
-	} else { // after a time-out the node would not wait so long for a sign of life
-		goruntime.EndCollecting()
 	}
 	if isLast == hostcall.WornOut {
 		garbage.warnOfWear()
@@ -107,15 +103,13 @@ func beforeSnapshot() {
 	// A request to yield that is left in the snapshot would let timers run in a
 	// clone before its random source is renewed.
 	host.AllowPreemption(false)
-	goruntime.StopCollecting()
+	goruntime.CollectForSnapshot()
 	restOrFail("the sample request")
 	nameLoops()
 	background.addPresent()
-	garbage.mayKeepWork() // so that no life has to look
-	garbage.weighSnapshot()
 	clockOffset = readClockOffset()
 	goruntime.EmptyPools() // again, since other goroutines have run
-	goruntime.PlugHoles()
+	goruntime.FreezeHeap()
 }
 
 //go:wasmexport forktree_warn
@@ -139,11 +133,12 @@ func refresh(size uint32) {
 	if run(func() { err = runRefreshHooks(input) }); err == nil {
 		flushRefresh(grace)
 	}
+	goruntime.CollectForSnapshot()
 	restOrFail("its refresh hooks")
 	release()
 	background.addPresent()
-	garbage.weighSnapshot()
 	goruntime.EmptyPools()
+	goruntime.FreezeHeap()
 	if err != nil {
 		host.Respond([]byte(cmp.Or(err.Error(), "it failed")))
 	}
@@ -169,6 +164,7 @@ func learnBudget(kilobytes uint32) { garbage.budget = uintptr(kilobytes) << 10 }
 //go:wasmexport forktree_clone
 func afterClone(size uint32) {
 	goruntime.Reseed(true)
+	goruntime.AdoptHeap()
 	function.identity, function.inTrial = string(host.Take(nil, size)), survey != nil
 	const mostProcessIDs = 1 << 22 // as on Linux
 	id := 2 + rand.IntN(mostProcessIDs-2)

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime/wasm/gopatch"
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
 
@@ -42,11 +43,18 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err := os.WriteFile(script, goProcessScript, 0o600); err != nil {
 		return nil, err
 	}
+	toolchain, err := gopatch.Find(ctx, dir)
+	if errors.Is(err, exec.ErrNotFound) {
+		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("building %s: %w", dir, err)
+	}
 	mark := fmt.Sprintf("%s%x", buildMark, sha256.Sum256(goProcessScript))
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
-	cmd := exec.CommandContext(ctx, "go", "build", "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
+	cmd, err := toolchain.Build(ctx, scratch, nil, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
 		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
 		// Go's cache knows nothing of the script, so that flag keeps its results apart.
 		"-toolexec=/bin/sh '"+script+"'", "-gcflags=runtime="+mark, "-gcflags=internal/sync="+mark, "-gcflags=database/sql="+mark,
@@ -54,25 +62,15 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 		"-gcflags=time="+mark, "-gcflags=log="+mark, "-gcflags=log/slog="+mark, "-gcflags=math/rand/...="+mark,
 		"-gcflags=github.com/robfig/cron/v3="+mark, "-gcflags=github.com/go-co-op/gocron/v2="+mark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
-	cmd.Dir = dir
-	cmd.Env = append(cmd.Environ(), "GOOS=wasip1", "GOARCH=wasm", "CGO_ENABLED=0", "GOEXPERIMENT="+experiments(ctx, dir))
-	output, err := cmd.CombinedOutput()
-	if errors.Is(err, exec.ErrNotFound) {
-		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)
+	if err != nil {
+		return nil, fmt.Errorf("building %s: %w", dir, err)
 	}
+	cmd.Dir = dir
+	output, err := cmd.CombinedOutput()
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w\n%s", dir, err, bytes.TrimSpace(output))
 	}
 	return readModule(scratch, name)
-}
-
-// experiments returns the user's own, which "go env -w" may have set. It turns off Go's newer collector,
-// which keeps its marks among the objects, so that a clone which ran it would copy the shared heap.
-func experiments(ctx context.Context, dir string) string {
-	cmd := exec.CommandContext(ctx, "go", "env", "GOEXPERIMENT")
-	cmd.Dir = dir
-	own, _ := cmd.Output() // the build will say what is wrong with Go
-	return strings.TrimPrefix(strings.TrimSpace(string(own))+",nogreenteagc", ",")
 }
 
 func readModule(dir, path string) ([]byte, error) {

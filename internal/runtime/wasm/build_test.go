@@ -6,8 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-
-	"github.com/forktree/forktree/internal/runtime/wasm"
 )
 
 func TestBuildFailsOnAGoWhoseSourceTheEditsDoNotFit(t *testing.T) {
@@ -26,17 +24,5 @@ func TestBuildFailsOnAGoWhoseSourceTheEditsDoNotFit(t *testing.T) {
 	compile.Env = append(compile.Environ(), "TOOLEXEC_IMPORTPATH=runtime")
 	if output, err := compile.CombinedOutput(); err == nil || !strings.Contains(string(output), "this Go's runtime/proc.go") {
 		t.Errorf("got %v, and the output %q", err, output)
-	}
-}
-
-func TestBuildKeepsTheExperimentsOfGosOwnSettings(t *testing.T) {
-	dir := t.TempDir()
-	t.Setenv("GOENV", filepath.Join(dir, "env"))
-	t.Setenv("GOEXPERIMENT", "")
-	if err := os.WriteFile(os.Getenv("GOENV"), []byte("GOEXPERIMENT=jsonv2\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	if got := wasm.Experiments(t.Context(), "."); got != "jsonv2,nogreenteagc" {
-		t.Errorf("the build has the experiments %q", got)
 	}
 }

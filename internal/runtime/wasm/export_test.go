@@ -56,5 +56,3 @@ func HoldTurn(clone runtime.Instance) (followed func() bool, answer func()) {
 	in.line.noteSent()
 	return func() bool { return in.line.tray.read(unix.MSG_PEEK) == nil }, in.passTurn
 }
-
-var Experiments = experiments

@@ -1,6 +1,6 @@
 package goruntime
 
-import _ "unsafe" // for go:linkname
+import "unsafe"
 
 // watchOnce mirrors a variable that forktree's build adds to package sync. A Once
 // calls it before its function, and calls the result afterwards.
@@ -10,6 +10,19 @@ var watchOnce func(address uintptr) (done func())
 
 // A span holds the ids of two goroutines. Ids count up, so it tells which others began between them.
 type span struct{ before, after uint64 }
+
+// IsInherited reports whether an object is from the snapshot.
+func IsInherited(address uintptr) bool {
+	return address < heapStart() || address < 1<<32 && oldPages[address>>16]&(1<<(address>>13&7)) != 0
+}
+
+//go:linkname oldPages runtime.oldPages
+var oldPages [1 << 16]uint8
+
+//go:linkname endOfData runtime.end
+var endOfData byte
+
+func heapStart() uintptr { return uintptr(unsafe.Pointer(&endOfData)) }
 
 const mostSpans = 256
 

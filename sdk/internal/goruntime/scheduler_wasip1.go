@@ -27,9 +27,18 @@ func pollWork() bool
 //go:linkname collectorPhase runtime.gcphase
 var collectorPhase uint32
 
-// OthersRunnable reports whether any goroutine but the caller could run now. The
-// garbage collector's are in no queue.
-func OthersRunnable() bool { return pollWork() || collectorPhase != 0 }
+// OthersRunnable reports whether any goroutine but the caller could run now, or the garbage collector has work.
+func OthersRunnable() bool {
+	return pollWork() || collectorPhase != 0 || hasIdleWork != nil && hasIdleWork()
+}
+
+// Yield lets all other goroutines run. If none is left that can, it does a little of the collector's work.
+func Yield() {
+	runtime.Gosched()
+	if collectIdly != nil && !pollWork() {
+		collectIdly()
+	}
+}
 
 //go:linkname procPin runtime.procPin
 func procPin() int

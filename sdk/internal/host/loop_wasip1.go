@@ -2,7 +2,6 @@ package host
 
 import (
 	"errors"
-	"runtime"
 	"slices"
 	"structs"
 	"unsafe"
@@ -147,7 +146,7 @@ func endTurn() {
 
 func loop(deadline int64, done func() bool) bool {
 	for {
-		runtime.Gosched() // fires the timers that are due, too
+		goruntime.Yield() // fires the timers that are due, too
 		goruntime.Pin()
 		endTurn()
 		finished := done()

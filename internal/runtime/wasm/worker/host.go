@@ -63,6 +63,7 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
 		w.define(hostModule, "retire", "", w.retire),
+		w.defineCollector(),
 		w.define(hostModule, "release", "ii", w.release),
 		w.define(hostModule, "idempotent", ":i", func([]uint64) (int32, error) { return truth(w.setup.Idempotent), nil }),
 		w.define(hostModule, "may_be_stale", "ii:i", w.isListed(&w.setup.StaleHosts)),
