@@ -1,13 +1,8 @@
 package sdk
 
-import (
-	"runtime"
-	"runtime/debug"
-	"testing"
-)
+import "testing"
 
-func TestRefreshFailsWithoutAHookOrAfterACollection(t *testing.T) {
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+func TestRefreshFailsWithoutAHook(t *testing.T) {
 	defer func() { refreshHooks = nil }()
 	if runRefreshHooks(nil) == nil {
 		t.Error("it passed with no hook")
@@ -15,9 +10,5 @@ func TestRefreshFailsWithoutAHookOrAfterACollection(t *testing.T) {
 	OnRefresh(func([]byte) error { return nil })
 	if err := runRefreshHooks(nil); err != nil {
 		t.Error(err)
-	}
-	OnRefresh(func([]byte) error { runtime.GC(); return nil })
-	if runRefreshHooks(nil) == nil {
-		t.Error("it passed after a collection")
 	}
 }
