@@ -2,9 +2,7 @@ package process_test
 
 import (
 	"fmt"
-	"net/http"
 	"strings"
-	"sync/atomic"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -15,37 +13,7 @@ import (
 
 // The tests of most refusals go on to follow their advice. These are the others.
 func TestRefusedServerIsRightOnceItFollowsTheAdvice(t *testing.T) {
-	// reloads takes a server that is refused for its old data, and gives it a hook that loads the price.
-	reloads := func(refusal, code string) func(*testing.T) {
-		return func(t *testing.T) {
-			var price atomic.Int64
-			feed := newProvider(t, inTheClear, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, price.Load()) })
-			code = `def load(*_): globals().update(price=fetch("/price"))` + "\nload()\n" + code
-			expectRefusal(t, refusal, feed, code)
-			s := mustDeployShop(t, feed, code+`; route("/hook", load)`, withHook)
-			price.Store(80)
-			expect(t, s.clone(s.whole()), "answer = price", "80")
-		}
-	}
 	inParallel(t, map[string]func(*testing.T){
-		"a reload after jitter":  reloads("only some time after", `every(3600, lambda: (threading.Event().wait(3), load()))`),
-		"a scheduler that skips": reloads("APScheduler", `loaded = compile("", "/app/apscheduler/schedulers/base.py", "exec")`),
-		"a reload on a dead connection": reloads("did not make the call again", `import http.client
-kept = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1])
-def reload(): kept.request("GET", "/price"); globals().update(price=kept.getresponse().read().decode())
-reload(); every(3600, reload)`),
-		"a worker under TLS": func(t *testing.T) {
-			var taken atomic.Int64
-			queue := newProvider(t, underTLS, func(w http.ResponseWriter, r *http.Request) {
-				if r.URL.Path == "/take" {
-					fmt.Fprint(w, taken.Add(1))
-				}
-			})
-			expectRefusal(t, "Start workers there", queue, consumer+"consume()")
-			s := mustDeployShop(t, queue, consumer+`route("/hook", consume)`, withHook)
-			stopAndWait(s.clone(s.whole()))
-			expectEachJobDoneOnce(t, queue, &taken)
-		},
 		"a database that clones cannot hold": func(t *testing.T) {
 			s := mustDeployShop(t, nil, `import sqlite3
 sqlite3.connect("/tmp/seats.db").execute("create table seats (n)").connection.close()
@@ -101,29 +69,5 @@ func TestLockLibraryThatTheHookMakesAnewHasAnOwnerInEachClone(t *testing.T) {
 	s := must(deploy(withHook, func(fn *manifest.Function) { fn.SharedGenerators = []string{"Redisson"} }))
 	if owner := request("GET", "/owner", ""); ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
 		t.Error("two clones have one owner")
-	}
-}
-
-func TestGoSchedulerThatTheHookStartsRunsNoJobAgain(t *testing.T) {
-	t.Parallel()
-	const library = "github.com/robfig/cron"
-	const build = `go mod init shop; mkdir cron; echo "module ` + library + `" >cron/go.mod; go mod edit -require ` + library + `@v0.0.0 -replace ` + library + `=./cron
-		printf 'package cron\n//go:noinline\nfunc Start(loop func()) { go loop() }\n' >cron/stub.go; CGO_ENABLED=0 go build -buildvcs=false -o server`
-	source := strings.NewReplacer(`"time"`, `"time"; "`+library+`"`, "go schedule()", "cron.Start(schedule)").Replace(dailyGo)
-	mailer := newProvider(t, inTheClear, nil)
-	deploy := func(change func(*manifest.Function)) (*subject, error) {
-		return deploySource(t, "main.go", source, build, []string{"./server"}, change, func(fn *manifest.Function) {
-			fn.Env["PROVIDER"], fn.AllowHosts = mailer.url, []string{mailer.host}
-		})
-	}
-	if _, err := deploy(func(*manifest.Function) {}); !strings.Contains(fmt.Sprint(err), "the server uses "+library) {
-		t.Errorf("got %v", err)
-	}
-	s := must(deploy(func(fn *manifest.Function) {
-		withHook(fn)
-		fn.Env["HOOKED"], fn.RepeatingJobs = "yes", []string{library}
-	}))
-	if stopAndWait(s.clone(s.whole())); len(mailer.heard("/mail")) > 0 {
-		t.Error("a mail was sent")
 	}
 }

@@ -54,6 +54,7 @@ def talk(host, port=%d):
 ares = lambda call: subprocess.check_output(["node", "-e", f"require('dns').promises.{call}.then(r => console.log(JSON.stringify(r)))"], text=True).strip()
 cached = socket.gethostbyname("a.shop.test")`, port), func(fn *manifest.Function) {
 		fn.AllowHosts, fn.MemoryLimitBytes = []string{fmt.Sprint("*.shop.test:", port), fmt.Sprint("db.test:", port)}, 2<<30
+		warmsUpWithAllHosts(fn)
 	}))
 	in := s.clone(s.whole())
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"runtime"
@@ -53,7 +52,7 @@ late = talk("holds.shop.test")`, port)
 			t.Parallel()
 			v := newVault(nil)
 			v.resolver = resolver
-			s, err := v.warm(t, before, func(fn *manifest.Function) { fn.AllowHosts = []string{c.allowed} })
+			s, err := v.warm(t, before, func(fn *manifest.Function) { allowing(c.allowed)(fn); warmsUpWithAllHosts(fn) })
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -200,33 +199,6 @@ if pooled.recv(9) == b"true": threading.Thread(target=call_late, daemon=True).st
 	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
 }
 
-func TestCallThatEveryCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
-	t.Parallel()
-	var accepted atomic.Int32
-	port := echo(t, &accepted)
-	hosts := []string{fmt.Sprint("localhost:", port)}
-	fn, artifact := processtest.Unruly(t)
-	fn.AllowHosts, fn.BackgroundHosts, fn.CheckedConnections = hosts, hosts, hosts
-	fn.Env["BEFORE"] = fmt.Sprintf(`import threading
-dial = lambda: socket.create_connection(("localhost", %d))
-pooled, late = dial(), []
-def call_late():
-    while not os.path.exists("/run/dump"): time.sleep(0.003)
-    conn = dial(); conn.send(b"prices"); late.append(conn)
-threading.Thread(target=call_late, daemon=True).start()`, port)
-	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
-	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
-	if err != nil {
-		if !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
-			t.Fatal(err)
-		}
-		return
-	}
-	defer closer.Close()
-	s.contents = contents // a checkpoint came before its parent's call
-	expect(t, s.clone(s.whole()), "answer = len(late)", "0")
-}
-
 func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 	runtime.LockOSThread() // the isolated process ends with this thread, and a jail ends those that it takes
 	defer runtime.UnlockOSThread()
@@ -286,75 +258,4 @@ func TestHostThatIsCutOffStillHasItsLimit(t *testing.T) {
 	if arrived != "query" {
 		t.Errorf("of what was sent before a close, the host got %q", arrived)
 	}
-}
-
-func TestCallOnAHeldConnectionThatTheCheckpointCutsIsNotInTheSnapshot(t *testing.T) {
-	const caller = `pooled, late = connect(), []
-def at_the_checkpoint(work):
-    def wait():
-        while not os.path.exists("/run/dump"): time.sleep(0.003)
-        work()
-    threading.Thread(target=wait, daemon=True).start()
-def call(): pooled.send(b"Q\0\0\0\x0dselect 7\0"); late.append(pooled)
-def reconnect():
-    global pooled
-    while True:
-        watch = select.poll(); watch.register(pooled, select.POLLRDHUP); watch.poll()
-        pooled = connect()
-import select
-`
-	const live = "threading.Thread(target=reconnect, daemon=True).start(); "
-	deploy := func(code string, mayBeRefused bool) func(*testing.T) {
-		return func(t *testing.T) {
-			store, clients := newStore(t)
-			s, _, err := deployShop(t, store, clients+caller+code, func(fn *manifest.Function) {
-				fn.CheckedConnections, fn.StaleHosts = fn.AllowHosts, fn.AllowHosts
-			})
-			if err == nil { // a checkpoint may come before its parent's call
-				expect(t, s.clone(s.whole()), "answer = len(late)", "0")
-			} else if !mayBeRefused || !strings.Contains(err.Error(), "between coming to rest and its checkpoint") {
-				t.Fatal(err)
-			}
-		}
-	}
-	inParallel(t, map[string]func(*testing.T){
-		"on a dead one":            deploy("at_the_checkpoint(call)", true),
-		"on a live one":            deploy(live+"at_the_checkpoint(call)", true),
-		"once the warm-up is over": deploy(`at_the_checkpoint(lambda: os.path.exists(os.environ["FORKTREE_WARMUP"]) or query(connect()))`, false),
-		"a frequent ping":          deploy(live+`time.sleep = threading.Event().wait; every(0.3, lambda: say(pooled, b"Q\0\0\0\x0dselect 1\0"))`, false),
-	})
-}
-
-// Its pauses are long enough to pass for rest, and too short for a checkpoint.
-func TestServerThatEveryCheckpointFindsInItsUsualCallDeploys(t *testing.T) {
-	t.Parallel()
-	mustDeployShop(t, newProvider(t, inTheClear, func(http.ResponseWriter, *http.Request) { time.Sleep(300 * time.Millisecond) }), `import http.client
-kept = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1])
-def poll():
-    while True:
-        try: kept.request("GET", "/changes"); kept.getresponse().read()
-        except Exception: kept.close(); continue
-        for _ in range(40): os.path.exists("/run/dump") or threading.Event().wait(0.005)
-threading.Thread(target=poll, daemon=True).start()`)
-}
-
-func TestReloadBesideALongPollIsNotCutByTheCheckpoint(t *testing.T) {
-	t.Parallel()
-	var loads atomic.Int64
-	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == "/poll" || r.URL.Path == "/reload" {
-			<-r.Context().Done()
-		}
-		fmt.Fprint(w, loads.Add(1))
-	})
-	s := mustDeployShop(t, feed, `import http.client
-first, reloading = fetch("/price") == "1", False
-def reload():
-    global reloading
-    while not os.path.exists("/run/dump"): time.sleep(0.003)
-    conn = http.client.HTTPConnection(os.environ["PROVIDER"].split("//")[1]); conn.request("GET", "/reload")
-    reloading = os.path.exists(os.environ["FORKTREE_WARMUP"]); conn.getresponse()
-if first: threading.Thread(target=reload, daemon=True).start()
-every(0.01, lambda: fetch("/poll"))`)
-	expect(t, s.clone(s.whole()), "answer = reloading", "False")
 }

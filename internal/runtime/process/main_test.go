@@ -32,8 +32,12 @@ func newRuntime(t testing.TB) runtime.Runtime {
 	return r
 }
 
+// warmsUpWithAllHosts is for the tests that are not about warmup_hosts.
+func warmsUpWithAllHosts(fn *manifest.Function) { fn.Clone.WarmupHosts = fn.AllowHosts }
+
 func warm(t testing.TB, fn manifest.Function, artifact []byte) *subject {
 	t.Helper()
+	warmsUpWithAllHosts(&fn)
 	s := &subject{t: t, Runtime: newRuntime(t), fn: fn}
 	contents, closer, err := s.Warm(t.Context(), fn, artifact, nil)
 	if err != nil {
@@ -103,5 +107,13 @@ func expect(t testing.TB, in runtime.Instance, code, want string) {
 	t.Helper()
 	if got := ask(t, in, python(code)); got != want {
 		t.Errorf("%s\ngot %q, want %q", code, got, want)
+	}
+}
+
+// inParallel runs each case as a subtest, all at once.
+func inParallel(t *testing.T, cases map[string]func(t *testing.T)) {
+	t.Parallel()
+	for name, test := range cases {
+		t.Run(name, func(t *testing.T) { t.Parallel(); test(t) })
 	}
 }

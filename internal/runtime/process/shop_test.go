@@ -11,9 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forktree/forktree/internal/lab/database"
+	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
+	"github.com/forktree/forktree/internal/testenv"
 )
 
 // A provider is a host that the unruly server calls, and that remembers each call.
@@ -60,6 +64,7 @@ func (p *provider) heard(prefix string) (rests []string) {
 
 // shopPrelude lets the unruly server call its provider, and run work at the usual moments.
 const shopPrelude = `import signal, ssl, threading, urllib.request
+warming = lambda: os.path.exists(os.environ["FORKTREE_WARMUP"])
 def fetch(path, body=None):
     return urllib.request.urlopen(os.environ["PROVIDER"] + path, body and body.encode(), context=ssl._create_unverified_context()).read().decode()
 def every(seconds, work):
@@ -83,17 +88,24 @@ def route(path, work):
     Handler.do_GET = Handler.do_POST = handle
 `
 
-// deployShop deploys the unruly server with code after shopPrelude. Unless p is nil,
-// the server may call it at any time.
-func deployShop(t *testing.T, p *provider, code string, changes ...func(*manifest.Function)) (s *subject, warnings string, err error) {
+// newShop returns the unruly server with code after shopPrelude. Unless p is nil, the manifest allows it, and says no more.
+func newShop(t *testing.T, p *provider, code string) (manifest.Function, []byte) {
 	fn, artifact := processtest.Unruly(t)
-	if fn.Env["BEFORE"] = shopPrelude + code; p != nil {
-		fn.Env["PROVIDER"], fn.AllowHosts, fn.BackgroundHosts = p.url, []string{p.host}, []string{p.host}
+	fn.Env["BEFORE"], fn.Ready, fn.Concurrency, fn.Grace = shopPrelude+code, "/ready", 1, manifest.MaxGrace
+	if p != nil {
+		fn.Env["PROVIDER"], fn.AllowHosts = p.url, []string{p.host}
 	}
-	fn.Ready, fn.Concurrency, fn.Grace = "/ready", 1, manifest.MaxGrace
+	return fn, artifact
+}
+
+// deployShop deploys that, and lets it call p at any time.
+func deployShop(t *testing.T, p *provider, code string, changes ...func(*manifest.Function)) (s *subject, warnings string, err error) {
+	fn, artifact := newShop(t, p, code)
+	fn.BackgroundHosts = fn.AllowHosts
 	for _, change := range changes {
 		change(&fn)
 	}
+	warmsUpWithAllHosts(&fn)
 	return warmWithWarnings(t, fn, artifact)
 }
 
@@ -124,4 +136,77 @@ func (s *subject) startAfter(period time.Duration) (runtime.Instance, error) {
 func stopAndWait(in runtime.Instance) {
 	in.Stop()
 	<-in.Gone()
+}
+
+// newStore returns a host that answers whatever comes, and code for its clients.
+func newStore(t *testing.T) (store *provider, clients string) {
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	go func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			go func() {
+				defer conn.Close()
+				message := make([]byte, 999)
+				for n, err := conn.Read(message); err == nil; n, err = conn.Read(message) {
+					conn.Write(message[:min(n, 9)])
+				}
+			}()
+		}
+	}()
+	return &provider{host: host, stop: listener.Close}, fmt.Sprintf(`
+dial = lambda: socket.create_connection(("localhost", %d))
+def say(conn, data):
+    conn.sendall(data)
+    if not conn.recv(99): raise OSError()
+    return conn
+connect = lambda: say(dial(), b"\0\0\0\x09\0\x03\0\0\0")
+connect_with_tls = lambda: say(say(dial(), b"\0\0\0\x08\x04\xd2\x16\x2f"), b"\x16\x03\x01 hello, in code")
+query = lambda conn: say(conn, b"Q\0\0\0\x0dselect 7\0") and None
+`, port)
+}
+
+const checkingPool = `
+pool = [connect()]
+def checked(*_):
+    try: query(pool[0])
+    except OSError: pool[0] = connect()
+`
+
+func allowing(host string) func(*manifest.Function) {
+	return func(fn *manifest.Function) { fn.AllowHosts = append(fn.AllowHosts, host) }
+}
+
+// checked lists all of a server's hosts under checked_connections.
+func checked(fn *manifest.Function) { fn.CheckedConnections = fn.AllowHosts }
+
+func claimOnePort(t *testing.T) int {
+	ports, claim, err := local.ClaimPorts(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(claim.Release)
+	return ports[0]
+}
+
+// encryptedPostgres returns what connects a function to it. The sample does not use it.
+func encryptedPostgres(t *testing.T) func(*manifest.Function) {
+	testenv.Need(t, database.Installed(), database.Needs)
+	testenv.Tool(t, "openssl")
+	port := claimOnePort(t)
+	db := must(database.StartOnPort(t.Context(), "CREATE ROLE shop LOGIN PASSWORD 'word'", port))
+	t.Cleanup(db.Stop)
+	must(db.Exec(t.Context(), "CREATE FUNCTION take_the_lead() RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_lock(1)'"))
+	must(db.Exec(t.Context(), "COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=db -keyout server.key -out server.crt'"))
+	must(db.Exec(t.Context(), "ALTER SYSTEM SET ssl = on"))
+	must(db.Exec(t.Context(), "SELECT pg_reload_conf()"))
+	for setting := ""; setting != "on" && poll.Sleep(t.Context(), 20*time.Millisecond); {
+		if err := db.QueryRow(t.Context(), "SHOW ssl").Scan(&setting); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return func(fn *manifest.Function) {
+		fn.AllowHosts = []string{fmt.Sprint("localhost:", port)}
+		fn.Env["DATABASE"] = "postgresql://" + fn.AllowHosts[0] + "/postgres?user=shop&password=word&sslmode=require"
+		fn.Env["PGPASSWORD"] = "word" // Active Record does not take it from there
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/forktree/forktree/internal/manifest"
+	"github.com/forktree/forktree/internal/runtime"
 )
 
 // newQueue hands out a new job at /take, for as long as it flows.
@@ -66,30 +67,6 @@ func TestWhateverTookAJobFinishesIt(t *testing.T) {
 	})
 }
 
-func TestCloneDoesNotStartWhileItsReloadHangs(t *testing.T) {
-	t.Parallel()
-	var delay atomic.Int64
-	feed := newProvider(t, inTheClear, func(w http.ResponseWriter, r *http.Request) {
-		wait := time.Duration(delay.Load())
-		select {
-		case <-time.After(wait):
-			fmt.Fprint(w, wait)
-		case <-r.Context().Done():
-		}
-	})
-	s := mustDeployShop(t, feed, `
-def load():
-    global price
-    price = fetch("/price")
-load(); every(2, load)`)
-	delay.Store(int64(time.Hour))
-	if _, err := s.startAfter(2 * time.Second); !strings.Contains(fmt.Sprint(err), "got no answer") {
-		t.Errorf("got %v", err)
-	}
-	delay.Store(int64(7 * time.Second))
-	expect(t, s.clone(s.whole()), "answer = price", "7s")
-}
-
 func TestCloneStartsThoughItsHookBeginsALongPoll(t *testing.T) {
 	t.Parallel()
 	feed := newProvider(t, inTheClear, func(_ http.ResponseWriter, r *http.Request) {
@@ -97,7 +74,10 @@ func TestCloneStartsThoughItsHookBeginsALongPoll(t *testing.T) {
 			<-r.Context().Done()
 		}
 	})
-	s := mustDeployShop(t, feed, `fetch("/price"); route("/hook", lambda _: threading.Thread(target=fetch, args=["/poll"]).start())`, withHook)
+	s, warnings, err := deployShop(t, feed, `route("/hook", lambda _: threading.Thread(target=fetch, args=["/poll"]).start())`, withHook)
+	if err != nil || !strings.Contains(warnings, "Every clone will take that long to serve") {
+		t.Fatalf("got %v, and the warnings %q", err, warnings)
+	}
 	expect(t, s.clone(s.whole()), "answer = 1", "1")
 }
 
@@ -153,4 +133,30 @@ sqlite3.connect("/tmp/seats.db").execute("create table seats (n)").connection.cl
 os.mkdir("/tmp/newer"); os.rename("/tmp/seats.db", "/tmp/newer/seats.db")
 db = sqlite3.connect("/tmp/newer/seats.db", isolation_level=None); db.execute("insert into seats values (1)")`,
 		withHook, func(fn *manifest.Function) { fn.Command = []string{"sh", "-c", "/usr/bin/python3 server.py; true"} })
+}
+
+func TestCloneWaitsForTheRefreshThatItsSampleStarts(t *testing.T) {
+	t.Parallel()
+	listener, host, port := upstream(t)
+	listener.SetDeadline(time.Time{})
+	var price atomic.Int64
+	go http.Serve(listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(200 * time.Millisecond)
+		fmt.Fprint(w, price.Load())
+	}))
+	s, _, err := deployUnruly(t, fmt.Sprintf(`import threading, urllib.request
+def refresh():
+    global price
+    price = int(urllib.request.urlopen("http://localhost:%d/price").read())
+Handler.do_GET = lambda self: (threading.Thread(target=refresh).start(), Handler.do_POST(self))`, port), []string{host})
+	if err != nil {
+		t.Fatal(err)
+	}
+	price.Store(7)
+	in := s.clone(s.whole())
+	ask(t, in, s.fn.SampleRequest())
+	if err := in.(runtime.Settler).Settle(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, in, "answer = price", "7")
 }

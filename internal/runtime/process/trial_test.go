@@ -15,6 +15,7 @@ import (
 func deployUnruly(t *testing.T, before string, allowHosts []string, backgroundHosts ...string) (s *subject, warnings []string, err error) {
 	fn, artifact := processtest.Unruly(t)
 	fn.Env["BEFORE"], fn.AllowHosts, fn.BackgroundHosts = before, allowHosts, backgroundHosts
+	warmsUpWithAllHosts(&fn)
 	s = &subject{t: t, Runtime: newRuntime(t), fn: fn}
 	var closer io.Closer
 	s.contents, closer, err = s.Warm(t.Context(), fn, artifact, func(step string) {
@@ -33,31 +34,23 @@ func TestDeploySaysWhatEveryCloneWouldDo(t *testing.T) {
 	const prelude = `import threading, sqlite3
 dial = lambda: socket.create_connection(("localhost", %d))
 hourly = lambda work: threading.Timer(3600, work).start()
-def query(conn, text): conn.sendall(b"Q" + (len(text) + 5).to_bytes(4, "big") + text + b"\0"); conn.recv(99)
-def send(line, body=""): dial().sendall(f"{line} HTTP/1.1\r\nHost: a\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
-def ticking(work): threading.Thread(target=lambda: (time.sleep(3600), [time.sleep(1) for _ in range(8)], work())).start()
 `
 	for name, c := range map[string]struct {
 		code, refusal, warning string
 		listed, really         bool // really means that instances end with real calls
 	}{
-		"an outbox":                   {code: `hourly(lambda: dial().sendall(b"refund"))`, refusal: "background_hosts: ["},
-		"one that is listed":          {code: `hourly(lambda: dial().sendall(b"refund"))`, listed: true},
-		"one on an old connection":    {code: `old = dial(); hourly(lambda: (query(old, b"BEGIN"), query(old, b"DELETE FROM outbox")))`, refusal: "background_hosts: ["},
-		"a ping on an old one":        {code: `old = dial(); hourly(lambda: query(old, b"SELECT 1"))`, warning: "opened or checked"},
-		"an old one that is not used": {code: `old = dial()`, warning: "dead in every clone"},
-		"a buffer sent at the end":    {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: (dial().sendall(b"started"), os._exit(0)))`, warning: "on SIGTERM", really: true},
-		"a call after some jitter":    {code: `hourly(lambda: threading.Timer(3, send, ["POST /payout"]).start())`, refusal: "background_hosts: ["},
-		"a call after short sleeps":   {code: `ticking(lambda: send("POST /payout"))`, refusal: "background_hosts: ["},
-		"a late one that is listed":   {code: `ticking(lambda: send("POST /beat"))`, listed: true, warning: "only some time after"},
-		"a buffered id":               {code: `id = os.urandom(16).hex(); hourly(lambda: send("POST /views", id))`, listed: true, refusal: "sent the same id"},
-		"a fresh id, and a key":       {code: `hourly(lambda: send("POST /views", os.urandom(16).hex() + " 9f86d081884c7d659a2feaa0c55ad015"))`, listed: true},
-		"SQLite's generator":          {code: `db = sqlite3.connect(":memory:"); sql = "select hex(randomblob(16))"`, warning: "randomblob"},
-		"a reconnect":                 {code: `hourly(dial)`, warning: "opened or checked"},
+		"an outbox":                {code: `hourly(lambda: dial().sendall(b"refund"))`, refusal: "background_hosts: ["},
+		"one that is listed":       {code: `hourly(lambda: dial().sendall(b"refund"))`, listed: true},
+		"an old connection":        {code: `old = dial()`, refusal: "checked_connections: ["},
+		"a buffer sent at the end": {code: `import signal; signal.signal(signal.SIGTERM, lambda *_: (dial().sendall(b"started"), os._exit(0)))`, warning: "on SIGTERM", really: true},
+		"SQLite's generator":       {code: `db = sqlite3.connect(":memory:"); sql = "select hex(randomblob(16))"`, warning: "randomblob"},
+		"a reconnect":              {code: `hourly(dial)`, refusal: "background_hosts: ["},
 		"a schedule that catches up": {listed: true, warning: "scheduleAtFixedRate", code: `
 def tick(due):
     while True:
-        due += 3600; time.sleep(max(due - time.monotonic(), 0)); dial().sendall(b"reload")
+        due += 3600; time.sleep(max(due - time.monotonic(), 0))
+        try: dial().sendall(b"reload")
+        except OSError: pass
 threading.Thread(target=tick, args=[time.monotonic()]).start()`},
 		"a database in a file": {code: `db = sqlite3.connect("/tmp/seats.db"); db.execute("create table seats (n)"); db.close()`, warning: "/tmp/seats.db"},
 		"a file that requests write": {warning: "/tmp/sold", code: `

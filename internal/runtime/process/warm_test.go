@@ -56,6 +56,7 @@ func unluckyServer(t *testing.T, few int64) (_ manifest.Function, artifact []byt
 	}()
 	port := listener.Addr().(*net.TCPAddr).Port
 	fn.Env["BEFORE"], fn.AllowHosts = fmt.Sprintf(parkOnAPageBoundary, port), []string{fmt.Sprint("localhost:", port)}
+	warmsUpWithAllHosts(&fn)
 	return fn, artifact, starts
 }
 
