@@ -56,9 +56,7 @@ func awaitConnection(ctx context.Context, t *http.Transport, r *http.Request) (r
 			leave()
 		}, nil
 	case <-ctx.Done():
-		if leave(); ctx.Err() != context.Canceled {
-			host.NoteFailure()
-		}
+		leave()
 		return nil, context.Cause(ctx)
 	}
 }

@@ -2,232 +2,98 @@ package sdk
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"runtime"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/sdk/internal/goruntime"
 	"github.com/forktree/forktree/sdk/internal/host"
 )
 
-// An ending finishes the program's work, before a snapshot or as a life ends.
+// Before a snapshot and as an instance stops, the program gets its grace. It runs on until it is at rest and no timer
+// is due within that time. A loop would never let it, so a wait that it had before any request is waited out only once.
+
+// A waitingPlace is a goroutine with the point in the program at which it waits for a timer, or the function of a time.AfterFunc.
+type waitingPlace struct {
+	owner goruntime.Owner
+	place uint64
+}
+
+func placeOf(t *goruntime.Timer) waitingPlace { return waitingPlace{t.Owner(), t.Place()} }
+
+var background = map[waitingPlace]bool{}
+
+// noteBackground is for a time when the init functions or the AfterClone hooks are over, and no request has come since.
+func noteBackground() {
+	goruntime.Pin()
+	defer goruntime.Unpin()
+	for t := range goruntime.Timers() {
+		background[placeOf(t)] = true
+	}
+}
+
+// atRest reports whether nothing will happen until a timer fires.
+func atRest() bool { return host.OpenCalls() == 0 && !goruntime.OthersRunnable() }
+
 type ending struct {
 	deadline int64
-	isLast   bool // the life is ending
-
-	skipped map[hostcall.Place]bool // the pauses that this round has cut short
-	news    *news
-
-	timed  map[hostcall.Place]bool // the loops that have looked at the clock
-	denied map[hostcall.Place]bool // those that were denied a later round
-	resume func()                  // lets calls out again after rounds that reached nobody
+	pending  dueTimes              // the background's timers that are waited for
+	seen     map[waitingPlace]bool // where those are
+	flushAt  []int64               // the times at which the flush hooks run again beside work that is stuck
 }
 
-// finishWork waits for unfinished work and empties the function's buffers. It
-// reports false if something is left.
-func finishWork(grace time.Duration, isLast bool) bool {
-	e := &ending{deadline: deadlineIn(grace), isLast: isLast, skipped: map[hostcall.Place]bool{}, news: newNews()}
+// finishWork reports false if the grace ended first.
+func finishWork(grace time.Duration) bool {
+	e := &ending{deadline: deadlineIn(grace), flushAt: []int64{deadlineIn(grace / 10), deadlineIn(grace / 10 * 8)}}
+	e.pending, e.seen = dueTimes{}, map[waitingPlace]bool{}
 	goruntime.Pin()
-	finished := e.isFinished()
+	hasWork := !e.isOver()
 	goruntime.Unpin()
-	if isLast {
-		host.Observe, host.ObserveAnswer = e.news.noteCall, e.news.noteAnswer
-		e.watchClock()
-	}
-	// Each step waits for the whole program, so one stuck call would keep every buffer full.
-	defer time.AfterFunc(grace/10, e.prod).Stop()
-	defer time.AfterFunc(grace*8/10, e.prod).Stop()
-	// Work may be waiting for a buffer to empty, and may fill it again.
-	finished = finished || e.await(haveFired(e.firstRound())) && e.runFlushHooks()
-	finished = finished && e.runLoops() && e.runFlushHooks()
-	for again := true; again; again = e.countersTellTheTime() {
-		if finished && isLast && unsettled == "" && !e.loopsStayQuiet(grace) {
-			finished = e.runLoops() && e.runFlushHooks()
-		}
-		if !finished || unsettled != "" || len(timersWhere(isWork)) > 0 || !holdsNothing() || !e.countersHoldNothing() {
+	if hasWork { // it may be waiting for a buffer to empty, and may fill it again
+		e.startFlushHooks()
+		if !e.await() {
 			return false
 		}
-	}
-	return e.jobsHoldNothing()
-}
-
-func holdsNothing() bool {
-	queued, holders := heldValues()
-	return queued == 0 && len(holders) == 0
-}
-
-// heldValues leaves out the holders that have no way to send anything, such as one that keeps a total.
-func heldValues() (queued int, holders []goruntime.Holder) {
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	queued, holders = goruntime.Held()
-	return queued, slices.DeleteFunc(holders, func(h goruntime.Holder) bool {
-		return !h.Forwards && roles[hostcall.PlaceOfFunction(runtime.FuncForPC(h.Entry).Name())] == hostcall.Keeper
-	})
-}
-
-// progress changes whenever a loop may have got rid of some work.
-type progress struct{ news, queued int }
-
-func (e *ending) progress() progress {
-	queued, _ := goruntime.Held()
-	return progress{e.news.count, queued}
-}
-
-// flushRefresh sends on what the refresh hooks have buffered, while the snapshot's timers are
-// held. Tickers that a deploy would wait for get one round, and are then held again.
-func flushRefresh(grace time.Duration) {
-	tickers := beginRound(goruntime.Now(), func(t *goruntime.Timer) bool {
-		return t.When() == held && t.Repeats() && t.Period() < grace
-	})
-	host.RunUntil(deadlineIn(grace), haveFired(tickers))
-	for t := range tickers {
-		if t.When() != 0 { // or else the program has stopped it
-			t.Move(held)
-		}
-	}
-	finishWork(grace, false)
-}
-
-// prod empties the buffers without waiting for anything.
-func (e *ending) prod() {
-	if e.isLast {
-		beginRound(goruntime.Now(), isIntervalLoop)
 	}
 	e.startFlushHooks()
+	return e.await()
 }
 
-// isFinished reports whether there is no unfinished work to wait for. A timer beyond the
-// deadline is none, also if it only bounds a wait: nothing is left that could end that.
-func (e *ending) isFinished() bool {
-	if !atRest() {
+func (e *ending) isDue(t *goruntime.Timer) bool {
+	return t.When() < e.deadline && !t.EndsAnIdleContext()
+}
+
+// isOver needs a caller that is pinned.
+func (e *ending) isOver() bool {
+	if flushing.Load() > 0 || !atRest() {
 		return false
 	}
-	for t := range goruntime.Timers() {
-		if t.When() < e.deadline && isWork(t) {
-			return false
+	over := true
+	var places []waitingPlace
+	for _, t := range timersWhere(e.isDue) {
+		place := placeOf(t)
+		if background[place] && !e.seen[place] { // its loop may have been in the middle of a round until now
+			e.pending[t], places = t.When(), append(places, place)
 		}
+		over = over && background[place] && e.pending[t] != t.When()
 	}
-	return true
+	for _, place := range places {
+		e.seen[place] = true
+	}
+	return over
 }
 
-// await reports false at the deadline. done is called while pinned.
-func (e *ending) await(done func() bool) bool {
-	// A life that asks the host to wait is replaced, and a quick round should not cost that.
-	const quickTurns = 8
-	for range quickTurns {
-		runtime.Gosched()
-	}
-	mayPause := e.isLast && len(roles) > 0
-	return host.RunUntil(e.deadline, func() bool {
-		if mayPause && atRest() {
-			mayPause = e.skipPauses()
-		}
-		return !mayPause && done()
-	})
-}
-
-// skipPauses cuts short each of a round's pauses once, since jitter may be longer than the grace.
-func (e *ending) skipPauses() (skipped bool) {
-	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return roleOf(t) == hostcall.Pause && !e.skipped[placeOf(t)] }) {
-		e.skipped[placeOf(t)], skipped = true, true
-		hasten(t, goruntime.Now())
-	}
-	return skipped
-}
-
-func isIntervalLoop(t *goruntime.Timer) bool { return background.has(t) && isInterval(t) && !isJob(t) }
-
-// beginRound returns the wanted timers. The intervals among them fire at a time, or sooner.
-func beginRound(at int64, wanted func(*goruntime.Timer) bool) dueTimes {
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	timers := timersWhere(wanted)
-	for _, t := range timers {
-		if isInterval(t) {
-			hasten(t, at)
-		}
-	}
-	return dueTimesOf(timers)
-}
-
-// firstRound begins one more round of each background loop, since such a loop often empties
-// a buffer. A life that is ending has its tickers' round at once, and that of a loop whose
-// interval would outlast it. No other timer ever fires early: its loop may look at the clock.
-func (e *ending) firstRound() dueTimes {
-	goruntime.Pin()
-	defer goruntime.Unpin()
-	if clear(e.skipped); e.isLast {
-		beginRound(goruntime.Now(), func(t *goruntime.Timer) bool {
-			return isIntervalLoop(t) && (t.Repeats() || t.When() >= e.deadline)
-		})
-	}
-	return beginRound(goruntime.Never, func(t *goruntime.Timer) bool { return background.has(t) && t.When() < e.deadline })
-}
-
-// unsettled says why a loop needs another round, if one does.
-var unsettled string
-
-// runLoops runs the loops' last round, and more of them while one may have kept something.
-// It reports false at the deadline.
-func (e *ending) runLoops() bool {
-	const longestChain, longestPause = 3, time.Second
-	// One loop may feed another whose turn has passed.
-	leastRounds := min(len(timersWhere(isIntervalLoop)), longestChain)
-	near := map[goruntime.Owner]bool{}
-	for _, t := range timersWhere(func(t *goruntime.Timer) bool { return background.has(t) && t.When() < e.deadline }) {
-		near[t.Owner()] = true
-	}
-	failures, before := host.Failures(), e.progress()
-	loops := e.firstRound()
-	for round := 1; ; round++ {
-		if clear(e.news.callers); !e.awaitRound(loops) {
-			return false
-		}
-		failed, sent := host.Failures() != failures, e.progress() != before
-		before, unsettled = e.progress(), ""
-		switch clear(e.skipped); {
-		case !e.isLast || len(loops) == 0:
-			return true
-		case round < leastRounds || round == 1 && sent && !failed:
-			loops = beginRound(goruntime.Now(), isIntervalLoop)
-		case failed:
-			failures = host.Failures()
-			// A loop whose time has not come holds nothing if it has made only routine calls.
-			loops = beginRound(deadlineIn(longestPause), func(t *goruntime.Timer) bool {
-				return background.has(t) && (near[t.Owner()] || before != (progress{}) && isIntervalLoop(t))
-			})
-			if len(loops) > 0 {
-				unsettled = "background loop whose last call failed"
-			}
-		case sent: // a loop may send only so much in each round
-			unsettled = "background loop that still had something to send"
-			loops = beginRound(deadlineIn(longestPause), isIntervalLoop)
-		default:
+func (e *ending) await() bool {
+	for ; len(e.flushAt) > 0; e.flushAt = e.flushAt[1:] {
+		if host.RunUntil(e.flushAt[0], e.isOver) {
 			return true
 		}
-		for _, when := range loops {
-			if when >= e.deadline {
-				return true
-			}
-		}
+		e.startFlushHooks()
 	}
-}
-
-func (e *ending) awaitRound(loops dueTimes) bool {
-	fired := haveFired(loops)
-	return e.await(func() bool { return fired() && e.isFinished() })
-}
-
-// runFlushHooks also waits for unfinished work.
-func (e *ending) runFlushHooks() bool {
-	if flushing.Load() > 0 && !e.await(func() bool { return flushing.Load() == 0 }) {
-		return false
-	}
-	e.startFlushHooks()
-	return e.await(func() bool { return flushing.Load() == 0 && e.isFinished() })
+	return host.RunUntil(e.deadline, e.isOver)
 }
 
 // flushing counts the runs of the flush hooks that have not returned.
@@ -250,4 +116,47 @@ func (e *ending) startFlushHooks() {
 			}
 		}
 	}()
+}
+
+// describeWork says what is going on, for a log.
+func describeWork() string {
+	var parts []string
+	if open, waiting := host.OpenCalls(), waitingCalls(); waiting > 0 {
+		parts = append(parts, fmt.Sprintf("%d x call (%d not yet sent)", open+waiting, waiting))
+	} else if open > 0 {
+		parts = append(parts, fmt.Sprintf("%d x open call", open))
+	}
+	if flushing.Load() > 0 {
+		parts = append(parts, "a flush hook that has not returned")
+	}
+	if goruntime.OthersRunnable() {
+		parts = append(parts, "a running goroutine")
+	}
+	return strings.Join(parts, ", ")
+}
+
+// logPendingTimers tells of the timers that end with the instance, other than the background's. Nothing shows whether
+// one stood for work, so they are not counted as cut off. It avoids package log, which the program may have make a call.
+func logPendingTimers() {
+	goruntime.Pin()
+	pending := timersWhere(func(t *goruntime.Timer) bool { return !t.EndsAnIdleContext() && !background[placeOf(t)] })
+	var example string
+	if len(pending) > 0 {
+		example = nameOf(pending[0])
+	}
+	goruntime.Unpin()
+	if len(pending) > 0 {
+		fmt.Fprintf(os.Stderr, "forktree: this instance stops with %d x pending timer, such as that of %s\n", len(pending), example)
+	}
+}
+
+// nameOf names the function that waits for a timer, or that the timer will call.
+func nameOf(t *goruntime.Timer) (name string) {
+	for _, address := range t.Stack() {
+		name = runtime.FuncForPC(address - 1).Name()
+		if !strings.HasPrefix(name, "runtime.") && !strings.HasPrefix(name, "time.") {
+			break
+		}
+	}
+	return name
 }

@@ -1,23 +1,20 @@
 // Package sdk turns an http.Handler into a forktree function.
 //
 //	func init() {
-//		prices := loadPrices() // runs once, at deploy; every clone starts with the result
+//		prices := loadPrices() // in each replica; under clone:, once for all clones
 //		sdk.Handle(newHandler(prices))
 //	}
 //
 //	func main() {} // Go requires it, and forktree never calls it
 //
 // An instance handles one request at a time. Goroutines, timers and contexts work
-// as on any server, also after the answer. A clone that has used up its memory is
-// reborn from its snapshot, which is like a graceful restart: it finishes its work
-// first, and then forgets what requests left in memory. Only one with a goroutine,
-// a timer or a lock of the program's collects its garbage, and so lasts longer.
+// as on any server, also after the answer, and the instance keeps its memory until it stops.
 // docs/differences.md lists all that differs from a normal server.
 //
-// Each life gets new values from crypto/rand, math/rand and math/rand/v2, also from
-// generators of its own whose seeds would differ between replicas, and starts with
-// every sync.Pool empty. Other generators and ids that the function made itself are
-// copied with the rest of memory, so renew them in AfterClone.
+// Each instance starts itself, unless the manifest says clone:. Then it is a copy of one start,
+// paused and resumed many times. A clone gets new values from crypto/rand and from every generator
+// of math/rand and math/rand/v2, whatever its seed, and starts with every sync.Pool empty. Whatever
+// else must be unique or fresh, make in AfterClone. docs/cloning.md has the contract.
 //
 // The package compiles for any platform, so handlers can be tested as usual.
 package sdk
@@ -39,7 +36,7 @@ var function struct {
 	afterClone     []func()
 	flush          []*flushHook
 	identity       string
-	inTrial        bool // one whose calls are held back
+	isReplica      bool
 }
 
 type flushHook struct {
@@ -51,40 +48,34 @@ type flushHook struct {
 // paths do not include the gateway's /function/<name> prefix.
 func Handle(handler http.Handler) { function.handler = handler }
 
-// BeforeSnapshot adds a hook that runs once, when the function is warm.
+// BeforeSnapshot adds a hook that runs once, when the function is warm. A replica runs it too.
 func BeforeSnapshot(hook func()) {
 	function.beforeSnapshot = append(function.beforeSnapshot, hook)
 }
 
 // OnFlush adds a hook that sends on whatever the function has buffered. It runs
-// before each snapshot and before each life ends, perhaps more than once and beside
+// before each snapshot and as an instance stops, perhaps more than once and beside
 // other work, and must leave the function working. ctx ends with the manifest's grace.
 func OnFlush(hook func(ctx context.Context)) {
 	function.flush = append(function.flush, &flushHook{run: hook})
 }
 
-// AfterClone adds a hook that runs at the start of every life of every clone,
-// before its overdue timers. Requests wait for it, so keep it short.
+// AfterClone adds a hook that runs once in every instance, replicas included, before it serves.
+// A clone's overdue timers wait for it, and so do requests. If it panics, the instance does not start.
 func AfterClone(hook func()) { function.afterClone = append(function.afterClone, hook) }
 
-// Identity names this life of this clone, as "<instance>/<life>". No other has
-// the same. It is empty before the snapshot.
+// Identity names this instance, as "<instance>/1". No other has the same. In a function
+// that is cloned, it is empty before the snapshot.
 func Identity() string {
-	if function.inTrial {
-		return "trial/0" // its calls are compared across rounds and trials, and may name it
-	}
-	if host.Initialising() {
+	if function.identity == "" && host.Initialising() {
 		// What start-up makes of it is the same in all clones, as with the host's name.
 		_, _ = os.Hostname()
-	}
-	if function.identity == "" && host.Rehearsing() {
-		return host.RehearsalIdentity // so that a seed which is made of it is renewed
 	}
 	return function.identity
 }
 
 // IsSample reports whether forktree itself sent the request, to warm the
-// function or to try a new clone. Such a request should have no side effects.
+// function or to try a new instance. Such a request should have no side effects.
 func IsSample(r *http.Request) bool { return r.Header.Get(abi.SampleHeader) == "1" }
 
 // Block waits with all goroutines stopped, as if it were computing. It is for

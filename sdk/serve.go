@@ -18,8 +18,8 @@ import (
 // baseContext tells httputil.ReverseProxy that it may abort a response by a panic.
 var baseContext = context.WithValue(context.Background(), http.ServerContextKey, &http.Server{})
 
-// An exchange is one request and its response, in one allocation, since garbage
-// is what wears a clone out. Its buffers serve the next request, so it lets go
+// An exchange is one request and its response, in one allocation.
+// Its buffers serve the next request, so it lets go
 // of them when the handler returns: a goroutine may keep it for longer.
 type exchange struct {
 	request http.Request

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"hash/maphash"
 	"io"
 	"net/http"
 	"net/http/httptrace"
@@ -88,41 +87,15 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if method == "" {
 		method = http.MethodGet
 	}
-	if method != http.MethodGet && method != http.MethodHead {
-		if err := host.MayWrite(r.URL.Host, method, r.URL.Path); err != nil {
-			return nil, callError(err.Error())
-		}
-	}
 	trace := httptrace.ContextClientTrace(ctx)
 	if trace != nil && ctx.Err() == nil {
 		traceSending(trace)
 	}
-	var response abi.Response
 	url := r.URL.String()
 	if r.URL.Fragment != "" && strings.Contains(r.URL.RawQuery, "#") {
 		url = url[:strings.LastIndexByte(url, '#')]
 	}
-	var watcher host.Watcher
-	if method == http.MethodGet || method == http.MethodPost {
-		watcher = host.Watch(host.Read{From: r.URL.Host, Subject: method + " " + url, Gets: method == http.MethodGet, Arguments: func() []byte { return body }})
-	}
-	if watcher.IsReload {
-		defer host.Expect()()
-	}
-	if watcher.Done != nil {
-		defer func() {
-			if watcher.IsReload { // a request's goroutine that has yet to run must not find a quick one over
-				host.Yield()
-			}
-			watcher.Done(resultOf(method, response))
-		}()
-	}
-	writes := method != http.MethodGet && method != http.MethodHead && !watcher.Harmless
 	payload := abi.AppendRequest(nil, method, url, r.Host, header, body)
-	if err := host.Allow(writes); err != nil {
-		return nil, callError(err.Error())
-	}
-	host.Announce(host.HTTP, payload)
 	release, err := awaitConnection(ctx, t.settings, r)
 	if err != nil {
 		return nil, err
@@ -147,11 +120,9 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, callError(err.Error())
 	}
-	if response, err = abi.ParseResponse(answer); err != nil {
+	response, err := abi.ParseResponse(answer)
+	if err != nil {
 		return nil, err
-	}
-	if abi.IsFailure(response.Status) {
-		host.NoteFailure()
 	}
 	if trace != nil && trace.GotFirstResponseByte != nil {
 		trace.GotFirstResponseByte()
@@ -171,21 +142,6 @@ func (t nodeTransport) RoundTrip(r *http.Request) (*http.Response, error) {
 		Uncompressed:  uncompressed,
 		Request:       r,
 	}, nil
-}
-
-// resultOf takes an empty response for none.
-func resultOf(method string, response abi.Response) host.Result {
-	switch {
-	case response.Status == 0 || abi.IsFailure(response.Status):
-		return host.Result{Outcome: host.Failed}
-	case response.Status == http.StatusNotModified:
-		return host.Result{Outcome: host.Unchanged}
-	case response.Status != http.StatusOK || len(response.Body) == 0 || method == http.MethodPost && isReceipt(response.Body):
-		return host.Result{Outcome: host.NoData}
-	case isToken(response.Body):
-		return host.Result{Outcome: host.Token}
-	}
-	return host.Result{Outcome: host.Data, Digest: maphash.Bytes(callSeed, response.Body)}
 }
 
 // contentLength is what the host announced, or -1. After HEAD it is not the body's.

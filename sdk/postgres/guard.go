@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/forktree/forktree/internal/abi/sqltext"
 	"github.com/forktree/forktree/sdk"
@@ -24,10 +23,7 @@ var identity = func() string {
 	if host.Initialising() { // asking then would be warned of
 		return ""
 	}
-	if life := sdk.Identity(); life != host.RehearsalIdentity {
-		return life
-	}
-	return ""
+	return sdk.Identity()
 }
 
 // A guard sees each statement before pgx sends it. A tracer is the one hook that
@@ -38,7 +34,6 @@ func (guard) TraceQueryStart(ctx context.Context, conn *pgx.Conn, query pgx.Trac
 	if sqltext.LeavesState(query.SQL) && calledOnPool() {
 		socketOf(conn).fail(errBare)
 	}
-	socketOf(conn).beginQuery(query)
 	return admit(ctx, conn)
 }
 
@@ -52,11 +47,6 @@ func (guard) TracePrepareStart(ctx context.Context, conn *pgx.Conn, prepare pgx.
 func (guard) TraceBatchStart(ctx context.Context, conn *pgx.Conn, batch pgx.TraceBatchStartData) context.Context {
 	if leavesState(batch.Batch) && calledOnPool() {
 		socketOf(conn).fail(errBare)
-	}
-	if batch.Batch != nil {
-		for _, query := range batch.Batch.QueuedQueries {
-			socketOf(conn).checkWrite(query.SQL)
-		}
 	}
 	return admit(ctx, conn)
 }
@@ -79,30 +69,10 @@ func leavesState(batch *pgx.Batch) (leaves bool) {
 }
 
 func (guard) TraceCopyFromStart(ctx context.Context, conn *pgx.Conn, _ pgx.TraceCopyFromStartData) context.Context {
-	socketOf(conn).checkWrite("INSERT")
 	return admit(ctx, conn)
 }
 
-// TraceAcquireStart is in the caller's goroutine, where a pool connects in one of its own. A
-// refusal lasts, and fails the statement.
-func (guard) TraceAcquireStart(ctx context.Context, _ *pgxpool.Pool, _ pgxpool.TraceAcquireStartData) context.Context {
-	_ = host.Allow(false)
-	return ctx
-}
-
-func (guard) TraceAcquireEnd(context.Context, *pgxpool.Pool, pgxpool.TraceAcquireEndData) {}
-
-// retriedClasses are the SQLSTATE classes of a lost connection, a transaction that
-// was rolled back, and a server that is full, busy or stopping.
-var retriedClasses = []string{"08", "40", "53", "55", "57"}
-
-func (guard) TraceQueryEnd(_ context.Context, conn *pgx.Conn, query pgx.TraceQueryEndData) {
-	socketOf(conn).endQuery(query.Err)
-	if e, ok := errors.AsType[*Error](query.Err); ok && len(e.Code) > 2 && slices.Contains(retriedClasses, e.Code[:2]) {
-		host.NoteFailure()
-	}
-}
-
+func (guard) TraceQueryEnd(context.Context, *pgx.Conn, pgx.TraceQueryEndData)       {}
 func (guard) TracePrepareEnd(context.Context, *pgx.Conn, pgx.TracePrepareEndData)   {}
 func (guard) TraceBatchQuery(context.Context, *pgx.Conn, pgx.TraceBatchQueryData)   {}
 func (guard) TraceBatchEnd(context.Context, *pgx.Conn, pgx.TraceBatchEndData)       {}
@@ -111,8 +81,8 @@ func (guard) TraceCopyFromEnd(context.Context, *pgx.Conn, pgx.TraceCopyFromEndDa
 // admit does what every kind of statement needs first, and returns ctx.
 func admit(ctx context.Context, conn *pgx.Conn) context.Context {
 	// A description from the snapshot would outlive a change to the schema, and
-	// come back with every life.
-	if socketOf(conn).enterLife(identity()) {
+	// come back with every clone.
+	if socketOf(conn).enterInstance(identity()) {
 		ended, end := context.WithCancel(ctx)
 		end()
 		_ = conn.DeallocateAll(ended) // which empties pgx's caches, and then sends nothing

@@ -44,7 +44,7 @@ type socket struct {
 	mu        sync.Mutex
 	changed   sync.Cond
 	greeted   bool
-	life      string   // in which it was last used
+	instance  string   // in which it was last used
 	loan      uint32   // 0 while it holds no session
 	open      abi.Step // of the open calls together
 	unread    []byte
@@ -52,8 +52,6 @@ type socket struct {
 	err       error // Read reports it once nothing is unread
 	singleUse bool
 	locking   []uint32 // ended loans in which start-up left a lock
-	harmless  bool     // the running statement writes nothing
-	watched   *watchedRead
 	deadline  time.Time
 	timer     *time.Timer // for the deadline
 }
@@ -129,9 +127,6 @@ func (s *socket) Read(into []byte) (int, error) {
 	}
 	n := copy(into, s.unread)
 	s.read.Scan(into[:n], func(_, _ byte) {})
-	if s.watched != nil {
-		s.watched.follow(into[:n])
-	}
 	s.unread = s.unread[n:]
 	return n, nil
 }
@@ -153,25 +148,13 @@ func (s *socket) start(steps abi.Step, data []byte) {
 		call.LifetimeMillis, call.IdleMillis = s.lifespan.millis()
 	}
 	payload := abi.AppendSessionCall(nil, call)
-	if steps&(abi.Greet|abi.Send) != 0 { // a reload could end unseen while the caller connects
-		if err := host.Allow(steps != abi.Greet && !s.harmless); err != nil {
-			s.err = cmp.Or(s.err, err)
-			return
-		}
-	}
-	host.Announce(host.Database, payload)
 	s.open |= steps
 	// Calls that wait for a session must not hold up those that have one.
 	to := "sessions of " + s.database
 	if steps&(abi.Greet|abi.Borrow) != 0 {
 		to = "the queue for " + s.database
 	}
-	answered := func() {}
-	if steps == abi.Greet || s.watched != nil && s.watched.isReload {
-		answered = host.Expect()
-	}
 	go func() {
-		defer answered()
 		answer, err := callNode(s.ctx, host.Database, to, payload)
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -191,14 +174,14 @@ func (s *socket) fail(err error) {
 	s.err = cmp.Or(s.err, err)
 }
 
-// enterLife reports whether an idle socket was last used in another life.
-func (s *socket) enterLife(life string) bool {
+// enterInstance reports whether an idle socket was last used in another instance, before a snapshot.
+func (s *socket) enterInstance(instance string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.loan != 0 || s.life == life {
+	if s.loan != 0 || s.instance == instance {
 		return false
 	}
-	s.life = life
+	s.instance = instance
 	return true
 }
 
@@ -235,7 +218,7 @@ func (s *socket) endLoan() {
 	s.loan = 0
 }
 
-// callGiveBack may fail, and then the node takes the session back when this life ends.
+// callGiveBack may fail, and then the node takes the session back when this instance ends.
 func (s *socket) callGiveBack(loan uint32) (leftALock bool) {
 	answer, _ := callNode(context.Background(), host.Database, "the node", abi.AppendSessionCall(nil, abi.SessionCall{Steps: abi.GiveBack, Loan: loan, Database: s.database}))
 	return len(answer) > 0

@@ -30,8 +30,5 @@ const (
 	EventReturn                   // forktree_serve is to return
 )
 
-// CatchUpLimit is how long a new life may take to run its overdue timers and come to rest.
+// CatchUpLimit is how long a new clone may take to run its overdue timers and come to rest.
 const CatchUpLimit = 5 * time.Second
-
-// WornOut is the second argument of forktree_finish for a life that ends because it has used up its memory.
-const WornOut = 2

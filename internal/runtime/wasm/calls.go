@@ -136,13 +136,16 @@ func (in *instance) serveCalls() {
 }
 
 func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
-	current := in.life.Load()
+	current := in.access.Load()
 	switch {
 	case in.imageLost():
 		return errImageLost
 	case current == nil:
-	case kind == wire.Worn:
-		in.reclaimOrRetire()
+	case kind == wire.Grown && len(message) == 8:
+		in.reserve(int64(binary.LittleEndian.Uint64(message)))
+		return nil
+	case kind == wire.Retire:
+		in.retire(in.quote(message))
 		return nil
 	case kind == wire.ExportEnded:
 		current.endExport()
@@ -166,7 +169,6 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 		// A session's calls are small, and one that failed here would leave its loan in doubt.
 		if kind == wire.HTTP || len(payload) > 2*abi.MaxSessionBytes {
 			if err := hold(len(payload)); err != nil {
-				current.noteOutcome(kind, payload, nil, err)
 				go func() {
 					defer cancel()
 					in.calls.reply(id, nil, err)

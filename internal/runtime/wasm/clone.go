@@ -1,7 +1,6 @@
 package wasm
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -15,90 +14,123 @@ import (
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
+	"github.com/forktree/forktree/internal/snapshot"
 )
+
+// extentOf is the size of a snapshot's memory.
+func extentOf(state wire.State) int64 {
+	return max(state.MemoryBytes, state.Cold.ModuleOffset+state.Cold.ModuleBytes)
+}
+
+// stateOf decodes a snapshot's state.
+func stateOf(m snapshot.Manifest) (state wire.State, err error) {
+	err = json.Unmarshal(m.State, &state)
+	if err != nil || m.MemoryBytes != extentOf(state) {
+		return wire.State{}, errors.New("the snapshot was not made by this runtime; deploy the function again")
+	}
+	if state.Release == "" { // older snapshots name none
+		state.Release = m.ID().String()
+	}
+	return state, nil
+}
 
 func (r *wasmRuntime) Clone(ctx context.Context, spec runtime.CloneSpec) (runtime.Instance, error) {
 	img := spec.Image
-	var state wire.State
-	if err := json.Unmarshal(img.Manifest().State, &state); err != nil || state.MemoryBytes != img.Manifest().MemoryBytes {
-		return nil, errors.New("the snapshot was not made by this runtime; deploy the function again")
-	}
-	in, err := r.newInstance(spec.ID, spec.Function, img) // it starts up while the code arrives
+	state, err := stateOf(img.Manifest())
 	if err != nil {
 		return nil, err
 	}
-	in.serves, in.traced = true, spec.Trace
-	state.Release = cmp.Or(state.Release, img.ID().String()) // older snapshots name none
-	if r.services.Databases != nil {
-		r.services.Databases.Prepare(ctx, &in.fn, state.Release)
+	if state.MemoryBytes == 0 {
+		return nil, errors.New("the snapshot holds no process to clone; it gives only replicas")
 	}
-	stop := context.AfterFunc(ctx, func() { in.kill(context.Cause(ctx)) })
-	select {
-	case <-img.CodeReady():
-		err = in.restore(img.CodeFile(), img.MemoryFile(), state)
-	case <-in.gone:
-		err = in.causeOfDeath()
-	}
-	if !stop() {
-		err = context.Cause(ctx)
-	}
+	in, err := r.launch(ctx, spec, state.Release, func(in *instance) error {
+		in.traced, in.reserved = spec.Trace, in.fn.DirtyBudgetBytes
+		select {
+		case <-img.CodeReady(): // the process has started up meanwhile
+			return in.restore(img.CodeFile(), img.MemoryFile(), state)
+		case <-in.gone:
+			return in.causeOfDeath()
+		}
+	})
 	if err != nil {
-		return nil, fmt.Errorf("cloning %s: %w", spec.Function.Name, in.postMortem(err))
+		return nil, fmt.Errorf("cloning %s: %w", spec.Function.Name, err)
 	}
 	return in, nil
 }
 
-// restore turns a blank process into a clone.
-func (in *instance) restore(code, memory *os.File, state wire.State) error {
-	in.turn.Lock()
-	defer in.turn.Unlock()
-	if err := in.load(time.Now().Add(max(in.fn.Timeout, leastStartTime)), code, memory, state); err != nil {
-		return err
+// launch has start make an instance that serves out of a blank process. It leaves none if that fails, or ctx ends first.
+func (r *wasmRuntime) launch(ctx context.Context, spec runtime.CloneSpec, release string, start func(*instance) error) (*instance, error) {
+	in, err := r.newInstance(spec.ID, spec.Function, spec.Image)
+	if err != nil {
+		return nil, err
 	}
-	return in.beginLife()
+	in.serves, in.grow = true, spec.Grow
+	if r.services.Databases != nil {
+		r.services.Databases.Prepare(ctx, &in.fn, release)
+	}
+	stop := context.AfterFunc(ctx, func() { in.kill(context.Cause(ctx)) })
+	err = start(in)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		return nil, in.postMortem(err)
+	}
+	return in, nil
 }
 
 // leastStartTime is what a birth may take even if requests get less, since it
 // can include starting a process and fetching pages.
 const leastStartTime = 5 * time.Second
 
-// beginLife starts the guest afresh from its snapshot. The caller holds the turn.
-func (in *instance) beginLife() error {
-	in.stopWatching() // the former life's memory is never touched again
-	in.stopWatching = func() {}
-	in.lives++
-	guard := image.GuardNone
+func (in *instance) startTime() time.Duration { return max(in.fn.Timeout, leastStartTime) }
+
+// restore turns a blank process into a clone, which has run its hook and its overdue timers.
+func (in *instance) restore(code, memory *os.File, state wire.State) error {
+	err := in.resume(in.startTime(), code, memory, state, wire.Birth{})
+	if errors.Is(err, runtime.ErrTimeout) {
+		return fmt.Errorf("its AfterClone hooks had not returned after %v; shorten them, or raise timeout: %w", in.startTime(), err)
+	} else if err != nil {
+		return err
+	}
+	limit := hostcall.CatchUpLimit
+	if in.image != nil && !poll.Closed(in.image.Whole()) {
+		limit = in.startTime()
+	}
+	busy, err := in.rest(limit)
+	if busy != "" {
+		return fmt.Errorf("its AfterClone hooks and overdue timers had not come to rest after %v: it still has %s. "+
+			"Poll with a ticker in place of a call that stays open, or say `clone: false`", limit, busy)
+	}
+	return err
+}
+
+// resume maps the snapshot, and runs the guest's hook.
+func (in *instance) resume(limit time.Duration, code, memory *os.File, state wire.State, birth wire.Birth) error {
+	in.turn.Lock()
+	defer in.turn.Unlock()
+	if err := in.load(time.Now().Add(in.startTime()), state, code, memory); err != nil {
+		return err
+	}
+	birth.Identity, birth.Trace, birth.Guard = in.identity(), in.traced, image.GuardNone
 	if in.image != nil {
-		guard = in.image.Guard()
+		birth.Guard = in.image.Guard()
 	}
-	order := wire.Life{Identity: fmt.Sprintf("%s/%d", in.id, in.lives), Guard: guard, Trace: in.traced && in.lives == 1}
-	in.tracedBase.Store(0)
-	if in.holdsCalls() {
-		order.Skip, order.DateStands = cmp.Or(in.pace.step, trialSkip), in.pace.dateStands
-	}
-	encoded, err := json.Marshal(order)
+	encoded, err := json.Marshal(birth)
 	if err != nil {
 		return err
 	}
-	limit := max(in.fn.Timeout, leastStartTime)
-	if in.state.Schedules && (in.image == nil || poll.Closed(in.image.Whole())) {
-		limit = hostcall.CatchUpLimit
-	}
-	current := in.newLife()
-	current.noteFailures()
-	in.life.Swap(current).end()
-	base, _, err := in.exchange(time.Now().Add(limit), in.fn.MaxMessageBytes(), wire.Restore, encoded)
+	base, err := in.exchange(time.Now().Add(limit), in.fn.MaxMessageBytes(), wire.Restore, encoded)
 	if len(base) == 8 {
-		in.base = uintptr(binary.LittleEndian.Uint64(base))
+		in.base.Store(uintptr(binary.LittleEndian.Uint64(base)))
 	}
-	if order.Trace {
-		in.tracedBase.Store(in.base)
-	}
-	if errors.Is(err, runtime.ErrTimeout) {
-		return fmt.Errorf("it had not run its AfterClone hooks and overdue timers, and come to rest, after %v: %w", limit, err)
-	}
-	if failed := current.failedCall(); failed != nil && err == nil {
-		return in.fail(runtime.ErrNotStarted, fmt.Errorf("it would serve data from the time of its deploy, because a call from its overdue timers or AfterClone hooks failed: %w", failed))
+	return err
+}
+
+// Settle implements runtime.Settler. A replica has rested after a sample as it started.
+func (in *instance) Settle(context.Context) (err error) {
+	if !in.replica {
+		_, err = in.rest(hostcall.CatchUpLimit) // what is still going on then is like any request's work
 	}
 	return err
 }
@@ -114,7 +146,7 @@ func (in *instance) watch(base uintptr) error {
 		files[0].Close()
 		return err
 	}
-	in.stopWatching()
+	in.stopWatching() // a worker is not trusted to map only once
 	in.stopWatching = func() {
 		stop()
 		files[0].Close()

@@ -35,7 +35,7 @@ func (r *wasmRuntime) Prepare(ctx context.Context, fn manifest.Function, module 
 	}
 	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module}
 	defer w.Close()
-	if err := w.inNewProcess(w.compile); err != nil {
+	if err := w.inNewProcess(parentID, w.compile); err != nil {
 		return fmt.Errorf("compiling: %w", err)
 	}
 	return nil

@@ -9,26 +9,27 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
 
-// checkGoProgram refuses a Go program whose clones would be wrong, by the names of its functions.
-func checkGoProgram(fn manifest.Function, module []byte) error {
-	memory, err := initialMemory(module)
-	if err != nil {
-		return nil // compiling it says what is wrong
-	}
-	const sdk, newestExport = "github.com/forktree/forktree/sdk.", "forktree_loops"
-	if bytes.Contains(memory, []byte("\x00"+sdk)) && !bytes.Contains(module, []byte(newestExport)) {
-		return errors.New("the function was built with an earlier forktree SDK, whose clones lose work and miss deadlines; " +
+// checkSDK refuses a module that has an earlier release's Go SDK.
+func checkSDK(module []byte) error {
+	const sdk, newestExport = "github.com/forktree/forktree/sdk.", "forktree_rest"
+	if bytes.Contains(initialMemory(module), []byte("\x00"+sdk)) && !bytes.Contains(module, []byte(newestExport)) {
+		return errors.New("the function was built with an earlier forktree SDK, which collects no garbage; " +
 			"run `forktree new --update-sdk FOLDER` if the project has its own copy, or else require this release in its go.mod, and build again")
 	}
-	return preflight.CheckIDMakers(fn, memory)
+	return nil
+}
+
+// checkGenerators finds the known libraries whose ids repeat in clones.
+func checkGenerators(fn manifest.Function, module []byte) error {
+	return preflight.CheckIDMakers(fn, initialMemory(module))
 }
 
 // initialMemory joins a module's data. Go's linker leaves out runs of zeros, and so may
 // part a name from the zero that ends it.
-func initialMemory(module []byte) (memory []byte, err error) {
-	_, segments, err := rewrite.Module(module)
+func initialMemory(module []byte) (memory []byte) {
+	segments, _ := rewrite.Data(module) // compiling it says what is wrong
 	for _, segment := range segments {
 		memory = append(append(memory, segment.Bytes...), 0)
 	}
-	return memory, err
+	return memory
 }

@@ -43,7 +43,7 @@ func (in *instance) eachTouched(base uintptr, visit func(offset int64)) error {
 // noteTouched adds to w.hot the chunks that the clone has newly touched. The list
 // only orders a transfer, so it may stay empty.
 func (w *warmup) noteTouched(in *instance) {
-	err := in.eachTouched(in.base, func(offset int64) {
+	err := in.eachTouched(in.base.Load(), func(offset int64) {
 		if !slices.Contains(w.hot, offset) {
 			w.hot = append(w.hot, offset)
 		}
@@ -53,12 +53,12 @@ func (w *warmup) noteTouched(in *instance) {
 	}
 }
 
-// Touched implements runtime.Tracer, for the clone's first life.
+// Touched implements runtime.Tracer.
 func (in *instance) Touched() snapshot.Bitmap {
-	m, base := in.image.Manifest(), in.tracedBase.Load()
+	m, base := in.image.Manifest(), in.base.Load()
 	touched := snapshot.NewBitmap(m.Chunks())
 	note := func(offset int64) { touched.Set(m.CodeChunks() + int(offset/snapshot.ChunkSize)) }
-	if base == 0 || in.eachTouched(base, note) != nil || in.tracedBase.Load() == 0 {
+	if !in.traced || in.eachTouched(base, note) != nil {
 		return nil
 	}
 	return touched

@@ -37,23 +37,23 @@ type instance struct {
 	image    *image.Image // nil during a deploy
 	outbound *outbound.Pool
 	services *Services
-	serves   bool             // its memory will never be captured, so it may know secrets
-	traced   bool             // its first life is to show what it touches
-	trial    *preflight.Trial // nil unless a deploy watches its calls
-	state    wire.State       // of its snapshot; set before its first order
+	serves   bool                 // its memory will never be captured, so it may know secrets
+	replica  bool                 // it starts itself, and serves
+	traced   bool                 // it is to show what it touches
+	observe  func(preflight.Call) // nil unless a deploy watches its calls
+	isolated bool                 // a trial clone whose calls reach nobody
+	state    wire.State           // of its snapshot; set before its first order
 
-	transcript *transcript // nil unless this is a start that leads to a capture
-	answers    *transcript // nil unless a trial clone's held calls get these
-	pace       pace        // of a trial clone's clocks
+	// Once the instance is loaded, only the goroutine that serves its calls uses these.
+	reserved int64 // bytes that the node has set aside for it; 0 during a deploy
+	grow     func(bytes int64) bool
 
-	life       atomic.Pointer[life]
-	resting    atomic.Pointer[chan struct{}] // if the last request wore the life out, or ran too long
-	reclaiming atomic.Bool                   // a life that wore out between requests waits for the turn
+	access     atomic.Pointer[access]
+	recovering atomic.Pointer[chan struct{}] // if the last request ran too long
 	stopping   atomic.Bool
 	retiring   chan struct{}
-	retire     func()         // closes retiring
-	laterTicks atomic.Bool    // a trial clone is past its first round of timers
-	tracedBase atomic.Uintptr // base, during that life
+	retireOnce sync.Once
+	base       atomic.Uintptr // where a clone's linear memory is mapped
 	cutOff     atomic.Pointer[string]
 
 	// turn is held for a whole exchange with the process. It guards the
@@ -61,9 +61,7 @@ type instance struct {
 	turn         sync.Mutex
 	ending       bool   // it takes no further order, and the connection is awaitFinish's
 	answered     uint64 // requests
-	lives        int
-	base         uintptr // where linear memory is mapped
-	stopWatching func()  // for the current life's faults, if it has any
+	stopWatching func() // for its faults, if it has any
 }
 
 func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Image) (*instance, error) {
@@ -74,10 +72,31 @@ func (r *wasmRuntime) newInstance(id string, fn manifest.Function, img *image.Im
 	p.output.Label(fn.Name, id, r.services.Output)
 	in := &instance{process: p, id: id, fn: fn, image: img, outbound: r.outbound, stopWatching: func() {}}
 	in.services, in.retiring = &r.services, make(chan struct{})
-	in.retire = sync.OnceFunc(func() { close(in.retiring) })
 	go in.serveCalls()
 	go in.supervise()
 	return in, nil
+}
+
+// identity is the instance's name as its guest is told it, in the form that docs/guest-interface.md gives.
+func (in *instance) identity() string { return in.id + "/1" }
+
+// retire asks for the instance to be replaced, and tells the function's log why.
+func (in *instance) retire(why string) {
+	in.retireOnce.Do(func() {
+		fmt.Fprintln(in.output, "forktree: this instance is being replaced, and will forget what it keeps only in memory, because", why)
+		close(in.retiring)
+	})
+}
+
+// reserve has the node set aside so many bytes in all.
+func (in *instance) reserve(bytes int64) {
+	switch more := min(bytes, in.fn.MemoryLimitBytes) - in.reserved; {
+	case more <= 0:
+	case in.grow != nil && in.grow(more):
+		in.reserved += more
+	default:
+		in.retire("its node has no more memory to spare")
+	}
 }
 
 // supervise kills the process if its image is lost, and cleans up after it.
@@ -97,7 +116,7 @@ func (in *instance) supervise() {
 	if work := in.CutOff(); work != "" {
 		fmt.Fprintln(in.output, "forktree: this instance ended, and its work was cut off:", work)
 	}
-	in.life.Load().end()
+	in.access.Load().end()
 	in.stopWatching()
 	in.closeSockets()
 }
@@ -118,9 +137,9 @@ func (in *instance) imageLost() bool { return in.image != nil && poll.Closed(in.
 // exchange gives one order, and serves the worker until it is carried out. The
 // result is valid for as long as the caller holds the turn. An error wraps one of
 // package runtime's, and kills the process unless it is a request's timeout.
-func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) (result []byte, worn bool, err error) {
+func (in *instance) exchange(deadline time.Time, limit int, order wire.Kind, payload []byte, files ...*os.File) ([]byte, error) {
 	if err := in.send(deadline, order, payload, files...); err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	return in.listen(deadline, limit, order, wire.Ticket{})
 }
@@ -146,8 +165,8 @@ func (in *instance) send(deadline time.Time, order wire.Kind, payload []byte, fi
 }
 
 // listen serves the worker until it has carried out an order, or the request in
-// the tray that has this ticket.
-func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) (result []byte, worn bool, err error) {
+// the mailbox that has this ticket.
+func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticket wire.Ticket) ([]byte, error) {
 	if order == wire.Invoke {
 		limit += len(ticket)
 	}
@@ -156,16 +175,16 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 		switch {
 		case errors.Is(err, syscall.ECONNRESET) && ticket == wire.Ticket{} && !heard:
 			// The kernel says this only of a peer that left our bytes unread.
-			return nil, false, in.fail(runtime.ErrNotStarted, err)
+			return nil, in.fail(runtime.ErrNotStarted, err)
 		case err != nil:
-		case kind == wire.Done || kind == wire.DoneAndWorn:
+		case kind == wire.Done:
 			mine := true
 			if order == wire.Invoke {
 				report, mine = bytes.CutSuffix(report, ticket[:])
 				in.answered++
 			}
 			if mine {
-				return report, kind == wire.DoneAndWorn, nil
+				return report, nil
 			}
 			err = errors.New("it answered out of turn")
 		case kind == wire.Failed:
@@ -179,10 +198,10 @@ func (in *instance) listen(deadline time.Time, limit int, order wire.Kind, ticke
 			if order != wire.Invoke { // a request's caller first sees to the guest's other work
 				in.kill(runtime.ErrTimeout)
 			}
-			return nil, false, runtime.ErrTimeout
+			return nil, runtime.ErrTimeout
 		}
 		if err != nil {
-			return nil, false, in.fail(runtime.ErrCrashed, err)
+			return nil, in.fail(runtime.ErrCrashed, err)
 		}
 	}
 }
@@ -233,27 +252,52 @@ func hungUp(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET)
 }
 
-// load gives the process its files. For a cold start the state has only a release.
-func (in *instance) load(deadline time.Time, code, memory *os.File, state wire.State) error {
+// load gives the process its code and, unless it is a replica, its memory. The caller holds the turn.
+func (in *instance) load(deadline time.Time, state wire.State, files ...*os.File) error {
 	in.state = state
-	in.life.Store(in.newLife())
-	setup, err := json.Marshal(wire.Setup{
+	setup := wire.Setup{
 		Name:             in.fn.Name,
 		Env:              in.fn.Env,
 		MemoryLimitBytes: in.fn.MemoryLimitBytes,
 		DirtyBudgetBytes: in.fn.DirtyBudgetBytes,
+		ReservedBytes:    in.reserved,
 		MaxMessageBytes:  in.fn.MaxMessageBytes(),
 		Grace:            in.fn.Grace,
-		RestLimit:        in.fn.WarmupTimeout / 4,
+		RestLimit:        in.restLimit(),
+		State:            state,
 		StaleHosts:       in.fn.StaleHosts,
 		RepeatingJobs:    in.fn.RepeatingJobs,
 		Idempotent:       in.fn.Idempotent,
-		Rehearsal:        in.transcript.isRehearsal(),
-		DateShift:        in.pace.dateShift,
-		State:            state,
-	})
+	}
+	if in.replica {
+		setup.Replica, setup.State = in.identity(), wire.State{}
+	}
+	in.access.Store(in.newAccess())
+	encoded, err := json.Marshal(setup)
 	if err == nil {
-		_, _, err = in.exchange(deadline, in.fn.MaxMessageBytes(), wire.Load, setup, code, memory)
+		_, err = in.exchange(deadline, in.fn.MaxMessageBytes(), wire.Load, encoded, files...)
 	}
 	return err
 }
+
+// order gives an order outside the request path, and returns a result that
+// stays valid until the next.
+func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload []byte) ([]byte, error) {
+	in.turn.Lock()
+	defer in.turn.Unlock()
+	return in.exchange(deadline, limit, kind, payload)
+}
+
+// restLimit is how long the work that a start's init functions leave may take.
+func (in *instance) restLimit() time.Duration { return in.fn.WarmupTimeout / 4 }
+
+// rest lets the guest run until it has no open call and no goroutine that can run, or for limit. It returns what is still going on.
+func (in *instance) rest(limit time.Duration) (busy string, err error) {
+	if !in.state.Schedules {
+		return "", nil
+	}
+	result, err := in.order(time.Now().Add(limit+leastStartTime), in.fn.MaxMessageBytes(), wire.Rest, encodeDuration(limit))
+	return in.quote(result), err
+}
+
+func encodeDuration(d time.Duration) []byte { return binary.LittleEndian.AppendUint64(nil, uint64(d)) }

@@ -9,20 +9,20 @@ import (
 )
 
 // A line orders an instance's requests: one has the turn, and one more may
-// follow it. The follower is put in the tray once the worker is sure to get the
+// follow it. The follower is put in the mailbox once the worker is sure to get the
 // other first. Answers then come in the order in which the turn is passed on.
 type line struct {
-	tray tray
+	mailbox mailbox
 
 	mu     sync.Mutex
 	taken  bool      // some request has the turn
 	sent   bool      // and the worker has that request, or will get it before any other
 	next   *follower // nil if nobody waits
 	joined uint64    // followers so far, which numbers their tickets
-	latest *follower // whatever is in the tray is this one's
+	latest *follower // whatever is in the mailbox is this one's
 
 	// reaching means that the worker may have seen a request that was then taken
-	// back, and so may yet read the tray before it looks at the socket again.
+	// back, and so may yet read the mailbox before it looks at the socket again.
 	reaching bool
 }
 
@@ -30,7 +30,7 @@ type follower struct {
 	request []byte
 	ticket  wire.Ticket
 	called  chan struct{} // closed when it has the turn
-	offered bool          // it went into the tray, and was not taken back
+	offered bool          // it went into the mailbox, and was not taken back
 }
 
 // join returns neither if the line is full.
@@ -61,7 +61,7 @@ func (l *line) noteSent() {
 }
 
 func (l *line) offerLocked() {
-	if f := l.next; f != nil && l.sent && !f.offered && l.tray.put(f.ticket, f.request) {
+	if f := l.next; f != nil && l.sent && !f.offered && l.mailbox.put(f.ticket, f.request) {
 		f.offered, l.latest = true, f
 	}
 }
@@ -97,13 +97,13 @@ func (l *line) withdraw(f *follower) bool {
 }
 
 func (l *line) withdrawLocked(f *follower) bool {
-	if f.offered && l.latest == f && l.tray.takeBack() {
+	if f.offered && l.latest == f && l.mailbox.takeBack() {
 		f.offered, l.reaching = false, true
 	}
 	return !f.offered
 }
 
-// halt empties the tray of a worker that is dead, or is about to end its life. It
+// halt empties the mailbox of a worker that is dead, or is about to end. It
 // reports false if the worker may have taken a request from there.
 func (l *line) halt() bool {
 	l.mu.Lock()

@@ -104,14 +104,14 @@ func TestFollowerOfARequestThatDiesHasNotStarted(t *testing.T) {
 
 func TestAnswerOutOfTurnIsNeverPassedOn(t *testing.T) {
 	clone := unruly(t).clone(t)
-	eventually(t, "the worker has the stray request", wasm.SlipIntoTray(clone, abi.AppendRequest(nil, "GET", "/stray", "test", nil, nil)))
+	eventually(t, "the worker has the stray request", wasm.SlipIntoMailbox(clone, abi.AppendRequest(nil, "GET", "/stray", "test", nil, nil)))
 	if got, err := inLine(clone, "/mine", nil, patience); !errors.Is(err, runtime.ErrCrashed) {
 		t.Fatalf("got %q and %v", got, err)
 	}
 	awaitGone(t, clone)
 }
 
-// Two callers mix requests that fit the tray, that do not, that call out and that
+// Two callers mix requests that fit the mailbox, that do not, that call out and that
 // wear the instance out, with little patience, while it is frozen and then killed.
 func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	s := unruly(t)
@@ -173,7 +173,7 @@ func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	t.Logf("%d were answered, and %d left the line", answered.Load(), left.Load())
 }
 
-// A worker may stop between seeing a request in the tray and taking it. Meanwhile
+// A worker may stop between seeing a request in the mailbox and taking it. Meanwhile
 // that one leaves, a second goes to the socket, and a third follows it.
 func TestAnswersKeepTheirOrderWhereverAWorkerStops(t *testing.T) {
 	s := unruly(t)
@@ -216,7 +216,7 @@ func TestFollowerAtAnInstanceThatStallsBetweenRequestsHasNotStarted(t *testing.T
 	eventually(t, "it has stopped", func() bool { return processState(clone.PID()) == "T" })
 	followed, answer := wasm.HoldTurn(clone)
 	follower := startInLine(clone, "/")
-	eventually(t, "the follower is in the tray", followed)
+	eventually(t, "the follower is in the mailbox", followed)
 	answer()
 	if err := <-follower; !errors.Is(err, runtime.ErrNotStarted) || !strings.Contains(err.Error(), "stalled") {
 		t.Fatalf("the follower got %v", err)

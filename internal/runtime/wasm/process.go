@@ -17,7 +17,7 @@ import (
 )
 
 // workerEnv is all that a worker inherits. The second processor is for
-// discarding a former life.
+// the worker's own goroutines.
 var workerEnv = []string{"GOMAXPROCS=2"}
 
 // workerTimerSlack is how late a worker's timers may fire, except on the thread
@@ -78,7 +78,7 @@ func (p *process) start() (*exec.Cmd, error) {
 		ours.Close()
 		return nil, err
 	}
-	if p.line.tray, err = newTray(); err != nil {
+	if p.line.mailbox, err = newMailbox(); err != nil {
 		conn.Close()
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (p *process) start() (*exec.Cmd, error) {
 	cmd.Args = []string{wire.WorkerName}
 	cmd.Env = workerEnv
 	cmd.Stderr = p.output
-	cmd.ExtraFiles = []*os.File{theirs, p.line.tray.reader, theirCalls}
+	cmd.ExtraFiles = []*os.File{theirs, p.line.mailbox.reader, theirCalls}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	started := make(chan error)
 	lastingThreads() <- func() { started <- cmd.Start() }
@@ -116,7 +116,7 @@ func socketPair() (ours, theirs *os.File, err error) {
 // closeSockets is for a process that is gone, and that nobody is talking to.
 func (p *process) closeSockets() {
 	p.socket.Close()
-	p.line.tray.close()
+	p.line.mailbox.close()
 	if p.calls != nil {
 		p.calls.Close()
 	}

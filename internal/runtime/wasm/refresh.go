@@ -2,15 +2,12 @@ package wasm
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"time"
 
-	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
@@ -21,7 +18,7 @@ import (
 
 // Refresh implements runtime.Refresher.
 func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *image.Image, input []byte, progress func(string)) (_ snapshot.Contents, _ io.Closer, err error) {
-	w := &warmup{runtime: r, ctx: ctx, fn: fn, transcript: &transcript{}}
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, progress: progress}
 	defer func() {
 		if err != nil {
 			w.Close()
@@ -31,37 +28,28 @@ func (r *wasmRuntime) Refresh(ctx context.Context, fn manifest.Function, img *im
 	if err := w.copyImage(img); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
-	w.keepers = hostcall.ParseRoles(w.state.Loops)
-	maps.DeleteFunc(w.keepers, func(_ hostcall.Place, role hostcall.Role) bool { return role != hostcall.Keeper })
 	progress("running the refresh hook")
-	if err := w.inNewProcess(func(in *instance) error { return w.refresh(in, input) }); err != nil {
+	if err := w.inNewProcess(parentID, func(in *instance) error { return w.refresh(in, input) }); err != nil {
 		return snapshot.Contents{}, nil, fmt.Errorf("the refresh hook: %w", err)
 	}
-	w.keepCommonSeeds(func(other *warmup, in *instance) error {
-		if err := other.copyImage(img); err != nil {
-			return err
-		}
-		return other.refresh(in, input)
-	}, runtime.Warner(progress))
-	contents, err := w.examine(progress)
+	contents, err := w.examine(nil)
 	return contents, w, err
 }
 
 // copyImage gives the warm-up files of its own, which it may write to.
 func (w *warmup) copyImage(img *image.Image) (err error) {
 	m := img.Manifest()
-	if m.Runtime != manifest.RuntimeWasm || json.Unmarshal(m.State, &w.state) != nil || w.state.MemoryBytes != m.MemoryBytes {
-		return errors.New("only a WebAssembly function can be refreshed; deploy this one again")
+	if w.state, err = stateOf(m); err != nil || m.Runtime != manifest.RuntimeWasm || w.state.MemoryBytes == 0 {
+		return errors.New("only a cloned WebAssembly function can be refreshed; deploy this one again")
 	}
-	if w.code == nil { // a repeated refresh shares it
-		if w.code, err = copyToMemory("forktree-code", img.CodeFile(), m.CodeBytes); err != nil {
-			return err
-		}
-		if err := memfile.Seal(w.code); err != nil {
-			return err
-		}
+	w.state.Cold = wire.Cold{} // a replica would lack what the hook is given
+	if w.code, err = copyToMemory("forktree-code", img.CodeFile(), m.CodeBytes); err != nil {
+		return err
 	}
-	if w.memory, err = copyToMemory("forktree-warmup", img.MemoryFile(), m.MemoryBytes); err != nil {
+	if err := memfile.Seal(w.code); err != nil {
+		return err
+	}
+	if w.memory, err = copyToMemory("forktree-warmup", img.MemoryFile(), w.state.MemoryBytes); err != nil {
 		return err
 	}
 	if err := img.Err(); err != nil {
@@ -80,9 +68,9 @@ func copyToMemory(name string, from *os.File, size int64) (*os.File, error) {
 
 func (w *warmup) refresh(in *instance, input []byte) error {
 	deadline := time.Now().Add(w.fn.WarmupTimeout)
-	in.transcript = w.transcript
+	in.observe = w.noteCall
 	in.turn.Lock()
-	err := in.load(deadline, w.code, w.memory, w.state)
+	err := in.load(deadline, w.state, w.code, w.memory)
 	in.turn.Unlock()
 	if err == nil {
 		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Refresh, input)

@@ -1,5 +1,6 @@
 // Package wasm runs functions as WebAssembly, one confined process for each
-// instance. A snapshot is the compiled code, linear memory and the globals.
+// instance. A snapshot is the compiled code, linear memory and the globals, from
+// which clones resume, and the module, from which replicas start.
 //
 // This package is the node's side. Package worker is the process at the other
 // end, and package wire is what the two say.
@@ -75,7 +76,13 @@ func New(config Config) (runtime.Runtime, error) {
 }
 
 // Fit has nothing against any node, and clones share the node's image.
-func (r *wasmRuntime) Fit(snapshot.Manifest) <-chan runtime.Fit { return runtime.Known(runtime.Fit{}) }
+func (r *wasmRuntime) Fit(m snapshot.Manifest) <-chan runtime.Fit {
+	state, err := stateOf(m)
+	return runtime.Known(runtime.Fit{
+		ColdOnly: err == nil && state.MemoryBytes == 0, // Clone says what is wrong with any other
+		Replica:  runtime.StartCost{Time: state.Cold.StartTime, Bytes: state.Cold.StartBytes},
+	})
+}
 
 func (r *wasmRuntime) Close() error {
 	r.mu.Lock()

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi/hostcall"
+	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/output"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -16,165 +18,131 @@ import (
 	"github.com/forktree/forktree/internal/snapshot"
 )
 
-// trialSkip makes even a yearly timer due.
-const trialSkip = 400 * 24 * time.Hour
-
-// trialBudget puts off a trial clone's rebirth. One that began every request afresh
-// would give the same id each time, which looks like a constant.
-const trialBudget = 512 << 20
-
-// examine returns the capture's contents if its trial clones pass. No clone's
-// calls are let through before its background calls are known to be allowed.
-func (w *warmup) examine(progress func(string)) (snapshot.Contents, error) {
-	progress(preflight.Step(w.fn))
-	secrets := w.secrets() // the checks name hosts and fields, which are the guest's own words
-	warn := func(warning string) { runtime.Warner(progress)(secrets.Redact(warning)) }
-	if w.warning != "" {
-		warn(w.warning)
+// examine returns the capture's contents if it and its trial clones pass, or else one refusal that adds to found.
+// No clone's calls are let through until nothing speaks against them.
+func (w *warmup) examine(found error) (snapshot.Contents, error) {
+	w.progress(preflight.Step(w.fn))
+	refusal := preflight.Join(found, w.checkWarmupHosts(), preflight.CheckBackground(w.ctx, w.fn, w.watchTimers, w.warn))
+	isolated := refusal != nil
+	err := preflight.CheckSamples(w.ctx, w.fn, w.trialStarter(isolated), w.warn)
+	_, isFinding := err.(preflight.Finding)
+	switch {
+	case isolated && !isFinding:
+		err = nil // a clone may fail only because its calls do
+	case err == nil || errors.Is(err, preflight.ErrNeverReady): // this clone's error can quote the answer
+		err = cmp.Or(w.inNewProcess(w.nextTrial(), w.findHotMemory), err)
 	}
-	err := preflight.CheckBackground(w.ctx, w.fn, w.startTrial, warn)
-	if err == nil {
-		err = w.checkSchedules()
+	if err != nil && !isFinding {
+		err = fmt.Errorf("trying a clone: %w", err)
 	}
-	if err == nil {
-		err = w.checkDailyJobs()
+	if refusal = preflight.Join(refusal, err); refusal != nil {
+		return snapshot.Contents{}, w.secrets().RedactError(refusal)
 	}
-	if err == nil {
-		err = preflight.CheckSamples(w.ctx, w.fn, w.startTrial, warn)
-	}
-	if err == nil {
-		w.learnIdleCalls()
-	}
-	err = secrets.RedactError(err)
-	if err == nil || errors.Is(err, preflight.ErrNeverReady) { // its error can quote the answer
-		err = cmp.Or(w.inNewProcess(w.findHotMemory), err)
-	}
-	if err != nil {
-		return snapshot.Contents{}, fmt.Errorf("trying a clone: %w", err)
-	}
-	return w.contents()
+	return w.contents(w.memory)
 }
+
+// warn redacts, since the checks name hosts and fields, which are the guest's own words.
+func (w *warmup) warn(warning string) { runtime.Warner(w.progress)(w.secrets().Redact(warning)) }
 
 func (w *warmup) secrets() *output.Redactor {
 	var secrets output.Redactor
 	for _, name := range w.fn.Secrets {
 		if lookUp := w.runtime.services.Secret; lookUp != nil {
-			value, _ := lookUp(name) // a clone cannot read it either
+			value, _ := lookUp(name) // an instance cannot read it either
 			secrets.Hide(value)
 		}
 	}
 	return &secrets
 }
 
-func (w *warmup) nextTrial() string { return fmt.Sprint("trial-", w.trials.Add(1)) }
-
-// startTrial is a preflight.Starter.
-func (w *warmup) startTrial(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
-	fn := w.fn
-	fn.DirtyBudgetBytes = max(fn.DirtyBudgetBytes, min(trialBudget, (fn.MemoryLimitBytes-w.state.MemoryBytes)/2))
-	in, err := w.runtime.newInstance(w.nextTrial(), fn, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer context.AfterFunc(ctx, in.Kill)()
-	observe := trial.Observe
-	trial.Observe = func(call preflight.Call) {
-		call.Reloads = w.reads.Has(call)
-		if observe(call); trial.TimersDue {
-			w.days.Years.Add(call)
-		}
-	}
-	in.serves, in.trial = true, &trial
-	// One whose calls are held back may fail for just that reason.
-	if err = in.restore(w.code, w.memory, w.state); err != nil && (!trial.TimersDue || ctx.Err() != nil) {
-		return nil, in.postMortem(err)
-	}
-	if trial.TimersDue && in.state.Schedules {
-		if w.sightings = in.tickOn(); !w.hasSeenLoops() {
-			w.tickOnGently(&trial, errors.Is(err, runtime.ErrTimeout))
-		}
-		w.state.Loops = hostcall.AppendRoles(hostcall.AppendRoles(nil, w.keepers), preflight.RolesOf(w.sightings))
-	}
-	return in, nil
+// strayCalls holds one call to each host and database that a snapshot's parent called outside warmup_hosts.
+type strayCalls struct {
+	mu    sync.Mutex
+	calls []preflight.Call
 }
 
-func (w *warmup) hasSeenLoops() bool { return len(w.sightings) >= preflight.LeastSightings }
-
-// tickOnGently is for a program that did not get through its first trial, which would hide all its loops.
-// One that insists on a reload gets start-up's answers. One that steps through each round that it
-// has missed, as gocron does, misses days and not a year.
-func (w *warmup) tickOnGently(trial *preflight.Trial, wasSlow bool) {
-	if wasSlow {
-		w.pace.step = 24 * time.Hour
-	}
-	_ = w.inNewProcess(func(in *instance) error {
-		w.makeQuietTrial(in, w.answers)
-		in.trial = trial
-		err := in.restore(w.code, w.memory, w.state)
-		if err == nil {
-			w.sightings = in.tickOn()
-		}
-		return err
-	})
-}
-
-// checkSchedules takes loops that no trial has shown to have a schedule. A refresh has those of its deploy.
-func (w *warmup) checkSchedules() error {
-	if !w.state.Schedules || w.module == nil || w.hasSeenLoops() {
-		return preflight.CheckSchedules(w.fn, w.sightings)
-	}
-	table, _ := initialMemory(w.module) // it has been compiled
-	return cmp.Or(context.Cause(w.ctx), preflight.CheckUnseenLoops(w.fn, table))
-}
-
-// tickOn makes a trial clone's timers due again and again, to find the calls that a
-// loop makes only on some of its rounds, and returns what the guest saw of its loops
-// in each. It gives up on a clone that is slow or dead.
-func (in *instance) tickOn() (rounds [][]hostcall.Sighting) {
-	const mostRounds, patience = 64, 2 * time.Second
-	in.laterTicks.Store(true)
-	for began := time.Now(); ; {
-		deadline := time.Now().Add(hostcall.CatchUpLimit)
-		seen, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.Survey, nil)
-		if err != nil {
-			return rounds
-		}
-		rounds = append(rounds, hostcall.ParseSightings(seen))
-		if len(rounds) > mostRounds || len(rounds) > 2*preflight.LeastSightings && time.Since(began) > patience {
-			return rounds
-		}
-		if _, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.SkipAgain, nil); err != nil {
-			return rounds
-		}
-	}
-}
-
-// learnIdleCalls has a clone with no request go round with calls that succeed. An ending life would
-// take those that only come after a success for work, and never be done if they differ each time.
-func (w *warmup) learnIdleCalls() {
-	calls := func(s hostcall.Sighting) bool { return s.Kind == hostcall.Called }
-	if !slices.ContainsFunc(slices.Concat(w.sightings...), calls) {
+// noteCall passes over a call that the manifest forbids. That fails, in a replica too, and brings nothing into the snapshot.
+func (w *warmup) noteCall(call preflight.Call) {
+	const mostNamed = 64
+	call = preflight.Call{To: call.To, Database: call.Database}
+	allowed := call.Database && slices.Contains(w.fn.Databases, call.To) || !call.Database && outbound.Lists(w.fn.AllowHosts, call.To)
+	if !allowed || preflight.CheckWarmupHosts(w.fn, []preflight.Call{call}) == nil {
 		return
 	}
-	_ = w.inNewProcess(func(in *instance) error { // if it fails, those calls count as work
-		in.id, in.serves = w.nextTrial(), true
-		if err := in.restore(w.code, w.memory, w.state); err != nil {
-			return err
-		}
-		seen, err := in.order(time.Now().Add(hostcall.CatchUpLimit), in.fn.MaxMessageBytes(), wire.Survey, nil)
-		for _, s := range hostcall.ParseSightings(seen) {
-			if calls(s) {
-				w.state.Loops = hostcall.AppendRoles(w.state.Loops, map[hostcall.Place]hostcall.Role{s.Place: hostcall.Routine})
-			}
-		}
-		// The rounds were real and may have taken work on, so the clone ends as any life does.
-		in.Stop()
-		<-in.gone
-		return err
-	})
+	w.stray.mu.Lock()
+	defer w.stray.mu.Unlock()
+	if len(w.stray.calls) < mostNamed && !slices.ContainsFunc(w.stray.calls, func(seen preflight.Call) bool { return seen.To == call.To }) {
+		w.stray.calls = append(w.stray.calls, call)
+	}
 }
 
-func (in *instance) holdsCalls() bool { return in.trial != nil && in.trial.TimersDue }
+func (w *warmup) checkWarmupHosts() error {
+	w.stray.mu.Lock()
+	defer w.stray.mu.Unlock()
+	return preflight.CheckWarmupHosts(w.fn, w.stray.calls)
+}
+
+func (w *warmup) nextTrial() string { return fmt.Sprint("trial-", w.trials.Add(1)) }
+
+func (w *warmup) newTrial(trial preflight.Trial, isolated bool) (*instance, error) {
+	in, err := w.runtime.newInstance(w.nextTrial(), w.fn, nil)
+	if err == nil {
+		in.serves, in.observe, in.isolated = true, trial.Observe, isolated
+	}
+	return in, err
+}
+
+// trialStarter starts clones whose clocks are true.
+func (w *warmup) trialStarter(isolated bool) preflight.Starter {
+	return func(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
+		in, err := w.newTrial(trial, isolated)
+		if err != nil {
+			return nil, err
+		}
+		defer context.AfterFunc(ctx, in.Kill)()
+		if err := in.restore(w.code, w.memory, w.state); err != nil {
+			return nil, in.postMortem(err)
+		}
+		return in, nil
+	}
+}
+
+// watchTimers is the preflight.Starter of a clone whose timers are made due. It may die of a call that is held
+// back, and is returned all the same. If its hook does, that must not hide the timers' calls, so another goes without.
+func (w *warmup) watchTimers(ctx context.Context, trial preflight.Trial) (runtime.Instance, error) {
+	for birth := (wire.Birth{}); ; birth.NoHook = true {
+		in, err := w.newTrial(trial, true)
+		if err != nil {
+			return nil, err
+		}
+		stop := context.AfterFunc(ctx, in.Kill)
+		if err = in.resume(hostcall.CatchUpLimit, w.code, w.memory, w.state, birth); err == nil {
+			in.makeTimersDue()
+		}
+		if !stop() {
+			in.end()
+			return nil, context.Cause(ctx)
+		}
+		if err == nil || birth.NoHook {
+			return in, nil
+		}
+		in.end()
+	}
+}
+
+// makeTimersDue moves the clocks ahead in several steps, since a loop may pause between its tick and its call.
+// The longest comes last, because a scheduler may never get through the rounds that it has missed.
+func (in *instance) makeTimersDue() {
+	const day = 24 * time.Hour
+	for _, step := range []time.Duration{0, day, day, day, 400 * day, day} {
+		if _, err := in.order(time.Now().Add(leastStartTime), 0, wire.Skip, encodeDuration(step)); err != nil {
+			return
+		}
+		if busy, err := in.rest(hostcall.CatchUpLimit); err != nil || busy != "" {
+			return
+		}
+	}
+}
 
 // findHotMemory sees which memory a new clone needs first.
 func (w *warmup) findHotMemory(in *instance) error {
@@ -182,10 +150,19 @@ func (w *warmup) findHotMemory(in *instance) error {
 	if err := in.restore(w.code, w.memory, w.state); err != nil {
 		return err
 	}
+	defer in.dismiss()
 	w.noteTouched(in)
-	if err := w.sample(in, time.Now().Add(max(w.fn.Timeout, leastStartTime))); err != nil {
+	if err := in.checkSample(time.Now().Add(in.startTime())); err != nil {
 		return err
 	}
 	w.noteTouched(in)
 	return nil
+}
+
+// dismiss lets a trial finish what it may have taken on from a host.
+func (in *instance) dismiss() {
+	if len(in.fn.AllowHosts)+len(in.fn.Databases) > 0 {
+		in.Stop()
+		<-in.gone
+	}
 }

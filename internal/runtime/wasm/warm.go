@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/forktree/forktree/internal/abi"
-	"github.com/forktree/forktree/internal/abi/hostcall"
 	"github.com/forktree/forktree/internal/image/memfile"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
@@ -24,59 +24,62 @@ import (
 
 // A warmup takes a module to a snapshot, with a new process for each step.
 type warmup struct {
-	runtime *wasmRuntime
-	ctx     context.Context
-	fn      manifest.Function
-	module  []byte
+	runtime  *wasmRuntime
+	ctx      context.Context
+	fn       manifest.Function
+	module   []byte // nil in a refresh
+	progress func(step string)
 
 	code, memory *os.File
 	state        wire.State
 	hot          []int64
-	warning      string                // the guest's own
-	trials       atomic.Int32          // clones started so far
-	reads        preflight.Reads       // of the cold start
-	sightings    [][]hostcall.Sighting // of the first trial clone, by round
-	keepers      map[hostcall.Place]hostcall.Role
-	days         preflight.Days
-	pace         pace        // of the trials that have none of their own
-	transcript   *transcript // of the start, until its seeds are judged
-	answers      *transcript // and then until its jobs are
-	rehearsal    *warmup     // nil until they need one
+	stray        strayCalls
+	trials       atomic.Int32 // instances started so far
 }
 
-func (r *wasmRuntime) Warm(ctx context.Context, fn manifest.Function, module []byte, progress func(string)) (snapshot.Contents, io.Closer, error) {
-	if err := fn.Validate(); err != nil {
+// moduleAlignment keeps the module out of any huge page that a clone maps.
+const moduleAlignment = 2 << 20
+
+func (r *wasmRuntime) Warm(
+	ctx context.Context, fn manifest.Function, module []byte, progress func(string),
+) (snapshot.Contents, io.Closer, error) {
+	return r.deploy(ctx, fn, module, progress, (*warmup).warm)
+}
+
+// deploy compiles the module, and leaves the rest to produce.
+func (r *wasmRuntime) deploy(
+	ctx context.Context, fn manifest.Function, module []byte, progress func(string), produce func(*warmup) (snapshot.Contents, error),
+) (snapshot.Contents, io.Closer, error) {
+	if err := errors.Join(fn.Validate(), checkSDK(module)); err != nil {
 		return snapshot.Contents{}, nil, err
 	}
 	if progress == nil {
 		progress = func(string) {}
 	}
-	if err := checkGoProgram(fn, module); err != nil {
-		return snapshot.Contents{}, nil, err
+	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, progress: progress, state: wire.State{Release: rand.Text()}}
+	progress("compiling")
+	if err := w.inNewProcess(parentID, w.compile); err != nil {
+		w.Close()
+		return snapshot.Contents{}, nil, fmt.Errorf("compiling: %w", err)
 	}
-	w := &warmup{runtime: r, ctx: ctx, fn: fn, module: module, state: wire.State{Release: rand.Text()}, transcript: &transcript{}}
-	w.keepers = findKeepers(module)
-	steps := []struct {
-		name string
-		run  func(*instance) error
-	}{
-		{"compiling", w.compile},
-		{"warming up, and waiting for timers that are due within the grace", w.coldStart},
-	}
-	for _, step := range steps {
-		progress(step.name)
-		if err := w.inNewProcess(step.run); err != nil {
-			w.Close()
-			return snapshot.Contents{}, nil, fmt.Errorf("%s: %w", strings.Split(step.name, ",")[0], err)
-		}
-	}
-	w.keepCommonSeeds((*warmup).coldStart, runtime.Warner(progress))
-	contents, err := w.examine(progress)
+	contents, err := produce(w)
 	if err != nil {
 		w.Close()
 		return snapshot.Contents{}, nil, err
 	}
 	return contents, w, nil
+}
+
+func (w *warmup) warm() (snapshot.Contents, error) {
+	w.progress("warming up, and waiting for timers that are due within the grace")
+	generators := checkGenerators(w.fn, w.module)
+	if err := w.inNewProcess(parentID, w.coldStart); err != nil {
+		if w.ctx.Err() != nil {
+			return snapshot.Contents{}, err
+		}
+		return snapshot.Contents{}, preflight.Join(generators, w.checkWarmupHosts(), fmt.Errorf("warming up: %w", err))
+	}
+	return w.examine(generators)
 }
 
 func (w *warmup) Close() error {
@@ -86,9 +89,12 @@ func (w *warmup) Close() error {
 	return nil
 }
 
+// parentID names, in the function's log, a process of a deploy that is no trial.
+const parentID = "warm-up"
+
 // inNewProcess runs a step, and returns only when its process is gone.
-func (w *warmup) inNewProcess(step func(*instance) error) error {
-	in, err := w.runtime.newInstance("warm-up", w.fn, nil)
+func (w *warmup) inNewProcess(id string, step func(*instance) error) error {
+	in, err := w.runtime.newInstance(id, w.fn, nil)
 	if err != nil {
 		return err
 	}
@@ -106,87 +112,123 @@ func (w *warmup) inNewProcess(step func(*instance) error) error {
 	return err
 }
 
-// order gives an order outside the request path, and returns a result that
-// stays valid until the next.
-func (in *instance) order(deadline time.Time, limit int, kind wire.Kind, payload []byte) ([]byte, error) {
-	in.turn.Lock()
-	defer in.turn.Unlock()
-	result, _, err := in.exchange(deadline, limit, kind, payload)
-	return result, err
-}
-
 // coldStart leaves the guest's memory in w.memory. The guest answers the sample
 // first, so that whatever it sets up on first use is in the snapshot too.
 func (w *warmup) coldStart(in *instance) error {
-	deadline := time.Now().Add(w.fn.WarmupTimeout)
-	in.trial, in.transcript = &preflight.Trial{Observe: func(call preflight.Call) { w.reads.Add(call); w.days.StartUp.Add(call) }}, w.transcript
-	err := w.boot(in, deadline)
+	began := time.Now()
+	deadline := began.Add(w.fn.WarmupTimeout)
+	err := w.startParent(in, deadline)
 	if err == nil {
-		err = w.sample(in, deadline)
-	}
-	if err == nil {
+		w.state.Cold.StartTime = time.Since(began)
 		err = w.capture(in, deadline)
 	}
-	if errors.Is(err, runtime.ErrTimeout) || err != nil && time.Now().After(deadline) { // perhaps while an order was sent
-		return fmt.Errorf("it had not finished after %v; fix the function's start-up, or raise warmup_timeout in the manifest", w.fn.WarmupTimeout)
-	}
-	return err
+	return in.explainLateStart(err, deadline)
 }
 
-func (w *warmup) boot(in *instance, deadline time.Time) (err error) {
+func (w *warmup) startParent(in *instance, deadline time.Time) (err error) {
 	if w.memory, err = memfile.New("forktree-warmup", w.fn.MemoryLimitBytes); err != nil {
 		return err
 	}
+	in.observe = w.noteCall
+	if err := in.boot(deadline, w.module, w.state, w.code, w.memory); err != nil {
+		return err
+	}
+	if busy, err := in.rest(in.restLimit()); err != nil {
+		return err
+	} else if busy != "" {
+		return fmt.Errorf("it did not come to rest after its init functions: it still has %s. A snapshot cannot hold a call or a "+
+			"running goroutine: poll with a ticker in place of a call that stays open, use sdk.OnFlush in place of os/signal, "+
+			"raise warmup_timeout if it only needs longer, or say `clone: false`", busy)
+	}
+	return in.checkSample(deadline)
+}
+
+// boot runs the module's start-up.
+func (in *instance) boot(deadline time.Time, module []byte, state wire.State, files ...*os.File) error {
 	in.turn.Lock()
-	err = in.load(deadline, w.code, w.memory, w.state)
-	in.turn.Unlock()
-	if err == nil {
-		_, err = in.order(deadline, w.fn.MaxMessageBytes(), wire.Boot, w.module)
+	defer in.turn.Unlock()
+	if err := in.load(deadline, state, files...); err != nil {
+		return err
+	}
+	schedules, err := in.exchange(deadline, in.fn.MaxMessageBytes(), wire.Boot, module)
+	in.state.Schedules = string(schedules) == "\x01"
+	return err
+}
+
+func (in *instance) explainLateStart(err error, deadline time.Time) error {
+	if errors.Is(err, runtime.ErrTimeout) || err != nil && time.Now().After(deadline) { // perhaps while an order was sent
+		return fmt.Errorf("it had not finished after %v; fix the function's start-up, or raise warmup_timeout in the manifest",
+			in.fn.WarmupTimeout)
 	}
 	return err
 }
 
+// capture ends the process, and seals its memory with the module after it.
 func (w *warmup) capture(in *instance, deadline time.Time) error {
-	state, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Capture, nil)
+	encoded, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Capture, nil)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(state, &w.state); err != nil {
+	var guest wire.State // of which a worker is believed only what it alone knows
+	if err := json.Unmarshal(encoded, &guest); err != nil {
 		return err
 	}
-	if w.state.MemoryBytes <= 0 || w.state.MemoryBytes > w.fn.MemoryLimitBytes {
-		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", w.state.MemoryBytes)
+	size := guest.MemoryBytes
+	if size <= 0 || size > w.fn.MemoryLimitBytes {
+		return fmt.Errorf("the function has %d bytes of memory; it needs from one page up to memory_limit_mb", size)
 	}
-	if err := in.life.Load().checkNothingIsHeld(); err != nil {
+	if err := in.access.Load().checkNothingIsHeld(); err != nil {
 		return err
 	}
-	w.warning, w.state.Warning = in.quote([]byte(w.state.Warning)), ""
+	if guest.Warning != "" {
+		w.warn(in.quote([]byte(guest.Warning)))
+	}
+	s := &w.state
+	s.MemoryBytes, s.Globals, s.Monotonic, s.Wall, s.Schedules = size, guest.Globals, guest.Monotonic, guest.Wall, guest.Schedules
 	in.end() // its mapping is the last way to change the file
-	if err := w.memory.Truncate(w.state.MemoryBytes); err != nil {
+	if err := w.memory.Truncate(size); err != nil {
 		return err
+	}
+	if w.module != nil {
+		s.Cold.ModuleOffset = (size + moduleAlignment - 1) / moduleAlignment * moduleAlignment
+		s.Cold.ModuleBytes, s.Cold.StartBytes = int64(len(w.module)), size
+		if _, err := w.memory.WriteAt(w.module, s.Cold.ModuleOffset); err != nil {
+			return err
+		}
 	}
 	return memfile.Seal(w.memory)
 }
 
-func (w *warmup) sample(in *instance, deadline time.Time) error {
-	answer, err := in.order(deadline, w.fn.MaxMessageBytes(), wire.Invoke, w.fn.SampleRequest())
+func (in *instance) sample(deadline time.Time) (abi.Response, error) {
+	answer, err := in.order(deadline, in.fn.MaxMessageBytes(), wire.Invoke, in.fn.SampleRequest())
 	if err != nil {
-		return err
+		return abi.Response{}, err
 	}
 	if len(answer) == 0 {
-		return errors.New("the sample request got no response")
+		return abi.Response{}, errors.New("the sample request got no response")
 	}
 	response, err := abi.ParseResponse(answer)
 	if err != nil {
-		return fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
+		return abi.Response{}, fmt.Errorf("the answer to the sample request is a %w; see docs/guest-interface.md", err)
 	}
-	if response.Status >= 500 {
-		return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest", response.Status, in.output.Redact(string(response.Body)))
-	}
-	return nil
+	return response, nil
 }
 
-func (w *warmup) contents() (snapshot.Contents, error) {
+func (in *instance) checkSample(deadline time.Time) error {
+	response, err := in.sample(deadline)
+	if response.Status >= http.StatusInternalServerError {
+		return in.sampleError(response)
+	}
+	return err
+}
+
+func (in *instance) sampleError(response abi.Response) error {
+	return fmt.Errorf("the sample request got status %d (%.200q); fix the function, or sample in the manifest",
+		response.Status, in.output.Redact(string(response.Body)))
+}
+
+// contents takes the file that has linear memory, if there is any, and the module.
+func (w *warmup) contents(memory io.ReaderAt) (snapshot.Contents, error) {
 	code, err := w.code.Stat()
 	if err != nil {
 		return snapshot.Contents{}, err
@@ -195,7 +237,7 @@ func (w *warmup) contents() (snapshot.Contents, error) {
 	return snapshot.Contents{
 		Runtime: manifest.RuntimeWasm,
 		Code:    io.NewSectionReader(w.code, 0, code.Size()),
-		Memory:  io.NewSectionReader(w.memory, 0, w.state.MemoryBytes),
+		Memory:  io.NewSectionReader(memory, 0, extentOf(w.state)),
 		State:   state,
 		Hot:     w.hot,
 	}, err

@@ -69,7 +69,7 @@ func (u *upstream) function(t *testing.T, background string) (manifest.Function,
 	fn.Env["BACKGROUND"], fn.Env["URL"] = background, u.URL
 	fn.AllowHosts = []string{u.Listener.Addr().String()}
 	fn.BackgroundHosts, fn.Timeout, fn.Grace = fn.AllowHosts, patience, manifest.MaxGrace
-	fn.RepeatingJobs = fn.AllowHosts
+	fn.Clone.WarmupHosts = fn.AllowHosts
 	return fn, module
 }
 

@@ -17,9 +17,3 @@ func NameProcess(host string, id int) { process.host, process.id = host, id }
 
 // ProcessWasAskedFor reports whether either of them has been called.
 func ProcessWasAskedFor() bool { return process.asked }
-
-// NoteExit, unless it is nil, is called by os.Exit and by a panic that nothing recovers, which then end only their goroutine.
-// It mirrors a variable that forktree's build adds to package runtime.
-//
-//go:linkname NoteExit runtime.noteExit
-var NoteExit func()

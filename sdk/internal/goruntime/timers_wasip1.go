@@ -143,7 +143,7 @@ func (t *Timer) Place() (place uint64) {
 // Check compares the mirrored types with the runtime's, and must come before any
 // other use of this package's timers.
 func Check() error {
-	if !schedulerIsAsMirrored() || !findLabels() || !timersAreAsMirrored() {
+	if !schedulerIsAsMirrored() || !timersAreAsMirrored() {
 		return errors.New("this release of the forktree SDK does not work with " + runtime.Version() + "; upgrade the SDK, or build with the Go that its go.mod names")
 	}
 	findDeadlines()

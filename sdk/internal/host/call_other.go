@@ -13,6 +13,3 @@ func call(context.Context, Service, string, []byte) ([]byte, error) {
 
 // Initialising is never true outside forktree.
 func Initialising() bool { return false }
-
-// Rehearsing is never true outside forktree.
-func Rehearsing() bool { return false }

@@ -64,7 +64,6 @@ func call(ctx context.Context, service Service, to string, payload []byte) ([]by
 		goruntime.Unpin()
 		return nil, err
 	}
-	goruntime.PassOn()
 	lastCall++
 	id := lastCall
 	openCalls[id] = openCall{replied, lane}

@@ -22,31 +22,11 @@ func wait(until int64, event unsafe.Pointer)
 //go:wasmimport forktree go_preempt
 func preempt(running unsafe.Pointer)
 
-//go:wasmimport forktree retire
-func retire()
+//go:wasmimport forktree replica
+func askReplica() uint32
 
-// Retire has the life end in good order, as if it were worn, once no request is open.
-func Retire() { retire() }
-
-//go:wasmimport forktree idempotent
-func idempotent() bool
-
-// Idempotent reports whether the manifest lets a request be run again.
-func Idempotent() bool { return idempotent() }
-
-//go:wasmimport forktree may_be_stale
-//go:noescape
-func mayBeStale(name string) bool
-
-// MayBeStale reports whether the manifest lets a life keep what start-up read from a host or a database.
-func MayBeStale(name string) bool { return mayBeStale(name) }
-
-//go:wasmimport forktree may_repeat
-//go:noescape
-func mayRepeat(name string) bool
-
-// MayRepeat reports whether the manifest lets every life run a job that calls a host or a database.
-func MayRepeat(name string) bool { return mayRepeat(name) }
+// Replica returns a replica's identity, and "" in a clone or its parent.
+func Replica() string { return string(Take(nil, askReplica())) }
 
 // Take reads what the host has announced, into buffer if it fits.
 func Take(buffer []byte, size uint32) []byte {
@@ -93,12 +73,10 @@ var event struct {
 	call, size uint32
 }
 
-// Serve passes requests to s until the host wants the export to return, and then reports
-// true, or until pause, which is called while pinned.
-func Serve(s Server, pause func() bool) bool {
+// Serve passes requests to s until the host wants the export to return.
+func Serve(s Server) {
 	server, mustReturn = s, false
-	RunUntil(goruntime.Never, func() bool { return mustReturn || pause() })
-	return mustReturn
+	RunUntil(goruntime.Never, func() bool { return mustReturn })
 }
 
 // RunUntil runs all other goroutines until done, which is called while pinned.
@@ -117,38 +95,10 @@ func loopDuringInit() {
 	})
 }
 
-var (
-	turnsLeft int // 0 unless a goroutine is in Yield
-	resume    chan struct{}
-)
-
-// Yield returns once no other goroutine can run, or each has had a few turns.
-func Yield() {
-	goruntime.Pin()
-	if turnsLeft == 0 {
-		resume = make(chan struct{})
-	}
-	resumed := resume
-	turnsLeft = 3
-	goruntime.Unpin()
-	<-resumed
-}
-
-func endTurn() {
-	if turnsLeft == 0 {
-		return
-	}
-	if turnsLeft--; turnsLeft == 0 || !goruntime.OthersRunnable() {
-		turnsLeft = 0
-		close(resume)
-	}
-}
-
 func loop(deadline int64, done func() bool) bool {
 	for {
 		goruntime.Yield() // fires the timers that are due, too
 		goruntime.Pin()
-		endTurn()
 		finished := done()
 		goOn := !finished && awaitEvent(deadline)
 		goruntime.Unpin()
@@ -186,9 +136,3 @@ func awaitEvent(deadline int64) (inTime bool) {
 
 // Initialising reports whether the init functions are still running.
 func Initialising() bool { return !exported }
-
-//go:wasmimport forktree go_rehearsal
-func isRehearsal() bool
-
-// Rehearsing reports whether this start is thrown away, and only shows the deploy its seeds.
-func Rehearsing() bool { return isRehearsal() }

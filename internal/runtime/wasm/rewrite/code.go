@@ -34,14 +34,3 @@ func Load(number int64) []byte {
 func GoCall(index int) []byte {
 	return binary.AppendUvarint([]byte{opI32Const, 0, opCall}, uint64(index))
 }
-
-// GoCallees returns the functions that a body of Go's calls, and whether it calls through a pointer too.
-// It may take a constant for a call, and misses none.
-func GoCallees(body []byte) (callees []int, indirect bool) {
-	const opCallIndirect = 0x11
-	for _, rest := range bytes.Split(body, []byte{opI32Const, 0, opCall})[1:] {
-		index, _ := binary.Uvarint(rest)
-		callees = append(callees, int(index))
-	}
-	return callees, bytes.Contains(body, []byte{opCallIndirect, 0, 0})
-}

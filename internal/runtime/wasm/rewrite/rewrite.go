@@ -60,19 +60,9 @@ type section struct {
 // Module returns the edited module, and the data that was taken out of it.
 // It assumes that the module imports only functions.
 func Module(module []byte) (edited []byte, data []Segment, err error) {
-	rest, ok := bytes.CutPrefix(module, preamble)
-	if !ok {
-		return nil, nil, ErrNotWasm
-	}
-	var sections []section
-	byID := map[byte][]byte{}
-	r := reader{rest: rest}
-	for len(r.rest) > 0 {
-		s := section{id: r.byte(), body: r.vector()}
-		sections, byID[s.id] = append(sections, s), s.body
-	}
-	if r.err != nil {
-		return nil, nil, r.err
+	sections, byID, err := split(module)
+	if err != nil {
+		return nil, nil, err
 	}
 	edited = append(make([]byte, 0, len(module)), preamble...)
 	for _, s := range sections {
@@ -94,6 +84,32 @@ func Module(module []byte) (edited []byte, data []Segment, err error) {
 		edited = appendVector(append(edited, s.id), s.body)
 	}
 	return edited, data, nil
+}
+
+// Data returns what Module takes out, and does none of its other work.
+func Data(module []byte) (data []Segment, err error) {
+	_, byID, err := split(module)
+	if body := byID[dataSection]; body != nil {
+		_, data, err = takeData(body, false)
+	}
+	return data, err
+}
+
+func split(module []byte) (sections []section, byID map[byte][]byte, err error) {
+	rest, ok := bytes.CutPrefix(module, preamble)
+	if !ok {
+		return nil, nil, ErrNotWasm
+	}
+	byID = map[byte][]byte{}
+	r := reader{rest: rest}
+	for len(r.rest) > 0 {
+		s := section{id: r.byte(), body: r.vector()}
+		sections, byID[s.id] = append(sections, s), s.body
+	}
+	if r.err != nil {
+		return nil, nil, r.err
+	}
+	return sections, byID, nil
 }
 
 func addExports(exports, globals, start []byte) ([]byte, error) {

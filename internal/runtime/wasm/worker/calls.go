@@ -42,13 +42,6 @@ func (w *worker) sendCall(kind wire.Kind, id wire.CallID, address, size, timeout
 	if err != nil {
 		return err
 	}
-	return w.sendPayload(kind, id, payload, timeoutMillis)
-}
-
-func (w *worker) sendPayload(kind wire.Kind, id wire.CallID, payload []byte, timeoutMillis uint64) error {
-	if err := w.waitOut(); err != nil {
-		return err
-	}
 	message := littleEndian.AppendUint64(make([]byte, 0, wire.CallIDBytes+wire.TimeoutBytes+len(payload)), uint64(id))
 	return w.calls.Send(kind, append(littleEndian.AppendUint32(message, uint32(timeoutMillis)), payload...))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
-// A guest with a scheduler spends its life inside serveExport, and gets requests,
+// A guest with a scheduler spends its time inside serveExport, and gets requests,
 // replies and hang-ups from the import "wait". It returns for any other order.
 
 // nextOrder lets such a guest serve until there is an order for the worker.
@@ -37,13 +37,13 @@ func (w *worker) nextOrder() (order, error) {
 // args[0], and writes the event at args[1].
 func (w *worker) wait(args []uint64) (int32, error) {
 	w.preempter.yielded.Store(true)
-	until := time.Duration(args[0])
-	if !w.hurry(until) {
-		if err := w.sendNotices(); err != nil {
+	if w.ranAlone && !w.requestOpen {
+		w.ranAlone = false
+		if err := w.reportMemory(); err != nil {
 			return 0, err
 		}
 	}
-	kind, call, err := w.nextEvent(until)
+	kind, call, err := w.nextEvent(time.Duration(args[0]))
 	if err != nil {
 		return 0, err
 	}
@@ -55,40 +55,6 @@ func (w *worker) wait(args []uint64) (int32, error) {
 		littleEndian.PutUint32(event[8:], uint32(len(w.input)))
 	}
 	return 0, err
-}
-
-// hurry skips an ending guest's wait if only a timer can end it, so that a loop that merely ticks holds
-// no life for its grace. It reports whether the ending is still so quick that the node need not hear of it.
-func (w *worker) hurry(until time.Duration) (quick bool) {
-	const mostQuickWaits = 32
-	if w.graceEnds == 0 || until > w.graceEnds || w.openCalls > 0 {
-		return false
-	}
-	w.clock.hurry(max(until, 0))
-	w.quickWaits++
-	return w.quickWaits <= mostQuickWaits
-}
-
-// waitOut comes before a call, which must leave no sooner than it would have with no hurry.
-func (w *worker) waitOut() (err error) {
-	if w.clock.hurried > 0 {
-		err = w.sendNotices()
-		w.clock.waitOut()
-	}
-	return err
-}
-
-func (w *worker) sendNotices() error {
-	if w.unannounced {
-		w.unannounced = false
-		return w.conn.Send(wire.Finishing, nil)
-	}
-	if w.serving && w.ranAlone && !w.requestOpen && !w.worn && !w.saidWorn {
-		if w.ranAlone, w.saidWorn = false, w.isWorn(); w.saidWorn {
-			return w.calls.Send(wire.Worn, nil)
-		}
-	}
-	return nil
 }
 
 // nextEvent leaves the event's bytes in w.input.

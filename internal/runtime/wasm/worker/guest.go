@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
-	"golang.org/x/sys/unix"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 	"github.com/forktree/forktree/internal/runtime/wasm/wire"
@@ -24,14 +23,10 @@ const (
 	handleExport     = "forktree_handle"
 
 	// A guest with a scheduler of its own has these in place of handleExport.
-	startExport   = "forktree_start"
-	serveExport   = "forktree_serve"
-	finishExport  = "forktree_finish"
-	surveyExport  = "forktree_survey"
-	loopsExport   = "forktree_loops"
-	budgetExport  = "forktree_budget"
-	keepsExport   = "forktree_keeps_work"
-	reclaimExport = "forktree_reclaim"
+	startExport  = "forktree_start"
+	serveExport  = "forktree_serve"
+	finishExport = "forktree_finish"
+	restExport   = "forktree_rest"
 )
 
 const (
@@ -53,8 +48,8 @@ type guest struct {
 	handle   *wasmtime.Func
 	serve    *wasmtime.Func
 	view     []byte // the memory, at the size it had when last asked
-	wornSize int64  // the size of memory that ends a life; 0 unless this is a clone
-	retired  bool   // it has asked for its life to end
+	fullSize int64  // the size of memory at which it asks to be replaced; 0 before it serves, and once it has asked
+	shared   bool   // its memory is the file that will be the snapshot
 
 	// faults is the userfaultfd of a lazy or traced clone. It must outlive the mapping:
 	// once no process holds it, missing pages read as zeros.
@@ -192,19 +187,4 @@ func (g *guest) restoreGlobals(saved []uint64) error {
 		}
 	}
 	return nil
-}
-
-// discard frees a guest that will not run again, while its successor runs.
-func (g *guest) discard() {
-	// Unmapping it all at once would hold the address space's lock, and so
-	// stop the successor's memory from growing, for tens of milliseconds.
-	const step = 4 << 20
-	memory := g.memory.UnsafeData(g.store)
-	for end := len(memory); end > 0; end -= step { // from the top, where most dirty pages are
-		_ = unix.Madvise(memory[max(end-step, 0):end], unix.MADV_DONTNEED) // Close frees whatever is left
-	}
-	g.store.Close()
-	if g.faults != nil {
-		g.faults.Close()
-	}
 }

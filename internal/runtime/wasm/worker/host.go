@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
-	"strings"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
@@ -62,30 +60,28 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "wait", "Ii", w.wait),
 		w.define(hostModule, "call", "iiiii", w.startCall),
 		w.define(hostModule, "cancel", "i", w.cancelCall),
-		w.define(hostModule, "retire", "", w.retire),
+		w.define(hostModule, "retire", "", func([]uint64) (int32, error) { return 0, w.retire("it asked for that") }),
 		w.defineCollector(),
 		w.define(hostModule, "release", "ii", w.release),
-		w.define(hostModule, "idempotent", ":i", func([]uint64) (int32, error) { return truth(w.setup.Idempotent), nil }),
-		w.define(hostModule, "may_be_stale", "ii:i", w.isListed(&w.setup.StaleHosts)),
-		w.define(hostModule, "may_repeat", "ii:i", w.isListed(&w.setup.RepeatingJobs)),
+		w.define(hostModule, "replica", ":i", w.replica),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
-		w.define(hostModule, "go_constant", "ii:i", w.isConstant),
-		w.define(hostModule, "go_seed", "i:i", w.noteSeed),
-		w.define(hostModule, "go_rehearsal", ":i", w.isRehearsal),
-		w.define(hostModule, "go_common", "i:i", w.isCommon),
 		w.define(hostModule, "fetch", "iii:i", w.blockingCall(wire.HTTP)),
 		w.define(hostModule, "sql", "iii:i", w.blockingCall(wire.BlockingSQL)),
 		w.define(hostModule, "secret", "ii:i", w.blockingCall(wire.Secret)),
 	)
 }
 
-// isListed returns an import that takes a database, or a host as a URL has it.
-func (w *worker) isListed(list *[]string) hostFunc {
-	return func(args []uint64) (int32, error) {
-		name, err := w.guest.bytes(args[0], args[1])
-		bare := func(host string) string { return strings.TrimSuffix(strings.TrimSuffix(host, ":80"), ":443") }
-		return truth(slices.ContainsFunc(*list, func(host string) bool { return strings.EqualFold(bare(host), bare(string(name))) })), err
+// replica is an import that announces a replica's identity, which is empty in any other guest.
+func (w *worker) replica([]uint64) (int32, error) {
+	w.input = []byte(w.setup.Replica)
+	return int32(len(w.input)), nil
+}
+
+func truth(is bool) int32 {
+	if is {
+		return 1
 	}
+	return 0
 }
 
 func (w *worker) take(args []uint64) (int32, error) {

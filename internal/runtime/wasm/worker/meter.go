@@ -2,25 +2,21 @@ package worker
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"os"
 	"strconv"
-	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
-// A meter says when a clone has gathered too much private memory. It asks the
-// kernel, so garbage and copied pages both count, in any guest language.
+// A meter says how much private memory an instance has. It asks the kernel, so
+// garbage and copied pages both count, in any guest language.
 type meter struct {
 	statm    int // opened before the sandbox closes
 	buffer   [128]byte
 	baseline int64 // bytes that are not the guest's doing
-	budget   int64 // 0 until the first birth
-	limit    int64 // for this life
-
-	// discarding is held while a former life's memory would still be counted.
-	discarding sync.Mutex
+	reserved int64 // what the node has been asked to set aside
 }
 
 func newMeter() (*meter, error) {
@@ -28,57 +24,68 @@ func newMeter() (*meter, error) {
 	return &meter{statm: fd}, os.NewSyscallError("open /proc/self/statm", err)
 }
 
-// beforeBirth returns what afterBirth needs. It waits until the life before last
-// is freed, or that would hide what the birth takes.
-func (m *meter) beforeBirth() int64 {
-	m.discarding.Lock()
-	defer m.discarding.Unlock()
-	return m.privateBytes()
+// begin comes before there is a guest.
+func (m *meter) begin(reserved int64) {
+	const workerHeapBytes = 4 << 20 // the worker's own heap grows to this before Go collects it
+	m.baseline, m.reserved = m.privateBytes()+workerHeapBytes, reserved
 }
 
-// afterBirth gives a life its budget, on top of what it took to catch up.
-func (m *meter) afterBirth(before, budget int64) {
-	// The worker's own heap grows to this before Go collects it, and no rebirth
-	// gives it back.
-	const workerHeapBytes = 4 << 20
-	if m.budget == 0 {
-		m.baseline, m.budget = before+workerHeapBytes, budget
+// watchMemory is for a guest that is about to serve. One that reaches its limit crashes, so it is to end in good order a little before.
+func (w *worker) watchMemory() {
+	g, limit := w.guest, w.setup.MemoryLimitBytes
+	if w.setup.ReservedBytes == 0 {
+		return
 	}
-	// Clones that were born together are not to be reborn together.
-	m.limit = m.baseline + max(m.privateBytes()-before, 0) + budget - rand.Int64N(budget/4+1)
+	size := int64(g.memory.DataSize(g.store))
+	if w.isLegacy() {
+		g.fullSize = w.legacyFullSize(size)
+	} else {
+		g.fullSize = max(limit/10*9, (size+limit)/2)
+	}
 }
 
-// suspendDuring runs discard in the background, for a life that has just begun.
-func (m *meter) suspendDuring(discard func()) {
-	m.discarding.Lock()
-	go func() {
-		defer m.discarding.Unlock()
-		discard()
-	}()
+// reportMemory tells the node of a guest that has outgrown what is set aside for it, or is nearly at its limit.
+func (w *worker) reportMemory() error {
+	const leastStep = 4 << 20
+	g, m := w.guest, w.meter
+	if g.fullSize == 0 {
+		return nil
+	}
+	if int64(g.memory.DataSize(g.store)) > g.fullSize {
+		if w.isLegacy() {
+			return w.retire("its revision's SDK leaves garbage uncollected; deploy the function again")
+		}
+		return w.retire("its memory is nearly at memory_limit_mb")
+	}
+	used := m.privateBytes() - m.baseline
+	if used <= m.reserved {
+		return nil
+	}
+	m.reserved = used + max(used/8, leastStep)
+	return w.calls.Send(wire.Grown, littleEndian.AppendUint64(nil, uint64(m.reserved)))
 }
 
-func (m *meter) overBudget() bool {
-	if m.budget == 0 || m.privateBytes() <= m.limit {
-		return false
+// retire asks the node, once, to replace an instance that serves.
+func (w *worker) retire(why string) error {
+	if w.guest.fullSize == 0 {
+		return nil
 	}
-	if m.discarding.TryLock() {
-		m.discarding.Unlock()
-		return m.privateBytes() > m.limit // the discard may have ended just now
-	}
-	if m.privateBytes() > m.limit+m.budget {
-		// Two lives' worth: wait, so that memory stays bounded on a starved machine.
-		m.discarding.Lock()
-		defer m.discarding.Unlock()
-		return m.privateBytes() > m.limit
-	}
-	return false
+	w.guest.fullSize = 0
+	return w.calls.Send(wire.Retire, []byte(why))
 }
 
-// hasRoom asks for more than overBudget does, or a life that is nearly full would reclaim after each request.
-func (m *meter) hasRoom() bool {
-	m.discarding.Lock()
-	defer m.discarding.Unlock()
-	return m.privateBytes() <= m.limit-m.budget/8
+// release is an import that takes the address and size of memory whose content no longer matters.
+// It will read as zeros, or as in the snapshot.
+func (w *worker) release(args []uint64) (int32, error) {
+	g, page := w.guest, uint64(os.Getpagesize())
+	if _, err := g.bytes(args[0], args[1]); err != nil || g.shared {
+		return 0, err
+	}
+	from, to := (args[0]+page-1)/page*page, (args[0]+args[1])/page*page
+	if from < to {
+		_ = unix.Madvise(g.view[from:to], unix.MADV_DONTNEED) // or else the meter goes on counting it
+	}
+	return 0, nil
 }
 
 // privateBytes is the resident memory that no file backs.

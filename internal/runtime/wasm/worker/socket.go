@@ -14,16 +14,16 @@ type order struct {
 
 // receive waits once, for at most timeout (nil for no limit), and handles one
 // message on the socket for calls or returns one order. It may also do neither.
-// The node fills the tray only after it has sent the order that comes first.
+// The node fills the mailbox only after it has sent the order that comes first.
 func (w *worker) receive(timeout *unix.Timespec, takeOrders bool) (_ order, ok bool, err error) {
-	fds := [...]unix.PollFd{{Fd: wire.CallsFD}, {Fd: wire.WorkerFD}, {Fd: wire.TrayFD}}
+	fds := [...]unix.PollFd{{Fd: wire.CallsFD}, {Fd: wire.WorkerFD}, {Fd: wire.MailboxFD}}
 	for i := range fds {
 		fds[i].Events = unix.POLLIN
 	}
 	watched := fds[:]
 	if !takeOrders {
 		watched = fds[:1]
-	} else if w.worn || w.requestOpen {
+	} else if w.requestOpen {
 		watched = fds[:2]
 	}
 	hasMessage, hasOrder := w.calls.Buffered(), takeOrders && w.conn.Buffered()
@@ -52,11 +52,11 @@ func (w *worker) receive(timeout *unix.Timespec, takeOrders bool) (_ order, ok b
 		kind, payload, err := w.conn.Receive(maxOrderBytes)
 		return order{kind, payload}, err == nil, err
 	case hasRequest:
-		n, _, _, _, err := unix.Recvmsg(wire.TrayFD, w.tray[:], nil, unix.MSG_DONTWAIT)
+		n, _, _, _, err := unix.Recvmsg(wire.MailboxFD, w.mailbox[:], nil, unix.MSG_DONTWAIT)
 		if err != nil { // the node may have taken it back
 			return order{}, false, unlessTransient(err)
 		}
-		return order{wire.Invoke, w.tray[copy(w.ticket[:], w.tray[:]):n]}, true, nil
+		return order{wire.Invoke, w.mailbox[copy(w.ticket[:], w.mailbox[:]):n]}, true, nil
 	}
 	return order{}, false, nil
 }

@@ -55,18 +55,16 @@ type worker struct {
 	meter     *meter
 	preempter preempter
 
-	tray    [wire.TrayBytes]byte
+	mailbox [wire.MailboxBytes]byte
 	ticket  wire.Ticket // of the present order
-	worn    bool        // it takes nothing from the tray before its next order
 	waiting *order      // one for which the guest is returning from serveExport
 
 	// Set by Load.
 	setup  wire.Setup
 	module *wasmtime.Module
-	memory *os.File
+	memory *os.File // nil in a replica
 	clock  *clock
 
-	seeds    int // that the guest has told of
 	guest    *guest
 	input    []byte // what the guest's next call of "take" gets
 	response []byte
@@ -77,18 +75,12 @@ type worker struct {
 	answered    uint64 // requests so far
 	hungUp      uint64 // the number of the latest request whose client has gone, from 1, until the guest knows
 	ranAlone    bool   // it has run with no request open since the meter was read
-	saidWorn    bool
-	unannounced bool // it is finishing, and the node has not heard that this takes time
-
-	graceEnds  time.Duration // by the guest's monotonic clock, or 0 unless its life is ending
-	quickWaits int           // that its ending has skipped
 
 	openCalls       int
 	replies         []reply // those that the guest has not had; at most openCalls
 	usedBlockingSQL bool    // in the running export
 
-	skip      time.Duration // the present life's
-	refreshed bool          // the guest was made ready for a snapshot once, and is not asked again
+	refreshed bool // the guest was made ready for a snapshot once, and is not asked again
 }
 
 // prepare does all that needs no snapshot, so that a waiting process has it done.
@@ -109,7 +101,7 @@ func (w *worker) prepare() (err error) {
 		return err
 	}
 	w.linker = wasmtime.NewLinker(w.engine)
-	if err := errors.Join(w.defineHost(), w.defineWASI()); err != nil {
+	if err := errors.Join(w.defineHost(), w.defineLegacy(), w.defineWASI()); err != nil {
 		return err
 	}
 	return sandbox.Confine()
@@ -125,23 +117,21 @@ func (w *worker) obeyNext() error {
 	switch next.kind {
 	case wire.Invoke:
 		return w.invoke(payload)
-	case wire.Overdue:
-		return w.sayWhatIsKept()
-	case wire.Reclaim:
-		return w.reclaim()
 	case wire.Finish:
 		report = wire.Finished
 		result, err = w.finish()
-	case wire.SkipAgain:
-		err = w.skipAgain(payload)
-	case wire.Survey:
-		result, err = w.callHook(surveyExport)
+	case wire.Rest:
+		result, err = w.callHook(restExport, millis(durationIn(payload)))
+	case wire.Skip:
+		w.clock.skipped += durationIn(payload)
+	case wire.RunHooks:
+		err = w.runHooks()
 	case wire.Compile:
 		result, err = w.compile(payload)
 	case wire.Load:
 		err = w.load(payload)
 	case wire.Boot:
-		err = w.boot(payload)
+		result, err = w.boot(payload)
 	case wire.Refresh:
 		err = w.refresh(payload)
 	case wire.Capture:
@@ -154,22 +144,29 @@ func (w *worker) obeyNext() error {
 	if err != nil {
 		return err
 	}
-	w.worn = false
 	return w.conn.Send(report, result)
 }
+
+func durationIn(payload []byte) time.Duration { return time.Duration(littleEndian.Uint64(payload)) }
 
 // load maps the compiled code, which all clones of a snapshot share.
 func (w *worker) load(setup []byte) error {
 	if err := json.Unmarshal(setup, &w.setup); err != nil {
 		return err
 	}
-	files, err := w.conn.TakeFiles(2)
+	fileCount := 2
+	if w.setup.Replica != "" {
+		fileCount = 1
+	}
+	files, err := w.conn.TakeFiles(fileCount)
 	if err != nil {
 		return err
 	}
 	code := files[0]
 	defer code.Close()
-	w.memory = files[1]
+	if len(files) > 1 {
+		w.memory = files[1]
+	}
 	w.module, err = wasmtime.NewModuleDeserializeFile(w.engine, fmt.Sprintf("/proc/self/fd/%d", code.Fd()))
 	if err != nil {
 		return fmt.Errorf("this node cannot run the compiled code; if forktree was upgraded, deploy the function again: %w", err)
@@ -177,9 +174,8 @@ func (w *worker) load(setup []byte) error {
 	if err := w.refuseOtherWASI(); err != nil {
 		return err
 	}
-	if w.clock = resumeClock(w.setup.State, w.setup.DateShift); w.setup.Rehearsal && w.setup.DateShift == 0 {
-		w.clock.skipped = rehearsalSkip
-	}
+	w.clock = resumeClock(w.setup.State)
+	w.meter.begin(w.setup.ReservedBytes)
 	return sandbox.Seal()
 }
 
@@ -200,30 +196,13 @@ func (w *worker) invoke(request []byte) error {
 
 // answer ends the present request with w.response.
 func (w *worker) answer() error {
-	report := wire.Done
-	if w.worn = w.isWorn(); w.worn {
-		report = wire.DoneAndWorn
-	}
 	w.requestOpen, w.ranAlone = false, false
 	w.answered++
 	w.response = append(w.response, w.ticket[:]...)
-	return w.conn.Send(report, w.response)
-}
-
-// isWorn reports whether the life should end. Memory that is taken and never written to
-// is not on the meter, and yet counts against the limit.
-func (w *worker) isWorn() bool { return w.guest.retired || w.isOutOfRoom() }
-
-func (w *worker) isOutOfRoom() bool { return w.meter.overBudget() || w.guest.isOutgrown() }
-
-func (g *guest) isOutgrown() bool {
-	return g.wornSize > 0 && int64(g.memory.DataSize(g.store)) > g.wornSize
-}
-
-// retire is an import, with which a clone counts as worn from now on.
-func (w *worker) retire([]uint64) (int32, error) {
-	w.guest.retired = w.guest.wornSize > 0
-	return 0, nil
+	if err := w.conn.Send(wire.Done, w.response); err != nil {
+		return err
+	}
+	return w.reportMemory()
 }
 
 // askForShortTurns lets a request take a core from bulk work as soon as it wakes,

@@ -6,19 +6,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func testTray(t *testing.T) tray {
-	tray, err := newTray()
+func testTray(t *testing.T) mailbox {
+	mailbox, err := newMailbox()
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(tray.close)
-	return tray
+	t.Cleanup(mailbox.close)
+	return mailbox
 }
 
-// The test is a worker that saw a request in the tray, and was stopped before it
+// The test is a worker that saw a request in the mailbox, and was stopped before it
 // could take it. Whatever it finds there later must be the next to be answered.
-func TestTrayStaysEmptyForAWorkerThatMayBeReachingForIt(t *testing.T) {
-	l := &line{tray: testTray(t)}
+func TestMailboxStaysEmptyForAWorkerThatMayBeReachingForIt(t *testing.T) {
+	l := &line{mailbox: testTray(t)}
 	l.join([]byte("answered"))
 	l.noteSent()
 	if seen, _ := l.join([]byte("seen")); !seen.offered || l.await(seen, 0) {
@@ -29,19 +29,19 @@ func TestTrayStaysEmptyForAWorkerThatMayBeReachingForIt(t *testing.T) {
 	l.join([]byte("on the socket"))
 	l.noteSent()
 	l.join([]byte("behind it"))
-	if l.tray.takeBack() {
+	if l.mailbox.takeBack() {
 		t.Fatal("the worker would run a follower before the request on the socket")
 	}
 
 	l.callNext() // the worker has answered, so it is reaching no more
 	l.noteSent()
 	if f, _ := l.join([]byte("later")); !f.offered {
-		t.Error("the tray is not used again")
+		t.Error("the mailbox is not used again")
 	}
 }
 
 // The sandbox allows sendmsg, on the grounds that a worker's sockets lead only to the node.
-func TestTrayReachesNoOtherSocket(t *testing.T) {
+func TestMailboxReachesNoOtherSocket(t *testing.T) {
 	other, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		t.Fatal(err)
