@@ -205,9 +205,6 @@ func prove(ctx context.Context, process runtime.Instance, fn manifest.Function, 
 			return 0, fmt.Errorf("the sample request failed: %w", err)
 		}
 		took := time.Since(began)
-		if rester, ok := process.(runtime.Rester); ok && rester.Resting() != nil {
-			<-rester.Resting() // a rebirth has its own limit, which is no part of a request's
-		}
 		// A pool may spend a request on finding each of its connections dead.
 		if answer, _ := abi.ParseResponse(response); answer.Status >= http.StatusInternalServerError {
 			if failures++; failures == sampleTries {

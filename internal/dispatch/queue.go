@@ -87,7 +87,7 @@ func (p *Pool) run(ctx context.Context, client fair.Client, dst, request []byte,
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	release := p.releaseWhenRested
+	release := p.releaseWhenRecovered
 	defer func() { release(in) }() // also after a panic, or the instance would count as busy for ever
 	p.shares.Leave(time.Since(p.born), joined, took)
 	switch in.slow = occupied; {
@@ -124,34 +124,34 @@ func (in *instance) invoke(ctx context.Context, dst, request []byte) (response [
 			err = errPanicked
 		}
 	}()
-	if liner, ok := in.process.(runtime.Liner); ok {
-		return liner.InvokeInLine(ctx, dst, request, pool.LinePatience)
+	if pipeliner, ok := in.process.(runtime.Pipeliner); ok {
+		return pipeliner.InvokePipelined(ctx, dst, request, pool.LinePatience)
 	}
 	began := time.Now()
 	response, err = in.process.Invoke(ctx, dst, request)
 	return response, time.Since(began), err
 }
 
-// releaseWhenRested keeps an instance busy while it is being reborn, so that no
+// releaseWhenRecovered keeps an instance busy while it recovers from a timeout, so that no
 // request waits for it while another is free. mu is held.
-func (p *Pool) releaseWhenRested(in *instance) {
-	if rester, ok := in.process.(runtime.Rester); ok && in.retired == "" {
-		if rested := rester.Resting(); rested != nil {
+func (p *Pool) releaseWhenRecovered(in *instance) {
+	if recoverer, ok := in.process.(runtime.Recoverer); ok && in.retired == "" {
+		if recovered := recoverer.Recovering(); recovered != nil {
 			in.slow = true
 			go func() {
-				<-rested
+				<-recovered
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				in.slow = false
-				p.releaseRested(in)
+				p.releaseRecovered(in)
 			}()
 			return
 		}
 	}
-	p.releaseRested(in)
+	p.releaseRecovered(in)
 }
 
-func (p *Pool) releaseRested(in *instance) {
+func (p *Pool) releaseRecovered(in *instance) {
 	if in.overdue && poll.Closed(in.process.Retiring()) {
 		p.retire(in, runtime.ErrTimeout.Error())
 	}
@@ -280,7 +280,7 @@ func (p *Pool) offer(in *instance) {
 
 // mayLineUp says whether a busy instance is to be given its next request now.
 func (p *Pool) mayLineUp(in *instance) bool {
-	_, able := in.process.(runtime.Liner)
+	_, able := in.process.(runtime.Pipeliner)
 	return able && !in.slow && p.sizer.LinesUp(p.ready, p.queue.Len()+p.lined) && p.queue.Len() > 0 &&
 		p.ready <= p.purse.Usable() && !p.mixed()
 }

@@ -91,12 +91,12 @@ type Caller interface {
 	HeldBytes() int64
 }
 
-// A Rester is an Instance that sometimes needs a moment after a request. Invoke
-// is allowed meanwhile, but waits.
-type Rester interface {
-	// Resting returns nil, or a channel that is closed when that moment is over.
+// A Recoverer is an Instance that waits for a handler which has run past its timeout. Invoke
+// is allowed meanwhile, but waits too.
+type Recoverer interface {
+	// Recovering returns nil, or a channel that is closed when that wait is over.
 	// It is for the goroutine whose Invoke has just returned.
-	Resting() <-chan struct{}
+	Recovering() <-chan struct{}
 }
 
 // A Settler is an Instance whose sample may leave work behind that requests rely on,
@@ -107,14 +107,14 @@ type Settler interface {
 	Settle(ctx context.Context) error
 }
 
-// A Liner is an Instance of one lane that can be given its next request while it
+// A Pipeliner is an Instance of one lane that can be given its next request while it
 // runs one. It then goes on without waiting for the node, whose threads may be
 // kept from a core for longer than a request takes.
-type Liner interface {
-	// InvokeInLine is Invoke for two callers at a time, and also says how long the
+type Pipeliner interface {
+	// InvokePipelined is Invoke for two callers at a time, and also says how long the
 	// request had the instance. If it has not begun within patience, it returns
 	// ErrOccupied.
-	InvokeInLine(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
+	InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) (response []byte, took time.Duration, err error)
 }
 
 // ErrOccupied means that the function never saw the request, and that the
@@ -127,7 +127,7 @@ var (
 	ErrNotStarted = errors.New("the instance was gone before it got the request")
 	ErrTimeout    = errors.New("the function ran past its timeout")
 	ErrCrashed    = errors.New("the instance died while it had the request")
-	// ErrOverdue is an ErrTimeout from a Rester, which may yet recover. If it does not, it is Retiring before its rest is over.
+	// ErrOverdue is an ErrTimeout from a Recoverer, which may yet recover. If it does not, it is Retiring before that wait is over.
 	ErrOverdue = fmt.Errorf("%w", ErrTimeout)
 	// ErrBadResponse costs one request: the instance has shown that it still serves.
 	ErrBadResponse = errors.New("the function gave no response that can be passed on")

@@ -167,8 +167,8 @@ func sample(ctx context.Context, fn manifest.Function, start Starter) (exchanges
 			return exchanges, err
 		}
 		exchanges = append(exchanges, exchange{answer, calls.take(), took})
-		if rester, ok := clone.(runtime.Rester); ok && rester.Resting() != nil || poll.Closed(clone.Retiring()) {
-			return exchanges, errWorn // a new life would begin its ids again
+		if poll.Closed(clone.Retiring()) {
+			return exchanges, errWorn
 		}
 	}
 	return exchanges, context.Cause(ctx)

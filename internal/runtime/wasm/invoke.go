@@ -15,12 +15,12 @@ var errStalled = fmt.Errorf("%w: it stalled after the request before", runtime.E
 
 // Invoke waits for an instance that is recovering, which has a limit of its own.
 func (in *instance) Invoke(ctx context.Context, dst, request []byte) ([]byte, error) {
-	response, _, err := in.InvokeInLine(ctx, dst, request, math.MaxInt64)
+	response, _, err := in.InvokePipelined(ctx, dst, request, math.MaxInt64)
 	return response, err
 }
 
-// InvokeInLine implements runtime.Liner. Every request takes this way.
-func (in *instance) InvokeInLine(ctx context.Context, dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
+// InvokePipelined implements runtime.Pipeliner. Every request takes this way.
+func (in *instance) InvokePipelined(ctx context.Context, dst, request []byte, patience time.Duration) ([]byte, time.Duration, error) {
 	f, first := in.line.join(request)
 	switch {
 	case first:

@@ -31,8 +31,8 @@ func (in *instance) recoverFromTimeout(followerStarted bool) {
 	}()
 }
 
-// Resting implements runtime.Rester.
-func (in *instance) Resting() <-chan struct{} {
+// Recovering implements runtime.Recoverer.
+func (in *instance) Recovering() <-chan struct{} {
 	if over := in.recovering.Load(); over != nil {
 		return *over
 	}

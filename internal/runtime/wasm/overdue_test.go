@@ -53,7 +53,7 @@ func TestRequestThatNeverReturnsEndsALifeThatKeepsWork(t *testing.T) {
 		}
 		defer end(clone)
 		timeOut(t, clone, uri)
-		if <-clone.(runtime.Rester).Resting(); !poll.Closed(clone.Retiring()) {
+		if <-clone.(runtime.Recoverer).Recovering(); !poll.Closed(clone.Retiring()) {
 			t.Errorf("after %s it did not ask to be replaced", uri)
 		}
 		awaitGone(t, clone)

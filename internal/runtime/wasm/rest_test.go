@@ -13,7 +13,7 @@ func TestAnInstanceRestsOnlyToBeReborn(t *testing.T) {
 		if _, err := wasmtest.Get(instance, uri); err != nil {
 			t.Fatal(err)
 		}
-		return instance.(runtime.Rester).Resting()
+		return instance.(runtime.Recoverer).Recovering()
 	}
 	if restsAfter("/") != nil {
 		t.Fatal("a fresh instance rests")

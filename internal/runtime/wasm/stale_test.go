@@ -161,7 +161,7 @@ func TestLifeWhoseFirstReloadFailsEnds(t *testing.T) {
 	if response, err := wasmtest.Get(clone, "/quote?reload=1"); !errors.Is(err, runtime.ErrBadResponse) {
 		t.Errorf("got %q and %v", response.Body, err)
 	}
-	if clone.(runtime.Rester).Resting() == nil {
+	if clone.(runtime.Recoverer).Recovering() == nil {
 		t.Error("the life goes on, with a cache that believes that it has just tried")
 	}
 }

@@ -101,7 +101,7 @@ func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
 			end(clone)
 			if ending == "worn" {
 				// It was reborn if the machine was so slow that the work was done by then.
-				<-clone.(runtime.Rester).Resting()
+				<-clone.(runtime.Recoverer).Recovering()
 				if !poll.Closed(clone.Retiring()) {
 					clone.Stop()
 				} else if _, err := wasmtest.Get(clone, "/"); !errors.Is(err, runtime.ErrNotStarted) {
@@ -323,7 +323,7 @@ func TestEachLifeHasItsOwnHostName(t *testing.T) {
 		scan(t, clone, "/process", &host, &id)
 		hosts[host], ids[id] = true, true
 		get(t, clone, wear)
-		<-clone.(runtime.Rester).Resting()
+		<-clone.(runtime.Recoverer).Recovering()
 	}
 	if len(hosts) != 3 || len(ids) == 1 {
 		t.Errorf("three lives had the names %v and the ids %v", hosts, ids)
