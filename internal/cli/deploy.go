@@ -31,9 +31,9 @@ this machine's Docker credentials. FOLDER may then be left out.
 Each deploy makes a numbered revision. On every node it takes over from the old
 one once it has as many instances ready. The command waits for that, and warns of
 each node that is still behind after --wait, or does not answer.`,
-		Example: `  forktree deploy examples/checkout
-  forktree deploy examples/checkout --name small --env HEAP_MB=32 --quota 8
-  forktree deploy examples/checkout --traffic 10
+		Example: `  forktree deploy shop
+  forktree deploy shop --name staging --env LOG_LEVEL=debug --quota 8
+  forktree deploy shop --traffic 10
   forktree deploy --image registry.example.com/shop:1.4
   forktree deploy shop --image ./shop.tar`,
 		Args: cobra.MaximumNArgs(1),

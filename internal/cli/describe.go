@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -119,15 +120,28 @@ func listCommand() *cobra.Command {
 		if *asJSON || len(summaries) == 0 {
 			return printResult(cmd, *asJSON, map[string]any{"functions": summaries}, "No function is deployed. `forktree new` starts one.")
 		}
-		table := newTable(cmd.OutOrStdout())
-		fmt.Fprintln(table, "FUNCTION\tRUNTIME\tSNAPSHOT\tMEMORY\tREADY\tQUOTA\tURL")
-		for _, s := range summaries {
-			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s\n", s.Name, s.Manifest.Runtime, shortID(s.Snapshot),
-				megabytes(s.MemoryBytes), s.Ready, s.Manifest.Quota, firstOf(s.URLs, 1))
-		}
-		return table.Flush()
+		return printList(cmd.OutOrStdout(), summaries)
 	}
 	return cmd
+}
+
+// printList has a column of host names only if some function has one.
+func printList(w io.Writer, summaries []summary) error {
+	table, heading := newTable(w), "FUNCTION\tRUNTIME\tSNAPSHOT\tMEMORY\tREADY\tQUOTA\tURL"
+	withHosts := slices.ContainsFunc(summaries, func(s summary) bool { return len(s.Manifest.Hosts) > 0 })
+	if withHosts {
+		heading += "\tHOSTS"
+	}
+	fmt.Fprintln(table, heading)
+	for _, s := range summaries {
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%d\t%s", s.Name, s.Manifest.Runtime, shortID(s.Snapshot),
+			megabytes(s.MemoryBytes), s.Ready, s.Manifest.Quota, firstOf(s.URLs, 1))
+		if withHosts {
+			fmt.Fprint(table, "\t", firstOf(s.Manifest.Hosts, 3))
+		}
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
 }
 
 func describeCommand() *cobra.Command {
@@ -169,6 +183,8 @@ func (s summary) print(w io.Writer) error {
 	}
 	row("Name", "%s", s.Name)
 	row("URLs", "%s", firstOf(s.URLs, 3))
+	row("Hosts", "%s", strings.Join(fn.Hosts, ", "))
+	row("Cloned", "%s", describeCloning(fn))
 	row("Snapshot", "%s (%s), %s of memory, %s on the wire, stored on %s", shortID(s.Snapshot), fn.Runtime,
 		megabytes(s.MemoryBytes), megabytes(s.WireBytes), strings.Join(s.StoredOn, " and "))
 	row("Image", "%s", fn.Image)
@@ -179,16 +195,34 @@ func (s summary) print(w io.Writer) error {
 	row("Idempotent", "%t", fn.Idempotent)
 	row("Sample", "%s %s", fn.Sample.Method, fn.Sample.Path)
 	row("Environment", "%s", strings.Join(slices.Sorted(maps.Keys(fn.Env)), ", "))
-	row("Hosts", "%s", strings.Join(fn.AllowHosts, ", "))
+	row("May call", "%s", strings.Join(fn.AllowHosts, ", "))
 	for _, host := range slices.Sorted(maps.Keys(fn.ConnectionLimits)) {
 		row("Connections", "at most %d to %s from the whole fleet", fn.ConnectionLimits[host], host)
 	}
 	row("Secrets", "%s", strings.Join(fn.Secrets, ", "))
-	row("Secrets in the snapshot", "%s", strings.Join(fn.SecretsInSnapshot(), ", "))
+	if given := strings.Join(fn.SecretsInSnapshot(), ", "); fn.Cloned() {
+		row("Secrets in the snapshot", "%s", given)
+	} else {
+		row("Secrets at the start", "%s", given)
+	}
 	if len(fn.Databases) > 0 {
 		row("Databases", "%s; at most %s to each from a node", strings.Join(fn.Databases, ", "), count(fn.DatabaseConnections, "connection"))
 	}
 	return table.Flush()
+}
+
+func describeCloning(fn manifest.Function) string {
+	if !fn.Cloned() {
+		return "no; each instance starts by itself"
+	}
+	verdict, age := "yes", "never"
+	if fn.Clone.Mode == manifest.CloneImplied {
+		verdict = "yes, as it was deployed before manifests had clone"
+	}
+	if fn.Clone.MaxAge != manifest.Never {
+		age = fn.Clone.MaxAge.String()
+	}
+	return fmt.Sprintf("%s; max_age %s; warmup_hosts %s", verdict, age, cmp.Or(strings.Join(fn.Clone.WarmupHosts, ", "), "none"))
 }
 
 // firstOf words the start of a list that may be long.

@@ -63,9 +63,10 @@ by commas) and FORKTREE_API_TOKEN override both.
 
 The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 		Example: `  forktree up --sites 2 --nodes-per-site 2 --detach
-  forktree deploy examples/checkout
-  forktree scale checkout 12
-  forktree tree checkout
+  forktree new hello
+  forktree deploy hello
+  forktree scale hello 12
+  forktree tree hello
   forktree down`,
 		Version:       version(),
 		SilenceErrors: true,
@@ -75,7 +76,7 @@ The exit code is 0 on success, 1 on failure and 2 for a wrong command line.`,
 	node.AddCommand(drainNodeCommand(), resumeNodeCommand(), stopNodeCommand(), removeNodeCommand())
 	root.AddCommand(
 		upCommand(), downCommand(),
-		newCommand(), buildCommand(), deployCommand(), invokeCommand(), scaleCommand(),
+		newCommand(), examplesCommand(), buildCommand(), deployCommand(), invokeCommand(), scaleCommand(),
 		listCommand(), describeCommand(), logsCommand(), eventsCommand(), secretCommand(), deleteCommand(),
 		snapshotCommand(), revisionsCommand(), trafficCommand(), rollbackCommand(), scheduleCommand(),
 		treeCommand(), explainCommand(), statusCommand(), dashboardCommand(),

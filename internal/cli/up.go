@@ -141,7 +141,7 @@ func printCluster(w io.Writer, cluster *local.Cluster, dashboard string) {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", n.Name, n.GatewayURL(), n.PID(), n.LogPath())
 	}
 	table.Flush()
-	fmt.Fprintf(w, "\nDashboard: %s\n  That link works once; `forktree dashboard` prints another.\nNext: forktree deploy examples/checkout\n", dashboard)
+	fmt.Fprintf(w, "\nDashboard: %s\n  That link works once; `forktree dashboard` prints another.\nNext: %s\n", dashboard, firstDeploy())
 }
 
 // watchCluster reports nodes that die, until ctx ends or the cluster is deleted.

@@ -24,7 +24,7 @@ func benchCommand() *cobra.Command {
 		Use:   "bench SCENARIO.yaml",
 		Short: "Run a scenario on real processes, and check the promises",
 		Long: `Starts a cluster of its own on this machine, offers the scenario's load, carries
-out its events and checks every promise. It needs forktree's source and Go.
+out its events and checks every promise. It needs Go.
 
 The output folder gets report.json, report.html, the nodes' logs and their
 events. The last line printed is lost_pct=<number>. The exit status is 1 if a
@@ -64,9 +64,11 @@ func runBench(cmd *cobra.Command, path string, flags benchFlags) (err error) {
 	} else if p != nil {
 		return errors.New("--cpu-profile takes two rising seconds within the scenario, as in 5,10")
 	}
-	if o.Checkout, err = bench.FindCheckout(path); err != nil {
+	var release func()
+	if o.Checkout, release, err = findExamples(path); err != nil {
 		return err
 	}
+	defer release()
 
 	result, err := bench.Run(cmd.Context(), o)
 	if err != nil {

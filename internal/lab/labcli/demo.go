@@ -34,10 +34,11 @@ func demoCommand() *cobra.Command {
 }
 
 func runDemo(cmd *cobra.Command, out string) error {
-	checkout, err := bench.FindCheckout()
+	checkout, release, err := findExamples()
 	if err != nil {
 		return err
 	}
+	defer release()
 	machine := host.ThisMachine()
 	s, err := demoScenario(machine)
 	if err != nil {

@@ -44,8 +44,8 @@ func (p *place) register(cmd *cobra.Command, out string) {
 	cmd.MarkFlagRequired("hosts")
 }
 
-func (p *place) resolve(path string) (s *scenario.Scenario, l fleet.Layout, node int, err error) {
-	if s, err = scenario.Load(path); err != nil {
+func (p *place) resolve(cmd *cobra.Command, path string) (s *scenario.Scenario, l fleet.Layout, node int, err error) {
+	if s, err = loadScenario(cmd, path); err != nil {
 		return nil, l, 0, err
 	}
 	if l, err = fleet.ReadLayout(s, p.hosts, p.port); err != nil {
@@ -66,7 +66,7 @@ func probeCommand() *cobra.Command {
 		Example: "  forktree fleet probe scenarios/onsale-16.yaml --hosts hosts --host edge1 --start $START",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			_, layout, node, err := where.resolve(args[0])
+			_, layout, node, err := where.resolve(cmd, args[0])
 			if err != nil {
 				return err
 			}
@@ -131,7 +131,7 @@ machine without --host has no node.`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			o.NodeArgs, o.Log = args[1:], slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
-			if o.Scenario, o.Layout, o.Node, err = where.resolve(args[0]); err != nil {
+			if o.Scenario, o.Layout, o.Node, err = where.resolve(cmd, args[0]); err != nil {
 				return err
 			}
 			if o.Standby = trial.standby; o.Example != "" {
@@ -200,7 +200,7 @@ func mergeCommand() *cobra.Command {
 		Example: "  forktree fleet merge scenarios/onsale-100.yaml collected/*/summary.json.gz --out out/onsale-100",
 		Args:    cobra.MinimumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			s, err := scenario.Load(args[0])
+			s, err := loadScenario(cmd, args[0])
 			if err != nil {
 				return err
 			}

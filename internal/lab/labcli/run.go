@@ -51,7 +51,7 @@ func (f *runFlags) register(cmd *cobra.Command, outSuffix string) {
 
 // resolve reads the scenario, and fills in the default of out.
 func (f *runFlags) resolve(cmd *cobra.Command, path string) (s *scenario.Scenario, p policy.Policy, err error) {
-	if s, err = scenario.Load(path); err != nil {
+	if s, err = loadScenario(cmd, path); err != nil {
 		return nil, p, err
 	}
 	p, err = f.apply(cmd, s)

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/forktree/forktree/internal/lab/bench"
 	"github.com/forktree/forktree/internal/lab/policy"
 	"github.com/forktree/forktree/internal/lab/report"
 	"github.com/forktree/forktree/internal/lab/sim"
@@ -68,10 +67,11 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 		return err
 	}
 	if o.Policy.Knative {
-		checkout, err := bench.FindCheckout(path)
+		checkout, release, err := findExamples(path)
 		if err != nil {
 			return err
 		}
+		defer release()
 		if o.Decider, err = policy.BuildDecider(cmd.Context(), checkout, flags.out); err != nil {
 			return err
 		}

@@ -72,9 +72,11 @@ func runSoak(cmd *cobra.Command, flags soakFlags) (err error) {
 	if o.Policy, err = policy.Named(policy.Default); err != nil {
 		return err
 	}
-	if o.Checkout, err = bench.FindCheckout(); err != nil {
+	var release func()
+	if o.Checkout, release, err = findExamples(); err != nil {
 		return err
 	}
+	defer release()
 	report, err := bench.Run(cmd.Context(), o)
 	if err != nil {
 		return err

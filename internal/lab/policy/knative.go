@@ -3,6 +3,7 @@ package policy
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -20,6 +21,9 @@ func BuildDecider(ctx context.Context, root, dir string) (string, error) {
 	}
 	build := exec.CommandContext(ctx, "go", "build", "-buildvcs=false", "-o", program, ".")
 	build.Dir = filepath.Join(root, "rivals", "knative")
+	if _, err := os.Stat(build.Dir); err != nil {
+		return "", errors.New("this policy builds Knative's decider from rivals/knative; clone forktree's repository, and run it there")
+	}
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build Knative's decider in %s, which needs Go and its modules: %w\n%s", build.Dir, err, output)
 	}
