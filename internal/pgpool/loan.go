@@ -26,13 +26,14 @@ type loan struct {
 	// mayLock says that a warm-up has sent a statement that names an advisory lock.
 	mayLock atomic.Bool
 	// abandoned ends the loan when its transaction has been idle for too long.
-	// One that a guest has leaked would otherwise keep its slot for a whole life.
+	// One that a guest has leaked would otherwise keep its slot for as long as its instance runs.
 	abandoned *time.Timer
 
 	sendMu    sync.Mutex
 	sent      sentStream
 	receiveMu sync.Mutex
 	received  receivedStream
+	guard     localGuard // follows the server only if the session needs one
 }
 
 var buffers = sync.Pool{New: func() any { return new([abi.MaxSessionBytes]byte) }}
@@ -67,12 +68,37 @@ func (l *loan) receive() ([]byte, error) {
 	defer l.receiveMu.Unlock()
 	buffer := buffers.Get().(*[abi.MaxSessionBytes]byte)
 	defer buffers.Put(buffer)
-	n, err := l.conn.Read(buffer[:])
-	if n == 0 {
-		return nil, err
+	for {
+		n, err := l.conn.Read(buffer[:])
+		if n == 0 {
+			return nil, err
+		}
+		data := buffer[:n] // an error will come again
+		if l.slot.session.localGuard != nil {
+			if data, err = l.guard.filter(data); err != nil {
+				return nil, err
+			}
+		}
+		if len(data) > 0 {
+			l.received.follow(data)
+			return bytes.Clone(data), l.limitTransaction()
+		}
 	}
-	l.received.follow(buffer[:n])
-	return bytes.Clone(buffer[:n]), nil // an error will come again
+}
+
+// limitTransaction tells the server of the limit when a new transaction first falls idle. Nobody waits
+// for the answer, which is read with that of the guest's next statement. It needs receiveMu.
+func (l *loan) limitTransaction() error {
+	if !l.guard.due || l.received.status != inGoodTx || !l.sendMu.TryLock() {
+		return nil
+	}
+	defer l.sendMu.Unlock()
+	if conditionAfter(l.sent, l.received) != inTransaction {
+		return nil
+	}
+	l.guard.sent()
+	_, err := l.conn.Write(l.slot.session.localGuard)
+	return err
 }
 
 // endsIfIdle reports whether the node's limit on an idle transaction applies.
@@ -116,7 +142,7 @@ func (l *loan) end() {
 		l.calls.Wait()
 		l.abandoned.Stop()
 		left := conditionAfter(l.sent, l.received)
-		if l.broken.Load() {
+		if l.broken.Load() || l.guard.pending {
 			left = inDoubt
 		}
 		l.pool.giveBack(l.slot, left)

@@ -21,7 +21,8 @@ const (
 	// maxRowBytes is the largest max_body_kb, so the blocking import could
 	// deliver no longer row.
 	maxRowBytes = 64 << 20
-	outsideTx   = 'I' // a session's status, as PostgreSQL reports it
+	// A session's status, as PostgreSQL reports it.
+	outsideTx, inGoodTx = 'I', 'T'
 )
 
 // A session is one connection to a database.
@@ -37,6 +38,8 @@ type session struct {
 	// off would otherwise hold its locks until TCP noticed. It is empty behind a pooler,
 	// where the setting could stay on a session that other clients get.
 	guard string
+	// localGuard is the message that does so there, for one transaction at a time.
+	localGuard []byte
 }
 
 // reportedParameters are those that a server announces and a driver may rely on.
@@ -89,6 +92,8 @@ func (s *session) setUp(ctx context.Context, idleLimit time.Duration) error {
 	set := s.ExecParams(ctx, fmt.Sprintf(query, s.PID(), setting, millis), nil, nil, nil, nil).Read()
 	if s.limited = len(set.Rows) > 0; s.limited && set.Rows[0][0] != nil {
 		s.guard = fmt.Sprintf("SET %s = %d", setting, millis)
+	} else if s.limited {
+		s.localGuard, _ = (&pgproto3.Query{String: fmt.Sprintf("SET LOCAL %s = %d", setting, millis)}).Encode(nil)
 	}
 	if set.Err != nil {
 		return set.Err

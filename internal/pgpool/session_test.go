@@ -1,8 +1,10 @@
 package pgpool
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -76,9 +78,9 @@ func TestSessionThatStalledInItsSetUpLeavesAnswersToItsBorrower(t *testing.T) {
 	}
 }
 
-// idleLimitOf sets a session up, cleans it, and returns the limit that its server has for it then.
-// With pooled, the session has another process id than its server, as a pooler's client has.
-func idleLimitOf(t *testing.T, pooled bool) string {
+// cleanSession returns a session that has been set up and cleaned. With pooled, it
+// has another process id than its server, as a pooler's client has.
+func cleanSession(t *testing.T, pooled bool) *session {
 	s := connectThrough(t, func(conn net.Conn) net.Conn { return conn })
 	parts, err := s.Hijack()
 	if err == nil {
@@ -93,7 +95,12 @@ func idleLimitOf(t *testing.T, pooled bool) string {
 	if err := errors.Join(s.setUp(t.Context(), time.Minute), s.clean(false)); err != nil || !s.limited {
 		t.Fatalf("the set-up ended with %v, and the node's own limit is %v", err, s.limited)
 	}
-	shown := s.ExecParams(t.Context(), "SHOW idle_in_transaction_session_timeout", nil, nil, nil, nil).Read()
+	return s
+}
+
+// idleLimitOf returns the limit that the server has for such a session.
+func idleLimitOf(t *testing.T, pooled bool) string {
+	shown := cleanSession(t, pooled).ExecParams(t.Context(), "SHOW idle_in_transaction_session_timeout", nil, nil, nil, nil).Read()
 	if shown.Err != nil {
 		t.Fatal(shown.Err)
 	}
@@ -106,8 +113,87 @@ func TestIdleLimitIsNotLeftOnAPoolersSession(t *testing.T) {
 	}
 }
 
+// lendPooled returns a driver's connection through a loan of a pooler's session. It has the
+// server's bytes a few at a time.
+func lendPooled(t *testing.T, adjust func(*session)) (*pgconn.PgConn, *session) {
+	s := cleanSession(t, true)
+	adjust(s)
+	l := &loan{slot: &slot{session: s}, conn: trickle{s.Conn()}}
+	config, _ := pgconn.ParseConfig("")
+	guest, err := pgconn.Construct(&pgconn.HijackedConn{Conn: &loanConn{Conn: s.Conn(), loan: l}, Config: config, TxStatus: outsideTx})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return guest, s
+}
+
+type trickle struct{ net.Conn }
+
+func (t trickle) Read(p []byte) (int, error) { return t.Conn.Read(p[:7]) }
+
+type loanConn struct {
+	net.Conn
+	loan   *loan
+	unread []byte
+}
+
+func (c *loanConn) Write(p []byte) (int, error) { return len(p), c.loan.send(p) }
+
+func (c *loanConn) Read(p []byte) (n int, err error) {
+	if len(c.unread) == 0 {
+		c.unread, err = c.loan.receive()
+	}
+	n = copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n, err
+}
+
+func TestEachTransactionBehindAPoolerHasTheLimit(t *testing.T) {
+	guest, _ := lendPooled(t, func(*session) {})
+	for _, step := range []struct {
+		statement, limit string
+		extended         bool
+	}{
+		{statement: "SELECT 1", limit: "0"},
+		{statement: "begin", limit: "1min"},
+		{statement: "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE", limit: "1min"},
+		{statement: "COMMIT AND CHAIN", limit: "1min"},
+		{statement: "commit", limit: "0"},
+		{statement: "/* by hand */ START TRANSACTION READ ONLY", limit: "1min", extended: true},
+		{statement: "ROLLBACK; BEGIN; SAVEPOINT a", limit: "1min"},
+		{statement: "ROLLBACK TO a", limit: "1min"},
+		{statement: "ROLLBACK", limit: "0"},
+		{statement: "BEGIN; COMMIT", limit: "0"},
+	} {
+		var err error
+		if step.extended {
+			err = guest.ExecParams(t.Context(), step.statement, nil, nil, nil, nil).Read().Err
+		} else {
+			err = guest.Exec(t.Context(), step.statement).Close()
+		}
+		shown, showErr := guest.Exec(t.Context(), "SHOW idle_in_transaction_session_timeout").ReadAll()
+		if err := errors.Join(err, showErr); err != nil || len(shown) != 1 || len(shown[0].Rows) != 1 {
+			t.Fatalf("after %s: %v, %v", step.statement, shown, err)
+		}
+		if limit := string(shown[0].Rows[0][0]); limit != step.limit {
+			t.Errorf("after %s the limit is %s; want %s", step.statement, limit, step.limit)
+		}
+	}
+}
+
+// The node does nothing after the lock is taken, as a frozen one would not.
 func TestFrozenNodeHoldsNoLocksBehindAPooler(t *testing.T) {
-	if bug := testenv.KnownBug(t, "J954"); idleLimitOf(t, true) == "0" {
-		bug.Errorf("the server has no limit for the node's transactions")
+	guest, s := lendPooled(t, func(s *session) {
+		if err := s.setUp(t.Context(), 100*time.Millisecond); err != nil {
+			t.Fatal(err)
+		}
+	})
+	if err := guest.Exec(t.Context(), "BEGIN; SELECT pg_advisory_xact_lock(1)").Close(); err != nil {
+		t.Fatal(err)
+	}
+	s.Conn().SetDeadline(time.Now().Add(20 * time.Second))
+	const idleTooLong = "25P03"
+	if said, err := io.ReadAll(s.Conn()); !bytes.Contains(said, []byte(idleTooLong)) {
+		t.Errorf("the server did not end the transaction: %q, %v", said, err)
 	}
 }
