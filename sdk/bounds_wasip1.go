@@ -19,34 +19,46 @@ type route struct {
 type bound struct {
 	open  chan struct{} // holds one for each open call
 	calls int           // open or waiting
+
+	// One HTTP/2 connection carries any number of calls. Where the host may choose that, the first call that has to wait asks the node.
+	multiplexed chan struct{} // closed if it has
+	stopAsking  func()        // nil until a call has asked
 }
 
 // bounds has the routes with a call. It is changed only while pinned.
 var bounds = map[route]*bound{}
 
-// awaitConnection waits as long as r would for one of t's MaxConnsPerHost. Where the host
-// may choose HTTP/2 it does not, since one connection would then carry many calls (J820).
+// awaitConnection waits as long as r would for one of t's MaxConnsPerHost.
 func awaitConnection(ctx context.Context, t *http.Transport, r *http.Request) (release func(), err error) {
-	if t.MaxConnsPerHost <= 0 {
-		return func() {}, nil
-	}
-	if p := protocolsOf(t); p&abi.HTTP1 == 0 || r.URL.Scheme == "https" && p&abi.HTTP2 != 0 {
+	if t.MaxConnsPerHost <= 0 || protocolsOf(t)&abi.HTTP1 == 0 {
 		return func() {}, nil
 	}
 	key := route{t, r.URL.Scheme, r.URL.Host}
 	goruntime.Pin()
 	b := bounds[key]
 	if b == nil {
-		b = &bound{open: make(chan struct{}, t.MaxConnsPerHost)}
+		b = &bound{open: make(chan struct{}, t.MaxConnsPerHost), multiplexed: make(chan struct{})}
 		bounds[key] = b
 	}
 	b.calls++
+	var asking context.Context
+	if b.calls > cap(b.open) && b.stopAsking == nil && r.URL.Scheme == "https" && protocolsOf(t)&abi.HTTP2 != 0 {
+		asking, b.stopAsking = context.WithCancel(context.Background())
+	}
 	goruntime.Unpin()
+	if asking != nil {
+		go b.askProtocol(asking, limitsOf(t, r), r.URL.Host)
+	}
 	leave := func() {
 		goruntime.Pin()
-		defer goruntime.Unpin()
-		if b.calls--; b.calls == 0 {
+		b.calls--
+		unused := b.calls == 0
+		if unused {
 			delete(bounds, key)
+		}
+		goruntime.Unpin()
+		if unused && b.stopAsking != nil {
+			b.stopAsking()
 		}
 	}
 	select {
@@ -55,9 +67,25 @@ func awaitConnection(ctx context.Context, t *http.Transport, r *http.Request) (r
 			<-b.open
 			leave()
 		}, nil
+	case <-b.multiplexed:
+		return leave, nil
 	case <-ctx.Done():
 		leave()
 		return nil, context.Cause(ctx)
+	}
+}
+
+// askProtocol leaves the bound in force if the node cannot say.
+func (b *bound) askProtocol(ctx context.Context, encodedLimits, hostname string) {
+	limits, _ := abi.ParseLimits(encodedLimits)
+	if limits.Flags&abi.SingleUse != 0 { // then each call has a connection, whatever it speaks
+		return
+	}
+	limits.Flags = abi.AskProtocol
+	question := abi.AppendRequest(nil, http.MethodGet, "https://"+hostname+"/", "", http.Header{abi.LimitsHeader: {limits.String()}}, nil)
+	answer, err := host.Call(ctx, host.HTTP, "the protocol of "+hostname, question)
+	if response, _ := abi.ParseResponse(answer); err == nil && len(response.Body) == 1 && response.Body[0] == abi.HTTP2 {
+		close(b.multiplexed)
 	}
 }
 
@@ -67,7 +95,11 @@ func waitingCalls() int {
 	defer goruntime.Unpin()
 	calls := host.WaitingCalls()
 	for _, b := range bounds {
-		calls += b.calls - len(b.open)
+		select {
+		case <-b.multiplexed:
+		default:
+			calls += b.calls - len(b.open)
+		}
 	}
 	return calls
 }

@@ -24,7 +24,7 @@ type Limits struct {
 	HeaderBytes uint16 // of a response
 
 	// These are about one call, and not about the connections that it shares.
-	Flags   uint16 // a sum of SingleUse, NoRewind and NoFragment
+	Flags   uint16 // a sum of the flags below
 	Resends uint16 // after a kept connection has broken; zero is net/http's usual two
 }
 
@@ -40,6 +40,9 @@ const (
 	SingleUse  = 1 << iota // its connection carries no other
 	NoRewind               // its body is sent once at most
 	NoFragment             // a "#" is part of its query
+	// AskProtocol sends nothing. The answer's body is one byte, HTTP1 or HTTP2, and comes once
+	// another call with the same Limits has a connection to the same https host.
+	AskProtocol
 )
 
 func (l *Limits) later() []*uint16 {

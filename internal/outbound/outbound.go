@@ -64,6 +64,16 @@ func (p *Pool) Do(ctx context.Context, rules Rules, request []byte) ([]byte, err
 		asked, _ := abi.ParseRequest(request)
 		_, req.URL.RawQuery, _ = strings.Cut(asked.URI, "?")
 	}
+	if req.URL.Scheme == "https" {
+		negotiation, leave := p.negotiations.join(route{rules.Owner, keyOf(limits), req.URL.Host})
+		defer leave()
+		if limits.Flags&abi.AskProtocol != 0 {
+			return negotiation.answer(ctx)
+		}
+		req = negotiation.watch(req)
+	} else if limits.Flags&abi.AskProtocol != 0 {
+		return nil, errors.New("only an https host chooses a protocol")
+	}
 	transport, release, err := p.acquire(rules.Owner, limits)
 	if err != nil {
 		return nil, err

@@ -31,11 +31,16 @@ const (
 type Pool struct {
 	mu     sync.Mutex
 	owners map[string]*owner
+
+	ports        *portLedger
+	negotiations negotiations
 }
 
 // An owner has connections that no other uses. A server may mistake what is left of
 // one request for the next, or tie a login to the connection.
 type owner struct {
+	name        string
+	ports       *portLedger
 	transports  sync.Map // by their limits
 	retired     sync.Map // its keys are the replaced transports that still have calls
 	connections atomic.Int32
@@ -48,7 +53,9 @@ type owner struct {
 }
 
 // NewPool returns a pool with no connections yet.
-func NewPool() *Pool { return &Pool{owners: map[string]*owner{}} }
+func NewPool() *Pool {
+	return &Pool{owners: map[string]*owner{}, ports: newPortLedger(), negotiations: negotiations{open: map[route]*negotiation{}}}
+}
 
 // Close closes the idle connections.
 func (p *Pool) Close() {
@@ -84,7 +91,7 @@ func (p *Pool) acquire(name string, limits abi.Limits) (t *transport, release fu
 				delete(p.owners, name)
 			}
 		}
-		o = &owner{}
+		o = &owner{name: name, ports: p.ports}
 		p.owners[name] = o
 	}
 	if t, err = o.transportFor(limits); err != nil {
@@ -136,6 +143,8 @@ func (o *owner) transportFor(limits abi.Limits) (*transport, error) {
 		return t, nil
 	case o.draining >= connectionsPerOwner/4 || o.draining > 0 && o.connections.Load() >= connectionsPerOwner/2:
 		// Each transport has its own bound for a host, so with one more, calls could fail that now queue.
+		return t, nil
+	case o.ports.overBudget(time.Now(), o.name):
 		return t, nil
 	default:
 		t.retired, t.brief = true, time.Since(t.made) < time.Second
@@ -269,6 +278,9 @@ func (o *owner) awaitRoom(ctx context.Context) bool {
 }
 
 func (o *owner) dial(ctx context.Context, network, address string, limit time.Duration) (net.Conn, error) {
+	if err := o.ports.admit(time.Now(), o.name, address); err != nil {
+		return nil, err
+	}
 	if !o.takeRoom() && !o.awaitRoom(ctx) {
 		return nil, fmt.Errorf("the function already has %d connections from this node; make fewer calls at once", connectionsPerOwner)
 	}
@@ -278,19 +290,24 @@ func (o *owner) dial(ctx context.Context, network, address string, limit time.Du
 		release()
 		return nil, err
 	}
-	return &countedConn{Conn: conn, release: release}, nil
+	return &countedConn{Conn: conn, owner: o, address: address, release: release}, nil
 }
 
 type countedConn struct {
 	net.Conn
+	owner   *owner
+	address string
 	release func()
 	abrupt  *atomic.Bool // may be nil
 }
 
 func (c *countedConn) Close() error {
 	defer c.release()
-	if tcp, ok := c.Conn.(*net.TCPConn); ok && c.abrupt != nil && c.abrupt.Load() {
+	tcp := c.Conn.(*net.TCPConn)
+	if c.abrupt != nil && c.abrupt.Load() {
 		_ = tcp.SetLinger(0) // it fails only if the connection is closed
+	} else if c.owner.ports.wouldHoldPort(tcp) {
+		c.owner.ports.hold(time.Now(), c.owner.name, c.address)
 	}
 	return c.Conn.Close()
 }

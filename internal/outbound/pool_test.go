@@ -145,7 +145,7 @@ func TestSpellingsOfAHostShareItsBoundOnConnections(t *testing.T) {
 }
 
 func TestAnOwnersConnectionsAreBounded(t *testing.T) {
-	u, o := serveBytes(t, nil), &owner{}
+	u, o := serveBytes(t, nil), &owner{ports: newPortLedger()}
 	var last net.Conn
 	for i := range connectionsPerOwner + 1 {
 		conn, err := o.dial(t.Context(), "tcp", "127.0.0.1:"+u.port, patience)
@@ -253,7 +253,7 @@ func TestCallsThatAllAskForNewConnectionsQueueAndLeaveNoneOpen(t *testing.T) {
 
 func TestConnectionOverTheBoundWaitsForRoom(t *testing.T) {
 	u := serveHTTP(t, func(http.ResponseWriter, *http.Request) {})
-	o := &owner{}
+	o := &owner{ports: newPortLedger()}
 	u.pool.owners[""] = o
 	o.connections.Store(connectionsPerOwner)
 	request := abi.AppendRequest(nil, "GET", u.url("/"), "", nil, nil)
@@ -346,27 +346,60 @@ func TestBodyThatItsHostAnsweredBeforeReadingOutlastsItsTransport(t *testing.T) 
 	}
 }
 
-// The network has few ports, and holds loopback's after a close as it would any other host's.
+// withFewPorts returns a host in a network that has 64 ports, and holds loopback's after a close as it would any other host's.
+// The host never closes first, so every port that is held is the node's.
+func withFewPorts(t *testing.T) (pool *Pool, rules Rules, url string) {
+	for name, value := range map[string]string{"ip_local_port_range": "40000 40063", "tcp_tw_reuse": "0"} {
+		testenv.Need(t, os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0) == nil, "a network whose settings can be changed")
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		if r.Close {
+			conn, _, _ := w.(http.Hijacker).Hijack()
+			defer conn.Close()
+			io.WriteString(conn, "HTTP/1.1 204 No Content\r\n\r\n")
+			io.Copy(io.Discard, conn)
+		}
+	}))
+	t.Cleanup(server.Close)
+	pool = NewPool()
+	t.Cleanup(pool.Close)
+	return pool, Rules{AllowHosts: []string{server.Listener.Addr().String()}, MaxBodyBytes: 2 << 10}, server.URL
+}
+
 func TestTransportForEachLargePostLeavesTheNodeItsPorts(t *testing.T) {
 	if !testenv.Isolated(t) {
 		return
 	}
-	bug := testenv.KnownBug(t, "J861")
-	for name, value := range map[string]string{"ip_local_port_range": "40000 40063", "tcp_tw_reuse": "0"} {
-		testenv.Need(t, os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0) == nil, "a network whose settings can be changed")
-	}
-	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) }))
-	defer server.Close()
-	pool, rules := NewPool(), Rules{AllowHosts: []string{server.Listener.Addr().String()}, MaxBodyBytes: 2 << 10}
-	defer pool.Close()
-	request := abi.AppendRequest(nil, "POST", server.URL, "", nil, make([]byte, rules.MaxBodyBytes))
+	pool, rules, url := withFewPorts(t)
+	request := abi.AppendRequest(nil, "POST", url, "", nil, make([]byte, rules.MaxBodyBytes))
 	for call := range 200 {
 		pool.Renew("", request)
-		if _, err := pool.Do(t.Context(), rules, request); errors.Is(err, syscall.EADDRNOTAVAIL) {
-			bug.Errorf("call %d: %v", call, err)
-			return
-		} else if err != nil {
-			t.Fatal(err)
+		if _, err := pool.Do(t.Context(), rules, request); err != nil {
+			t.Fatalf("call %d: %v", call, err)
 		}
+	}
+}
+
+func TestFunctionThatKeepsNoConnectionLeavesOthersTheirPorts(t *testing.T) {
+	if !testenv.Isolated(t) {
+		return
+	}
+	pool, rules, url := withFewPorts(t)
+	request := abi.AppendRequest(nil, "GET", url, "", http.Header{abi.LimitsHeader: {abi.Limits{Flags: abi.SingleUse}.String()}}, nil)
+	var err error
+	calls := 0
+	for ; err == nil && calls < 200; calls++ {
+		_, err = pool.Do(t.Context(), rules, request)
+	}
+	if calls < 48 || err == nil || !strings.Contains(err.Error(), "reuse connections") {
+		t.Errorf("call %d: %v", calls, err)
+	}
+	rules.Owner = "another"
+	if _, err := pool.Do(t.Context(), rules, request); err != nil {
+		t.Error(err)
+	}
+	if later := time.Now().Add(timeWait); pool.ports.overBudget(later, "") {
+		t.Error("the budget does not come back with the ports")
 	}
 }

@@ -2,6 +2,7 @@ package wasm_test
 
 import (
 	"crypto/tls"
+	"encoding/pem"
 	"fmt"
 	"io"
 	"log"
@@ -9,6 +10,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -159,7 +162,6 @@ func TestTransportsWithEqualBoundsDoNotWaitForEachOther(t *testing.T) {
 }
 
 func TestBoundOnConnectionsHoldsWhereHTTP2IsOffered(t *testing.T) {
-	bug := testenv.KnownBug(t, "J820")
 	var shaking atomic.Int32
 	var crowded atomic.Bool
 	server := httptest.NewUnstartedServer(nil)
@@ -177,7 +179,51 @@ func TestBoundOnConnectionsHoldsWhereHTTP2IsOffered(t *testing.T) {
 	s := unruly(t)
 	s.fn.AllowHosts = []string{server.Listener.Addr().String()}
 	if get(t, s.clone(t), "/transport?kind=narrow&twist=five&url="+server.URL); crowded.Load() {
-		bug.Errorf("MaxConnsPerHost is 1, and more were open at once")
+		t.Error("MaxConnsPerHost is 1, and more were open at once")
+	}
+}
+
+// Over HTTP/2 the host answers none of five calls until it has them all. A process reads its trusted roots only once.
+func TestBoundOnConnectionsFollowsTheProtocolThatTheHostChose(t *testing.T) {
+	if !testenv.Isolated(t) {
+		return
+	}
+	const calls = 5
+	var open, most, arrived atomic.Int32
+	all := make(chan struct{})
+	handler := http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		defer open.Add(-1)
+		if now := open.Add(1); now > most.Load() {
+			most.Store(now)
+		}
+		if r.ProtoMajor == 1 {
+			time.Sleep(50 * time.Millisecond)
+		} else if arrived.Add(1) == calls {
+			most.Store(open.Load())
+			close(all)
+		} else {
+			select {
+			case <-all:
+			case <-time.After(time.Second):
+			}
+		}
+	})
+	s := unruly(t)
+	for _, want := range []int32{1, calls} {
+		server := httptest.NewUnstartedServer(handler)
+		server.EnableHTTP2 = want == calls
+		server.StartTLS()
+		defer server.Close()
+		roots := filepath.Join(t.TempDir(), "roots.pem")
+		if err := os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		t.Setenv("SSL_CERT_FILE", roots)
+		s.fn.AllowHosts = []string{server.Listener.Addr().String()}
+		most.Store(0)
+		if get(t, s.clone(t), "/transport?kind=narrow&twist=five&url="+server.URL); most.Load() != want {
+			t.Errorf("with HTTP/2 %t, %d calls were open at once; want %d", server.EnableHTTP2, most.Load(), want)
+		}
 	}
 }
 
