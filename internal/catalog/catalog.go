@@ -65,6 +65,9 @@ type Config struct {
 	// External replaces the voters.
 	External External
 
+	// AcceptLoneVoter lets the node become a member although the only voter is on another machine.
+	AcceptLoneVoter bool
+
 	// Recover lets this voter revive the catalog without the voters that do not
 	// answer, or from a disk that running nodes know to be old. Confirmed writes
 	// may be lost. It is for one start, on an operator's word.
@@ -104,6 +107,7 @@ type Catalog struct {
 	before                past   // as the disk remembered it at the start
 	newEpoch              string // the name of the one that this process may begin
 	recovers, acceptsLoss bool
+	acceptsLoneVoter      bool        // by the operator's word, or as one that has been a member
 	objects               atomic.Bool // the last session found a catalog that this node must not use
 	following             atomic.Bool // a session has loaded the cache, and feeds it
 	secondHand            atomic.Bool // a peer that has etcd feeds it
@@ -152,6 +156,7 @@ func (c *Catalog) open(ctx context.Context, config Config) (err error) {
 	before := recall(config.PeersFile)
 	c.before = past{Revision: before.Revision, Epochs: before.Epochs, Commands: before.Commands, hasData: config.HasData}
 	c.recovers, c.acceptsLoss = config.Recover, config.AcceptLoss == before.Epochs.current()
+	c.acceptsLoneVoter = config.AcceptLoneVoter || len(before.Peers) > 0
 	if len(config.External.Endpoints) > 0 {
 		c.endpoints, err = externalEndpoints(config.External)
 	} else {

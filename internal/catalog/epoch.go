@@ -126,6 +126,11 @@ func (c *Catalog) vet(s *session) (*clientv3.TxnResponse, error) {
 			return nil, err
 		}
 		r := readingOf(response, keys...)
+		if r.get(holderKey(c.self.Name)) == nil {
+			if err := c.checkLoneVoter(s.life); err != nil {
+				return nil, err
+			}
+		}
 		found := finding{revision: r.revision, forgotten: r.number(forgottenKey), receipts: map[string]int64{}}
 		found.epochs, _ = decodeJSON[lineage](r.get(epochsKey)) // none if the key is absent
 		found.blank = r.get(holderKey(c.self.Name)) == nil && response.Responses[0].GetResponseRange().GetCount() == 0

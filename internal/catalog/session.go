@@ -126,7 +126,9 @@ func (c *Catalog) stayConnected() {
 		c.current.set(nil, err)
 		c.following.Store(false)
 		c.objects.Store(errors.Is(err, ErrRolledBack))
-		if errors.Is(err, voter.ErrRolledBack) {
+		if errors.Is(err, ErrLoneVoter) {
+			c.end(err)
+		} else if errors.Is(err, voter.ErrRolledBack) {
 			c.end(fmt.Errorf("%w; restore etcd's disk, or start the node again to be told how to accept the loss", ErrRolledBack))
 		} else if c.objects.Load() {
 			if objected = cmp.Or(objected, began); poll.Closed(c.cache.loaded) || time.Since(objected) > acceptanceWait {

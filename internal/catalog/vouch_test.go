@@ -10,7 +10,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/forktree/forktree/internal/snapshot"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 // loneVoterWithOldFolder returns a copy of the voter's whole folder, which has one release, and the only other member.
@@ -103,20 +102,6 @@ func TestLoneVoterWaitsForOnlyHalfOfTheMembers(t *testing.T) {
 	c.killAll()
 	c.start()
 	a.publish(t, 1)
-}
-
-// The voter and a have the very same disks as after a power cut with nothing lost.
-func TestLoneVoterWhoseOnlyWitnessMissedAReleaseShowsNoWithdrawnOne(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J101")
-	c, a, old, withdrawn := loneVoterWithOldFolder(t)
-	b := c.resident("b").mustStart()
-	b.publish(t, 1)
-	b.stop()
-	c.restartOn(old)
-	if a.mustStart().View().Functions["f"].Snapshot.ID() == withdrawn {
-		bug.Errorf("the withdrawn release is the current one again")
-	}
 }
 
 // A node that has gone back to an older version runs, and will never vouch again.

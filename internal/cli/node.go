@@ -110,7 +110,9 @@ interrupt ends it at once.
 All nodes of a cluster share one join token, from --token-file or ` + joinTokenEnv + `.
 The cluster's catalog lives in etcd. Either one or three nodes embed it (give each
 the same --voter flags, and the others --join), or it is external (--etcd). With
-none of these flags the node starts a cluster of its own, which others can join.`,
+none of these flags the node starts a cluster of its own, which others on its
+machine can join. To go from one voter to three, restart two other nodes and then
+the voter with the same three --voter flags, and then the rest.`,
 		Example: `  # On each of edge1, edge2 and edge3:
   forktree node --site paris --token-file join-token \
       --voter edge1=edge1:7702 --voter edge2=edge2:7702 --voter edge3=edge3:7702
@@ -162,6 +164,10 @@ func (o *nodeOptions) register(flags *pflag.FlagSet) {
 	flags.StringVar(&c.External.CAFile, "etcd-ca", "", "file of authorities that vouch for the external etcd")
 	flags.StringVar(&c.External.CertFile, "etcd-cert", "", "client certificate for the external etcd")
 	flags.StringVar(&c.External.KeyFile, "etcd-key", "", "its key")
+	// This lets a cluster of several machines do with one voter; it has no gain to measure. It is off because such a voter,
+	// put back on an old disk, can serve withdrawn releases. Use it for trials. See journal/bug-j101-lone-voter-wholly-old.md.
+	flags.BoolVar(&c.AcceptLoneVoter, "accept-lone-voter", false,
+		"join a cluster whose only voter is on another machine, although an old copy of that one's disk could undo confirmed commands")
 	// This brings etcd back when its voters cannot recover by themselves; the time saved was not measured. It is off because
 	// it may lose confirmed writes. Use it once a voter or two disks are gone for good, and the missing voters are known to
 	// be stopped. See journal/etcd-recovery.md.

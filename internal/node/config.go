@@ -45,11 +45,12 @@ type Config struct {
 	FenceAfter    time.Duration
 
 	// Where the catalog lives; see catalog.Config.
-	Join       []string
-	Voters     map[string]string
-	External   catalog.External
-	Recover    bool
-	AcceptLoss string
+	Join            []string
+	Voters          map[string]string
+	External        catalog.External
+	Recover         bool
+	AcceptLoss      string
+	AcceptLoneVoter bool
 
 	Room int // instances, of all functions together
 

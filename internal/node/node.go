@@ -178,7 +178,7 @@ func (n *node) join(ctx context.Context) (*catalog.Catalog, error) {
 	return catalog.Open(ctx, catalog.Config{
 		Self: self, Dir: n.catalogDir(), PeersFile: filepath.Join(n.Dir, "peers.json"), Transport: n.transport,
 		Voters: n.Voters, Join: n.Join, External: n.External, Recover: n.Recover, AcceptLoss: n.AcceptLoss, HasData: len(stored) > 0, Log: n.Log,
-		AgreedTime: n.clock.Confirmed,
+		AgreedTime: n.clock.Confirmed, AcceptLoneVoter: n.AcceptLoneVoter,
 	})
 }
 

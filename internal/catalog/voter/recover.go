@@ -22,7 +22,11 @@ import (
 //     be empty, old or corrupt.
 //
 // Each voter does this by itself. Whatever the others do meanwhile, it ends up
-// as a follower that lags, which raft is made for. Membership never changes.
+// as a follower that lags, which raft is made for.
+//
+// Membership changes only from one voter to three, and never through raft. The two
+// with empty disks each copy the lone voter's, and list three members in it. That one
+// follows last, so there is never one disk of three voters beside two empty ones.
 
 const (
 	// leaderlessWait is how long two running voters get to elect a leader.
@@ -103,13 +107,17 @@ func (v *Voter) findState(waited time.Duration, force bool) (s *state, source st
 		s, err = genesis(v.folder.path, len(v.names))
 		return s, "nothing", err
 	}
+	if err == nil && s.Voters != len(v.names) {
+		v.config.Log.Info("taking over the state of a lone voter", "voters", v.names)
+		s, err = withVoters(v.folder.path, s, len(v.names))
+	}
 	return s, "the disks", err
 }
 
 var errAllEmpty = errors.New("every disk is empty; waiting for the first voter to found the cluster")
 
 // choose returns the state to start from, given the disks that could be read:
-// all of them, unless force is set.
+// all of them, unless force is set, and this voter's last.
 func choose(disks []*state, voters int, force bool) (*state, error) {
 	var damage error
 	copies := map[uint64]int{} // by cluster
@@ -139,12 +147,15 @@ func choose(disks []*state, voters int, force bool) (*state, error) {
 		}
 	}
 	newborn := best.lastIndex() == genesisIndex && sound == len(candidates) && damage == nil
+	grows := best.Voters < voters && len(candidates) == 1 && damage == nil
 	switch {
-	case !best.empty() && best.Voters != voters:
-		return nil, stuckError{fmt.Errorf("the cluster was founded with %d voters, not %d; name as many as before", best.Voters, voters)}
+	case best.Voters > voters:
+		return nil, stuckError{fmt.Errorf("the cluster has %d voters, not %d; name as many as before", best.Voters, voters)}
 	case force:
 		best.Term += forcedTerms
-	case sound > voters/2 || newborn:
+	case grows && !disks[len(disks)-1].empty():
+		return nil, errors.New("waiting for the two new voters to copy this one's disk")
+	case sound > voters/2 || newborn || grows:
 	case voters == 1:
 		return nil, stuckError{fmt.Errorf("the only voter's disk is damaged (%w); restore it, or start with --recover-catalog to keep what is readable", damage)}
 	default:

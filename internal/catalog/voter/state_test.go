@@ -36,6 +36,7 @@ func with(s *state, change func(*state)) *state { change(s); return s }
 func TestChoose(t *testing.T) {
 	empty, damaged := &state{}, &state{Damage: "unreadable"}
 	foreign := with(logOf(9, 9, 9), func(s *state) { s.Cluster = 2 })
+	lone := with(logOf(2), func(s *state) { s.Voters = 1 })
 	for name, test := range map[string]struct {
 		disks []*state
 		force bool
@@ -53,7 +54,10 @@ func TestChoose(t *testing.T) {
 		"two bad disks":            {disks: []*state{logOf(2), empty, damaged}},
 		"damage is not emptiness":  {disks: []*state{empty, empty, damaged}},
 		"nor is it a new cluster":  {disks: []*state{logOf(), empty, damaged}},
-		"founded with other count": {disks: []*state{with(logOf(), func(s *state) { s.Voters = 1 }), empty, empty}},
+		"the lone voter goes last": {disks: []*state{empty, empty, lone}},
+		"a damaged lone voter":     {disks: []*state{with(logOf(2), func(s *state) { s.Voters, s.Damage = 1, "log" }), empty, empty}},
+		"a new voter copies it":    {disks: []*state{lone, empty, empty}, want: lone},
+		"a lone voter's old disk":  {disks: []*state{logOf(2, 3), empty, lone}, want: logOf(2, 3)},
 		"forced": {
 			disks: []*state{logOf(2), empty}, force: true,
 			want: with(logOf(2), func(s *state) { s.Term += forcedTerms }),
@@ -66,6 +70,9 @@ func TestChoose(t *testing.T) {
 	}
 	if _, err := choose([]*state{empty, empty, empty}, 3, false); !errors.Is(err, errAllEmpty) {
 		t.Errorf("empty disks: %v", err)
+	}
+	if _, err := choose([]*state{logOf(2)}, 1, false); !errors.As(err, new(stuckError)) {
+		t.Errorf("one of three voters, started alone: %v", err)
 	}
 }
 

@@ -42,13 +42,18 @@ func confState(voters int) *raftpb.ConfState {
 }
 
 // genesis returns the state of a new cluster. It uses dir for scratch.
-func genesis(dir string, voters int) (s *state, err error) {
+func genesis(dir string, voters int) (*state, error) {
+	return withVoters(dir, &state{Cluster: rand.Uint64() | 1, Term: 1, DBIndex: genesisIndex, DBTerm: 1}, voters)
+}
+
+// withVoters returns a state whose database, which may be empty, lists that many members. It uses dir for scratch.
+func withVoters(dir string, s *state, voters int) (_ *state, err error) {
 	defer catch(&err) // etcd's storage panics on a full disk
 	path := filepath.Join(dir, "genesis.db")
-	if err := os.RemoveAll(path); err != nil {
+	defer os.Remove(path)
+	if err := os.WriteFile(path, s.DB, 0o600); err != nil {
 		return nil, err
 	}
-	defer os.Remove(path)
 	log := panickingLogger()
 	config := backend.DefaultBackendConfig(log)
 	config.Path, config.MmapSize = path, 1<<20
@@ -64,11 +69,15 @@ func genesis(dir string, voters int) (s *state, err error) {
 	tx := db.BatchTx()
 	tx.LockOutsideApply()
 	schema.UnsafeCreateMetaBucket(tx)
-	schema.UnsafeUpdateConsistentIndexForce(tx, genesisIndex, 1)
+	schema.UnsafeUpdateConsistentIndexForce(tx, s.DBIndex, s.DBTerm)
 	schema.MustUnsafeSaveConfStateToBackend(log, tx, confState(voters))
 	tx.Unlock()
-	s, err = capture(db, dir, rand.Uint64()|1, voters)
-	return s, errors.Join(err, db.Close())
+	next, err := capture(db, dir, s.Cluster, voters)
+	if err := errors.Join(err, db.Close()); err != nil {
+		return nil, err
+	}
+	next.Term, next.Entries = s.Term, s.Entries
+	return next, nil
 }
 
 // capture copies a live database. It uses dir for scratch.
