@@ -124,7 +124,7 @@ func (w *warmup) capture(ctx context.Context, fragile bool) (e parentEvidence, e
 func (w *warmup) settle(ctx context.Context, p parent, fragile bool, e *parentEvidence) (err error) {
 	defer w.limit(ctx, p.instance, "see what it does when it has no request")()
 	if e.findings = p.checkHooksReach(ctx); e.findings == nil {
-		if err := w.beforeCheckpoint(p.instance); err != nil {
+		if err := p.beforeCheckpoint(); err != nil {
 			return err
 		}
 	}

@@ -217,7 +217,7 @@ func (in *instance) passHooks(ctx context.Context, t *replicaTemplate) error {
 		in.awaitRest(ctx, time.Second) // a worker may still be starting
 	}
 	if in.fn.BeforeCheckpoint != "" {
-		if err := (&warmup{fn: in.fn}).beforeCheckpoint(in); err != nil {
+		if err := in.beforeCheckpoint(); err != nil {
 			return err
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime/process/jail"
+	"github.com/forktree/forktree/internal/runtime/process/reseed"
 )
 
 // A hook's request has these, the seed only after a clone. A gateway strips them from clients'.
@@ -29,36 +30,54 @@ const (
 // A connection that no worker has accepted is looked at again after these times.
 const firstLook, lastLook = 50 * time.Microsecond, 2 * time.Millisecond
 
-// beforeCheckpoint sends that hook to each of the parent's workers.
-func (w *warmup) beforeCheckpoint(parent *instance) error {
-	if w.fn.BeforeCheckpoint == "" {
-		return nil
-	}
-	call := func(c client) error {
-		return parent.callHook(c, "before-checkpoint", w.fn.BeforeCheckpoint, http.Header{})
-	}
-	l := parent.listeners()
-	if len(l.onPort) <= 1 {
-		return call(parent.client)
-	}
-	workers := parent.gather(l)
-	reached := slices.Collect(maps.Keys(workers))
-	missed := l.missed(parent.cell, reached)
-	if err := forEach(workers, func(_ jail.Process, conn jail.Conn) error { return call(parent.client.over(conn)) }); err != nil {
+// beforeCheckpoint sends that hook to each worker, and then runs org.crac's callbacks, which may stop the web server.
+func (in *instance) beforeCheckpoint() error {
+	if err := in.sendBeforeCheckpoint(); err != nil {
 		return err
 	}
-	if len(missed) > 0 {
-		return fmt.Errorf("the before-checkpoint hook did not reach processes that hold port %d and accepted no connection (%s). If they are helpers, have them close "+
-			"that socket; if they are workers, turn off their lock around accept", w.fn.Port, strings.Join(missed, ", "))
+	return in.runCallbacks(context.Background(), "beforeCheckpoint")
+}
+
+// runCallbacks does nothing in a replica, which has no agent.
+func (in *instance) runCallbacks(ctx context.Context, name string) error {
+	late := fmt.Errorf("it had not returned within the manifest's timeout of %v", in.fn.Timeout)
+	ctx, cancel := context.WithTimeoutCause(ctx, in.fn.Timeout, late)
+	defer cancel()
+	if err := reseed.RunCallbacks(ctx, in.cell); err != nil {
+		return fmt.Errorf("a callback for org.crac's %s failed: %s", name, in.output.Redact(err.Error()))
 	}
 	return nil
 }
 
-// afterClone sends that hook to each of a new clone's workers. Where others may be
+func (in *instance) sendBeforeCheckpoint() error {
+	if in.fn.BeforeCheckpoint == "" {
+		return nil
+	}
+	call := func(c client) error {
+		return in.callHook(c, "before-checkpoint", in.fn.BeforeCheckpoint, http.Header{})
+	}
+	l := in.listeners()
+	if len(l.onPort) <= 1 {
+		return call(in.client)
+	}
+	workers := in.gather(l)
+	reached := slices.Collect(maps.Keys(workers))
+	missed := l.missed(in.cell, reached)
+	if err := forEach(workers, func(_ jail.Process, conn jail.Conn) error { return call(in.client.over(conn)) }); err != nil {
+		return err
+	}
+	if len(missed) > 0 {
+		return fmt.Errorf("the before-checkpoint hook did not reach processes that hold port %d and accepted no connection (%s). If they are helpers, have them close "+
+			"that socket; if they are workers, turn off their lock around accept", in.fn.Port, strings.Join(missed, ", "))
+	}
+	return nil
+}
+
+// afterClone runs org.crac's callbacks, and sends that hook to each worker. Where others may be
 // started, it also makes sure that none is ever sent a request before the hook.
 func (in *instance) afterClone(ctx context.Context, supervised bool) error {
-	if in.fn.AfterClone == "" {
-		return nil
+	if err := in.runCallbacks(ctx, "afterRestore"); err != nil || in.fn.AfterClone == "" {
+		return err
 	}
 	if !supervised {
 		return in.callAfterClone(in.client)

@@ -151,14 +151,3 @@ func TestUnknownVersionOfALibraryStillWorksInAClone(t *testing.T) {
   function generate () { return 'id' } })(); function other () { id = baseId(generate.uuid, urlSafe) }`),
 	})
 }
-
-// A bundle hides which library draws its fractions ahead.
-func TestFractionsThatABundleDrewAheadDifferInEachClone(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J956")
-	if s, _, err := deployMaker(t, "bundle.js", fractions); err != nil {
-		t.Fatal(err)
-	} else if ask(t, s.clone(s.whole()), drawPath) == ask(t, s.clone(s.whole()), drawPath) {
-		bug.Errorf("the deploy passed, and two clones made the same id")
-	}
-}

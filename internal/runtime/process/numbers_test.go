@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
+	"github.com/forktree/forktree/internal/runtime/preflight"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/runtime/process/reseed"
 	"github.com/forktree/forktree/internal/testenv"
@@ -59,7 +61,7 @@ func repeats(t *testing.T, s *subject, clones, requests int) map[string]int {
 
 // Node.js runs Express with express-session, in a cluster under `npm start`, with
 // a worker thread. Python runs in gunicorn's workers, under a script, and Java in
-// Tomcat. Those two also fail a request if a generator that they seeded has moved.
+// Tomcat.
 func TestClonesDrawDifferentNumbersWithNoHook(t *testing.T) {
 	for _, language := range []string{"node", "python", "java", "go"} {
 		t.Run(language, func(t *testing.T) {
@@ -87,7 +89,7 @@ func TestClonesDrawDifferentNumbersWithNoHook(t *testing.T) {
 }
 
 // This shows that the test above can fail.
-func TestWithoutTheAgentsNumbersRepeatAndTheDeployWarns(t *testing.T) {
+func TestWithoutTheAgentsNumbersRepeatAndTheDeployIsRefused(t *testing.T) {
 	for language, names := range map[string]string{
 		"node":   "sessionID tls key math uuid int context thread.math thread.tls timer.0",
 		"python": "sessionID tls random unseeded",
@@ -97,35 +99,29 @@ func TestWithoutTheAgentsNumbersRepeatAndTheDeployWarns(t *testing.T) {
 			t.Parallel()
 			fn, artifact := processtest.Numbers(t, language)
 			fn.Env[reseed.Switch] = "off"
-			s, warnings, err := warmWithWarnings(t, fn, artifact)
-			if err != nil {
-				t.Fatal(err)
+			_, _, err := warmWithWarnings(t, fn, artifact)
+			var finding preflight.Finding
+			if !errors.As(err, &finding) || !strings.Contains(strings.ToLower(finding.Problem), "cannot renew "+language) {
+				t.Fatalf("the deploy ended with %v", err)
 			}
-			counts := repeats(t, s, 3, 20) // three, since Python has two workers
+			fn.SharedGenerators = finding.Values
+			counts := repeats(t, warm(t, fn, artifact), 3, 20) // three, since Python has two workers
 			for name := range strings.FieldsSeq(names) {
 				if counts[name] == 0 {
 					t.Errorf("%s did not repeat", name)
 				}
 			}
-			if !strings.Contains(strings.ToLower(warnings), "the same numbers from "+language) {
-				t.Errorf("the warnings are %q", warnings)
-			}
 		})
 	}
 }
 
-func TestSharedGeneratorThatTheProgramSeededIsLeftAlone(t *testing.T) {
-	t.Run("python", func(t *testing.T) {
-		s := warmUnruly(t, "import random; random.seed(42)")
-		expect(t, s.clone(s.whole()), "import random; answer = random.random() == random.Random(42).random()", "True")
-	})
-	t.Run("node", func(t *testing.T) {
-		fn, artifact := processtest.Numbers(t, "node")
-		fn.Command = []string{"node", "--random-seed=42", "server.js"}
-		if counts := repeats(t, warm(t, fn, artifact), 2, 10); counts["math"] != 10 || counts["sessionID"] != 0 {
-			t.Errorf("repeats: %v", counts)
-		}
-	})
+func TestMathRandomIsRenewedWhateverTheSeedOfNodeJS(t *testing.T) {
+	t.Parallel()
+	fn, artifact := processtest.Numbers(t, "node")
+	fn.Command = []string{"node", "--random-seed=42", "server.js"}
+	if counts := repeats(t, warm(t, fn, artifact), 2, 10); counts["math"] != 0 || counts["context"] != 0 {
+		t.Errorf("repeats: %v", counts)
+	}
 }
 
 // CRIU restores locked pages itself, and not through the pager.

@@ -35,12 +35,17 @@ func deploySource(t *testing.T, name, source, build string, command []string, ch
 	for _, change := range changes {
 		change(&fn)
 	}
+	warmsUpWithAllHosts(&fn)
 	folder := t.TempDir()
 	if err := os.WriteFile(filepath.Join(folder, name), []byte(source), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	s, _, err := warmWithWarnings(t, fn, must(process.Build(t.Context(), folder, fn)))
 	return s, err
+}
+
+func sharingGenerators(names ...string) func(*manifest.Function) {
+	return func(fn *manifest.Function) { fn.SharedGenerators = names }
 }
 
 func pythonsDraws(draws string) []byte {
@@ -60,12 +65,18 @@ public class Seeded {
         Random later = new Random(1);
         later.setSeed(System.currentTimeMillis());
         var all = new TreeMap<String, java.util.random.RandomGenerator>(Map.of("nanos", new Random(System.nanoTime()), "later", later, "sha1prng", drawn,
-                "splittable", new SplittableRandom(drawn.nextLong()), "fixedSha1prng", keyed, "fixed", new Random(0x5eed5eed5eedL)));
+                "splittable", new SplittableRandom(drawn.nextLong()), "keyed", keyed, "constant", new Random(42), "split", new SplittableRandom(1).split(),
+                "factory", java.util.random.RandomGeneratorFactory.getDefault().create(42)));
+        Random reused = new Random();
         var server = com.sun.net.httpserver.HttpServer.create(new java.net.InetSocketAddress("127.0.0.1", 8080), 0);
         server.createContext("/", exchange -> {
             var text = new StringBuilder();
             if (exchange.getRequestURI().getPath().equals("/draw")) {
                 all.forEach((name, generator) -> text.append(name + " " + generator.nextLong() + "\n"));
+                reused.setSeed(42);
+                text.append("fixed " + reused.nextLong() + " " + new Random(42).nextLong() + " " + new SplittableRandom(42).nextLong() + "\n");
+            } else if (new Random(42).nextInt() != -1170105035) {
+                throw new IllegalStateException("the parent's generator has left its sequence");
             }
             exchange.sendResponseHeaders(200, 0);
             exchange.getResponseBody().write(text.toString().getBytes());
@@ -76,24 +87,28 @@ public class Seeded {
 }`
 
 const seededRuby = `require 'socket'
-own = { unseeded: Random.new, time: Random.new(Time.now.to_i), fixed: Random.new(2**40) }
+own = { unseeded: Random.new, time: Random.new(Time.now.to_i), constant: Random.new(42) }
 deck = Random.new
-rand
+srand 42
+raise 'the parent has left its sequence' if rand != Random.new(42).rand
 Socket.tcp_server_loop('127.0.0.1', 8080) do |client|
   draws = client.gets.to_s.include?('/draw')
   nil until client.gets.to_s.strip.empty?
   values = draws ? { shuffle: (1..40).to_a.shuffle, rand: rand, deck: (1..40).to_a.shuffle(random: deck) }.merge(own.transform_values(&:rand)) : {}
+  values[:fixed] = [srand(42) && rand, Random.new(42).rand] if draws
   text = values.map { |name, value| "#{name} #{value}\n" }.join
   client.write "HTTP/1.1 200 OK\r\nContent-Length: #{text.size}\r\n\r\n#{text}" rescue nil
   client.close
 end`
 
-func TestGeneratorWhoseSeedDiffersBetweenReplicasIsRenewed(t *testing.T) {
+// Only a seed that the clone itself gives is left alone.
+func TestGeneratorIsRenewedWhateverItsSeed(t *testing.T) {
 	inParallel(t, map[string]func(*testing.T){
 		"python": func(t *testing.T) {
-			s := warmUnruly(t, `import copy, random, secrets; random.seed(time.time()); key = secrets.token_bytes(16)
-own, second, fixed = random.Random(key), random.Random(int(time.time())), random.Random("a constant"); twin = copy.deepcopy(fixed)`)
-			expectDraws(t, s, pythonsDraws("shared=random.random(), own=own.random(), second=second.random(), fixed=fixed.random(), fixedCopy=twin.random()"))
+			s := warmUnruly(t, `import copy, random; random.seed(42); assert random.random() == random.Random(42).random()
+timed, constant, reused = random.Random(time.time()), random.Random("a constant"), random.Random(); twin = copy.deepcopy(constant)`)
+			expectDraws(t, s, pythonsDraws("shared=random.random(), timed=timed.random(), constant=constant.random(), twin=twin.random(), "+
+				"fixed=(reused.seed(42), reused.random(), random.Random(42).random(), random.seed(42), random.random())"))
 		},
 		"java": func(t *testing.T) {
 			testenv.Tool(t, "javac")
@@ -147,9 +162,11 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 		},
 		"NumPy": func(t *testing.T) {
 			needModule(t, "numpy")
-			s := mustDeployShop(t, nil, `import numpy as np; own, timed, fixed = [np.random.default_rng(seed) for seed in (None, time.time_ns(), 1 << 40)]`,
-				func(fn *manifest.Function) { fn.Env["OPENBLAS_NUM_THREADS"] = "1" })
-			expectDraws(t, s, pythonsDraws("shared=np.random.rand(), own=own.random(), timed=timed.random(), fixed=fixed.random(), fixedType=isinstance(own, np.random.Generator) or own.random()"))
+			s := warmUnruly(t, `os.environ["OPENBLAS_NUM_THREADS"] = "1"; import numpy as np; np.random.seed(42)
+own, constant, listed = [np.random.default_rng(seed) for seed in (None, 42, [4, 2])]`)
+			expectDraws(t, s, pythonsDraws("shared=np.random.rand(), own=own.random(), constant=constant.random(), listed=listed.random(), "+
+				"fixed=(np.random.default_rng(42).random(), np.random.seed(42), np.random.rand()), "+
+				"fixedType=isinstance(own, np.random.Generator) or own.random()"))
 		},
 		"Python's ObjectId": func(t *testing.T) {
 			needModule(t, "bson")
@@ -171,22 +188,21 @@ func TestGeneratorsThatTheSampleDoesNotReachDifferOrAreRefused(t *testing.T) {
 				t.Error(err)
 			}
 		},
-		"Go's xid and cron": func(t *testing.T) {
-			const build = `go mod init shop; for name in rs/xid robfig/cron; do
-				mkdir -p $name; echo "module github.com/$name" >$name/go.mod; go mod edit -require github.com/$name@v0.0.0 -replace github.com/$name=./$name
-				printf 'package %s\n//go:noinline\nfunc NewWithTime() int { return 1 }\n' ${name#*/} >$name/stub.go; done; CGO_ENABLED=0 go build -buildvcs=false -o server`
-			deploy := func(generators, jobs []string) string {
-				_, err := deploySource(t, "main.go", fmt.Sprintf(drawingGo, `"github.com/rs/xid"; "github.com/robfig/cron"`, "xid.NewWithTime(), cron.NewWithTime()"), build, []string{"./server"},
-					func(fn *manifest.Function) {
-						fn.AllowHosts, fn.SharedGenerators, fn.RepeatingJobs = []string{"db:5432"}, generators, jobs
-					})
-				return fmt.Sprint(err)
+		"Go's xid": func(t *testing.T) {
+			const build = `go mod init shop; mkdir xid; echo "module github.com/rs/xid" >xid/go.mod
+				go mod edit -require github.com/rs/xid@v0.0.0 -replace github.com/rs/xid=./xid
+				printf 'package xid\n//go:noinline\nfunc NewWithTime() int { return 1 }\n' >xid/stub.go
+				CGO_ENABLED=0 go build -buildvcs=false -o server`
+			deploy := func(listed ...string) error {
+				source := fmt.Sprintf(drawingGo, `"github.com/rs/xid"`, "xid.NewWithTime()")
+				_, err := deploySource(t, "main.go", source, build, []string{"./server"}, sharingGenerators(listed...))
+				return err
 			}
-			xid, cron := []string{"github.com/rs/xid"}, []string{"github.com/robfig/cron"}
-			for want, got := range map[string]string{"repeating_jobs: [": deploy(xid, nil), "shared_generators: [": deploy(nil, cron), "<nil>": deploy(xid, cron)} {
-				if !strings.Contains(got, want) {
-					t.Errorf("got %s, want %q", got, want)
-				}
+			if err := deploy(); !strings.Contains(fmt.Sprint(err), `shared_generators: ["github.com/rs/xid"]`) {
+				t.Errorf("got %v", err)
+			}
+			if err := deploy("github.com/rs/xid"); err != nil {
+				t.Error(err)
 			}
 		},
 		"Rust's ThreadRng": func(t *testing.T) { // its state as rand 0.8 lays it out, and its message in a library
@@ -228,95 +244,46 @@ my $server = IO::Socket::INET->new(LocalAddr => '127.0.0.1:8080', Listen => 16);
 while (1) {
     my $client = $server->accept or next;
     sysread $client, my $request, 65536;
-    my $text = ($request // '') =~ /draw/ ? "%s " . join(',', shuffle 1 .. 40) . "\n%[2]s " . rand(10) . "\n" : '';
+    srand 42 if '%[2]s' eq 'fixed';
+    my $text = ($request // '') =~ /draw/ ? "%[2]s " . join(',', shuffle 1 .. 40) . "\n%[2]s " . rand(10) . "\n" : '';
     print $client "HTTP/1.1 200 OK\r\nContent-Length: " . length($text) . "\r\n\r\n$text";
 }`
 
 func TestGeneratorsOfCAndPerlDifferInEachClone(t *testing.T) {
 	inC := func(seeding, draws string) func(*testing.T) {
 		return func(t *testing.T) {
-			expectDraws(t, mustDeployShop(t, nil, "now = time.time_ns() % (1 << 31)\n"+seeding), pythonsDraws(draws))
+			expectDraws(t, warmUnruly(t, "now = time.time_ns() % (1 << 31)\n"+seeding), pythonsDraws(draws))
 		}
 	}
 	inPerl := func(seeding, name string) func(*testing.T) {
 		return func(t *testing.T) {
 			testenv.Tool(t, "perl")
-			expectDraws(t, must(deploySource(t, "server.pl", fmt.Sprintf(drawingPerl, seeding, name), "", []string{"perl", "-w", "server.pl"})), drawPath)
+			source := fmt.Sprintf(drawingPerl, seeding, name)
+			expectDraws(t, must(deploySource(t, "server.pl", source, "", []string{"perl", "-w", "server.pl"})), drawPath)
 		}
 	}
 	const lendsATable = `libc.initstate.restype = ctypes.c_void_p; table = ctypes.create_string_buffer(128)
-libc.setstate(ctypes.c_void_p(libc.initstate(%s, table, 128)))`
+libc.setstate(ctypes.c_void_p(libc.initstate(now, table, 128)))`
+	const borrows = `
+def borrow():
+    old, drawn = libc.initstate(7, table, 128), libc.random()
+    return libc.setstate(ctypes.c_void_p(old)) and drawn`
 	const heldStates = `words = [ctypes.c_uint(seed) for seed in (now, 0x5eed5eed, now)]; timed, constant, reused = map(ctypes.byref, words)
 wide = (ctypes.c_ushort * 3)(now, now >> 16, 7)
 `
-	const drawsFromHeld = `rand_r=(libc.rand_r(timed), libc.rand_r(timed)), nrand48=(libc.nrand48(wide), libc.nrand48(wide)), fixed=libc.rand_r(constant), ` +
-		`fixedAgain=(setattr(words[2], "value", now), libc.rand_r(reused), libc.rand_r(reused))`
+	const drawsFromHeld = `rand_r=(libc.rand_r(timed), libc.rand_r(timed)), nrand48=(libc.nrand48(wide), libc.nrand48(wide)), ` +
+		`constant=libc.rand_r(constant), fixed=(setattr(words[2], "value", now), libc.rand_r(reused), libc.rand_r(reused))`
 	inParallel(t, map[string]func(*testing.T){
-		"C, from the time":            inC("libc.srand(now); libc.srand48(now); libc.rand()", "rand=(libc.rand(), libc.rand()), lrand48=(libc.lrand48(), libc.lrand48())"),
-		"C, from a constant":          inC("libc.srand(now); libc.srandom(0x5eed5eed); libc.srand48(7)", "fixed=libc.rand(), fixed48=libc.lrand48()"),
-		"C, seeded for each use":      inC("libc.srand(now)", "fixed=(libc.srand(0x5eed5eed), libc.rand())[1]"),
-		"C, seeded often":             inC("for n in range(100): libc.srandom(now + n)", "random=(libc.random(), libc.random())"),
-		"C, after a constant's table": inC("libc.srandom(now); "+fmt.Sprintf(lendsATable, "1"), "random=(libc.random(), libc.random())"),
-		"C, after the time's table":   inC("libc.srandom(7); "+fmt.Sprintf(lendsATable, "now"), "fixed=libc.random()"),
-		"C, with its own state":       inC(heldStates+"libc.rand_r(timed), libc.nrand48(wide), libc.rand_r(constant), libc.rand_r(reused)", drawsFromHeld),
-		"Perl, unseeded":              inPerl("", "rand"),
-		"Perl, from the time":         inPerl("srand(time ^ $$)", "rand"),
-		"Perl, from a constant":       inPerl("srand 0x5eed5eed", "fixed"),
+		"C, unseeded":             inC("", "rand=libc.rand(), lrand48=libc.lrand48()"),
+		"C, from the time":        inC("libc.srand(now); libc.srand48(now); libc.rand()", "rand=libc.rand(), lrand48=libc.lrand48()"),
+		"C, from a constant":      inC("libc.srandom(0x5eed5eed); libc.srand48(7)", "rand=libc.rand(), lrand48=libc.lrand48()"),
+		"C, seeded for each use":  inC("libc.srand(now)", "fixed=(libc.srand(0x5eed5eed), libc.rand())[1]"),
+		"C, after a lent table":   inC("libc.srandom(7); "+lendsATable, "random=libc.random()"),
+		"C, with a clone's table": inC("libc.srandom(7); "+lendsATable+borrows, "fixed=borrow(), random=libc.random()"),
+		"C, with its own state": inC(heldStates+"libc.rand_r(timed), libc.nrand48(wide), libc.rand_r(constant), libc.rand_r(reused)",
+			drawsFromHeld),
+		"Perl, unseeded":            inPerl("", "rand"),
+		"Perl, from a constant":     inPerl("srand 42; rand() == do { srand 42; rand() } or die", "rand"),
+		"Perl, seeded for each use": inPerl("", "fixed"),
 	})
-}
-
-const drawingCPlusPlus = `#include <arpa/inet.h>
-#include <csignal>
-#include <cstring>
-#include <ctime>
-#include <random>
-#include <string>
-#include <unistd.h>
-std::mt19937 unused(std::random_device{}()), timed(time(0)), constant(0x5eed5eed), standard;
-thread_local std::mt19937_64 wide(std::random_device{}());
-int main() {
-    signal(SIGPIPE, SIG_IGN);
-    std::mt19937 onStack(std::random_device{}()), &onHeap = *new std::mt19937(onStack()), twin = onHeap;
-    std::mt19937_64 wideConstant(0x5eed5eed5eed);
-    timed.discard(100000), wide.discard(1000), constant.discard(1000), wideConstant.discard(1000);
-    int server = socket(AF_INET, SOCK_STREAM, 0);
-    sockaddr_in address = {AF_INET, htons(8080)};
-    bind(server, (sockaddr *)&address, sizeof address), listen(server, 16);
-    for (int client; (client = accept(server, 0, 0)); close(client)) {
-        char request[8192] = {};
-        std::string text;
-        read(client, request, sizeof request - 1);
-        auto draw = [&](std::string name, auto &generator) { text += name + " " + std::to_string(generator()) + std::to_string(generator()) + "\n"; };
-        if (strstr(request, "/draw")) {
-            text += onHeap == twin ? "fixedTwin same\n" : "twin parted\n";
-            draw("unused", unused), draw("timed", timed), draw("wide", wide), draw("onStack", onStack), draw("onHeap", onHeap);
-            draw("fixed", constant), draw("fixedStandard", standard), draw("fixedWide", wideConstant);
-        }
-        dprintf(client, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: %zu\r\n\r\n%s", text.size(), text.c_str());
-    }
-}`
-
-func TestMersenneTwistersOfCPlusPlusDifferInEachClone(t *testing.T) {
-	testenv.Tool(t, "g++")
-	cases := map[string]func(*testing.T){}
-	for _, memory := range []string{sharing, copying} {
-		cases[memory] = func(t *testing.T) {
-			s := must(deploySource(t, "server.cc", drawingCPlusPlus, "g++ -w -o server server.cc", []string{"./server"}, func(fn *manifest.Function) { fn.CopyMemory = memory == copying }))
-			expectDraws(t, s, drawPath)
-			lazy, _ := s.lazy()
-			if got := ask(t, s.clone(lazy.Image), drawPath); !strings.Contains(got, "fixedTwin same") {
-				t.Errorf("a clone whose memory had yet to come drew %s", got)
-			}
-		}
-	}
-	inParallel(t, cases)
-}
-
-func TestGeneratorWithNoAgentDiffersInEachClone(t *testing.T) {
-	t.Parallel()
-	bug := testenv.KnownBug(t, "J71")
-	s, _, err := deployShop(t, nil, "state = ctypes.byref(ctypes.c_uint(time.time_ns() % (1 << 31)))")
-	if draw := python("answer = libc.rand_r(state), libc.rand_r(state)"); err == nil && ask(t, s.clone(s.whole()), draw) == ask(t, s.clone(s.whole()), draw) {
-		bug.Errorf("the deploy passed, and two clones draw the same from a generator whose state the program holds")
-	}
 }

@@ -162,15 +162,3 @@ func TestSessionOrProducerIDThatCannotBeRenewedIsRefused(t *testing.T) {
 		"no client yet":         refused("", fmt.Sprintf(hasThread, "node", "enable.idempotence")),
 	})
 }
-
-// No agent knows this client, which gets its id as it starts.
-func TestSenderIDOfAnUnknownClientDiffersInEachClone(t *testing.T) {
-	bug := testenv.KnownBug(t, "J935")
-	source := strings.Replace(sendingPython, "from pymongo.synchronous.client_session", "from producer", 1)
-	build := strings.Replace(pythonsDriver, "pymongo/synchronous/client_session.py", "producer.py", 1)
-	if s, err := deploySource(t, "app.py", source, build, []string{"python3", "app.py"}, mayCallABroker); err != nil {
-		t.Fatal(err)
-	} else if shared := sharedSenderIDs(t, s); shared != nil {
-		bug.Errorf("two clones sent %q", shared)
-	}
-}

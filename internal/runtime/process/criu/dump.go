@@ -131,6 +131,9 @@ func (t *Tool) dump(ctx context.Context, j *jail.Jail, cell *jail.Cell, pid int,
 		if err == nil {
 			c.Extents[pid], err = s.split(pid, wipedOnFork(string(smaps)))
 		}
+		if err == nil {
+			err = s.spareReservations(pid)
+		}
 		if err == nil && share {
 			c.Extents[pid], err = s.share(pid, process.Threads, c.Extents[pid])
 		}

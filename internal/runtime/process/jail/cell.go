@@ -207,10 +207,11 @@ func (c *Cell) ask(ctx context.Context, order warden.Order) (reply warden.Reply,
 // A checkpoint holds a page once for each process that has it, so it may be some times the limit.
 func (c *Cell) RaiseMemoryLimit() (room int64, err error) {
 	const mostTimes = 16
+	const pagemapEntry = 8 // bytes, which CRIU reads for each page of a mapping, even if that is only reserved
 	for _, process := range c.processes() {
 		var size, resident, ofFiles int64 // pages
 		fmt.Sscan(read(process, "statm"), &size, &resident, &ofFiles)
-		room += (resident - ofFiles) * int64(os.Getpagesize())
+		room += (resident-ofFiles)*int64(os.Getpagesize()) + size*pagemapEntry
 	}
 	room = min(room+c.limit, mostTimes*c.limit)
 	return room, c.group.LimitMemory(c.limit + room)

@@ -2,11 +2,11 @@ package reseed
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -20,29 +20,44 @@ type source struct {
 	// renewedWith is the file that the process maps too if the source is renewed, or "" if it never is.
 	renewedWith  string
 	what, advice string
+	isRuntime    bool // it stands for a language's standard generators, so a process must have it renewed
+}
+
+// These stand in the place of renewedWith: where what is a name for shared_generators, and where nothing is needed.
+const refused, itself = "refused", "itself"
+
+func refusedSource(name, advice string) source {
+	return source{renewedWith: refused, what: name, advice: advice}
 }
 
 const (
-	keepEnvironment = "start it without clearing LD_PRELOAD, from a dynamically linked program"
+	keepEnvironment = "start it from a dynamically linked program, without clearing LD_PRELOAD or setting " + Switch
 	goAdvice        = "that is harmless if libraries only use them for pauses, but take ids and tokens from crypto/rand"
-	// These stand in the place of renewedWith where what is a name for shared_generators, or for repeating_jobs.
-	// A scheduler is no generator, but is found as one is: a deploy can move the date for a Go program only on x86-64.
-	refused, scheduler = "refused", "scheduler"
-	useHook            = "seed it again in an after_clone hook"
+	useHook         = "seed it again in an after_clone hook"
 )
 
 // byExport tells a source by a symbol that its file exports.
 var byExport = map[string]source{
-	"RAND_set_rand_method":  {library, "OpenSSL's generators, and so TLS keys", keepEnvironment},
-	"napi_get_node_version": {activeMark, "Node.js's Math.random, randomUUID and randomInt", keepEnvironment},
-	"Py_Initialize":         {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S"},
-	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators", keepEnvironment + ", with the launcher java and the module java.instrument"},
-	"PyInit_mtrand":         {"", "a generator of NumPy's that the program makes other than by default_rng", "if requests draw from one, " + useHook},
-	"perl_parse":            {activeMark, "Perl's rand", keepEnvironment},
-	"ruby_init":             {activeMark, "Ruby's rand, sample and shuffle", keepEnvironment},
+	"RAND_set_rand_method": {library, "OpenSSL's generators, and so TLS keys", keepEnvironment, false},
+	"PyInit_mtrand": {"", "a generator of NumPy's that the program makes other than by default_rng",
+		"if requests draw from one, " + useHook, false},
+
+	// This is node::Start. Bun and Deno export the interface for addons too.
+	"_ZN4node5StartEiPPc": {activeMark, "Node.js's Math.random, randomUUID and randomInt",
+		keepEnvironment + ", and without --no-addons or --permission", true},
+	"Py_Initialize": {activeMark, "Python's module random", keepEnvironment + ", in version 3.8 or later, and without -E, -I or -S", true},
+	"JNI_GetCreatedJavaVMs": {activeMark, "Java's generators",
+		keepEnvironment + ", with the launcher java and the module java.instrument", true},
+	"perl_parse":        {activeMark, "Perl's rand", keepEnvironment, true},
+	"ruby_init":         {activeMark, "Ruby's rand, sample and shuffle", keepEnvironment, true},
+	"php_mt_srand":      {library, "PHP's mt_rand", keepEnvironment, true},
+	"tsrm_get_ls_cache": {"", "the mt_rand of a thread-safe PHP", "use a build of PHP that is not thread-safe", true},
 }
 
-var hiddenOpenSSL = source{"", "a private copy of OpenSSL, for keys and padding", "build it against a shared OpenSSL"}
+var hiddenOpenSSL = source{what: "a private copy of OpenSSL, for keys and padding", advice: "build it against a shared OpenSSL"}
+
+// goRuntime needs no agent. crypto/rand keeps its state where a clone does not inherit it, and math/rand is judged by its use.
+var goRuntime = source{renewedWith: itself, isRuntime: true}
 
 // goDraws matches, in a Go program's table of function names, those that draw
 // from the runtime's generators. Only a change to its memory could renew them.
@@ -57,78 +72,102 @@ type Server struct {
 	Function manifest.Function
 }
 
-// Examine looks for generators that clones will share. It refuses those that the server is
-// likely to make ids with, and warns of the others.
+// Examine looks for generators that clones will share. It refuses a runtime whose generators are not renewed, and
+// the libraries that the server is likely to make ids with, each as a preflight.Finding. It warns of the others.
 func Examine(server Server, warn func(string)) error {
-	var warnings []string
-	note := func(warning string) { warnings = append(warnings, warning) }
-	shared := map[string]string{}
-	refuse := func(name, advice string) {
-		if !slices.Contains(server.Function.SharedGenerators, name) {
-			shared[name] = advice
-		}
+	e := examination{Server: server, problems: map[string]string{}, known: map[string][]source{}, budget: maxExamined}
+	failures := []error{examineSenders(server, e.refuseLibrary), examineMemory(server.Memory, e.warn, e.refuseLibrary)}
+	for _, pid := range server.PIDs {
+		failures = append(failures, e.examineProcess(pid))
 	}
-	err := errors.Join(examineSenders(server, refuse), examineFiles(server, note, refuse), examineMemory(server.Memory, note, refuse))
-	if shared[threadRng] != "" && !linksThreadRng(server) {
-		delete(shared, threadRng)
+	if e.problems[threadRng] != "" && !linksThreadRng(server) {
+		delete(e.problems, threadRng)
 	}
-	slices.Sort(warnings)
-	for _, warning := range slices.Compact(warnings) {
+	for _, warning := range slices.Compact(slices.Sorted(slices.Values(e.warnings))) {
 		warn(warning)
 	}
-	if err != nil || len(shared) == 0 {
-		return err
+	var findings []error
+	for _, name := range slices.Sorted(maps.Keys(e.problems)) {
+		if listed := server.Function.SharedGenerators; !slices.Contains(listed, name) {
+			findings = append(findings, preflight.Finding{
+				Problem: e.problems[name], Condition: "Once that is done, or if the values may repeat",
+				Key: "shared_generators", Values: append(slices.Clone(listed), name),
+			})
+		}
 	}
-	var text strings.Builder
-	names := slices.Sorted(maps.Keys(shared))
-	for _, name := range names {
-		fmt.Fprintf(&text, "the server uses %s, whose ids repeat across clones: %s.\n", name, shared[name])
-	}
-	return errors.New(text.String() + preflight.Excuse("Once that is done, or if the values may repeat", "shared_generators", server.Function.SharedGenerators, names...))
+	return preflight.Join(append(findings, failures...)...)
 }
 
-func examineFiles(server Server, warn func(string), refuse func(name, advice string)) error {
-	known, budget := map[string][]source{}, int64(maxExamined)
-	for _, pid := range server.PIDs {
-		areas, err := os.ReadFile(fmt.Sprintf("%s/%d/maps", server.Proc, pid))
-		if err != nil {
-			return err
+type examination struct {
+	Server
+	warnings []string
+	problems map[string]string   // by the name that shared_generators would have
+	known    map[string][]source // by file
+	budget   int64               // the bytes of files that may still be read
+}
+
+func (e *examination) warn(warning string) { e.warnings = append(e.warnings, warning) }
+
+func (e *examination) refuseLibrary(name, advice string) {
+	e.problems[name] = fmt.Sprintf("the server uses %s, whose ids repeat across clones: %s.", name, advice)
+}
+
+func (e *examination) examineProcess(pid int) error {
+	folder := fmt.Sprintf("%s/%d/", e.Proc, pid)
+	executable, err := os.Readlink(folder + "exe")
+	if err != nil {
+		return err
+	}
+	mapped, code, err := e.mappedFiles(folder)
+	if err != nil {
+		return err
+	}
+	var all []source
+	for name, link := range code {
+		if _, done := e.known[name]; !done {
+			e.known[name] = sourcesIn(link, &e.budget, e.Function.AfterClone != "")
 		}
-		mapped := map[string]bool{}
-		for line := range strings.Lines(string(areas)) {
-			if at := strings.IndexByte(line, '/'); at >= 0 {
-				mapped[server.Name(strings.TrimSpace(line[at:]))] = true
-			}
-		}
-		for line := range strings.Lines(string(areas)) {
-			var start, end uint64
-			var access string
-			at := strings.IndexByte(line, '/')
-			if fmt.Sscanf(line, "%x-%x %s", &start, &end, &access); at < 0 || !strings.Contains(access, "x") {
-				continue
-			}
-			name := server.Name(strings.TrimSpace(line[at:]))
-			if _, done := known[name]; !done {
-				// The node opens a mapping's own file, since a path could lead it anywhere.
-				known[name] = sourcesIn(fmt.Sprintf("%s/%d/map_files/%x-%x", server.Proc, pid, start, end), &budget, server.Function.AfterClone != "")
-			}
-			for _, s := range known[name] {
-				switch fn := server.Function; {
-				case senderAdvice[s.what] != "" && len(fn.AllowHosts) == 0: // it can send nothing
-				case s.renewedWith == refused:
-					refuse(s.what, s.advice)
-				case s.renewedWith == scheduler:
-					if len(fn.AllowHosts) > 0 && !slices.Contains(fn.RepeatingJobs, s.what) {
-						return fmt.Errorf("the server uses %s, and every clone that is made after a job's time would run that job again. Run such jobs in a program of their own.\n%s", s.what,
-							preflight.Excuse("If they may repeat, or are scheduled in the after_clone hook", "repeating_jobs", fn.RepeatingJobs, s.what))
-					}
-				case !mapped[s.renewedWith]:
-					warn(fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
-				}
+		for _, s := range e.known[name] {
+			switch {
+			case s == goRuntime && name != e.Name(executable): // a library in Go says nothing about its program
+			case s.isRuntime:
+				all = append(all, s)
+			case senderAdvice[s.what] != "" && len(e.Function.AllowHosts) == 0: // it can send nothing
+			case s.renewedWith == refused:
+				e.refuseLibrary(s.what, s.advice)
+			case !mapped[s.renewedWith]:
+				e.warn(fmt.Sprintf("every clone draws the same numbers from %s (in %s); %s", s.what, name, s.advice))
 			}
 		}
 	}
+	slices.SortFunc(all, func(a, b source) int { return strings.Compare(a.what, b.what) })
+	name := path.Base(strings.TrimSuffix(executable, " (deleted)"))
+	if problem := judgeRuntime(name, all, mapped); problem != "" {
+		e.problems[name] = problem
+	}
 	return nil
+}
+
+// mappedFiles takes a process's folder in /proc. For each file whose code the process can
+// run it also returns a link to the mapping's own file, since a path could lead the node anywhere.
+func (e *examination) mappedFiles(folder string) (mapped map[string]bool, code map[string]string, err error) {
+	areas, err := os.ReadFile(folder + "maps")
+	mapped, code = map[string]bool{}, map[string]string{}
+	for line := range strings.Lines(string(areas)) {
+		at := strings.IndexByte(line, '/')
+		if at < 0 {
+			continue
+		}
+		var start, end uint64
+		var access string
+		fmt.Sscanf(line, "%x-%x %s", &start, &end, &access)
+		name := e.Name(strings.TrimSpace(line[at:]))
+		mapped[name] = true
+		if strings.Contains(access, "x") {
+			code[name] = fmt.Sprintf("%smap_files/%x-%x", folder, start, end)
+		}
+	}
+	return mapped, code, err
 }
 
 // sourcesIn finds nothing in a file that is not a sound program or library.
@@ -143,22 +182,22 @@ func sourcesIn(path string, budget *int64, hooked bool) (found []source) {
 		if !defined {
 			seeds = seeds || name == "getentropy"
 		} else if s, ok := byExport[name]; ok && !slices.Contains(found, s) {
-			found, replaceable = append(found, s), replaceable || s.renewedWith == library
+			found, replaceable = append(found, s), replaceable || name == "RAND_set_rand_method"
 		}
 	}
 	if seeds && !replaceable && bytes.Contains(file.section(".rodata"), []byte("CTR-DRBG")) {
 		found = append(found, hiddenOpenSSL)
 	}
 	table := file.section(".gopclntab")
-	for library, advice := range preflight.IDMakersIn(table) {
-		found = append(found, source{refused, library, advice})
+	if len(table) > 0 {
+		found = append(found, goRuntime)
 	}
-	for _, library := range preflight.SchedulersIn(table) {
-		found = append(found, source{scheduler, library, ""})
+	for library, advice := range preflight.IDMakersIn(table) {
+		found = append(found, refusedSource(library, advice))
 	}
 	for _, name := range ownGoGenerators(table, file.section(".go.buildinfo"), func() []byte { return file.section(".text") }) {
 		if name != "math/rand" || !hooked || !bytes.Contains(table, []byte("math/rand.Seed\x00")) {
-			found = append(found, source{refused, name, "its generators are in the snapshot; take ids and tokens from crypto/rand"})
+			found = append(found, refusedSource(name, "its generators are in the snapshot; take ids and tokens from crypto/rand"))
 		}
 	}
 	return slices.Concat(found, goSenders(table), goSources(table, hooked))
@@ -169,9 +208,9 @@ func goSources(names []byte, hooked bool) (found []source) {
 	reseeds := hooked && bytes.Contains(names, []byte("math/rand.Seed\x00"))
 	for _, draw := range goDraws.FindAllSubmatch(names, most) {
 		if len(draw[1]) > 0 {
-			found = append(found, source{"", "the functions of Go's math/rand/v2", goAdvice})
+			found = append(found, source{what: "the functions of Go's math/rand/v2", advice: goAdvice})
 		} else if !reseeds {
-			found = append(found, source{"", "the functions of Go's math/rand", goAdvice + ", or " + useHook})
+			found = append(found, source{what: "the functions of Go's math/rand", advice: goAdvice + ", or " + useHook})
 		}
 	}
 	return found

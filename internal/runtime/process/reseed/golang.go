@@ -2,7 +2,6 @@ package reseed
 
 import (
 	"bytes"
-	"debug/elf"
 	"encoding/binary"
 	"iter"
 	"regexp"
@@ -111,24 +110,4 @@ func (t goTable) call(at uint64) (target uint64, calls bool) {
 		return at + uint64(int32(t.word(at))<<6>>4), at%4 == 0 && t.word(at)>>26 == arm64Call
 	}
 	return at + 5 + uint64(int32(t.word(at+1))), t[at] == amd64Call
-}
-
-// ReadProgram returns a program's constants, and its table of functions if it is Go's.
-func ReadProgram(path string) (functions, constants []byte) {
-	file := openProgram(path, new(int64(maxExamined)))
-	if file == nil {
-		return nil, nil
-	}
-	defer file.close()
-	return file.section(".gopclntab"), file.section(".rodata")
-}
-
-// IsGo reports whether Go has linked a program.
-func IsGo(path string) bool {
-	file := openProgram(path, new(int64(maxSection)))
-	if file == nil {
-		return false
-	}
-	defer file.close()
-	return slices.ContainsFunc(file.sections, func(s elf.Section64) bool { return strings.HasSuffix(nameAt(file.names, s.Name), ".gopclntab") })
 }

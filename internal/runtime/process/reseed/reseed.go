@@ -7,7 +7,8 @@
 // Snapshots leave such pages out, so in a new clone they read as zeros.
 //
 // The library also keeps the device numbers that stat shows from changing; see agents/devices.c.
-// It renews the generators of the C library, SQLite and PHP itself, and lets a deploy move the date; see agents/clock.c.
+// It renews the generators of the C library, SQLite and PHP itself, keeps CPU time from running
+// backwards (agents/usage.c), and runs a Java program's callbacks for org.crac.
 package reseed
 
 import (
@@ -43,11 +44,11 @@ var agents embed.FS
 // and adds them to its environment.
 func Install(root *os.Root, env map[string]string) error {
 	files := map[string][]byte{activeMark: {'\n'}}
-	for name, source := range map[string]string{
-		"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar",
-		"node.cjs": "node.cjs", "makers.cjs": "makers.cjs", "ruby.rb": "ruby.rb", "perl/Forktree.pm": "perl/Forktree.pm", "python/sitecustomize.py": "python/sitecustomize.py",
-		"drivers.cjs": "drivers.cjs", "ids.cjs": "ids.cjs", "ids.rb": "ids.rb", "pools.rb": "pools.rb", "python/forktree_ids.py": "python/forktree_ids.py",
-	} {
+	sources := map[string]string{"preload.so": "built/preload-" + runtime.GOARCH + ".so", "java.jar": "built/java.jar"}
+	for name := range strings.FieldsSeq("node.cjs generators.cjs makers.cjs drivers.cjs ruby.rb perl/Forktree.pm python/sitecustomize.py") {
+		sources[name] = name
+	}
+	for name, source := range sources {
 		content, err := agents.ReadFile("agents/" + source)
 		if err != nil {
 			return fmt.Errorf("this build of forktree cannot renew a clone's random numbers: %w", err)

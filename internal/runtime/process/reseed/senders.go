@@ -115,10 +115,10 @@ func threadNames(server Server) map[string]bool {
 // perhaps only for some settings. MongoDB's driver draws ids from one generator of the process's, so even a clone's new client repeats them.
 func goSenders(table []byte) (found []source) {
 	if preflight.HasFunction(table, "franz-go/pkg/kgo.(*Client).produce") {
-		found = append(found, source{refused, kafkaProducer, franzAdvice})
+		found = append(found, refusedSource(kafkaProducer, franzAdvice))
 	}
 	if preflight.HasFunction(table, "/x/mongo/driver/session.(*Pool).GetSession") {
-		found = append(found, source{refused, mongoSession, goSessionAdvice})
+		found = append(found, refusedSource(mongoSession, goSessionAdvice))
 	}
 	return found
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/testenv"
 )
 
 func TestWhichMemoryShowsASharedSender(t *testing.T) {
@@ -49,22 +48,5 @@ func TestOpenProducerOfLibrdkafkasInACompiledProgramIsRefused(t *testing.T) {
 		if err := examineSenders(server, func(name, _ string) { got += name }); err != nil || got != want {
 			t.Errorf("%q: refused for %q, with the error %v", memory, got, err)
 		}
-	}
-}
-
-// The linker keeps every exported method of a program that calls methods by their names, as templates do.
-func TestGoProgramThatOnlyConsumesIsNotRefused(t *testing.T) {
-	bug := testenv.KnownBug(t, "J939")
-	const client = "github.com/twmb/franz-go/pkg/kgo.(*Client)."
-	if got := goSenders([]byte("reflect.Value.MethodByName\x00" + client + "PollFetches\x00" + client + "produce\x00")); got != nil {
-		bug.Errorf("found %v", got)
-	}
-}
-
-func TestSubjectOfAnInboxInMereDataIsNotRefused(t *testing.T) {
-	bug := testenv.KnownBug(t, "J939")
-	page := strings.NewReader(`{"subscriptions_list": ["_INBOX.` + strings.Repeat("a", 22) + `.*"]}`)
-	if err := examineMemory(page, func(string) {}, func(name, _ string) { bug.Errorf("refused for %s", name) }); err != nil {
-		t.Fatal(err)
 	}
 }

@@ -28,6 +28,8 @@ func refusals() (rules []seccomp.Rule) {
 func cloningRefusals() (rules []seccomp.Rule) {
 	// A clone would lack a memory protection key, and Node.js would abort as it next compiled WebAssembly.
 	rules = append(rules, seccomp.On(unix.SYS_PKEY_ALLOC, absent))
+	// CRIU before 4.1 cannot save a pidfd. Go, Python and Rust try this call first, and without it wait for a child by its number.
+	rules = append(rules, seccomp.On(unix.SYS_PIDFD_OPEN, absent))
 	if runtime.GOARCH == "amd64" {
 		// CRIU saves neither AMX's tiles nor the permission to use them, so a clone
 		// would die of SIGILL. Libraries that are refused it use AVX-512.

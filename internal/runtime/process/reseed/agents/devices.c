@@ -52,18 +52,12 @@ static uint32_t fixed_minor(uint64_t real)
 	return 0;
 }
 
-// On both processors, struct stat is the kernel's own and begins with the device. Its ctime moves
-// with the date, since a supervisor may take a worker whose file seems old for hung.
-#define CTIME_WORD 13
-int64_t seconds_ahead(void); // in clock.c
-
+// On both processors, struct stat is the kernel's own and begins with the device.
 static int amend(long result, uint64_t *status)
 {
 	uint32_t minor = result == 0 ? fixed_minor(*status) : 0;
 	if (minor)
 		*status = device(minor);
-	if (result == 0)
-		status[CTIME_WORD] += seconds_ahead();
 	return result;
 }
 

@@ -1,4 +1,4 @@
-// Loaded by a parent that may call hosts. MongoDB and Kafka take a write for a retry, and drop it, if they have seen
+// Loaded by a parent. MongoDB and Kafka take a write for a retry, and drop it, if they have seen
 // its sender's id with its number. This gives each clone ids of its own, and tells a deploy where it cannot. See senders.go.
 'use strict';
 const Module = require('module');

@@ -5,7 +5,7 @@ const Module = require('module');
 const { randomFillSync } = require('crypto');
 const { existsSync, readFileSync } = require('fs');
 
-let isParent, noted;
+let isParent;
 const beforeSnapshot = existsSync('/etc/forktree-warmup'); // no deploy reads the notes of a thread or process that a clone starts
 const notes = new Map(); // a deploy finds them in the snapshot
 const note = (...words) => notes.has(`${words}`) || notes.set(`${words}`, Buffer.from(['forktree', ...words].join('\0')));
@@ -80,7 +80,7 @@ function standIn(owner, name, isLike, home, shape, make) {
       if (owner[name] === method) own ? Reflect.defineProperty(owner, name, own) : Reflect.deleteProperty(owner, name);
     } else if (isLike(this, args)) {
       const [{ file = '', at } = {}] = callers(method);
-      if (has(shape, file, home.test(file) ? undefined : at)) return make(result, this);
+      if (has(shape, file, home.test(file) ? undefined : at)) return make(result);
     }
     return result;
   } };
@@ -90,9 +90,9 @@ function standIn(owner, name, isLike, home, shape, make) {
 // nanoid 6 cuts ids from a string, and makes another when that is too short.
 const STRING_STOCK = /toString\(["'`]latin1["'`]\)[\s;,]*([\w$]+)\s*=\s*0[\s;]*\}\s*(?:return\s+)?\1\s*\+=\s*([\w$]+)[\s;,]*(?:return\s+)?[\w$]+\.substring\(\1\s*-\s*\2,\s*\1\)/;
 const STRING_DRAW = /getRandomValues\([\w$]+\.subarray\([\w$]+,\s*[\w$]+\)\)/;
-const stringStock = (text, bytes) => ({
+const stringStock = (text) => ({
   get length() { return isParent[0] ? text.length : 0; },
-  substring(start, end) { noted('stock', bytes); return text.substring(start, end); },
+  substring: (start, end) => text.substring(start, end),
 });
 
 // From version 11 on, uuid keeps six bytes for v1, and reads them one by one. The lowest bit of the first says that they are random.
@@ -113,11 +113,12 @@ function takeDraw() {
   return had;
 }
 
+exports.beforeSnapshot = beforeSnapshot;
 exports.note = note;
 exports.callers = callers;
 
-exports.install = (...args) => {
-  [isParent, noted] = args;
+exports.install = (flag) => {
+  isParent = flag;
   editFiles();
   standIn(Buffer.prototype, 'toString', (_, [encoding]) => encoding === 'latin1' && takeDraw(), /\/nanoid\/index\.js$/, STRING_STOCK, stringStock);
   standIn(Uint8Array.prototype, 'slice', (bytes, [start, end]) => start === 10 && end === 16 && bytes.length === 16, /\/uuid\/.*\/v1\.js$/, NODE_ID, nodeId);

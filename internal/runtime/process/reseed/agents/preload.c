@@ -11,14 +11,14 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "agent.h"
+
 // Before glibc 2.34 these are in a library that not every program has.
 #pragma weak dladdr
 #pragma weak dlopen
 #pragma weak dlsym
 
 #define DIR "/forktree"
-#define PAGE 4096 // the kernel rounds it up
-#define WEAK __attribute__((weak))
 
 // OpenSSL. Its generators notice a fork by the process id, which a clone shares
 // with its parent. So they are replaced by the kernel's, which has no state here.
@@ -82,7 +82,7 @@ void sqlite3_randomness(int size, void *buffer)
 // The agents of Node.js and Java. Each gets a page that reads as zeros in a new
 // clone or fork, and looks at it before every draw.
 
-__attribute__((visibility("hidden"))) void *wiped_page(void)
+void *wiped_page(void)
 {
 	void *page = mmap(NULL, PAGE, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
 	if (page == MAP_FAILED || madvise(page, PAGE, MADV_WIPEONFORK) != 0) {
@@ -104,14 +104,26 @@ static void show_active(void)
 }
 
 WEAK int napi_create_external_arraybuffer(void *env, void *data, size_t size, void *finalize, void *hint, void **result);
+WEAK int napi_create_function(void *env, const char *name, size_t length, void *callback, void *data, void **result);
+WEAK int napi_set_named_property(void *env, void *object, const char *name, void *value);
 
 static void free_page(void *env, void *page, void *hint) { munmap(page, PAGE); }
 
-// As an addon of Node.js, the library exports the page as an ArrayBuffer.
+static void *show_node_active(void *env, void *info)
+{
+	show_active();
+	return NULL;
+}
+
+// As an addon of Node.js, the library exports the page as an ArrayBuffer, and show_active.
 void *napi_register_module_v1(void *env, void *exports)
 {
-	if (napi_create_external_arraybuffer(env, wiped_page(), PAGE, free_page, NULL, &exports) == 0)
-		show_active();
+	void *page, *show;
+	if (napi_create_external_arraybuffer(env, wiped_page(), PAGE, free_page, NULL, &page) == 0 &&
+	    napi_create_function(env, NULL, 0, show_node_active, NULL, &show) == 0) {
+		napi_set_named_property(env, exports, "page", page);
+		napi_set_named_property(env, exports, "showActive", show);
+	}
 	return exports;
 }
 
@@ -128,6 +140,8 @@ void Java_forktree_Agent_showActive(void *env, void *class) { show_active(); }
 
 // Node.js, whose memory is laid out so that clones of it are cheap.
 
+// Other runtimes have its interface for addons, or V8, but not this function.
+WEAK void node_start(void) __asm__("_ZN4node5StartEiPPc");
 WEAK void v8_set_flags(const char *) __asm__("_ZN2v82V818SetFlagsFromStringEPKc");
 
 // V8 asks for a random address for every 256 KiB of its heap, which would leave each
@@ -135,7 +149,7 @@ WEAK void v8_set_flags(const char *) __asm__("_ZN2v82V818SetFlagsFromStringEPKc"
 // the hints the heap lies in one piece, at an address that the kernel has drawn.
 void *mmap64(void *hint, size_t size, int protection, int flags, int fd, off_t offset)
 {
-	int any_place = v8_set_flags && size < (1 << 20) && !(flags & (MAP_FIXED | MAP_FIXED_NOREPLACE));
+	int any_place = node_start && size < (1 << 20) && !(flags & (MAP_FIXED | MAP_FIXED_NOREPLACE));
 	return (void *)syscall(SYS_mmap, any_place ? NULL : hint, size, protection, flags, fd, offset);
 }
 
@@ -143,7 +157,7 @@ void *mmap64(void *hint, size_t size, int protection, int flags, int fd, off_t o
 // has. The flag against that cannot be given in NODE_OPTIONS.
 __attribute__((constructor)) static void keep_v8_from_collecting_when_idle(void)
 {
-	if (v8_set_flags)
+	if (node_start && v8_set_flags)
 		v8_set_flags("--no-memory-reducer");
 }
 
@@ -156,6 +170,10 @@ WEAK void JLI_Launch(void);
 WEAK void ruby_init(void);
 WEAK void perl_parse(void);
 
+#define NODE_AGENT "--require " DIR "/node.cjs"
+#define JAVA_AGENT \
+	"-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar -Dorg.crac.Core.Compat=forktree.crac"
+
 static void prepend(const char *name, const char *ours, const char *separator)
 {
 	const char *theirs = getenv(name) ?: "";
@@ -164,6 +182,31 @@ static void prepend(const char *name, const char *ours, const char *separator)
 		setenv(name, both, 1);
 		free(both);
 	}
+}
+
+static void withdraw(const char *name, const char *ours)
+{
+	const char *all = getenv(name) ?: "", *found = strstr(all, ours);
+	char *rest;
+	if (found && asprintf(&rest, "%.*s%s", (int)(found - all), all, found + strlen(ours)) >= 0) {
+		setenv(name, rest, 1);
+		free(rest);
+	}
+}
+
+// Under its permission model Node.js may not read the agent, and would refuse to start.
+static int node_takes_agents(void)
+{
+	static const char *const flags[] = {"--permission", "--experimental-permission"};
+	char arguments[PAGE];
+	int fd = open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC);
+	long size = fd < 0 ? 0 : read(fd, arguments, sizeof arguments);
+	if (fd >= 0)
+		close(fd);
+	for (int i = 0; i < 2; i++)
+		if (strstr(getenv("NODE_OPTIONS") ?: "", flags[i]) || (size > 0 && memmem(arguments, size, flags[i], strlen(flags[i]) + 1)))
+			return 0;
+	return 1;
 }
 
 // A JVM that was built without the module java.instrument would refuse to start.
@@ -185,8 +228,10 @@ static int java_takes_agents(void)
 
 __attribute__((constructor)) static void bring_agents(void)
 {
-	if (napi_create_external_arraybuffer)
-		prepend("NODE_OPTIONS", "--require " DIR "/node.cjs", " ");
+	if (node_start && node_takes_agents())
+		prepend("NODE_OPTIONS", NODE_AGENT, " ");
+	else if (napi_create_external_arraybuffer)
+		withdraw("NODE_OPTIONS", NODE_AGENT); // npm may have started it
 	if (Py_BytesMain || &uwsgi || &ap_run_pre_config)
 		prepend("PYTHONPATH", DIR "/python", ":");
 	if (ruby_init) {
@@ -198,5 +243,7 @@ __attribute__((constructor)) static void bring_agents(void)
 		show_active();
 	}
 	if (JLI_Launch && java_takes_agents())
-		prepend("JAVA_TOOL_OPTIONS", "-agentpath:" DIR "/preload.so -Xbootclasspath/a:" DIR "/java.jar -javaagent:" DIR "/java.jar", " ");
+		prepend("JAVA_TOOL_OPTIONS", JAVA_AGENT, " ");
+	else if (JLI_Launch)
+		withdraw("JAVA_TOOL_OPTIONS", JAVA_AGENT); // another JVM may have started it
 }

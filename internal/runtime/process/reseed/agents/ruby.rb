@@ -1,31 +1,20 @@
 # Loaded first by every Ruby process. It has the shared generator, and each Random, seed itself
-# again at its first draw in a clone, unless the program gave it a seed that every replica has.
+# again at its first draw in a clone, unless the clone has seeded it itself.
 module Forktree
   WARMUP = '/etc/forktree-warmup'.freeze
-  SEEDS = '/tmp/.forktree-seeds'.freeze
-  RENEWED = '/dev/forktree/renewed'.freeze
-  @notes = 0
 
   class << self
-    # Returns true for the kernel's seed, nil for one that stays, and otherwise its name.
-    def origin(seed)
-      return unless main? && File.exist?(WARMUP)
-      return true if seed.empty?
-      return if seed[0].to_int.abs < 65_536
-
-      name = format('%x', seed[0].to_int % (2**61 - 1))
-      File.write(SEEDS, "#{name}\n", mode: 'a') if (@notes += 1) <= 256
-      name
-    rescue SystemCallError
-      nil
+    # Says whether a generator that is seeded now will be in the snapshot.
+    def parent?
+      main? && File.exist?(WARMUP)
     end
 
-    # Yields if a generator is to be seeded again, and returns what its origin then is.
-    def renew(origin)
-      return origin if !origin || !main? || File.exist?(WARMUP)
+    # Yields if a generator from the snapshot is now in a clone, and returns whether that is still to come.
+    def renew(inherited)
+      return inherited if !inherited || !main? || File.exist?(WARMUP)
 
-      yield if origin == true || File.exist?(RENEWED) && File.read(RENEWED).split.include?(origin)
-      nil
+      yield
+      false
     end
 
     attr_writer :shared
@@ -49,8 +38,8 @@ module Forktree
     end
   end
 
-  self.shared = origin([])
-  seeding = 'Forktree.shared = Forktree.origin(args) if Forktree.main?'
+  self.shared = parent?
+  seeding = 'Forktree.shared = Forktree.parent? if Forktree.main?'
   [Kernel, Random].each do |owner|
     owner.singleton_class.prepend before(seeding, :srand)
     owner.singleton_class.prepend before('Forktree.renew_shared', *%i[rand bytes random_number].select { |name| owner.respond_to?(name) })
@@ -58,7 +47,7 @@ module Forktree
   Object.include before(seeding, :srand).tap { |m| m.send(:private, :srand) }
   Object.include before('Forktree.renew_shared', :rand).tap { |m| m.send(:private, :rand) }
   Array.prepend before('Forktree.renew_shared; own = args.last.is_a?(Hash) && args.last[:random]; own.send(:forktree_renew) if own.is_a?(Random)', :sample, :shuffle, :shuffle!)
-  Random.prepend before('@forktree = Forktree.origin(args)', :initialize)
+  Random.prepend before('@forktree = Forktree.parent?', :initialize)
   Random.prepend before('forktree_renew', :rand, :bytes, :random_number)
 end
 
@@ -67,8 +56,6 @@ class Random
     @forktree = Forktree.renew(@forktree) { initialize_copy(Random.new) } if instance_variable_defined?(:@forktree) && @forktree && !frozen?
   end
 end
-
-%w[ids pools].each { |name| require "/forktree/#{name}.rb" } if File.exist?('/dev/forktree/ids')
 
 # Puma would take the snapshot's age for its workers' silence, and kill them all. In a clone they first get their time to check in.
 module Forktree::Puma
@@ -87,7 +74,7 @@ module Forktree::MongoSession
   end
 
   def session_id
-    @forktree = defined?(@forktree) ? Forktree.renew(@forktree) { @session_id = nil } : Forktree.origin([])
+    @forktree = defined?(@forktree) ? Forktree.renew(@forktree) { @session_id = nil } : Forktree.parent?
     super
   end
 end

@@ -9,7 +9,6 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.PrimitiveIterator;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -17,7 +16,6 @@ import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.random.RandomGenerator;
-import java.util.stream.LongStream;
 import javax.net.ssl.SSLContext;
 import org.apache.catalina.startup.Tomcat;
 
@@ -27,8 +25,6 @@ public class Numbers extends HttpServlet {
             "random", new Random(), "splittable", new SplittableRandom(), "default", RandomGenerator.getDefault(),
             "secure", new SecureRandom(), "sha1prng", SecureRandom.getInstance("SHA1PRNG"), "drbg", SecureRandom.getInstance("DRBG"));
     final List<RandomGenerator> seeded = seeded();
-    final List<PrimitiveIterator.OfLong> foreseen = seeded().stream()
-            .map(twin -> LongStream.of(LongStream.generate(twin::nextLong).limit(1000).toArray()).iterator()).toList();
     final SSLContext tls = SSLContext.getInstance("TLS");
 
     // A clone's folder is a copy. Nothing else tells it that it is one before this thread wakes.
@@ -78,11 +74,6 @@ public class Numbers extends HttpServlet {
     }
 
     synchronized String draw(HttpServletRequest request) throws Exception {
-        for (int i = 0; i < seeded.size(); i++) {
-            if (seeded.get(i).nextLong() != foreseen.get(i).nextLong()) {
-                throw new IllegalStateException("seeded generator " + i + " has left its sequence");
-            }
-        }
         var engine = tls.createSSLEngine();
         var hello = ByteBuffer.allocate(1 << 16);
         engine.setUseClientMode(true);
@@ -95,6 +86,9 @@ public class Numbers extends HttpServlet {
                 "newSha1prng", SecureRandom.getInstance("SHA1PRNG").nextLong(), "newDrbg", SecureRandom.getInstance("DRBG").nextLong(),
                 "gaussian", unseeded.get("random").nextGaussian()));
         unseeded.forEach((name, generator) -> values.put(name, generator.nextLong()));
+        for (int i = 0; i < seeded.size(); i++) {
+            values.put("seeded" + i, seeded.get(i).nextLong());
+        }
         var lines = new StringBuilder();
         values.forEach((name, value) -> lines.append(name + " " + value + "\n"));
         return lines.toString();

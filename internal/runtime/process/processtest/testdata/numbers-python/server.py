@@ -1,6 +1,5 @@
 """Answers with a draw from each generator, as lines of a name and a value."""
 
-import copy
 import os
 import random
 import secrets
@@ -18,8 +17,6 @@ assert sitecustomize.OWNER == "the server"
 
 app = flask.Flask(__name__)
 unseeded, seeded = random.Random(), random.Random(42)
-twin = copy.deepcopy(seeded)
-foreseen = iter([twin.random() for _ in range(1000)])
 tls = ssl.create_default_context()
 first = []
 
@@ -61,10 +58,10 @@ def timer():
 
 @app.get("/draw")
 def draw():
-    assert seeded.random() == next(foreseen)
     with tempfile.NamedTemporaryFile() as file:
         values = {
             "gauss": random.gauss(0, 1), "random": random.random(), "bits": getrandbits(64), "unseeded": unseeded.random(),
+            "seeded": f"{os.getpid()} {seeded.random()}",
             "sessionID": "".join(random.choices("0123456789abcdef", k=32)), "tempfile": file.name,
             "ssl": ssl.RAND_bytes(16).hex(), "tls": client_random(), "secrets": secrets.token_hex(), "uuid": uuid.uuid4(),
         }

@@ -1,43 +1,21 @@
 # Loaded first by every Perl process. It has rand seed itself again at its first draw
-# in a clone, unless the program gave it a seed that every replica has.
+# in a clone, unless the clone has seeded it itself.
 package Forktree;
 
-my ($WARMUP, $SEEDS, $RENEWED) = qw(/etc/forktree-warmup /tmp/.forktree-seeds /dev/forktree/renewed);
-my ($ALWAYS, $notes) = ('always', 0);
-
-# The name of the program's seed, $ALWAYS for Perl's own, or undefined for one that stays.
-my $origin = $ALWAYS;
+# Whether the generator's state is the parent's.
+my $inherited = 1;
 
 # A test such as -e would replace what the program's last stat has left in the handle _.
-sub in_parent { open my $file, '<', $WARMUP }
-
-sub renew {
-    local ($!, $., $/);
-    return if in_parent();
-    my $list;
-    CORE::srand() if $origin eq $ALWAYS || open($list, '<', $RENEWED) && grep { $_ eq $origin } split ' ', readline $list;
-    undef $origin;
-}
-
-sub name_of {
-    my ($seed) = @_;
-    local ($!, $\, $,);
-    return if abs $seed < 65536 || !in_parent();
-    my $name = sprintf '%x', abs $seed;
-    return $ALWAYS unless $notes++ < 32 && open my $file, '>>', $SEEDS;
-    print $file "$name\n";
-    return $name;
-}
+sub in_parent { local $!; open my $file, '<', '/etc/forktree-warmup' }
 
 sub draw (;$) {
-    renew() if defined $origin;
+    &seed() if $inherited && !in_parent();
     return CORE::rand($_[0] || 1);
 }
 
 sub seed (;$) {
-    return ($origin = $ALWAYS) && CORE::srand() unless defined $_[0];
-    $origin = name_of($_[0]);
-    return CORE::srand($_[0]);
+    $inherited = in_parent();
+    return defined $_[0] ? CORE::srand($_[0]) : CORE::srand();
 }
 
 # Mojolicious's manager would take the snapshot's age for its workers' silence, and replace them all. In a
@@ -50,7 +28,7 @@ sub fork_worker () {
         *{'Mojo::Server::Prefork::_wait'} = sub {
             my ($manager) = @_;
             &$wait;
-            return if $woke || do { local $!; in_parent() };
+            return if $woke || in_parent();
             $woke = Mojo::Util::steady_time();
             $_->{time} = $woke for values %{ $manager->{pool} || {} };
         };
@@ -59,7 +37,7 @@ sub fork_worker () {
 }
 
 @INC = grep { $_ ne '/forktree/perl' } @INC;
-if (do { local $!; in_parent() }) { # a process that a clone starts needs none of this
+if (in_parent()) { # a process that a clone starts needs none of this
     *CORE::GLOBAL::rand  = \&draw;
     *CORE::GLOBAL::srand = \&seed;
     ${'List::Util::RAND'} = \&draw;    # for shuffle and sample

@@ -14,25 +14,23 @@ public final class Agent implements ClassFileTransformer {
             SPLITTABLE = "java/util/SplittableRandom", SHA1PRNG = "sun/security/provider/SecureRandom",
             DRBG = "sun/security/provider/DRBG", NATIVE = "sun/security/provider/NativePRNG$RandomIO",
             DEFAULT = "jdk/random/L32X64MixRandom", DEFAULT_SINCE_23 = "jdk/internal/random/L32X64MixRandom";
-    private static final String UUID = "java/util/UUID";
     private static final String[] CLASSES = {RANDOM, LOCAL, SPLITTABLE, SHA1PRNG, DRBG, NATIVE, DEFAULT, DEFAULT_SINCE_23};
 
     private final Map<String, Throwable> outcomes = new HashMap<>(); // null for a class that is patched
 
     private static native void showActive();
 
-    /** A failure leaves the server running, and its deploy warns that no agent is at work. */
+    /** A failure leaves the server running, and its deploy finds that no agent is at work. */
     public static void premain(String options, Instrumentation jvm) {
         Agent agent = new Agent();
         jvm.addTransformer(agent);
         try {
-            Generators.life();
+            Generators.generation();
             for (String name : CLASSES) {
                 agent.load(jvm, name);
             }
-            if (IDs.WATCHED.exists()) {
-                Class.forName(UUID.replace('/', '.'), false, null);
-                jvm.addTransformer(new Pools(jvm));
+            if (Generators.PARENT != 0) {
+                jvm.addTransformer(new Sessions(jvm));
             }
             showActive();
         } catch (Exception e) {
@@ -89,15 +87,15 @@ public final class Agent implements ClassFileTransformer {
     private static Patch patchFor(String name) {
         switch (String.valueOf(name)) {
             case RANDOM:
-                return new Patch().watchAfter("<init>()V", "unseeded").seedAfter("<init>(J)V", "made").seedAfter("setSeed(J)V", "seeded")
+                return new Patch().watchAfter("<init>()V").seedAfter("<init>(J)V", "seeded").seedAfter("setSeed(J)V", "seeded")
                         .callBefore("next(I)I", "random").callBefore("nextGaussian()D", "random");
             case LOCAL:
                 return new Patch().filterResult("nextSeed()J", "shift");
             case SPLITTABLE:
-                return new Patch().watchAfter("<init>()V", null).seedAfter("<init>(J)V", "seeded").callBefore("nextSeed()J", "plain");
+                return new Patch().watchAfter("<init>()V").seedAfter("<init>(JJ)V", "seeded").callBefore("nextSeed()J", "plain");
             case DEFAULT:
             case DEFAULT_SINCE_23:
-                return new Patch().watchAfter("<init>()V", null).callBefore("nextInt()I", "plain");
+                return new Patch().watchAfter("<init>()V").seedAfter("<init>(IIII)V", "seeded").callBefore("nextInt()I", "plain");
             case SHA1PRNG:
                 return new Patch().seedAfter("engineSetSeed([B)V", "supplemented").callBefore("engineNextBytes([B)V", "sha1prng");
             case DRBG:
@@ -105,8 +103,6 @@ public final class Agent implements ClassFileTransformer {
                         .callBefore("engineNextBytes([BLjava/security/SecureRandomParameters;)V", "drbg");
             case NATIVE:
                 return new Patch().callBefore("ensureBufferValid()V", "readAhead");
-            case UUID:
-                return new Patch().filterResult("randomUUID()Ljava/util/UUID;", "made");
             default:
                 return null;
         }

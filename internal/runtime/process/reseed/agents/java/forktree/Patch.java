@@ -14,14 +14,14 @@ import java.util.Map;
  * that in every version, and one of ours could clash with the server's. Methods are named as in "next(I)I".
  */
 final class Patch {
-    static final String FIELD = "forktree$life";
+    static final String FIELD = "forktree$generation";
 
     private static final int WATCH = 0, SEED = 1, CALL = 2, FILTER = 3;
-    private static final int NOP = 0, LCONST_1 = 0x0a, LLOAD_1 = 0x1f, ALOAD_0 = 0x2a, ALOAD_1 = 0x2b, IRETURN = 0xac, LRETURN = 0xad, ARETURN = 0xb0, RETURN = 0xb1,
+    private static final int LCONST_1 = 0x0a, ALOAD_0 = 0x2a, LRETURN = 0xad, RETURN = 0xb1,
             GETFIELD = 0xb4, PUTFIELD = 0xb5, INVOKESTATIC = 0xb8;
     private static final int UTF8 = 1, LONG = 5, DOUBLE = 6, CLASS = 7, FIELDREF = 9, METHODREF = 10, NAME_AND_TYPE = 12;
     /** The bytes that follow each tag in the constant pool. */
-    static final int[] CONSTANT_SIZES = {0, 0, 0, 4, 4, 8, 8, 2, 2, 4, 4, 4, 4, 0, 0, 3, 2, 4, 4, 2, 2};
+    private static final int[] CONSTANT_SIZES = {0, 0, 0, 4, 4, 8, 8, 2, 2, 4, 4, 4, 4, 0, 0, 3, 2, 4, 4, 2, 2};
     private static final int PRIVATE_TRANSIENT_SYNTHETIC = 0x1082;
 
     private final Map<String, Integer> edits = new HashMap<>();
@@ -33,12 +33,12 @@ final class Patch {
     private final Out pool = new Out();
     private int constants, field;
 
-    /** Sets the field to 1 at the method's end. Unless callee is null, that method of Generators is called first. */
-    Patch watchAfter(String method, String callee) {
-        return edit(method, WATCH, callee);
+    /** Sets the field to 1 at the method's end. */
+    Patch watchAfter(String method) {
+        return edit(method, WATCH, null);
     }
 
-    /** At the end, sets the field to what a method of Generators makes of the seed: a long, or bytes after the field itself. */
+    /** At the end, passes the field through a method of Generators. */
     Patch seedAfter(String method, String callee) {
         return edit(method, SEED, callee);
     }
@@ -48,7 +48,7 @@ final class Patch {
         return edit(method, CALL, callee);
     }
 
-    /** Passes the result, an int, a long or an object, through a method of Generators. */
+    /** Passes the result, a long, through a method of Generators. */
     Patch filterResult(String method, String callee) {
         return edit(method, FILTER, callee);
     }
@@ -127,20 +127,14 @@ final class Patch {
             edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(INVOKESTATIC).u2(callee(method, "(Ljava/lang/Object;J)V"));
             shift = edited.size();
             edited.write(code);
-        } else if (kind == FILTER ? last == IRETURN || last == LRETURN || last == ARETURN : last == RETURN) { // a jump to the return now lands on what precedes it
-            if (kind == WATCH && callees.get(method) != null) {
-                shift = edited.u1(INVOKESTATIC).u2(callee(method, "()V")).u1(NOP).size();
-            }
+        } else if (last == (kind == FILTER ? LRETURN : RETURN)) { // a jump to the return now lands on what precedes it
             edited.write(code, 0, code.length - 1);
             if (kind == FILTER) {
-                String result = method.substring(method.indexOf(')') + 1);
-                edited.u1(INVOKESTATIC).u2(callee(method, "(" + result + ")" + result));
+                edited.u1(INVOKESTATIC).u2(callee(method, "(J)J"));
             } else if (kind == WATCH) {
                 edited.u1(ALOAD_0, LCONST_1, PUTFIELD).u2(field);
-            } else if (method.endsWith("(J)V")) {
-                edited.u1(ALOAD_0, LLOAD_1, INVOKESTATIC).u2(callee(method, "(J)J")).u1(PUTFIELD).u2(field);
             } else {
-                edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(ALOAD_1, INVOKESTATIC).u2(callee(method, "(J[B)J")).u1(PUTFIELD).u2(field);
+                edited.u1(ALOAD_0, ALOAD_0, GETFIELD).u2(field).u1(INVOKESTATIC).u2(callee(method, "(J)J")).u1(PUTFIELD).u2(field);
             }
             edited.u1(last);
         } else {

@@ -1,15 +1,44 @@
 package forktree;
 
+import java.io.IOException;
+import java.lang.instrument.ClassFileTransformer;
+import java.lang.instrument.Instrumentation;
 import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.ProtectionDomain;
 import java.util.Map;
 import java.util.UUID;
 
 /** Gives a session of MongoDB's driver another id in a clone, or MongoDB would take its writes for retries; see senders.go. */
-final class Sessions {
+final class Sessions implements ClassFileTransformer {
+    private static final String SESSION = "com/mongodb/internal/session/ServerSessionPool$ServerSessionImpl";
+
     /** A deploy finds it in the snapshot. */
     private static byte[] note;
+
+    private final Instrumentation jvm;
+
+    Sessions(Instrumentation jvm) {
+        this.jvm = jvm;
+    }
+
+    @Override
+    public byte[] transform(ClassLoader loader, String name, Class<?> old, ProtectionDomain domain, byte[] original) {
+        if (Generators.generation() != Generators.PARENT) {
+            jvm.removeTransformer(this);
+            return null;
+        }
+        try {
+            // Not every loader lets its classes see the agent's.
+            if (SESSION.equals(name) && Class.forName(Generators.class.getName(), false, loader) == Generators.class) {
+                return new Patch().callBefore("getIdentifier()Lorg/bson/BsonDocument;", "session").verified().apply(original);
+            }
+        } catch (IOException | ClassNotFoundException e) {
+            // Without the note, a deploy that finds a session refuses it.
+        }
+        return null;
+    }
 
     /** Marks a session of the parent's, and renews a marked one in a clone. One thread has a session at a time. */
     static void renew(Object session, Map<String, Field> fields, boolean inParent) {

@@ -1,0 +1,13 @@
+// What the parts of the preloaded library share.
+#define HIDDEN __attribute__((visibility("hidden")))
+#define WEAK __attribute__((weak))
+#define PAGE 4096 // the kernel rounds it up
+
+// Returns a page that reads as zeros in a new clone or fork.
+HIDDEN void *wiped_page(void);
+
+// Reports whether the process's memory came from a snapshot. That is not so in the parent, nor in a program that a clone starts.
+HIDDEN int is_clone(void);
+
+// Takes a clock and the time that the kernel has just read from it; see usage.c.
+HIDDEN void carry_cpu_clock(int clock, long *time, int cloned);

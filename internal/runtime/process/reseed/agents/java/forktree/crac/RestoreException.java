@@ -1,0 +1,6 @@
+package forktree.crac;
+
+/** org.crac uses this package only if it has a class of this name. */
+public final class RestoreException extends Exception {
+    private static final long serialVersionUID = 1;
+}
