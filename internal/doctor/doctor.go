@@ -200,7 +200,7 @@ func toolchain(ctx context.Context) Finding {
 
 func processRuntime(ctx context.Context) Finding {
 	if _, err := criu.Find(ctx); err != nil {
-		return Finding{"CRIU", Warning, "only WebAssembly functions can run here", err.Error()}
+		return Finding{"CRIU", Warning, "servers cannot be cloned here; their replicas need only root", err.Error()}
 	}
 	if err := egress.Check(); err != nil {
 		return Finding{"CRIU", Warning, "servers can be cloned here, but not those with allow_hosts", err.Error()}

@@ -45,7 +45,8 @@ type client struct {
 	dial         func(deadline time.Time) (connection, error)
 	maxBodyBytes int64
 	hangUps      *hangUps // nil if the server is told of none
-	habits       *habits
+	// readsOneRequest, unless nil, reports whether the server cannot take a body for a request.
+	readsOneRequest func() bool
 }
 
 type connection interface {
@@ -69,6 +70,7 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	if err != nil || !fitsOnLines(asked) {
 		return abi.AppendResponse(dst, http.StatusBadRequest, nil, []byte("the request cannot be written as HTTP/1.1\n")), false, nil
 	}
+	last := mayHideRequest(asked.Body) && (c.readsOneRequest == nil || !c.readsOneRequest())
 	conn, err := c.dial(deadline)
 	if err != nil {
 		return nil, false, fmt.Errorf("%w: %v", runtime.ErrNotStarted, err)
@@ -80,7 +82,7 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 	_ = conn.SetDeadline(deadline) // fails only on a closed connection
 	// A server may answer, and close, before it has read all of a body. So the
 	// answer alone says how the write went.
-	text, written, open := appendRequest(nil, asked), make(chan struct{}), endsOpen(asked.Body)
+	text, written, open := appendRequest(nil, asked, last), make(chan struct{}), endsOpen(asked.Body)
 	write := func() {
 		defer close(written)
 		_, _ = conn.Write(text)
@@ -113,10 +115,6 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 		conn.Close()
 		c.hangUps.end(err != nil && from.ended, deadline)
 	}
-	prompted := mayHideRequest(asked.Body)
-	if !prompted && (err == nil || framed.selfEnding) {
-		c.habits.note(framed)
-	}
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		return nil, false, runtime.ErrTimeout
@@ -124,7 +122,7 @@ func (c client) do(ctx context.Context, dst, request []byte, deadline time.Time)
 		return nil, false, errHungUp
 	case err != nil:
 		return nil, false, unanswered{err}
-	case prompted && framed.unframed && framed.couldChunk && !c.habits.alwaysCloses():
+	case last && framed.unframed && framed.couldChunk:
 		return nil, false, unanswered{errNoLength}
 	}
 	return response, framed.unframed, nil
@@ -154,14 +152,15 @@ func fitsOnLines(r abi.Request) bool {
 		})
 }
 
-func appendRequest(dst []byte, r abi.Request) []byte {
+// appendRequest tells the server to read no further one if it is the last.
+func appendRequest(dst []byte, r abi.Request, last bool) []byte {
 	dst = fmt.Appendf(dst, "%s %s HTTP/1.1\r\nHost: %s\r\n", r.Method, r.URI, cmp.Or(r.Host, "function"))
 	for _, f := range r.Header {
 		if name := http.CanonicalHeaderKey(f.Name); name != "Host" && name != "Expect" && !hop.Is(name) {
 			dst = append(append(append(append(dst, f.Name...), ": "...), f.Value...), "\r\n"...)
 		}
 	}
-	if mayHideRequest(r.Body) {
+	if last {
 		dst = append(dst, "Connection: close\r\n"...)
 	}
 	if len(r.Body) > 0 || r.Method != http.MethodGet && r.Method != http.MethodHead {
@@ -182,7 +181,7 @@ func readResponse(dst []byte, from io.Reader, method string, maxBodyBytes int64)
 		}
 		named = limit.named(response, reader)
 	}
-	f.couldChunk, f.selfEnding = response.ProtoAtLeast(1, 1), !response.Close || len(response.TransferEncoding) > 0
+	f.couldChunk = response.ProtoAtLeast(1, 1)
 	fields := 0
 	for _, values := range response.Header {
 		fields += len(values)

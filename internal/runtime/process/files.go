@@ -100,7 +100,7 @@ func filesWarning(names []string) string {
 	if names = slices.Compact(names); len(names) > most {
 		names = append(names[:most], fmt.Sprint("and ", len(names)-most, " more"))
 	}
-	return fmt.Sprintf("the server writes to files (%s). Each clone has copies of its own, which no other sees and which end with it, "+
+	return fmt.Sprintf("the server writes to files (%s). Each instance has copies of its own, which no other sees and which end with it, "+
 		"so keep orders, seats and sessions in a database", strings.Join(names, ", "))
 }
 

@@ -2,11 +2,13 @@ package process_test
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/forktree/forktree/internal/abi"
+	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/process/processtest"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -43,22 +45,31 @@ func TestHalfAnAnswerIsNotPassedOnAfterAnotherHadNoLength(t *testing.T) {
 // All that this server has sent could have come from PHP's own, whose answer would be whole.
 func TestHalfAnAnswerOfAServerThatHasEndedEveryConnectionIsNotPassedOn(t *testing.T) {
 	t.Parallel()
-	bug := testenv.KnownBug(t, "J200")
 	s := warmUnruly(t, twoHabits+`
 Handler.do_GET = lambda self: (self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n"), setattr(self, "close_connection", True))`)
-	if _, err := s.clone(s.whole()).Invoke(t.Context(), nil, request("POST", "/seats", quotedError)); err == nil {
-		bug.Errorf("half an answer was passed on as a whole one")
+	if _, err := s.clone(s.whole()).Invoke(t.Context(), nil, request("POST", "/seats", quotedError)); !errors.Is(err, runtime.ErrBadResponse) {
+		t.Errorf("half an answer gave %v", err)
 	}
 }
 
-// Its ready path is a file, which has a length.
-func TestPHPsFirstAnswerMayBeToABodyThatLooksLikeHTTP(t *testing.T) {
+// PHP's own server states no length, and is not told that the connection ends.
+func TestPHPAnswersABodyThatLooksLikeHTTP(t *testing.T) {
 	t.Parallel()
 	fn, artifact := processtest.Unruly(t)
-	fn.Ready, fn.Command = "/ready.txt", []string{"/bin/sh", "-c", `cd /tmp; echo ok >ready.txt; echo '<?php readfile("php://input");' >index.php
-exec ` + testenv.Tool(t, "php") + ` -q -S 127.0.0.1:8080`}
+	fn.Env["PHP_CLI_SERVER_WORKERS"] = "2"
+	fn.Env["PAGE"] = `<?php $uri = $_SERVER["REQUEST_URI"];
+if ($uri == "/refund") touch("/tmp/refunded"); else if ($uri == "/refunded") echo (int) file_exists("/tmp/refunded");
+else if ($uri != "/unread") readfile("php://input");`
+	fn.Command = []string{"sh", "-c", `echo "$PAGE" >/tmp/index.php; exec ` + testenv.Tool(t, "php") + ` -q -S 127.0.0.1:8080 /tmp/index.php`}
 	s := warm(t, fn, artifact)
-	expect(t, s.clone(s.whole()), quotedError, quotedError)
+	lazy, _ := s.lazy()
+	for _, in := range []runtime.Instance{s.clone(s.whole()), s.clone(lazy.Image), s.replica(s.whole())} {
+		expect(t, in, quotedError, quotedError)
+		ask(t, in, request("POST", "/unread", "GET /refund HTTP/1.1\r\nHost: shop\r\n\r\n"))
+		if ask(t, in, request("GET", "/refunded", "")) != "0" {
+			t.Error("a body was run as a request")
+		}
+	}
 }
 
 // The handler reads as much of the body as its path says. Python's http.server takes the rest for

@@ -61,15 +61,17 @@ const (
 func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance {
 	in := &instance{runtime: r, id: id, fn: fn, output: output.NewWriter(r.log), gone: make(chan struct{}), retiring: make(chan struct{})}
 	in.output.Label(fn.Name, id, r.keep)
-	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), habits: new(habits), dial: func(deadline time.Time) (connection, error) {
+	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
+	in.client.readsOneRequest = sync.OnceValue(in.readsOneRequest)
 	return in
 }
 
 // open makes the instance's cell and its ways out. afterwards is called once no
 // process is left, or if there never is one.
 func (in *instance) open(j *jail.Jail, files jail.Files, calls egress.Config, afterwards func()) (err error) {
+	in.runtime.warnOfCgroups()
 	if in.cell, err = j.Open(in.output, files); err != nil {
 		afterwards()
 		return err

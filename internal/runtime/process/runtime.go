@@ -1,7 +1,8 @@
-// Package process runs ordinary HTTP servers as functions, and clones them with
-// CRIU. It needs root and CRIU, but looks for neither until it is used.
+// Package process runs ordinary HTTP servers as functions: as replicas, which each start
+// themselves (cold.go), or as clones, which CRIU restores. It needs root, and CRIU for
+// clones, but looks for neither until it is used.
 //
-// A snapshot's memory is the server's private anonymous pages. Its code is an
+// The memory of a snapshot for clones is the server's private anonymous pages. Its code is an
 // archive of everything else: the function's folder and the rest of CRIU's
 // checkpoint. Every clone is restored lazily from the node's image, so the fork
 // modes differ only in whether that image is whole by then.
@@ -50,6 +51,8 @@ type processRuntime struct {
 	cancel  context.CancelFunc
 	running sync.WaitGroup
 
+	cgroupWarning sync.Once
+
 	finding sync.Mutex // guards tool
 	tool    *criu.Tool
 
@@ -96,9 +99,15 @@ func (r *processRuntime) criu() (_ *criu.Tool, err error) {
 		if r.tool, err = criu.Find(r.ctx); err == nil && r.tool.Shimmed() {
 			r.log.Info("CRIU fails its trial on this machine unaided, so it runs with forktree's compatibility shim")
 		}
-		if err == nil && cgroup.Check() != nil {
-			r.log.Warn("servers get no cgroups on this node, so their limits are checked only five times a second", "why", cgroup.Check())
-		}
 	}
 	return r.tool, err
+}
+
+// warnOfCgroups says once if servers get none.
+func (r *processRuntime) warnOfCgroups() {
+	r.cgroupWarning.Do(func() {
+		if err := cgroup.Check(); err != nil {
+			r.log.Warn("servers get no cgroups on this node, so their limits are checked only five times a second", "why", err)
+		}
+	})
 }

@@ -165,18 +165,6 @@ end`}
 	expect(t, s.clone(s.whole()), "", "203.0.113.9")
 }
 
-// PHP's own server does so. Its answer to such a body is no more in doubt than any other.
-func TestServerThatNeverStatesALengthAnswersABodyThatLooksLikeHTTP(t *testing.T) {
-	t.Parallel()
-	s := warmUnruly(t, `
-def no_length(self):
-    self.close_connection = True
-    self.wfile.write(b"HTTP/1.1 200 OK\r\n\r\n" + self.rfile.read(int(self.headers["Content-Length"] or 0)))
-Handler.do_GET = Handler.do_POST = no_length`)
-	const complaint = "your site said HTTP/1.1 500"
-	expect(t, s.clone(s.whole()), complaint, complaint)
-}
-
 func TestFilesOfAnImageHaveInodeNumbersThatAFloatTellsApart(t *testing.T) {
 	t.Parallel()
 	s := warmImage(t, v1.Config{}, "pass", texts("srv/a", "a", "srv/b", "b", "srv/c", "c"))

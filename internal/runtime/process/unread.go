@@ -2,8 +2,10 @@ package process
 
 import (
 	"bytes"
+	"path"
+	"regexp"
+	"slices"
 	"strings"
-	"sync/atomic"
 )
 
 // blanks are the bytes at which the most lenient of servers divide a request line.
@@ -42,24 +44,41 @@ func trimEnd(text []byte, blank bool) []byte {
 	return text
 }
 
-// A framing is what an answer's header says of its end, and of the connection's.
+// A framing is what an answer's header says of its end.
 type framing struct {
 	unframed   bool // only the connection's end ends the body
 	couldChunk bool // the server speaks HTTP/1.1
-	selfEnding bool // it came in chunks, or the connection could have carried another
 }
 
-// habits is what a server's answers have shown when it was not told that the connection ends. A nil one has seen nothing.
-type habits struct{ closes, keeps atomic.Bool }
-
-func (h *habits) note(f framing) {
-	if h != nil && f.selfEnding {
-		h.keeps.Store(true)
-	} else if h != nil {
-		h.closes.Store(true)
+// readsOneRequest reports whether the server is known to take one request from a connection, with all of
+// its body, and no more. That is so of PHP's own, which also never states a length. What a server
+// has answered so far cannot show it, since its next handler may have other habits.
+func (in *instance) readsOneRequest() bool {
+	holders := in.listeners().onPort
+	for pid := range holders {
+		if !isPHPsOwnServer(in.cell.CommandLine(pid)) {
+			return false
+		}
 	}
+	return len(holders) > 0
 }
 
-// alwaysCloses reports whether the server has ended every connection with its answer and has
-// never sent chunks, as PHP's own does. "Connection: close" tells such a server nothing new.
-func (h *habits) alwaysCloses() bool { return h != nil && h.closes.Load() && !h.keeps.Load() }
+var phpProgram = regexp.MustCompile(`^php[\d.]*$`)
+
+// isPHPsOwnServer reports whether a command is `php -S`.
+func isPHPsOwnServer(argv []string) bool {
+	if len(argv) == 0 || !phpProgram.MatchString(path.Base(argv[0])) {
+		return false
+	}
+	for i := 1; i < len(argv); i++ {
+		switch arg := argv[i]; {
+		case strings.HasPrefix(arg, "-S") || arg == "--server":
+			return true
+		case slices.Contains([]string{"-c", "-d", "-t", "-z", "--php-ini", "--define", "--docroot"}, arg):
+			i++ // its value
+		case arg == "--" || !strings.HasPrefix(arg, "-"):
+			return false // the rest is a script's
+		}
+	}
+	return false
+}

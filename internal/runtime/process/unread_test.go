@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func TestHalfAnAnswerToARequestWithABodyIsNotPassedOn(t *testing.T) {
 			conn.Close()
 		}
 	}()
-	c := client{maxBodyBytes: 100, habits: new(habits), dial: func(time.Time) (connection, error) {
+	c := client{maxBodyBytes: 100, dial: func(time.Time) (connection, error) {
 		return net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 	}}
 	post := func(uri, body string) error {
@@ -65,6 +66,23 @@ func TestWhichBodiesMayHideARequest(t *testing.T) {
 	} {
 		if mayHideRequest([]byte(body)) != want {
 			t.Errorf("%q: want %v", body, want)
+		}
+	}
+}
+
+func TestWhichCommandsArePHPsOwnServer(t *testing.T) {
+	for command, want := range map[string]bool{
+		"php -S 0.0.0.0:8080":                           true,
+		"/usr/bin/php8.2 -q -d a=b -t www -S :80 a.php": true,
+		"php server.php -S 0.0.0.0:8080":                false,
+		"php -f server.php -S":                          false,
+		"php -d -S server.php":                          false,
+		"php-proxy -S 0.0.0.0:8080":                     false,
+		"python3 -S server.py":                          false,
+		"":                                              false,
+	} {
+		if isPHPsOwnServer(strings.Fields(command)) != want {
+			t.Errorf("%q: want %v", command, want)
 		}
 	}
 }

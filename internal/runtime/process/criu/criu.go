@@ -62,7 +62,7 @@ func locate() (string, error) {
 			return path, nil
 		}
 	}
-	return "", errors.New("runtime: process needs CRIU, and this node has none; install it (apt-get install criu), or use runtime: wasm")
+	return "", errors.New("cloning a server needs CRIU, and this node has none; install it (apt-get install criu), or run replicas")
 }
 
 // prove tries CRIU as it is, and then with the shim.

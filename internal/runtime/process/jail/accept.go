@@ -34,6 +34,11 @@ func (c *Cell) Process(pid int) Process {
 	return p
 }
 
+// CommandLine returns a process's arguments, or none if they cannot be read.
+func (c *Cell) CommandLine(pid int) []string {
+	return strings.FieldsFunc(read(c.Path(fmt.Sprint("/proc/", pid)), "cmdline"), func(r rune) bool { return r == 0 })
+}
+
 // ID is the same for all of a process's life, and no other process of the cell ever has it.
 func (p Process) ID() string { return fmt.Sprint(p.PID, "@", p.start) }
 
