@@ -33,6 +33,7 @@ type instance struct {
 	adoptsNoMore atomic.Bool // see stopAdopting
 
 	client client
+	isPHP  atomic.Pointer[bool] // see readsOneRequest
 	calls  *egress.Session
 	missed atomic.Int64 // requests in a row that it left unanswered
 	gone   chan struct{}
@@ -64,7 +65,7 @@ func (r *processRuntime) newInstance(id string, fn manifest.Function) *instance 
 	in.client = client{maxBodyBytes: fn.MaxBodyBytes, hangUps: newHangUps(fn, in.gone), dial: func(deadline time.Time) (connection, error) {
 		return in.cell.Dial(fn.Port, deadline)
 	}}
-	in.client.readsOneRequest = sync.OnceValue(in.readsOneRequest)
+	in.client.readsOneRequest = in.readsOneRequest
 	return in
 }
 

@@ -54,13 +54,22 @@ type framing struct {
 // its body, and no more. That is so of PHP's own, which also never states a length. What a server
 // has answered so far cannot show it, since its next handler may have other habits.
 func (in *instance) readsOneRequest() bool {
-	holders := in.listeners().onPort
+	if known := in.isPHP.Load(); known != nil {
+		return *known
+	}
+	holders, all := in.listeners().onPort, true
 	for pid := range holders {
-		if !isPHPsOwnServer(in.cell.CommandLine(pid)) {
+		argv := in.cell.CommandLine(pid)
+		if len(argv) == 0 { // it has ended, or a clone has yet to get that page
 			return false
 		}
+		all = all && isPHPsOwnServer(argv)
 	}
-	return len(holders) > 0
+	if len(holders) == 0 {
+		return false
+	}
+	in.isPHP.Store(&all)
+	return all
 }
 
 var phpProgram = regexp.MustCompile(`^php[\d.]*$`)
