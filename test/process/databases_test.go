@@ -97,7 +97,7 @@ func TestOrdinaryDriversLogInAndARotationPublishesANewSnapshot(t *testing.T) {
 
 	fn.Env["BEFORE"] = fmt.Sprintf(usesBothDatabases, pgPort, redisPort)
 	fn.AllowHosts = []string{fmt.Sprint("localhost:", pgPort), fmt.Sprint("localhost:", redisPort)}
-	fn.CheckedConnections = fn.AllowHosts[:1] // so that a clone can be seen to find its parent's dead
+	fn.Clone.WarmupHosts, fn.CheckedConnections = fn.AllowHosts, fn.AllowHosts // so a clone can be seen to find its parent's dead
 	fn.SecretEnv, fn.StartSecrets = map[string]string{"PGPASSWORD": "orders"}, []string{"cache"}
 	cluster := clustertest.Start(t, local.Config{Sites: []int{4}})
 	setSecret(t, cluster, "orders", passwords[0])
@@ -177,6 +177,7 @@ func TestConnectionLimitHoldsAcrossTheFleet(t *testing.T) {
 	host := fmt.Sprint("localhost:", port)
 	fn.Env["BEFORE"], fn.SecretEnv = fmt.Sprintf(hoardsConnections+"\ngrab(); held.pop()", port), map[string]string{"PASSWORD": "cache"}
 	fn.AllowHosts, fn.ConnectionLimits, fn.Quota = []string{host}, map[string]int{host: limit}, 8
+	fn.Clone.WarmupHosts = fn.AllowHosts
 	cluster := clustertest.Start(t, local.Config{Sites: []int{4}, Args: []string{"--room=2"}})
 	setSecret(t, cluster, "cache", password)
 	clustertest.Deploy(t, cluster, fn, artifact)

@@ -138,7 +138,7 @@ func sellWhileClonesComeAndGo(t *testing.T, s *shop) {
 	clustertest.Eventually(t, func() error {
 		recycled := 0
 		for _, node := range cluster.Nodes {
-			recycled += strings.Count(node.LogTail(1000), "this clone is replaced")
+			recycled += strings.Count(node.LogTail(1000), "this instance is replaced")
 		}
 		if recycled < 3 && !t.Failed() {
 			return fmt.Errorf("%d clones have been recycled", recycled)

@@ -87,7 +87,7 @@ func newShop(t *testing.T, language string) *shop {
 	t.Cleanup(server.Close)
 	s.fn.Env["BACKEND"], s.fn.Grace = server.URL, manifest.MaxGrace
 	s.fn.AllowHosts = []string{server.Listener.Addr().String()}
-	s.fn.BackgroundHosts = s.fn.AllowHosts
+	s.fn.Clone.WarmupHosts, s.fn.BackgroundHosts, s.fn.CheckedConnections = s.fn.AllowHosts, s.fn.AllowHosts, s.fn.AllowHosts
 	return s
 }
 

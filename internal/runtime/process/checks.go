@@ -47,17 +47,15 @@ func unlistedHosts(list []string, counts hostCounts) []string {
 
 // checkConnections refuses those in the snapshot, unless the author has said that the server copes.
 func checkConnections(fn manifest.Function, e parentEvidence) error {
-	hosts := unlistedHosts(fn.CheckedConnections, e.held)
+	var hosts, seen []string
+	for _, host := range unlistedHosts(fn.CheckedConnections, e.reopened) {
+		hosts, seen = append(hosts, host), append(seen, fmt.Sprintf("opened %d to %s again", e.reopened[host], host))
+	}
+	for _, host := range unlistedHosts(slices.Concat(fn.CheckedConnections, hosts), e.held) {
+		hosts, seen = append(hosts, host), append(seen, fmt.Sprintf("still held %d to %s", e.held[host], host))
+	}
 	if len(hosts) == 0 {
 		return nil
-	}
-	var seen []string
-	for _, host := range hosts {
-		verb := "still held"
-		if e.reopened[host] > 0 {
-			verb = "opened again"
-		}
-		seen = append(seen, fmt.Sprintf("%s %d to %s", verb, e.held[host], host))
 	}
 	return preflight.Finding{
 		Problem: fmt.Sprintf("the node ended the server's connections before its checkpoint, as a restarting host would, and the server %s.\n"+

@@ -81,7 +81,7 @@ func (in *instance) start(ctx context.Context, t *template, b birth) error {
 	}
 	defer context.AfterFunc(ctx, func() { in.dismiss(context.Cause(ctx)) })()
 	if reconnects := t.platform.Reconnects; len(reconnects) > 0 { // calls might fail meanwhile
-		in.awaitConnections(ctx, reconnects)
+		in.awaitConnections(ctx, reconnects, longestPause)
 		in.awaitRest(ctx, longestPause) // for the handshakes
 	}
 	err := in.afterClone(ctx, supervised)

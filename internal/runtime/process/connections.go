@@ -27,7 +27,9 @@ const (
 	settleTime = 100 * time.Millisecond
 	// longestPause is how long a client may take to open a lost connection again.
 	longestPause = 2 * time.Second
-	severTries   = 3
+	// longPause is one that a checkpoint fits in.
+	longPause  = 500 * time.Millisecond
+	severTries = 3
 )
 
 // errDiedOfSevering is worth a second warm-up, whose parent has time to close its idle connections itself.
@@ -134,8 +136,8 @@ func peerOf(fd int) netip.AddrPort {
 }
 
 // awaitConnections gives clients that connect again after a pause the time for that.
-func (in *instance) awaitConnections(ctx context.Context, want hostCounts) {
-	until := time.Now().Add(longestPause)
+func (in *instance) awaitConnections(ctx context.Context, want hostCounts, limit time.Duration) {
+	until := time.Now().Add(limit)
 	for len(want.since(in.calls.Open())) > 0 && in.cell.Err() == nil && time.Now().Before(until) && poll.Sleep(ctx, restPeriod) {
 	}
 }
@@ -147,32 +149,42 @@ func (in *instance) awaitIdleClose(ctx context.Context) {
 	}
 }
 
+// liveConnections are those that both the server and the relay have.
+func (in *instance) liveConnections() hostCounts {
+	return in.heldConnections().lowered(in.calls.Open())
+}
+
 // sever ends the parent's calls and connections as a restarting host would, and waits for it to come to rest.
 // It returns those that the parent opened again each time, unasked.
 func (in *instance) sever(ctx context.Context) (reopened hostCounts, rested bool, err error) {
-	reopened = in.heldConnections().lowered(in.calls.Open())
+	reopened = in.liveConnections()
 	had := reopened.hosts()
+	var slow hostCounts
 	// A timer may happen to make a new connection meanwhile. A pool does so every time.
-	for range severTries {
-		lost := in.heldConnections().lowered(in.calls.Open())
-		in.calls.Sever()
+	for try := 0; try == 0 || try < severTries && rested && len(in.liveConnections()) > 0; try++ {
+		lost := in.liveConnections()
+		in.calls.Sever(hostCounts(in.calls.Open()).hosts())
 		time.Sleep(settleTime)
-		in.awaitConnections(ctx, lost)
+		in.awaitConnections(ctx, lost, longPause-settleTime)
+		slow = lost.since(in.calls.Open())
+		in.awaitConnections(ctx, lost, longestPause-longPause)
 		rested = in.awaitRest(ctx, parentRestLimit)
-		if err := in.cell.Err(); err != nil && len(had) > 0 {
-			return nil, false, fmt.Errorf("after its connections to %s were closed, as they are in every clone, %w; %w",
-				strings.Join(had, " and "), err, errDiedOfSevering)
-		} else if err != nil {
-			return nil, false, fmt.Errorf("while it came to rest: %w", err)
-		}
-		if !rested { // its connections may be those of calls that happen to be open
-			return nil, false, nil
-		}
-		open := in.heldConnections().lowered(in.calls.Open())
-		reopened = reopened.lowered(open)
-		if len(open) == 0 {
-			break
-		}
+		reopened = reopened.lowered(in.liveConnections())
 	}
-	return reopened, rested, nil
+	// A frequent timer is better off with no connection than with a dead one, and leaves the time for a checkpoint without.
+	if slow = slow.lowered(reopened); rested && len(slow) > 0 {
+		in.calls.Sever(slow.hosts())
+		time.Sleep(settleTime)
+		rested = in.awaitRest(ctx, parentRestLimit)
+	}
+	if err := in.cell.Err(); err != nil && len(had) > 0 {
+		return nil, false, fmt.Errorf("after its connections to %s were closed, as they are in every clone, %w; %w",
+			strings.Join(had, " and "), err, errDiedOfSevering)
+	} else if err != nil {
+		return nil, false, fmt.Errorf("while it came to rest: %w", err)
+	}
+	if !rested { // its connections may be those of calls that happen to be open
+		return nil, false, nil
+	}
+	return reopened, true, nil
 }

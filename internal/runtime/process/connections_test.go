@@ -59,7 +59,7 @@ func TestSnapshotHoldsNoConnectionThatIsNotListed(t *testing.T) {
 	refused := func(want, code string) func(*testing.T) {
 		return func(t *testing.T) {
 			store, clients := newStore(t)
-			expectRefusal(t, want+" 1 to "+store.host, store, clients+code)
+			expectRefusal(t, fmt.Sprintf(want, store.host), store, clients+code)
 		}
 	}
 	works := func(code, use string, changes ...func(*manifest.Function)) func(*testing.T) {
@@ -77,15 +77,15 @@ def watch(conn, then):
 follow = lambda then: threading.Thread(target=watch, args=[connect(), then], daemon=True).start()
 `
 	inParallel(t, map[string]func(*testing.T){
-		"a pool that would check it": refused("still held", checkingPool+`route("/", checked)`),
-		"one that has been reset": refused("still held", `kept = connect()
+		"a pool that would check it": refused("still held 1 to %s", checkingPool+`route("/", checked)`),
+		"one that has been reset": refused("still held 1 to %s", `kept = connect()
 def beat():
     try: kept.send(b"alive")
     except OSError: pass
 every(0.03, beat)`),
-		"an IPv6 socket":                        refused("still held", `kept = socket.socket(socket.AF_INET6); kept.connect(("::ffff:127.0.0.1", dial().getpeername()[1]))`),
-		"a child's":                             refused("still held", "kept = connect()\nif os.fork() == 0: threading.Event().wait()\nkept.close()"),
-		"one that it opens again after a pause": refused("opened again", watch+`again = lambda: (time.sleep(0.5), follow(again)); follow(again)`),
+		"an IPv6 socket":                        refused("still held 1 to %s", `kept = socket.socket(socket.AF_INET6); kept.connect(("::ffff:127.0.0.1", dial().getpeername()[1]))`),
+		"a child's":                             refused("still held 1 to %s", "kept = connect()\nif os.fork() == 0: threading.Event().wait()\nkept.close()"),
+		"one that it opens again after a pause": refused("opened 1 to %s again", watch+`again = lambda: (time.sleep(0.5), follow(again)); follow(again)`),
 		"a pool that is listed":                 works(checkingPool, "checked(); query(pool[0])", checked),
 		"a client that notices the end":         works(watch+`follow(lambda: None)`, "query(connect())"),
 		"closed in the hook": works(checkingPool+`route("/close", lambda _: pool.clear())`, "query(connect())",

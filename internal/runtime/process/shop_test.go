@@ -188,15 +188,15 @@ func claimOnePort(t *testing.T) int {
 	return ports[0]
 }
 
-// encryptedPostgres returns what connects a function to it. The sample does not use it.
-func encryptedPostgres(t *testing.T) func(*manifest.Function) {
+// encryptedPostgres also returns what connects a function to it.
+func encryptedPostgres(t *testing.T) (*database.Server, func(*manifest.Function)) {
 	testenv.Need(t, database.Installed(), database.Needs)
 	testenv.Tool(t, "openssl")
 	port := claimOnePort(t)
 	db := must(database.StartOnPort(t.Context(), "CREATE ROLE shop LOGIN PASSWORD 'word'", port))
 	t.Cleanup(db.Stop)
-	must(db.Exec(t.Context(), "CREATE FUNCTION take_the_lead() RETURNS bool LANGUAGE sql AS 'SELECT pg_try_advisory_lock(1)'"))
-	must(db.Exec(t.Context(), "COPY (SELECT WHERE false) TO PROGRAM 'openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=db -keyout server.key -out server.crt'"))
+	const certify = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=db -keyout server.key -out server.crt"
+	must(db.Exec(t.Context(), "COPY (SELECT WHERE false) TO PROGRAM '"+certify+"'"))
 	must(db.Exec(t.Context(), "ALTER SYSTEM SET ssl = on"))
 	must(db.Exec(t.Context(), "SELECT pg_reload_conf()"))
 	for setting := ""; setting != "on" && poll.Sleep(t.Context(), 20*time.Millisecond); {
@@ -204,9 +204,24 @@ func encryptedPostgres(t *testing.T) func(*manifest.Function) {
 			t.Fatal(err)
 		}
 	}
-	return func(fn *manifest.Function) {
+	return db, func(fn *manifest.Function) {
 		fn.AllowHosts = []string{fmt.Sprint("localhost:", port)}
 		fn.Env["DATABASE"] = "postgresql://" + fn.AllowHosts[0] + "/postgres?user=shop&password=word&sslmode=require"
 		fn.Env["PGPASSWORD"] = "word" // Active Record does not take it from there
 	}
+}
+
+func inBackground(fn *manifest.Function) { fn.BackgroundHosts = fn.AllowHosts }
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for until := time.Now().Add(2 * time.Minute); !done(); time.Sleep(20 * time.Millisecond) {
+		if time.Now().After(until) {
+			t.Fatal("still waiting for", what)
+		}
+	}
+}
+
+func hasRepeats(values []string) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(values)))) < len(values)
 }

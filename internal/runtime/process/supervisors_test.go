@@ -26,13 +26,10 @@ func deployRack(t *testing.T, code string, changes ...func(*manifest.Function)) 
 	return deploySource(t, "config.ru", fmt.Sprintf(rubyShop, code), "", []string{"puma", "-b", "tcp://127.0.0.1:8080"}, changes...)
 }
 
-// expectPrice takes an empty refusal for a deploy that must pass.
-func expectPrice(t *testing.T, s *subject, err error, refusal string) {
+func expectPrice(t *testing.T, s *subject, err error) {
 	t.Helper()
-	if (refusal == "") != (err == nil) || err != nil && !strings.Contains(err.Error(), refusal) {
-		t.Fatalf("the deploy ended with %v, want %q", err, refusal)
-	} else if err != nil {
-		return
+	if err != nil {
+		t.Fatal(err)
 	}
 	if got := ask(t, s.clone(s.whole()), request("GET", "/price", "")); got != "70" {
 		t.Errorf("a clone's first query gave %s", got)
@@ -47,7 +44,7 @@ abort 'a worker was started in a clone' unless File.exist?(ENV['FORKTREE_WARMUP'
 		fn.Build = fmt.Sprintf("mkdir config; echo 'workers 3; preload_app! false; worker_timeout %d' >config/puma.rb", int(workerTimeout.Seconds()))
 	})
 	time.Sleep(workerTimeout)
-	expectPrice(t, s, err, "")
+	expectPrice(t, s, err)
 }
 
 func TestWorkersOutliveTheSnapshotsAgeUnlessTheyHang(t *testing.T) {

@@ -63,6 +63,7 @@ func TestCloneWaitsForItsTimersCalls(t *testing.T) {
 				fmt.Fprint(w, price.Load())
 			}))
 			fn.Env["BACKEND"], fn.AllowHosts, fn.BackgroundHosts = fmt.Sprint("http://127.0.0.1:", port), []string{host}, []string{host}
+			checked(&fn)
 			s := warm(t, fn, artifact)
 			price.Store(7)
 			time.Sleep(2 * time.Second) // two of the shop's periods

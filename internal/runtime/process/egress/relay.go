@@ -301,7 +301,12 @@ func (s *Session) Open() map[string]int {
 	return open
 }
 
-// Sever ends every connection, as a host does that restarts.
-func (s *Session) Sever() {
-	s.each(func(c *connection) { c.severed.Store(true); c.close() })
+// Sever ends every connection to some hosts, as those do when they restart.
+func (s *Session) Sever(targets []string) {
+	s.each(func(c *connection) {
+		if slices.Contains(targets, c.target) {
+			c.severed.Store(true)
+			c.close()
+		}
+	})
 }

@@ -24,6 +24,7 @@ var needs = map[string][]string{
 	"numbers-node":   {"/usr/bin/node", "/usr/bin/npm"},
 	"numbers-python": {"/usr/bin/gunicorn", "/usr/lib/python3/dist-packages/flask"},
 	"numbers-java":   {"/usr/bin/javac", "/usr/share/java/tomcat10-embed-core.jar", "/usr/share/java/jakarta-annotation-api.jar"},
+	"recipes-node":   {"/usr/bin/node", "/usr/bin/npm"},
 	"shop-node":      {"/usr/bin/node"},
 	"shop-python":    {"/usr/bin/python3"},
 	"shop-java":      {"/usr/bin/javac"},
@@ -84,6 +85,12 @@ func Remapper(t testing.TB) (manifest.Function, []byte) {
 func Shop(t testing.TB, language string) (manifest.Function, []byte) {
 	t.Helper()
 	return load(t, "testdata/shop-"+language)
+}
+
+// Recipes returns a server with a pool, a reload, a queue's worker and tracing, which keeps the contract of clone.
+func Recipes(t testing.TB) (manifest.Function, []byte) {
+	t.Helper()
+	return load(t, "testdata/recipes-node")
 }
 
 func load(t testing.TB, dir string) (manifest.Function, []byte) {
