@@ -11,7 +11,7 @@ import (
 // paste adds the lines of a refusal to a manifest, as its author would, and returns their keys.
 func paste(t *testing.T, fn *manifest.Function, refusal error) string {
 	t.Helper()
-	text, keys := "name: shop\n", []string(nil)
+	text, keys := "name: shop\nruntime: process\ncommand: [shop]\nport: 8080\nready: /\n", []string(nil)
 	for line := range strings.Lines(fmt.Sprint(refusal)) {
 		if line, ok := strings.CutPrefix(line, "    "); ok {
 			key, _, _ := strings.Cut(line, ":")
