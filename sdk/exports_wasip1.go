@@ -132,7 +132,7 @@ func warn() {
 
 //go:wasmexport forktree_refresh
 func refresh(size uint32) {
-	goruntime.Reseed(false)
+	goruntime.Reseed()
 	goruntime.NameProcess("", 0) // each start draws its own
 	input := host.Take(nil, size)
 	goruntime.Pin()
@@ -162,7 +162,7 @@ func afterClone(size uint32) {
 		run(function.afterClone...)
 		return
 	}
-	goruntime.Reseed(true)
+	goruntime.Reseed()
 	goruntime.AdoptHeap()
 	function.identity = string(host.Take(nil, size))
 	nameProcess()

@@ -3,8 +3,6 @@ package wasm
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	_ "embed"
 	"errors"
 	"fmt"
 	"os"
@@ -17,10 +15,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
 )
 
-//go:embed goprocess.sh
-var goProcessScript []byte
-
-// buildMark begins a compiler flag with no effect, which Go records in the module.
+// buildMark is a compiler flag with no effect, which Go records in the module.
 const buildMark = "-env=FORKTREE="
 
 // Build returns the function's module: the file that its manifest names, or
@@ -39,10 +34,6 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	}
 	defer os.RemoveAll(scratch)
 	const name = "function.wasm"
-	script := filepath.Join(scratch, "goprocess.sh")
-	if err := os.WriteFile(script, goProcessScript, 0o600); err != nil {
-		return nil, err
-	}
 	toolchain, err := gopatch.Find(ctx, dir)
 	if errors.Is(err, exec.ErrNotFound) {
 		return nil, fmt.Errorf("building %s needs Go; install it, or name a ready-made module in %s", dir, manifest.FileName)
@@ -50,17 +41,11 @@ func Build(ctx context.Context, dir string, fn manifest.Function, tags ...string
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w", dir, err)
 	}
-	mark := fmt.Sprintf("%s%x", buildMark, sha256.Sum256(goProcessScript))
 	// c-shared makes a module that is called rather than run. The SDK needs
 	// -checklinkname=0 to reach into Go's runtime. A function has no files, so it
 	// brings the time zones along.
 	cmd, err := toolchain.Build(ctx, scratch, nil, "-buildmode=c-shared", "-trimpath", "-buildvcs=false",
-		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","),
-		// Go's cache knows nothing of the script, so that flag keeps its results apart.
-		"-toolexec=/bin/sh '"+script+"'", "-gcflags=runtime="+mark, "-gcflags=internal/sync="+mark, "-gcflags=database/sql="+mark,
-		"-gcflags=net/http="+mark, "-gcflags=syscall="+mark, "-gcflags=sync="+mark, "-gcflags=sync/atomic="+mark,
-		"-gcflags=time="+mark, "-gcflags=log="+mark, "-gcflags=log/slog="+mark, "-gcflags=math/rand/...="+mark,
-		"-gcflags=github.com/robfig/cron/v3="+mark, "-gcflags=github.com/go-co-op/gocron/v2="+mark,
+		"-tags="+strings.Join(append([]string{"timetzdata"}, tags...), ","), "-gcflags=runtime="+buildMark,
 		"-ldflags=-s -w -checklinkname=0", "-o", filepath.Join(scratch, name), ".")
 	if err != nil {
 		return nil, fmt.Errorf("building %s: %w", dir, err)

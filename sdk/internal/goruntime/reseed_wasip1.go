@@ -24,24 +24,20 @@ func mrandinit(*thread)
 //go:linkname getm runtime.getm
 func getm() *thread
 
-// A lineage mirrors a variable that forktree's build adds to math/rand and math/rand/v2.
-// A generator of the program's own that finds another generation there renews itself.
-type lineage struct {
-	generation uint32
-	isClone    bool
-}
+// These mirror a variable that forktree's build adds to math/rand and math/rand/v2.
+// A generator of the program's own that was seeded in an earlier generation renews itself.
 
-//go:linkname oldLineage math/rand.thisLineage
-var oldLineage lineage
+//go:linkname generation math/rand.generation
+var generation uint32
 
-//go:linkname newLineage math/rand/v2.thisLineage
-var newLineage lineage
+//go:linkname generationV2 math/rand/v2.generation
+var generationV2 uint32
 
 // Reseed repeats the runtime's own start-up, which asks the host for a seed. The caller
 // is a clone, or will become another snapshot.
-func Reseed(isClone bool) {
-	oldLineage = lineage{oldLineage.generation + 1, isClone}
-	newLineage = oldLineage
+func Reseed() {
+	generation++
+	generationV2++
 	globalRand.init = false
 	randinit()
 	mrandinit(getm()) // WebAssembly has one thread
