@@ -69,6 +69,8 @@ instance. Nodes keep their latest events in memory, so old reasons are forgotten
 func printExplanation(w io.Writer, response *apiv1.ExplainResponse, last int) {
 	if instance := response.Instance; instance != nil && instance.Mode == event.ModeLocal {
 		fmt.Fprintf(w, "%s is a local fork: %s already had the image.\n\n", instance.Id, instance.Node)
+	} else if instance != nil && instance.Mode == event.ModeCold {
+		fmt.Fprintf(w, "%s is a replica: it started itself on %s.\n\n", instance.Id, instance.Node)
 	} else if instance != nil {
 		fmt.Fprintf(w, "%s is a %s fork from %s to %s.\n\n", instance.Id, instance.Mode, instance.ParentNode, instance.Node)
 	}

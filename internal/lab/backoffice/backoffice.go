@@ -110,4 +110,5 @@ func (o *Office) Configure(fn *manifest.Function) {
 	if o.extras.Has(Orders) {
 		fn.Databases = []string{Secret}
 	}
+	fn.Clone.WarmupHosts = slices.Concat(fn.AllowHosts, fn.Databases) // the sample calls them
 }

@@ -80,6 +80,9 @@ func TestEveryPolicy(t *testing.T) {
 			if want := map[bool]int{true: 4, false: 2}[p.Staged]; f.StagedImages != want && !(p.Scheduled && f.StagedImages > want) {
 				t.Errorf("%d images were staged, not %d", f.StagedImages, want)
 			}
+			if clones := f.Forks.Local + f.Forks.Lazy + f.Forks.Full; p.Replicas != (f.Forks.Cold > 0) || p.Replicas == (clones > 0) {
+				t.Errorf("its instances were %+v", f.Forks)
+			}
 			if fullOnly := p.Name == "star" || p.Name == "full-only" || p.Doubling; fullOnly && f.Forks.Lazy > 0 {
 				t.Errorf("it made %d lazy forks", f.Forks.Lazy)
 			}

@@ -186,6 +186,7 @@ func (r *run) deploy(ctx context.Context, f scenario.Function, prefer ...string)
 
 	fn := Configure(r.example, r.Scenario, f, version)
 	r.office.Configure(&fn)
+	r.Policy.Configure(&fn)
 	began := time.Now()
 	published, err := r.cluster.Client(prefer...).Deploy(ctx, fn, r.artifact, nil)
 	r.judge.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})

@@ -96,7 +96,9 @@ func (m *machine) deploy(ctx context.Context, f scenario.Function, node int) (*a
 	m.mu.Unlock()
 
 	began := time.Now()
-	published, err := m.cluster(node).Deploy(ctx, bench.Configure(example, m.Scenario, f, version), built, nil)
+	fn := bench.Configure(example, m.Scenario, f, version)
+	m.Policy.Configure(&fn)
+	published, err := m.cluster(node).Deploy(ctx, fn, built, nil)
 	m.checker.Deploy(check.Deploy{Function: f.Name, Version: uint64(version), Snapshot: published.GetSnapshot(), Began: began, Ended: time.Now()})
 	if err != nil {
 		return nil, err

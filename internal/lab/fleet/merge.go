@@ -312,6 +312,7 @@ func (m *merger) function(name string, census check.Census) report.FunctionObser
 		f := one.Functions[name]
 		o.Executions += one.Executions[name]
 		o.Forks.Local, o.Forks.Lazy, o.Forks.Full = o.Forks.Local+f.Forks.Local, o.Forks.Lazy+f.Forks.Lazy, o.Forks.Full+f.Forks.Full
+		o.Forks.Cold += f.Forks.Cold
 		o.Placements = append(o.Placements, f.Placements...)
 		o.Orphans.Seen, o.Orphans.Rescued, o.Orphans.Killed = o.Orphans.Seen+f.Orphans.Seen, o.Orphans.Rescued+f.Orphans.Rescued, o.Orphans.Killed+f.Orphans.Killed
 		if slices.Contains(one.Staged, name) {

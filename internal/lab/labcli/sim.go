@@ -59,6 +59,9 @@ func runSim(cmd *cobra.Command, path string, flags simFlags) (err error) {
 	if o.Scenario, o.Policy, err = flags.resolve(cmd, path); err != nil {
 		return err
 	}
+	if o.Policy.Replicas {
+		return errors.New("replicas are real processes, so only bench and fleet run them; --policy cold models them")
+	}
 	if o.Costs, err = loadCosts(flags); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/plan"
 )
 
@@ -25,6 +26,8 @@ type Policy struct {
 	// Cold: an instance asked for during the run appears exactly the
 	// function's cold-start time later, and counts as an instance meanwhile.
 	Cold bool
+	// Replicas: the functions say clone: false, so each instance really starts itself.
+	Replicas bool
 	// Prestarted: the instances that Start lists run from beginning to end.
 	Prestarted bool
 	// Scheduled: a window for the instances that Announced gives is open from
@@ -43,6 +46,7 @@ func All() []Policy {
 	return []Policy{
 		{Name: Default, Summary: "the product as shipped", Plan: shipped},
 		{Name: "cold", Summary: "our decisions, with cold starts", Plan: shipped, Staged: true, Cold: true},
+		{Name: "replicas", Summary: "the product with no cloning: each instance starts itself", Plan: shipped, Replicas: true},
 		{Name: "knative", Summary: "Knative's decider, with cold starts", Plan: manual{}, Staged: true, Cold: true, Knative: true},
 		{Name: "knative-clone", Summary: "Knative's decider, with our forks", Plan: manual{}, Knative: true},
 		{Name: "star", Summary: "every node copies the whole image from the publishers", Plan: star{}},
@@ -53,6 +57,13 @@ func All() []Policy {
 		{Name: "staged", Summary: "the image on every node beforehand", Plan: shipped, Staged: true},
 		{Name: "prestarted", Summary: "the peak's instances started beforehand", Plan: shipped, Staged: true, Prestarted: true},
 		{Name: "scheduled", Summary: "the on-sale announced with `forktree schedule`", Plan: shipped, Scheduled: true},
+	}
+}
+
+// Configure sets what the policy asks of a function's manifest.
+func (p Policy) Configure(fn *manifest.Function) {
+	if p.Replicas {
+		fn.Clone, fn.KeepsReplica = manifest.Cloning{Mode: manifest.CloneOff}, false
 	}
 }
 

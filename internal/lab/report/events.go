@@ -44,7 +44,7 @@ func CountForks(events []LoggedEvent) Forks {
 			byMode[e.Mode]++
 		}
 	}
-	return Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"]}
+	return Forks{Local: byMode["local"], Lazy: byMode["lazy"], Full: byMode["full"], Cold: byMode["cold"]}
 }
 
 // CountOrphans counts a node's image once, however many parents it lost.

@@ -124,6 +124,7 @@ type Forks struct {
 	Local int `json:"local"`
 	Lazy  int `json:"lazy"`
 	Full  int `json:"full"`
+	Cold  int `json:"cold,omitempty"` // replicas
 }
 
 // Orphans counts children whose parent failed them.

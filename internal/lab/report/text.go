@@ -35,6 +35,7 @@ func (f *Function) figures() []figure {
 		{"executions a request", fmt.Sprintf("%.3f", f.ExecutionsPerRequest)},
 		{"images held at the start", strconv.Itoa(f.StagedImages)},
 		{"forks: local / lazy / full", fmt.Sprintf("%d / %d / %d", f.Forks.Local, f.Forks.Lazy, f.Forks.Full)},
+		{"replicas started", fmt.Sprint(f.Forks.Cold)},
 		{"error of predicted copy times", f.predictionText()},
 		{"tree depth", strconv.Itoa(f.TreeDepth)},
 		{"orphans: seen / rescued / killed", fmt.Sprintf("%d / %d / %d", f.Orphans.Seen, f.Orphans.Rescued, f.Orphans.Killed)},

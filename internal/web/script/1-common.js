@@ -1,6 +1,6 @@
 "use strict";
 
-const MODES = ["local", "lazy", "full", "starting"];
+const MODES = ["local", "lazy", "full", "cold", "starting"];
 
 const byId = (id) => document.getElementById(id);
 const whole = (n) => Math.round(n).toLocaleString("en");
