@@ -1,0 +1,93 @@
+package starts
+
+import (
+	"bufio"
+	"strings"
+	"testing"
+
+	"github.com/forktree/forktree/internal/manifest"
+)
+
+func TestManifestThatSaysNothingGetsReplicasWithTodaysData(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		s.write("")
+		s.says(s.run("deploy", s.dir), "Instances are replicas: each starts itself, in ", "With `clone:`")
+		if replicas, clones := s.modes(); replicas != 1 || clones != 0 {
+			s.Errorf("the deploy left %d replicas and %d clones ready", replicas, clones)
+		}
+		s.answer.Store("9900")
+		s.run("deploy", s.dir, "-e", "CODE=second")
+		s.answer.Store("7000")
+		s.says(s.run("rollback", "shop"), "Revision 1 runs as replicas")
+		if got := s.quote(); got != "first 7000" {
+			s.Errorf("after the rollback the quote is %q", got)
+		}
+		s.answer.Store("8000")
+		s.run("snapshot", "shop")
+		if got := s.quote(); got != "first 8000" {
+			s.Errorf("after the refresh the quote is %q", got)
+		}
+		s.must(s.failsWith([]string{"snapshot", "shop", "--input", s.dir + "/" + manifest.FileName}, "input"))
+	})
+}
+
+func TestReleasesOfReplicasThatStartSlowlyLoseNoRequest(t *testing.T) {
+	inBothRuntimes(t, func(s *shop) {
+		s.write("")
+		s.run("deploy", s.dir, "-e", "START_MS=3000")
+		defer s.buy()()
+		s.run("deploy", s.dir, "-e", "START_MS=3000", "-e", "CODE=second")
+		if got := s.quote(); got != "second 5000" {
+			s.Errorf("after the deploy the quote is %q", got)
+		}
+		s.run("traffic", "shop", "1=50", "2=50")
+		s.run("rollback", "shop")
+		if got := s.quote(); got != "first 5000" {
+			s.Errorf("after the rollback the quote is %q", got)
+		}
+	})
+}
+
+func TestClonesBecomeReplicasOnlyIfTheManifestSaysSo(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeWasm)
+	s.write(s.cloned("never"))
+	s.says(s.run("deploy", s.dir), "Instances are clones")
+	s.write("")
+	s.must(s.failsWith([]string{"deploy", s.dir}, "clone: true", "clone: false"))
+	if n := len(s.revisions()); n != 1 {
+		t.Errorf("there are %d revisions", n)
+	}
+	s.write("clone: false")
+	s.run("deploy", s.dir)
+	s.write("")
+	s.run("deploy", s.dir)
+
+	s.answer.Store("9900")
+	s.says(s.run("rollback", "shop", "1"), "Revision 1 is cloned from a start at ", "s old; `forktree snapshot shop` refreshes it")
+	if got := s.quote(); got != "first 5000" {
+		t.Errorf("a snapshot with no max_age gives %q", got)
+	}
+}
+
+func TestStuckDeployHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	s := newShop(t, manifest.RuntimeWasm)
+	s.write("warmup_timeout: 1h")
+	stuck := s.command("deploy", s.dir, "--name", "stuck", "-e", "START_MS=3000000")
+	steps, err := stuck.StderrPipe()
+	s.must(err)
+	s.must(stuck.Start())
+	defer func() {
+		s.must(stuck.Process.Kill())
+		_ = stuck.Wait()
+	}()
+	for lines := bufio.NewScanner(steps); !strings.Contains(lines.Text(), "compiling"); {
+		if !lines.Scan() {
+			t.Fatal("the first deploy ended")
+		}
+	}
+	if said := s.run("deploy", s.dir); strings.Contains(said, "waiting for another deploy") {
+		t.Error(said)
+	}
+}
