@@ -51,7 +51,7 @@ func inBothRuntimes(t *testing.T, test func(*shop)) {
 func newShop(t *testing.T, runtime string) *shop {
 	s := &shop{T: t, dir: t.TempDir()}
 	if runtime == manifest.RuntimeProcess {
-		processtest.Need(t, "node")
+		processtest.Need(t, "shop-node")
 		s.must(os.CopyFS(s.dir, os.DirFS("testdata/server")))
 		s.preamble = "runtime: process\ncommand: [node, server.js]\nport: 8080\nready: /\nwarmup_requests: 20\n"
 	} else {

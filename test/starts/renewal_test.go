@@ -8,6 +8,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/client"
 	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/manifest"
 )
 
@@ -71,6 +72,8 @@ func TestAnotherNodeRenewsTheSnapshotOfADeadOne(t *testing.T) {
 	s.must(err)
 	taker := s.cluster.Nodes[0]
 	first := clustertest.Deploy(t, s.cluster, fn, built, taker.Name)
+	_, err = s.cluster.Client().Scale(t.Context(), trial.Hold("shop", 1, s.cluster.Nodes[2].Name)) // or all rights die with the node
+	s.must(err)
 	s.must(taker.Kill())
 	s.answer.Store("9900")
 	clustertest.Eventually(t, func() error {
