@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // FileName is the manifest's name inside a function's folder. otherFileName does as well.
@@ -26,7 +27,8 @@ func isFile(path string) bool {
 
 // find returns the manifest in a folder. The path of a YAML file is taken for the manifest's.
 func find(path string) (string, error) {
-	isYAML := filepath.Ext(path) == ".yaml" || filepath.Ext(path) == ".yml"
+	extension := strings.ToLower(filepath.Ext(path))
+	isYAML := extension == ".yaml" || extension == ".yml"
 	switch info, err := os.Stat(path); {
 	case isYAML && errors.Is(err, fs.ErrNotExist):
 		return "", errMissing(path)

@@ -29,6 +29,8 @@ func TestAManifestIsFoundByEitherNameOrByItsPath(t *testing.T) {
 	expect("", "both exist")
 	expect("forktree.yml", "short")
 	expect("forktree.yaml", "long")
+	write("STAGING.YAML", "staging")
+	expect("STAGING.YAML", "staging")
 	write("main.go", "code")
 	expect("main.go", "neither a folder nor a manifest")
 }
