@@ -1,4 +1,5 @@
 # Prometheus alert rules. They expect the nodes in a scrape job named "forktree".
+# Give that job `honor_labels: true`, or a scraper that has a label site or node of its own renames ours.
 groups:
   - name: forktree-requests
     rules:

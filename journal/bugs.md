@@ -315,13 +315,15 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J802](bug-j802-first-server-starts-on-one-node.md): a minimum that fills the quota can start on too few nodes
 - [J803](bug-j803-patch-outlived-its-function.md): an old revision's patch outlived `delete`
 - [J804](bug-j804-voters-with-new-addresses.md): moving the voters left other nodes without etcd, and nothing said so
-- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2 (open)
+- [J820](bug-j820-bound-on-connections-with-http2.md): MaxConnsPerHost does not hold where the host may choose HTTP/2
 - [J821](bug-j821-queued-calls-not-counted.md): calls that wait for MaxConnsPerHost were not counted when they were cut off
 - [J830](bug-j830-loopback-under-both-names.md): a server that might call loopback under both its names failed its deploy
 - [J840](bug-j840-fenced-though-other-sites-reach-it.md): a node was powered off though other sites still reached it
 - [J860](bug-j860-open-that-hangs.md): a node whose disk hung on `open` kept its copies listed, and did not stop
 - [J862](bug-j862-postgres-with-direct-tls.md): PostgreSQL with direct TLS was not known for PostgreSQL
-- [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports (open)
+- [J861](bug-j861-transport-for-each-large-post.md): a transport for each large POST uses up the node's ports
+- [Ignored files](bug-env-and-git-shipped.md): a deploy copied `.env` and `.git` to every node
+- [Specifications](bug-mismatches-with-specifications.md): mismatches with those of HTTP, PROXY and OCI
 - [J941](bug-j941-release-that-fills-etcd.md): a release that filled etcd failed, and was published
 - [J943](bug-j943-list-without-etcd.md): `list` and `describe` did not say that etcd was away
 - [J915](bug-j915-daily-write-beside-a-frequent-one.md): a frequent write to a database hid a daily one
@@ -333,7 +335,7 @@ Those that are still open are the [known issues](../README.md#known-issues). [pr
 - [J952](bug-j952-former-value-until-the-takeover.md): `secret list` stopped naming a former value that was still in use
 - [J953](bug-j953-pasted-secret-cut-short.md): a secret of several lines was cut short at the prompt
 - [J934](bug-j934-limit-left-on-a-poolers-session.md): the limit on idle transactions stayed on a pooler's sessions
-- [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks (open)
+- [J954](bug-j954-frozen-node-behind-a-pooler.md): behind a pooler, a frozen node's transaction keeps its locks
 - [J931](bug-j931-shared-kafka-producer-id.md): clones shared a Kafka producer's id, and confirmed records were lost
 - [J932](bug-j932-shared-mongodb-session.md): clones shared a MongoDB session, and confirmed writes were lost
 - [J935](bug-j935-sender-id-of-an-unknown-client.md): clones share the producer id or session of an unknown client (open)
