@@ -24,7 +24,7 @@ var (
 	tooLarge        = &problem{"request_too_large", http.StatusRequestEntityTooLarge, false, "The body is larger than the function's manifest allows."}
 	tooManyHeaders  = &problem{"too_many_headers", http.StatusRequestHeaderFieldsTooLarge, false, "The request has too many header fields, or too long a header."}
 	targetTooLong   = &problem{"target_too_long", http.StatusRequestURITooLong, false, "The request's path and query are too long."}
-	noProxyHeader   = &problem{"bad_request", http.StatusBadRequest, false, "A trusted proxy must begin each connection with a PROXY header."}
+	noProxyHeader   = &problem{"bad_request", http.StatusBadRequest, false, "A trusted proxy must send a PROXY header first."}
 	tooSlow         = &problem{"request_timeout", http.StatusRequestTimeout, false, "The body did not arrive in time."}
 	malformed       = &problem{"bad_request", http.StatusBadRequest, false, "The request is not well-formed HTTP/1."}
 	hasTrailers     = &problem{"bad_request", http.StatusBadRequest, false, "The request announces trailers, which cannot be passed on. Send them as headers."}

@@ -74,7 +74,8 @@ func TestTheFunctionGetsTheClientsRealAddress(t *testing.T) {
 			node = `"[` + ip + `]"`
 		}
 		want := http.Header{
-			"Via": {"1.1 forktree"}, "X-Zip": {"1"}, forwardedFor: {ip}, forwardedHost: {host}, forwardedProto: {scheme}, abi.ClientAddrHeader: {socket},
+			"Via": {"1.1 forktree"}, "X-Zip": {"1"},
+			forwardedFor: {ip}, forwardedHost: {host}, forwardedProto: {scheme}, abi.ClientAddrHeader: {socket},
 			forwarded: {fmt.Sprintf("for=%s;host=%q;proto=%s", node, host, scheme)},
 		}
 		for _, name := range words[3:] {
@@ -113,7 +114,7 @@ func TestAProxyThatSendsNoHeaderGetsOnlyHealthChecks(t *testing.T) {
 	s := newShop(t, false, Options{Proxies: trusting(ProxyProtocol)})
 	c := call(t, s.Server, "GET /healthz HTTP/1.1\r\nHost: shop\r\n\r\n"+getOf("/"))
 	c.expect(t, "GET", 200, "")
-	c.expect(t, "GET", 400, "must begin each connection with a PROXY header")
+	c.expect(t, "GET", 400, "must send a PROXY header")
 	c.expectEnd(t)
 }
 

@@ -17,7 +17,7 @@ import (
 var errNoLoan = errors.New("the session has ended; its transaction was idle for longer than timeout and grace together, " +
 	"or its Tx, Rows or Conn was open at the snapshot")
 
-// A Client is the use of the pools by one life of one instance. Its errors are
+// A Client is the use of the pools by one instance. Its errors are
 // fit for the guest, since they hold nothing of a database's address.
 type Client struct {
 	pools  *Pools
@@ -30,15 +30,12 @@ type Client struct {
 	loans map[uint32]*loan
 	// leftLocks holds the database of each loan that a warm-up gave back with an advisory lock.
 	leftLocks map[uint32]string
-
-	legacyMu sync.Mutex
-	legacy   map[string]*legacyLoan // by database
 }
 
 // Client returns a client that holds nothing yet. Clients share sessions only if
 // they have the same release, and neither is a warm-up.
 func (p *Pools) Client(fn *manifest.Function, release string, warmup bool) *Client {
-	c := &Client{pools: p, fn: fn, tenant: tenantOf(fn, release), loans: map[uint32]*loan{}, legacy: map[string]*legacyLoan{}}
+	c := &Client{pools: p, fn: fn, tenant: tenantOf(fn, release), loans: map[uint32]*loan{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if warmup {
 		c.tenant.warmup, c.leftLocks = c, map[uint32]string{}
@@ -55,7 +52,6 @@ func (c *Client) Close() {
 		c.endLocked(number)
 	}
 	c.mu.Unlock()
-	c.EndRequest()
 	if c.tenant.warmup == nil {
 		return
 	}

@@ -18,9 +18,8 @@ const (
 	connectTimeout = 10 * time.Second
 	// tidyTimeout bounds cleaning a session, checking it and closing it.
 	tidyTimeout = 5 * time.Second
-	// maxRowBytes is the largest max_body_kb, so the blocking import could
-	// deliver no longer row.
-	maxRowBytes = 64 << 20
+	// maxMessageBytes bounds the answers to the node's own statements.
+	maxMessageBytes = 1 << 20
 	// A session's status, as PostgreSQL reports it.
 	outsideTx, inGoodTx = 'I', 'T'
 )
@@ -56,7 +55,7 @@ func connect(database, address, application string, idleLimit time.Duration) (*s
 		return nil, fmt.Errorf("the secret %s is not an address such as postgres://user:password@host/database; set it again", database)
 	}
 	config := &parsed.ConnConfig.Config
-	config.MaxProtocolMessageBodyLen = maxRowBytes
+	config.MaxProtocolMessageBodyLen = maxMessageBytes
 	if config.ConnectTimeout == 0 {
 		config.ConnectTimeout = connectTimeout
 	}

@@ -1,13 +1,10 @@
 package postgres
 
 import (
-	"context"
 	"fmt"
 	"sync"
 	"testing"
 	"time"
-
-	"github.com/forktree/forktree/internal/abi"
 )
 
 func TestQueriesBesideTransactionsDoNotDeadlock(t *testing.T) {
@@ -90,52 +87,4 @@ func TestASessionThatEndedWhileIdleIsReplaced(t *testing.T) {
 	must(t, err)
 	n.await(0, "true")
 	must(t, l.Ping())
-}
-
-// Modules that were built before sessions were lent send whole statements.
-func TestTheBlockingImportGetsCleanSessions(t *testing.T) {
-	n := newNode(t, 1)
-	client := n.pools.Client(&n.fn, "r", false)
-	defer client.Close()
-	do := func(verb abi.Verb, transaction, text string) (abi.SQLResult, error) {
-		call := abi.SQLCall{Verb: verb, Database: "db", Transaction: transaction, Text: text}
-		answer, err := client.DoLegacy(context.Background(), time.Minute, abi.AppendSQLCall(nil, call))
-		if err != nil {
-			return abi.SQLResult{}, err
-		}
-		return abi.ParseSQLResult(answer)
-	}
-	expect := func(transaction, text, want string) {
-		t.Helper()
-		result, err := do(abi.Query, transaction, text)
-		if must(t, err); len(result.Cells) != 1 || string(result.Cells[0].Bytes) != want {
-			t.Errorf("%s gave %+v, want %q", text, result, want)
-		}
-	}
-	expect("", "SELECT set_config('app.buyer', 'ada', false)", "ada")
-	expect("", "SHOW app.buyer", "ada")
-	client.EndRequest()
-	expect("", "SHOW app.buyer", "")
-
-	for _, commit := range []bool{false, true} {
-		began, err := do(abi.Begin, "", "")
-		must(t, err)
-		expect(began.Message, "SHOW statement_timeout", "0")
-		expect(began.Message, "INSERT INTO notes VALUES ('legacy') RETURNING note", "legacy")
-		_, err = do(abi.Exec, "", "SELECT")
-		mustFail(t, err, "a transaction is open")
-		if !commit {
-			client.EndRequest()
-		}
-		if _, err = do(abi.Commit, began.Message, ""); (err == nil) != commit || n.noted("legacy") != commit {
-			t.Errorf("committing gave %v", err)
-		}
-	}
-	_, err := do(abi.Exec, "", "BEGIN")
-	mustFail(t, err, "BeginTx")
-	_, err = do(abi.Query, "", "SELECT repeat('x', 1000) FROM generate_series(1, 2000)")
-	mustFail(t, err, "max_body_kb")
-	if refused, err := do(abi.Query, "", "SELEKT"); err != nil || refused.State != "42601" {
-		t.Errorf("a syntax error gave %+v, %v", refused, err)
-	}
 }

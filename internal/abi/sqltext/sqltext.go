@@ -74,19 +74,6 @@ func CallsFunction(text string) bool {
 	}
 }
 
-// Begins reports whether text does nothing but begin a transaction.
-func Begins(text string) bool {
-	return strings.EqualFold(firstWord(text), "begin") && !strings.Contains(text, ";")
-}
-
-// Change returns the first word of a statement that plainly changes rows, and is otherwise empty.
-func Change(text string) string {
-	if word := strings.ToUpper(firstWord(text)); word == "INSERT" || word == "UPDATE" || word == "DELETE" || word == "MERGE" {
-		return word
-	}
-	return ""
-}
-
 // firstWord passes over comments, such as those that name a generated query.
 func firstWord(text string) string {
 	for {

@@ -147,9 +147,6 @@ func (in *instance) handleMessage(kind wire.Kind, message []byte) error {
 	case kind == wire.Retire:
 		in.retire(in.quote(message))
 		return nil
-	case kind == wire.ExportEnded:
-		current.endExport()
-		return nil
 	case kind == wire.Cancel && len(message) == wire.CallIDBytes:
 		in.calls.cancel(wire.CallID(binary.LittleEndian.Uint64(message)))
 		return nil

@@ -199,6 +199,7 @@ func TestBadModules(t *testing.T) {
 		"does not export its memory":   assemble(t, "(module"+handler+")"),
 		"imports env.f":                assemble(t, `(module (import "env" "f" (func))`+memory+handler+")"),
 		"forktree::nothing":            assemble(t, `(module (import "forktree" "nothing" (func))`+memory+handler+")"),
+		"--update-sdk":                 assemble(t, `(module (import "forktree" "sql" (func (param i32 i32 i32) (result i32)))`+memory+handler+")"),
 		"without calling respond":      whole,
 		"does not fit memory_limit_mb": assemble(t, `(module (memory (export "memory") 60000)`+handler+")"),
 		"outside its memory": assemble(t, `(module (import "forktree" "respond" (func $r (param i32 i32)))`+memory+

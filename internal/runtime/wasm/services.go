@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/outbound"
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime/preflight"
@@ -51,13 +50,6 @@ func (a *access) checkNothingIsHeld() error {
 	return nil
 }
 
-// endExport rolls back what the import "sql" has left open.
-func (a *access) endExport() {
-	if a.database != nil {
-		a.database.EndRequest()
-	}
-}
-
 var errHeldBack = errors.New("the call was held back, because this clone is only a trial")
 
 func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold func(bytes int) error) (answer []byte, err error) {
@@ -78,8 +70,6 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 		answer, err = a.in.outbound.Do(ctx, rules, payload)
 	case a.database == nil:
 		err = errors.New("this node has no databases")
-	case kind == wire.BlockingSQL:
-		answer, err = a.database.DoLegacy(ctx, a.in.fn.Timeout, payload)
 	default:
 		answer, err = a.database.Do(ctx, payload)
 	}
@@ -87,13 +77,9 @@ func (a *access) call(ctx context.Context, kind wire.Kind, payload []byte, hold 
 }
 
 func describe(kind wire.Kind, payload []byte) preflight.Call {
-	switch kind {
-	case wire.HTTP:
+	if kind == wire.HTTP {
 		to, _ := outbound.Target(payload) // a call that has none is refused
 		return preflight.Call{To: to, HTTP: payload}
-	case wire.BlockingSQL:
-		call, _ := abi.ParseSQLCall(payload)
-		return preflight.Call{To: call.Database, Database: true, Bytes: payload}
 	}
 	database, sent, idle := pgpool.Describe(payload)
 	return preflight.Call{To: database, Database: true, Bytes: sent, Idle: idle}

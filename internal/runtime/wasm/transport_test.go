@@ -215,7 +215,8 @@ func TestBoundOnConnectionsFollowsTheProtocolThatTheHostChose(t *testing.T) {
 		server.StartTLS()
 		defer server.Close()
 		roots := filepath.Join(t.TempDir(), "roots.pem")
-		if err := os.WriteFile(roots, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		certificate := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+		if err := os.WriteFile(roots, certificate, 0o600); err != nil {
 			t.Fatal(err)
 		}
 		t.Setenv("SSL_CERT_FILE", roots)

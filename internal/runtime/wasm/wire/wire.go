@@ -60,18 +60,16 @@ const (
 // Calls, from the worker. Each starts with a CallID and a uint32 timeout in
 // milliseconds (0 for none), and gets exactly one reply.
 const (
-	HTTP        Kind = iota + 32 // an outbound request
-	Database                     // a message for package pgpool
-	BlockingSQL                  // the same in the format of the import "sql"
-	Secret                       // a secret's name
+	HTTP     Kind = iota + 32 // an outbound request
+	Database                  // a message for package pgpool
+	Secret                    // a secret's name
 )
 
 // Notices, from the worker.
 const (
-	Cancel      Kind = iota + 48 // a CallID
-	ExportEnded                  // one that has used BlockingSQL
-	Grown                        // the uint64 bytes that the instance now needs set aside
-	Retire                       // why the instance should be replaced
+	Cancel Kind = iota + 48 // a CallID
+	Grown                   // the uint64 bytes that the instance now needs set aside
+	Retire                  // why the instance should be replaced
 )
 
 // Replies and notices, from the node.

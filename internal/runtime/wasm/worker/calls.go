@@ -58,7 +58,6 @@ func (w *worker) blockingCall(kind wire.Kind) hostFunc {
 		if len(args) > 2 {
 			timeoutMillis = args[2]
 		}
-		w.usedBlockingSQL = w.usedBlockingSQL || kind == wire.BlockingSQL
 		if err := w.sendCall(kind, wire.Blocking, args[0], args[1], timeoutMillis); err != nil {
 			return 0, err
 		}

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
 	"github.com/forktree/forktree/internal/runtime/wasm/rewrite"
-	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
 // What a guest exports; docs/guest-interface.md says what each is for.
@@ -56,11 +56,19 @@ type guest struct {
 	faults *os.File
 }
 
+func isBlockingSQL(wanted *wasmtime.ImportType) bool {
+	name := wanted.Name()
+	return wanted.Module() == hostModule && name != nil && *name == "sql"
+}
+
 func (w *worker) instantiate() (*guest, error) {
 	store := wasmtime.NewStore(w.engine)
 	store.Limiter(w.setup.MemoryLimitBytes, min(maxTableElements, w.setup.MemoryLimitBytes/tableShare/maxTables/tableElementBytes), 1, maxTables, 1)
 	instance, err := w.linker.Instantiate(store, w.module)
-	if err != nil {
+	if err != nil && slices.ContainsFunc(w.module.Imports(), isBlockingSQL) {
+		return nil, errors.New("the module imports forktree.sql, as the SDK of 0.1 did, and nodes no longer have it; " +
+			"run `forktree new --update-sdk FOLDER`, or update the SDK in go.mod, and deploy again")
+	} else if err != nil {
 		return nil, fmt.Errorf("the module does not fit memory_limit_mb or docs/guest-interface.md: %w", err)
 	}
 	g := &guest{
@@ -98,11 +106,7 @@ func (w *worker) callForResult(f *wasmtime.Func, args ...any) (any, error) {
 		text := strings.TrimSpace(strings.TrimRight(err.Error(), "\x00"))
 		return nil, errors.New(strings.TrimSpace(text[strings.LastIndexByte(text, '\n')+1:]))
 	}
-	if w.usedBlockingSQL {
-		w.usedBlockingSQL = false
-		err = w.calls.Send(wire.ExportEnded, nil)
-	}
-	return result, err
+	return result, nil
 }
 
 // callHook runs an export that the guest may lack. What the guest responds with

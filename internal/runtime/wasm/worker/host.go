@@ -66,7 +66,6 @@ func (w *worker) defineHost() error {
 		w.define(hostModule, "replica", ":i", w.replica),
 		w.define(hostModule, "go_preempt", "i", w.allowPreemption),
 		w.define(hostModule, "fetch", "iii:i", w.blockingCall(wire.HTTP)),
-		w.define(hostModule, "sql", "iii:i", w.blockingCall(wire.BlockingSQL)),
 		w.define(hostModule, "secret", "ii:i", w.blockingCall(wire.Secret)),
 	)
 }

@@ -76,9 +76,8 @@ type worker struct {
 	hungUp      uint64 // the number of the latest request whose client has gone, from 1, until the guest knows
 	ranAlone    bool   // it has run with no request open since the meter was read
 
-	openCalls       int
-	replies         []reply // those that the guest has not had; at most openCalls
-	usedBlockingSQL bool    // in the running export
+	openCalls int
+	replies   []reply // those that the guest has not had; at most openCalls
 
 	refreshed bool // the guest was made ready for a snapshot once, and is not asked again
 }
