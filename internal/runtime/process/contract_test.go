@@ -5,10 +5,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/manifest"
@@ -158,34 +156,28 @@ func sendsNoRepeats(code, path string) func(*testing.T, *provider, func() runtim
 	}
 }
 
-// dailyJob sleeps until a time of day that comes soon after its deploy. An instance that starts later must wait for the next.
-func dailyJob(start func(*httptest.Server), code, refusal string) contractCase {
-	const away = 20 * time.Second
-	var midnights sync.Map // by provider
+// dailyJob notes the date as it begins, and runs its job once that has changed. Its host has the calendar.
+func dailyJob(start func(*httptest.Server), job string) contractCase {
 	return contractCase{
-		program: func(t *testing.T) (*provider, string) {
-			host, code := withProvider(start, code)(t)
-			midnight := time.Now().Add(away)
-			midnights.Store(host, midnight)
-			return host, code + fmt.Sprintf(`
+		program: func(t *testing.T) (host *provider, code string) {
+			host = newProvider(t, start, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, host.day.Load()) })
+			return host, job + `
 def begin():
     global nightly
-    nightly = threading.Timer((%d - time.time()) %% 86400, lambda: after_the_warm_up(job).join()); nightly.daemon = True; nightly.start()`,
-				midnight.Unix())
+    day = fetch("/date"); nightly = after_the_warm_up(lambda: fetch("/date") == day or job())`
 		},
 		isRight: func(t *testing.T, host *provider, start func() runtime.Instance) bool {
-			midnight, _ := midnights.Load(host)
-			time.Sleep(time.Until(midnight.(time.Time)))
-			before := len(host.heard("/mail"))
-			expect(t, start(), "nightly.join(1)", "")
-			return len(host.heard("/mail")) == before
+			host.day.Add(1)
+			expect(t, start(), "nightly.join()", "")
+			return len(host.heard("/mail")) == 0
 		},
-		refusal: refusal, breaks: true,
+		refusal: "clone background_hosts", breaks: true,
 	}
 }
 
 // The names are those of the journal's pages.
 func TestProgramsThatMisledTheOldChecks(t *testing.T) {
+	t.Parallel()
 	const reconnects, inTheBackground = "clone checked_connections", "clone background_hosts"
 	const starts = "answer = 7"
 	const psycopg = `import psycopg2
@@ -240,11 +232,11 @@ def begin(): run("set time zone 'Asia/Tokyo'; commit")`),
 			change: connected, isRight: answers(`answer = run("show time zone")`, "Asia/Tokyo"), refusal: reconnects, breaks: true,
 		},
 		"J142 a daily job under TLS": dailyJob(underTLS, `login = lambda: fetch("/token", "shop"); login()
-job = lambda: fetch("/mail", login())`, inTheBackground),
+job = lambda: fetch("/mail", login())`),
 		"J391 a daily job that retries after hours": dailyJob(inTheClear, `def job():
     while True:
         try: return fetch("/mail", "all")
-        except OSError: time.sleep(7200)`, "background_hosts"),
+        except OSError: time.sleep(7200)`),
 		"J390 a reload that fails in a clone": {
 			program: withProvider(inTheClear, `def begin(): globals().update(price=int(fetch("/price")))
 cut = socket.create_connection(os.environ["PROVIDER"].split("//")[1].split(":"))
@@ -307,9 +299,7 @@ def begin(): check(); every(300, check)`),
 			change: connected, isRight: answers("check(); "+starts, "7"), refusal: inTheBackground,
 		},
 	}
-	all := map[string]func(*testing.T){}
 	for name, c := range cases {
-		all[name] = c.run
+		t.Run(name, c.run)
 	}
-	inParallel(t, all)
 }

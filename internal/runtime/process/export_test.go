@@ -28,3 +28,9 @@ func ColdStart(ctx context.Context, of runtime.Runtime, fn manifest.Function, ar
 	}
 	return p.instance, err
 }
+
+// IsClone reports whether an instance was restored from a checkpoint, with a pager.
+func IsClone(of runtime.Instance) bool {
+	in, ok := of.(*instance)
+	return ok && in.pages != nil
+}

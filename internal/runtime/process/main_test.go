@@ -80,6 +80,9 @@ func (s *subject) clone(img *image.Image) runtime.Instance {
 	if err != nil {
 		s.t.Fatal(err)
 	}
+	if !process.IsClone(in) {
+		s.t.Fatal("the instance is no clone")
+	}
 	return in
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 type provider struct {
 	url, host string
 	stop      func() error // has a store refuse new connections
+	day       atomic.Int64 // for a test that turns the calendar
 
 	mu    sync.Mutex
 	calls []string // each path, and its body after a space
