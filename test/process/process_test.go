@@ -17,6 +17,7 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/local"
 	"github.com/forktree/forktree/internal/manifest"
@@ -56,6 +57,7 @@ func TestPromisesHoldWhileNodesDie(t *testing.T) {
 	})
 	buyers.AwaitGood(100)
 	buyers.Stop()
+	expectClones(t, tr.Instances("checkout"))
 	if seen := tr.Verdict().Instances["checkout"].Peak(time.Time{}, time.Now()); seen < len(tr.Nodes) {
 		t.Errorf("the checker counted at most %d instances", seen)
 	}
@@ -140,7 +142,17 @@ func scale(t *testing.T, cluster *local.Cluster, function string, instances int)
 	if err != nil {
 		t.Fatal(err)
 	}
+	tree, err := cluster.Client().Tree(t.Context(), function)
+	check(t, err)
+	expectClones(t, tree.Instances)
 	return result
+}
+
+func expectClones(t *testing.T, all []*apiv1.Instance) {
+	t.Helper()
+	if slices.ContainsFunc(all, func(in *apiv1.Instance) bool { return in.Mode == event.ModeCold }) {
+		t.Errorf("not all of these are clones: %v", all)
+	}
 }
 
 func run(t *testing.T, cluster *local.Cluster, args ...string) string {

@@ -1,5 +1,5 @@
 // Package servers_test is the process runtime's conformance suite. One shop, written
-// in each language with no thought of forktree, runs as a normal server and as clones.
+// in each language with no thought of forktree, runs as a normal server, as replicas and as clones.
 // It reloads a price on a timer, and keeps its receipts until it gets SIGTERM.
 // The tests need root and CRIU.
 package servers_test
@@ -14,8 +14,10 @@ import (
 
 	"github.com/forktree/forktree/internal/api/apiv1"
 	"github.com/forktree/forktree/internal/clustertest"
+	"github.com/forktree/forktree/internal/event"
 	"github.com/forktree/forktree/internal/lab/trial"
 	"github.com/forktree/forktree/internal/local"
+	"github.com/forktree/forktree/internal/manifest"
 )
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
@@ -84,7 +86,11 @@ func TestClonesAnswerAsANormalServerDoes(t *testing.T) {
 	inEachLanguage(t, func(t *testing.T, language string) {
 		for way, run := range map[string]func(*shop){
 			"normal": func(s *shop) { s.t.Cleanup(s.runNormally()) },
-			"cloned": func(s *shop) { scale(s, s.runCloned(2), 1) },
+			"cloned": func(s *shop) { scale(s, s.runOnCluster(2), 1) },
+			"as a replica": func(s *shop) {
+				s.fn.Clone = manifest.Cloning{}
+				scale(s, s.runOnCluster(2), 1)
+			},
 		} {
 			t.Run(way, func(t *testing.T) {
 				t.Parallel()
@@ -120,7 +126,7 @@ func TestNoPriceIsStaleAndNoReceiptIsLost(t *testing.T) {
 
 func sellWhileClonesComeAndGo(t *testing.T, s *shop) {
 	s.fn.Quota, s.fn.Idle, s.fn.DirtyBudgetBytes = 6, time.Second, 48<<20
-	cluster := s.runCloned(3)
+	cluster := s.runOnCluster(3)
 	api := cluster.Client()
 	awaitInstances := func(what string, done func(all []*apiv1.Instance) bool) {
 		t.Helper()
@@ -190,5 +196,10 @@ func scale(s *shop, cluster *local.Cluster, instances int) {
 	s.t.Helper()
 	if result, err := cluster.Client().Scale(s.t.Context(), trial.Hold(s.fn.Name, instances)); err != nil || result.Outcome != apiv1.OutcomeReady {
 		s.t.Fatal(result, err)
+	}
+	for _, in := range must(cluster.Client().Tree(s.t.Context(), s.fn.Name)).Instances {
+		if cold := in.Mode == event.ModeCold; in.Ready && cold == s.fn.Cloned() {
+			s.t.Errorf("instance %s has the mode %s", in.Id, in.Mode)
+		}
 	}
 }

@@ -114,7 +114,7 @@ func (s *shop) runNormally() (stop func()) {
 	}
 }
 
-func (s *shop) runCloned(nodes int) *local.Cluster {
+func (s *shop) runOnCluster(nodes int) *local.Cluster {
 	cluster := clustertest.Start(s.t, local.Config{Sites: []int{nodes}})
 	clustertest.Deploy(s.t, cluster, s.fn, s.artifact)
 	s.url = cluster.Gateways()[0] + "/function/" + s.fn.Name

@@ -35,7 +35,7 @@ func judgeBackground(fn manifest.Function, calls []Call) (v verdict) {
 		Problem: fmt.Sprintf("with its timers made due and no request open, a trial clone called %s. The calls were held back.\n"+
 			"Every clone would make them: up to %d at once, and none while the function is scaled to zero. That suits reloading prices. "+
 			"It does not suit work that must happen once, such as a daily job or sending what start-up had queued: "+
-			"do that in a request, or in a program of its own.", strings.Join(worked, " and "), fn.Quota),
+			"do that in a request, or in a program of its own.", listOf(worked), fn.Quota),
 		Condition: "If every clone may make these calls",
 		Key:       "background_hosts", Values: slices.Concat(fn.BackgroundHosts, worked),
 	}

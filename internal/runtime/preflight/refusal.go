@@ -85,7 +85,7 @@ func linesOf(findings []Finding) (lines []string) {
 		}
 	}
 	for _, f := range merged {
-		line := manifestLine(f.Key, f.Values, nil)
+		line := manifestLine(f.Key, f.Values)
 		if f.Key == warmupHostsKey {
 			line = fmt.Sprintf("    clone: {%s, max_age: %s}", strings.TrimSpace(line), f.maxAge)
 		}
@@ -105,9 +105,8 @@ func (f Finding) topKey() string {
 
 var plainYAML = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]*$`)
 
-// manifestLine writes a key with its present values and further ones.
-func manifestLine(key string, present, further []string) string {
-	values := slices.Concat(present, further)
+func manifestLine(key string, values []string) string {
+	values = slices.Clone(values)
 	for i, value := range values {
 		if !plainYAML.MatchString(value) {
 			values[i] = strconv.Quote(value)
@@ -121,4 +120,13 @@ func appendNew(list []string, s string) []string {
 		return list
 	}
 	return append(list, s)
+}
+
+// listOf writes names as a sentence does.
+func listOf(names []string) string {
+	last := len(names) - 1
+	if last <= 0 {
+		return strings.Join(names, "")
+	}
+	return strings.Join(names[:last], ", ") + " and " + names[last]
 }

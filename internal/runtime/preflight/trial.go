@@ -1,13 +1,10 @@
-// Package preflight examines trial clones of a snapshot before it is published,
-// and refuses a deploy whose clones would differ from normal servers.
+// Package preflight examines a snapshot and its trial clones before it is published, and refuses
+// a deploy that is seen to break the contract of clone. It reports what it saw, and infers nothing.
 package preflight
 
 import (
-	"bytes"
 	"context"
-	"strings"
 
-	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/runtime"
 )
 
@@ -35,21 +32,4 @@ type Call struct {
 	HTTP, Bytes []byte
 	// Idle means that the call only opened or checked a connection.
 	Idle bool
-	// Later means that the clone's timers had been made due more than once.
-	Later bool
-	// Reloads means that the function read the same as it started.
-	Reloads bool
-	// Inherited means that the connection was opened before the snapshot.
-	Inherited bool
-}
-
-// Subject tells a call from those that ask for something else. It leaves out a
-// URL's query and a statement's arguments, which often change. It may hold secrets.
-func (c Call) Subject() string {
-	if request, err := abi.ParseRequest(c.HTTP); err == nil {
-		address, _, _ := strings.Cut(request.URI, "?")
-		return request.Method + " " + address
-	}
-	statement, _, _ := bytes.Cut(c.Bytes, []byte("\n"))
-	return c.To + " " + string(statement)
 }

@@ -3,7 +3,6 @@ package preflight
 import (
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/forktree/forktree/internal/manifest"
 )
@@ -32,7 +31,7 @@ func CheckWarmupHosts(fn manifest.Function, calls []Call) error {
 	return Finding{
 		Problem: fmt.Sprintf("the warm-up called %s, which warmup_hosts does not list.\n"+
 			"Every clone would have what it got there: the same data, and any job, lock or session. "+
-			"Take jobs and locks, log in, and load what must be fresh in %s.", strings.Join(hosts, " and "), hook),
+			"Take jobs and locks, log in, and load what must be fresh in %s.", listOf(hosts), hook),
 		Condition: "If all clones may start with that, and it may be as old as max_age",
 		Key:       warmupHostsKey, Values: slices.Concat(listed, hosts), maxAge: maxAge,
 	}

@@ -67,7 +67,8 @@ func TestLockLibraryThatTheHookMakesAnewHasAnOwnerInEachClone(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	s := must(deploy(withHook, func(fn *manifest.Function) { fn.SharedGenerators = []string{"Redisson"} }))
-	if owner := request("GET", "/owner", ""); ask(t, s.clone(s.whole()), owner) == ask(t, s.clone(s.whole()), owner) {
+	first, second, owner := s.clone(s.whole()), s.clone(s.whole()), request("GET", "/owner", "")
+	if ask(t, first, owner) == ask(t, second, owner) {
 		t.Error("two clones have one owner")
 	}
 }

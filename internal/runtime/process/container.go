@@ -270,22 +270,6 @@ func (c *container) stopSignal() unix.Signal {
 	return unix.SignalNum("SIG" + strings.TrimPrefix(name, "SIG"))
 }
 
-// holds reports whether the image came with a value. It may be called on nil.
-func (c *container) holds(value string) bool {
-	if c == nil {
-		return false
-	}
-	const step = 1 << 20
-	window := make([]byte, step+len(value))
-	for offset := int64(0); offset < c.original.Size(); offset += step {
-		n, _ := c.original.ReadAt(window, offset) // a parent's bundle is in memory
-		if bytes.Contains(window[:n], []byte(value)) {
-			return true
-		}
-	}
-	return false
-}
-
 // serversName turns the jail's name for a file into the server's.
 func serversName(name string) string {
 	if rest, ok := strings.CutPrefix(name, warden.ImageRoot+"/"); ok {
