@@ -2,16 +2,14 @@ package wasm_test
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"testing"
+	"time"
 
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/lab/database"
@@ -19,7 +17,6 @@ import (
 	"github.com/forktree/forktree/internal/pgpool"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
-	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testenv"
 )
 
@@ -29,9 +26,6 @@ type callerRig struct {
 	module  []byte
 	server  *database.Server
 	host    *httptest.Server
-
-	mu       sync.Mutex
-	statuses []int // for the host's next calls; after them it answers 200
 }
 
 func startCallerRig(t *testing.T) *callerRig {
@@ -43,9 +37,8 @@ func startCallerRig(t *testing.T) *callerRig {
 			t.Fatal(err)
 		}
 	}
-	r.server, err = database.Start(t.Context(), `CREATE SEQUENCE tries; CREATE TABLE sales (buyer text);
-		CREATE FUNCTION price(show int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN
-			IF nextval('tries') = 1 THEN RAISE lock_not_available; END IF; RETURN show; END $$`)
+	r.server, err = database.Start(t.Context(), `CREATE TABLE sales (buyer text); CREATE TABLE jobs (id int);
+		CREATE TABLE done (id int, worker text); CREATE TABLE prices (show text, price int, version bigserial)`)
 	check()
 	t.Cleanup(func() { r.server.Stop() })
 	pools := pgpool.New("node", func(string) ([]byte, error) { return []byte(r.server.Address), nil })
@@ -68,12 +61,6 @@ func (r *callerRig) answer(w http.ResponseWriter, request *http.Request) {
 	if request.URL.Path != "/" {
 		<-request.Context().Done()
 	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.statuses) > 0 {
-		w.WriteHeader(r.statuses[0])
-		r.statuses = r.statuses[1:]
-	}
 }
 
 func (r *callerRig) function(key, value string) manifest.Function {
@@ -81,7 +68,7 @@ func (r *callerRig) function(key, value string) manifest.Function {
 	fn.Env, fn.Timeout, fn.MaxBodyBytes = map[string]string{key: value}, patience, 16<<20
 	fn.Databases, fn.AllowHosts = []string{"orders"}, []string{r.host.Listener.Addr().String()}
 	fn.BackgroundHosts = append([]string{"orders"}, fn.AllowHosts...)
-	fn.RepeatingJobs = fn.BackgroundHosts
+	fn.Clone.WarmupHosts = fn.BackgroundHosts
 	return fn
 }
 
@@ -114,60 +101,46 @@ func (r *callerRig) instance(t *testing.T) runtime.Instance {
 	return instance
 }
 
-// salesOfALife sends a shop 15 buyers, and ends it.
-func (r *callerRig) salesOfALife(t *testing.T, path string) (sales, cutOff string) {
-	return r.salesOf(t, r.function("SHOP", r.host.URL), path)
+func (r *callerRig) exec(t *testing.T, statement string) {
+	t.Helper()
+	if _, err := r.server.Exec(t.Context(), statement); err != nil {
+		t.Fatal(err)
+	}
 }
 
-func (r *callerRig) salesOf(t *testing.T, fn manifest.Function, path string) (sales, cutOff string) {
-	fn.Grace = manifest.MaxGrace
-	clone, err := r.deploy(t, fn)
-	if err != nil {
+func (r *callerRig) ask(t *testing.T, query string) (answer string) {
+	t.Helper()
+	if err := r.server.QueryRow(t.Context(), query).Scan(&answer); err != nil {
 		t.Fatal(err)
 	}
-	instance, err := clone()
-	if err != nil {
-		t.Fatal(err)
-	}
-	for buyer := range 15 {
-		get(t, instance, fmt.Sprint(path, "?buyer=", buyer))
-	}
-	cutOff = stop(t, instance)
-	tag, err := r.server.Exec(t.Context(), "DELETE FROM sales")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return strings.TrimPrefix(fmt.Sprint(tag), "DELETE "), cutOff
+	return answer
 }
 
-func TestReloadsStatementsDoNotHideThoseOfALoopThatBeganLater(t *testing.T) {
-	r := startCallerRig(t)
-	for _, path := range []string{"/first-use", "/hook"} {
-		if sales, cutOff := r.salesOfALife(t, path); sales != "15" || cutOff != "" {
-			t.Errorf("%s: %s rows were stored for 15 buyers, and %q was cut off", path, sales, cutOff)
+func (r *callerRig) checkRecipes(t *testing.T, adjust func(*manifest.Function)) {
+	r.exec(t, "TRUNCATE sales, done, prices; INSERT INTO prices VALUES ('hamlet', 100)")
+	r.exec(t, "INSERT INTO jobs SELECT generate_series(1, 20)")
+	fn := r.function("RECIPES", "1")
+	adjust(&fn)
+	s := deployedOn(t, r.runtime, fn, r.module, time.Hour)
+	r.exec(t, "UPDATE prices SET price = 200, version = DEFAULT; INSERT INTO jobs SELECT generate_series(21, 40)")
+	var instances []runtime.Instance
+	for buyer := range 3 {
+		instances = append(instances, startOn(t, r.runtime, s.spec()))
+		if got := get(t, instances[buyer], fmt.Sprint("/?show=hamlet&buyer=", buyer)); got != "200" {
+			t.Errorf("a new instance quotes %s", got)
 		}
 	}
-}
-
-func TestReloadsStatementsDoNotHideThoseOfALoopsGoroutines(t *testing.T) {
-	if sales, cutOff := startCallerRig(t).salesOfALife(t, "/delegated"); sales != "15" || cutOff != "" {
-		t.Errorf("%s of 15 sales were stored, and %q was cut off", sales, cutOff)
-	}
-}
-
-func TestSlowBatcherThatSharesAHelperWithAReloadIsEmptiedOrCounted(t *testing.T) {
-	r := startCallerRig(t)
-	if sales, cutOff := r.salesOf(t, r.function("BATCHES", "1"), "/queue"); sales != "15" || cutOff != "" {
-		t.Errorf("%s of 15 sales were stored, and %q was cut off", sales, cutOff)
-	}
-}
-
-func TestQueueUnderALockIsStoredBesideAReload(t *testing.T) {
-	r := startCallerRig(t)
-	for _, path := range []string{"/beside", "/hourly", "/delegated"} {
-		if sales, cutOff := r.salesOf(t, r.function("LOCKED", "1"), path); sales != "15" || cutOff != "" {
-			t.Errorf("%s: %s rows were stored for 15 buyers, and %q was cut off", path, sales, cutOff)
+	eventually(t, "the jobs are done", func() bool { return r.ask(t, "SELECT count(*)::text FROM jobs") == "0" })
+	for _, instance := range instances {
+		if cutOff := stop(t, instance); cutOff != "" {
+			t.Errorf("%q was cut off", cutOff)
 		}
+	}
+	if got := r.ask(t, "SELECT count(*) || ' ' || count(DISTINCT id) FROM done WHERE worker <> ''"); got != "40 40" {
+		t.Errorf("of 40 jobs, those done and those that differ are %s", got)
+	}
+	if got := r.ask(t, "SELECT string_agg(buyer, ',' ORDER BY buyer) FROM sales"); got != "0,1,2" {
+		t.Errorf("the sales are %s", got)
 	}
 }
 
@@ -183,74 +156,29 @@ func TestCallsToHostsAndDatabases(t *testing.T) {
 		}
 	})
 
-	t.Run("only the same call makes a failed reload good", func(t *testing.T) {
-		for _, c := range []struct {
-			steps  string
-			status int
-			fails  string
-		}{
-			{"URL/?show=a|URL/?show=b", 503, "status 503"},
-			{"URL/ Show a|URL/ Show b", 503, "status 503"},
-			{"URL/?show=a Traceparent 1|URL/?show=a Traceparent 2", 503, ""},
-			{"URL/ Authorization old|URL/ Authorization new", 401, ""},
-			{"SELECT price(1)|SELECT price(2)", 0, "SQLSTATE 55P03"},
-			{"SELECT price(1)|SELECT price(1)", 0, ""},
-		} {
-			r.server.Exec(t.Context(), "SELECT setval('tries', 2)")
-			clone, err := r.deploy(t, r.function("EACH_LIFE", strings.ReplaceAll(c.steps, "URL", r.host.URL)))
-			if err == nil {
-				_, err = r.server.Exec(t.Context(), "SELECT setval('tries', 1, false)")
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			if r.mu.Lock(); c.status != 0 {
-				r.statuses = []int{c.status}
-			}
-			r.mu.Unlock()
-			if _, err := clone(); (err == nil) != (c.fails == "") || !strings.Contains(fmt.Sprint(err), c.fails) {
-				t.Errorf("when the first of %q fails, the start gives %v", c.steps, err)
-			}
-		}
-	})
+	t.Run("recipes", func(t *testing.T) { inBothWays(t, r.checkRecipes) })
 
-	shop := func(t *testing.T) runtime.Instance {
-		prices := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, rand.Text()) }))
-		t.Cleanup(prices.Close)
-		fn := r.function("SHOP", prices.URL)
-		fn.AllowHosts, fn.Grace = append(fn.AllowHosts, prices.Listener.Addr().String()), manifest.MaxGrace
-		clone, err := r.deploy(t, fn)
-		var instance runtime.Instance
-		if err == nil {
-			instance, err = clone()
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		return instance
-	}
-	wantSales := func(t *testing.T, count int) {
-		if got, err := r.server.Exec(t.Context(), "DELETE FROM sales"); err != nil || fmt.Sprint(got) != fmt.Sprint("DELETE ", count) {
-			t.Errorf("got %v and %v, want %d sales", got, err, count)
-		}
-	}
-
-	t.Run("a reload's statements do not hide another loop's", func(t *testing.T) {
-		instance := shop(t)
-		for buyer := range 15 {
-			get(t, instance, fmt.Sprint("/queue?buyer=", buyer))
-		}
-		if cutOff := stop(t, instance); cutOff != "" {
-			t.Errorf("%q was cut off", cutOff)
-		}
-		wantSales(t, 15)
-	})
-
-	t.Run("a request that overtakes the first reload stores nothing", func(t *testing.T) {
-		if _, err := wasmtest.Get(shop(t), "/buy?buyer=ann"); !errors.Is(err, runtime.ErrBadResponse) {
+	t.Run("a database is held to warmup_hosts", func(t *testing.T) {
+		fn := r.function("CACHE", "sql")
+		fn.Clone.WarmupHosts = nil
+		if _, err := r.deploy(t, fn); !strings.Contains(fmt.Sprint(err), "warmup_hosts: [orders]") {
 			t.Errorf("got %v", err)
 		}
-		wantSales(t, 0)
+	})
+
+	t.Run("a cache is fresh in a replica, and in a clone whose hook reloads it", func(t *testing.T) {
+		for _, through := range []string{"sql", "pool"} {
+			for _, adjust := range []func(*manifest.Function){asReplicas, func(fn *manifest.Function) { fn.Env["RECIPE"] = "1" }} {
+				r.exec(t, "TRUNCATE sales")
+				fn := r.function("CACHE", through)
+				adjust(&fn)
+				s := deployedOn(t, r.runtime, fn, r.module, 0)
+				r.exec(t, "INSERT INTO sales VALUES ('ann')")
+				if got := get(t, startOn(t, r.runtime, s.spec()), "/"); got != "1" {
+					t.Errorf("through %s, cloned %v: it counts %s", through, fn.Cloned(), got)
+				}
+			}
+		}
 	})
 
 	t.Run("calls that wait hold up only their like", func(t *testing.T) {

@@ -40,17 +40,6 @@ func TestRequestAndResponseCrossIntact(t *testing.T) {
 	}
 }
 
-// wearOut takes memory until the clone has been reborn.
-func wearOut(t *testing.T, clone runtime.Instance) {
-	t.Helper()
-	identity := func() string { return strings.Fields(get(t, clone, "/life"))[0] }
-	before := identity()
-	eventually(t, "the clone is reborn", func() bool {
-		get(t, clone, "/hoard?kb=4096")
-		return identity() != before
-	})
-}
-
 func TestRandomNumbersNeverRepeat(t *testing.T) {
 	s := unruly(t)
 	seen := map[string]bool{}
@@ -63,20 +52,28 @@ func TestRandomNumbersNeverRepeat(t *testing.T) {
 				}
 				seen[number] = true
 			}
-			wearOut(t, clone)
 		}
 	}
 }
 
-func TestEachLifeStartsFromTheSnapshot(t *testing.T) {
+func TestEachCloneStartsFromTheSnapshot(t *testing.T) {
 	s := unruly(t)
-	s.fn.DirtyBudgetBytes = 8 << 20
-	clone := s.clone(t)
-	id, _, _ := strings.Cut(get(t, clone, "/life"), "/")
-	for life := 2; life < 5; life++ {
-		wearOut(t, clone) // its last question is the new life's first request
-		if got, want := get(t, clone, "/life"), fmt.Sprintf("%s/%d 1 2\n", id, life); got != want {
-			t.Fatalf("identity, hooks run and requests seen: got %q, want %q", got, want)
+	for range 2 {
+		spec := s.spec()
+		if got, want := get(t, startOn(t, wasmtest.Runtime(), spec), "/self"), spec.ID+"/1 1 1\n"; got != want {
+			t.Errorf("identity, hooks run and requests seen: got %q, want %q", got, want)
+		}
+	}
+}
+
+func TestOwnGeneratorsDifferInEachCloneWhateverTheirSeed(t *testing.T) {
+	s, seen := unruly(t), map[string]bool{}
+	for range 3 {
+		for i, number := range strings.Fields(get(t, s.clone(t), "/generators")) {
+			if seen[number] {
+				t.Errorf("generator %d gave %s in two clones", i, number)
+			}
+			seen[number] = true
 		}
 	}
 }
@@ -108,29 +105,6 @@ func TestClocksNeverGoBack(t *testing.T) {
 			}
 			get(t, clone, "/sleep?ms=20")
 			leastMonotonic, leastWall = monotonic+20*time.Millisecond, wall+19*time.Millisecond
-			wearOut(t, clone)
-		}
-	}
-}
-
-func TestGarbageIsNeitherCollectedNorLeaked(t *testing.T) {
-	s := unruly(t)
-	clone := s.clone(t)
-	if private := privateMB(t, clone.PID()); private > 10 && !raceDetector {
-		t.Errorf("a fresh clone holds %.1f MB of its own", private)
-	}
-	var firstCollections, firstSize int64
-	scan(t, clone, "/memory", &firstCollections, &firstSize)
-	// Five times the memory limit: a rebirth that kept the old size would run out.
-	for range 5 * s.fn.MemoryLimitBytes >> 20 {
-		get(t, clone, "/garbage?kb=1024")
-		var collections, size int64
-		scan(t, clone, "/memory", &collections, &size)
-		if collections != firstCollections {
-			t.Fatal("the clone collected garbage")
-		}
-		if size > firstSize+3*s.fn.DirtyBudgetBytes {
-			t.Fatalf("the clone's memory grew from %d to %d bytes", firstSize, size)
 		}
 	}
 }
@@ -139,8 +113,8 @@ func TestGarbageIsNeitherCollectedNorLeaked(t *testing.T) {
 // though no goroutine runs between requests.
 func TestCollectorDoesNotStall(t *testing.T) {
 	fn, module := wasmtest.Unruly(t)
-	fn.Env["START"] = "holes"                 // enough objects for a cycle to span many requests
-	fn.DirtyBudgetBytes = fn.MemoryLimitBytes // never reborn
+	fn.Env["START"] = "holes" // enough objects for a cycle to span many requests
+	fn.DirtyBudgetBytes = fn.MemoryLimitBytes
 	fn.Timeout = patience
 	clone := newSubject(t, fn, module).clone(t)
 	get(t, clone, "/collect")

@@ -16,7 +16,6 @@ import (
 
 	"github.com/bytecodealliance/wasmtime-go/v48"
 
-	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/manifest"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
@@ -42,7 +41,7 @@ func TestBadGuestCostsOneRequestAndOneInstance(t *testing.T) {
 		t.Run(c.uri[1:], func(t *testing.T) {
 			s := s
 			if c.outcome == runtime.ErrTimeout {
-				s.fn.Timeout = 200 * time.Millisecond
+				s.fn.Timeout, s.fn.Grace = 200*time.Millisecond, 200*time.Millisecond
 			}
 			clone := s.clone(t)
 			if _, err := wasmtest.Get(clone, c.uri); !errors.Is(err, c.outcome) || !regexp.MustCompile(c.says).MatchString(err.Error()) {
@@ -176,6 +175,13 @@ func TestBadWarmUps(t *testing.T) {
 	})
 }
 
+func TestFunctionWithAnEarlierSDKIsRefused(t *testing.T) {
+	fn, _ := wasmtest.Unruly(t)
+	module := assemble(t, `(module (memory (export "memory") 1) (func (export "forktree_handle") (param i32))
+		(data (i32.const 0) "\00github.com/forktree/forktree/sdk.Handle\00"))`)
+	wantWarmError(t, t.Context(), fn, module, "forktree new --update-sdk")
+}
+
 func assemble(t *testing.T, text string) []byte {
 	t.Helper()
 	module, err := wasmtime.Wat2Wasm(text)
@@ -230,16 +236,15 @@ func TestDocumentedGuest(t *testing.T) {
 	}
 	r, _ := wasm.New(wasm.Config{})
 	defer r.Close()
-	contents, closer, err := r.Warm(t.Context(), fn, module, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer closer.Close()
-	s := subject{fn, imagetest.New(t, contents)}
-	for range 2 {
-		// Its counter is a global: the start function made it 1, and the sample 2.
-		if got := get(t, s.clone(t), "/"); got != "call 3" {
-			t.Errorf("got %q", got)
+	inBothWays(t, func(t *testing.T, adjust func(*manifest.Function)) {
+		fn := fn
+		adjust(&fn)
+		s := deployedOn(t, r, fn, module, 0)
+		for range 2 {
+			// Its counter is a global: the start function made it 1, and the sample 2.
+			if got := get(t, s.start(t), "/"); got != "call 3" {
+				t.Errorf("got %q", got)
+			}
 		}
-	}
+	})
 }

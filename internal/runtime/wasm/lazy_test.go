@@ -30,7 +30,6 @@ import (
 // A dense image guards its clones in another way, so it gets the same tests.
 func TestOnDenseImages(t *testing.T) {
 	t.Run("answers", TestLazyCloneAnswersWithMostPagesAbsent)
-	t.Run("reborn", TestRebornCloneStillFetchesPages)
 	t.Run("garbage", TestLazyCloneGivesBackGarbageThatLayInItsSnapshot)
 	t.Run("lost", TestCloneOfALostImageNeverAnswers)
 }
@@ -81,24 +80,6 @@ func TestLazyCloneGivesBackGarbageThatLayInItsSnapshot(t *testing.T) {
 		if get(t, clone, "/report?kb=60000"); get(t, clone, "/in-basket") != "1" {
 			t.Fatal("the buyer is no longer waiting to be sent")
 		}
-	}
-}
-
-func TestRebornCloneStillFetchesPages(t *testing.T) {
-	testenv.Need(t, image.LazySupported() == nil, "userfaultfd")
-	fn, module := wasmtest.Unruly(t)
-	fn.Timeout = patience
-	feeder := emptyImage(t, wasmtest.Warm(t, fn, module))
-	feeder.FeedCode()
-	feeder.FeedFaults()
-	clone := subject{fn, feeder.Image}.clone(t)
-	wearOut(t, clone)
-	wearOut(t, clone)
-	before := feeder.Image.Faults()
-	get(t, clone, "/collect")
-	get(t, clone, "/garbage?kb=16384") // a collection reads what requests have not
-	if feeder.Image.Faults() == before {
-		t.Error("the third life fetched nothing")
 	}
 }
 

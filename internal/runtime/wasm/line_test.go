@@ -112,7 +112,7 @@ func TestAnswerOutOfTurnIsNeverPassedOn(t *testing.T) {
 }
 
 // Two callers mix requests that fit the mailbox, that do not, that call out and that
-// wear the instance out, with little patience, while it is frozen and then killed.
+// make much garbage, with little patience, while it is frozen and then killed.
 func TestEachRequestInLineGetsItsOwnAnswerOrHasNotRun(t *testing.T) {
 	s := unruly(t)
 	w := newWitness(t, &s)

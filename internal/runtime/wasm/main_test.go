@@ -1,12 +1,16 @@
 package wasm_test
 
 import (
+	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"regexp"
 	"runtime/debug"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -17,6 +21,7 @@ import (
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
+	"github.com/forktree/forktree/internal/runtime/wasm/wire"
 )
 
 func TestMain(m *testing.M) {
@@ -57,17 +62,94 @@ func unruly(t testing.TB) subject {
 var clones atomic.Int64
 
 func (s subject) spec() runtime.CloneSpec {
-	return runtime.CloneSpec{ID: fmt.Sprint("clone-", clones.Add(1)), Function: s.fn, Image: s.image}
+	return runtime.CloneSpec{ID: fmt.Sprint("clone-", clones.Add(1)), Function: s.fn, Image: s.image, Grow: func(int64) bool { return true }}
 }
 
+// clone fails the test unless the function is cloned.
 func (s subject) clone(t testing.TB) runtime.Instance {
 	t.Helper()
-	instance, err := wasmtest.Runtime().Clone(t.Context(), s.spec())
+	if !s.fn.Cloned() {
+		t.Fatal("the test is of clones, and its function has replicas")
+	}
+	return s.start(t)
+}
+
+// start makes a clone or a replica, as the manifest says.
+func (s subject) start(t testing.TB) runtime.Instance {
+	t.Helper()
+	return startOn(t, wasmtest.Runtime(), s.spec())
+}
+
+func startOn(t testing.TB, r runtime.Runtime, spec runtime.CloneSpec) runtime.Instance {
+	t.Helper()
+	start := r.Start
+	if spec.Function.Cloned() {
+		start = r.Clone
+	}
+	instance, err := start(t.Context(), spec)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { end(instance) })
 	return instance
+}
+
+// asReplicas takes out of a manifest all that is about cloning.
+func asReplicas(fn *manifest.Function) { fn.Clone, fn.BackgroundHosts = manifest.Cloning{}, nil }
+
+// inBothWays runs a test with clones and with replicas.
+func inBothWays(t *testing.T, test func(t *testing.T, adjust func(*manifest.Function))) {
+	t.Run("clones", func(t *testing.T) { test(t, func(*manifest.Function) {}) })
+	t.Run("replicas", func(t *testing.T) { test(t, asReplicas) })
+}
+
+// deployed returns the function with a snapshot that was taken so long ago, by this machine's clock.
+func deployed(t testing.TB, fn manifest.Function, module []byte, age time.Duration) subject {
+	t.Helper()
+	return deployedOn(t, wasmtest.Runtime(), fn, module, age)
+}
+
+func deployedOn(t testing.TB, r runtime.Runtime, fn manifest.Function, module []byte, age time.Duration) subject {
+	t.Helper()
+	deploy := r.Package
+	if fn.Cloned() {
+		deploy = r.Warm
+	}
+	contents, closer, err := deploy(t.Context(), fn, module, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer closer.Close()
+	var state wire.State
+	must(json.Unmarshal(contents.State, &state))
+	state.Wall -= age
+	contents.State = value(json.Marshal(state))
+	return subject{fn, imagetest.New(t, contents)}
+}
+
+// A logbook holds what the functions of a runtime have printed.
+type logbook struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (l *logbook) has(words string) func() bool {
+	return func() bool {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return strings.Contains(l.text, words)
+	}
+}
+
+func loggedRuntime(t testing.TB) (runtime.Runtime, *logbook) {
+	l := &logbook{}
+	r := value(wasm.New(wasm.Config{Log: slog.New(slog.DiscardHandler), Services: wasm.Services{Output: func(_, _, line string) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.text += line + "\n"
+	}}}))
+	t.Cleanup(func() { r.Close() })
+	return r, l
 }
 
 func end(instance runtime.Instance) {

@@ -2,14 +2,12 @@ package wasm_test
 
 import (
 	"errors"
-	"strings"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
-	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
 	"github.com/forktree/forktree/internal/testenv"
 )
@@ -36,29 +34,19 @@ func TestBufferOutlastsARequestThatTimesOut(t *testing.T) {
 	}
 }
 
-func TestRequestThatNeverReturnsEndsALifeThatKeepsWork(t *testing.T) {
-	var warned atomic.Bool
-	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
-		if strings.Contains(line, "raise timeout") {
-			warned.Store(true)
-		}
-	}}})
-	defer r.Close()
+func TestRequestThatNeverReturnsEndsItsInstance(t *testing.T) {
+	r, log := loggedRuntime(t)
 	s := newUpstream(t).subject(t, "basket of a great age")
 	s.fn.Timeout, s.fn.Grace = 2*time.Second, time.Second
 	for _, uri := range []string{"/sleep?ms=3600000", "/spin"} {
-		clone, err := r.Clone(t.Context(), s.spec())
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer end(clone)
+		clone := startOn(t, r, s.spec())
 		timeOut(t, clone, uri)
 		if <-clone.(runtime.Recoverer).Recovering(); !poll.Closed(clone.Retiring()) {
 			t.Errorf("after %s it did not ask to be replaced", uri)
 		}
 		awaitGone(t, clone)
 	}
-	eventually(t, "it is logged", warned.Load)
+	eventually(t, "it is logged", log.has("raise timeout"))
 }
 
 func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
@@ -70,6 +58,18 @@ func TestBufferOutlastsARequestThatNeverReturns(t *testing.T) {
 	timeOut(t, clone, "/sleep?ms=3600000")
 	if response, _ := wasmtest.Get(clone, "/in-basket"); string(response.Body) != "1" {
 		bug.Errorf("the buyer is no longer waiting to be sent")
+	}
+}
+
+func TestBufferIsFlushedAfterARequestThatNeverReturns(t *testing.T) {
+	u := newUpstream(t)
+	s := u.subject(t, "hook")
+	s.fn.Timeout, s.fn.Grace = time.Second, time.Second
+	clone := s.clone(t)
+	want := placeOrders(t, clone, 3)
+	timeOut(t, clone, "/sleep?ms=3600000")
+	if awaitGone(t, clone); !slices.Equal(u.takeBuyers(), want) {
+		t.Error("the upstream did not hear of every buyer")
 	}
 }
 

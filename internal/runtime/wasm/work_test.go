@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +19,6 @@ import (
 	"github.com/forktree/forktree/internal/abi"
 	"github.com/forktree/forktree/internal/image/imagetest"
 	"github.com/forktree/forktree/internal/manifest"
-	"github.com/forktree/forktree/internal/poll"
 	"github.com/forktree/forktree/internal/runtime"
 	"github.com/forktree/forktree/internal/runtime/wasm"
 	"github.com/forktree/forktree/internal/runtime/wasm/wasmtest"
@@ -28,6 +28,7 @@ import (
 type upstream struct {
 	*httptest.Server
 	status atomic.Int32 // 0 is 200, and -1 no answer
+	later  atomic.Bool  // the price is 200 and not 100, and a job is due
 
 	mu    sync.Mutex
 	calls []string
@@ -44,9 +45,53 @@ func newUpstream(t *testing.T) *upstream {
 		} else if status > 0 {
 			w.WriteHeader(status)
 		}
+		u.answer(w, r)
 	}))
 	t.Cleanup(u.Close)
 	return u
+}
+
+func (u *upstream) answer(w http.ResponseWriter, r *http.Request) {
+	price, due := "100", ""
+	if u.later.Load() {
+		price, due = "200", "a refund"
+	}
+	switch r.URL.Path {
+	case "/due":
+		fmt.Fprint(w, due)
+	case "/key":
+		fmt.Fprintf(w, `{"access_token":%q}`, price)
+	case "/grant":
+		fmt.Fprintf(w, `{"access_token":"public","expires_in":60,"price":%s}`, price)
+	case "/poll":
+		<-r.Context().Done()
+	case "/slow":
+		time.Sleep(300 * time.Millisecond)
+		fallthrough
+	default:
+		fmt.Fprint(w, price)
+	}
+}
+
+// takeBuyers returns the buyers that the upstream has heard of, in order.
+func (u *upstream) takeBuyers() []string { return buyersIn(u.take()) }
+
+func buyersIn(calls []string) (buyers []string) {
+	for _, call := range calls {
+		if _, list, found := strings.Cut(call, "?buyers="); found {
+			buyers = append(buyers, strings.Split(list, ",")...)
+		}
+	}
+	return buyers
+}
+
+func placeOrders(t *testing.T, instance runtime.Instance, count int) (buyers []string) {
+	t.Helper()
+	for buyer := range count {
+		buyers = append(buyers, fmt.Sprint(buyer))
+		get(t, instance, fmt.Sprint("/order?buyer=", buyer))
+	}
+	return buyers
 }
 
 // take returns the calls since it was last called.
@@ -78,6 +123,15 @@ func (u *upstream) subject(t *testing.T, background string) subject {
 	return newSubject(t, fn, module)
 }
 
+// aged returns the function with a snapshot that was taken so long ago.
+func (u *upstream) aged(t *testing.T, background string, age time.Duration) subject {
+	fn, module := u.function(t, background)
+	fn.Grace = 4 * time.Second // the deploy waits for no longer ticker
+	s := deployed(t, fn, module, age)
+	u.take()
+	return s
+}
+
 func stop(t *testing.T, instance runtime.Instance) (cutOff string) {
 	t.Helper()
 	instance.Stop()
@@ -85,77 +139,50 @@ func stop(t *testing.T, instance runtime.Instance) (cutOff string) {
 	return instance.CutOff()
 }
 
-// wear ends a life, also one that collects its garbage.
-const wear = "/hoard?kb=100000"
-
 func TestWorkThatARequestLeftIsFinishedBeforeTheEnd(t *testing.T) {
-	u := newUpstream(t)
-	s := u.subject(t, "")
-	for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline", "/after-polls", "/after-ticks"} {
-		for ending, end := range map[string]func(runtime.Instance){
-			"stopped": runtime.Instance.Stop,
-			"worn":    func(clone runtime.Instance) { get(t, clone, wear) },
-		} {
-			clone := s.clone(t)
-			get(t, clone, path+"?ms=400&url="+u.URL+"/receipt")
-			end(clone)
-			if ending == "worn" {
-				// It was reborn if the machine was so slow that the work was done by then.
-				<-clone.(runtime.Recoverer).Recovering()
-				if !poll.Closed(clone.Retiring()) {
-					clone.Stop()
-				} else if _, err := wasmtest.Get(clone, "/"); !errors.Is(err, runtime.ErrNotStarted) {
-					t.Errorf("%s: a request to an instance that is finishing got %v", path, err)
-				}
-			}
-			awaitGone(t, clone)
+	inBothWays(t, func(t *testing.T, adjust func(*manifest.Function)) {
+		u := newUpstream(t)
+		fn, module := u.function(t, "")
+		adjust(&fn)
+		s := deployed(t, fn, module, 0)
+		for _, path := range []string{"/after", "/after-sleep", "/after-select", "/after-deadline", "/after-polls", "/after-ticks"} {
+			instance, began := s.start(t), time.Now()
+			get(t, instance, path+"?ms=400&url="+u.URL+"/receipt")
+			cutOff := stop(t, instance)
 			calls := slices.DeleteFunc(u.take(), func(call string) bool { return strings.HasSuffix(call, "?poll") })
-			if !slices.Equal(calls, []string{"/receipt"}) || clone.CutOff() != "" {
-				t.Errorf("%s, %s: the calls were %q, and %q was cut off", path, ending, calls, clone.CutOff())
+			if !slices.Equal(calls, []string{"/receipt"}) || cutOff != "" {
+				t.Errorf("%s: the calls were %q, and %q was cut off", path, calls, cutOff)
+			}
+			if time.Since(began) < 400*time.Millisecond {
+				t.Errorf("%s: a timer fired early", path)
 			}
 		}
-	}
+	})
 }
 
-func TestWorkBeyondTheGraceIsCutOffAndNamed(t *testing.T) {
+func TestWorkBeyondTheGraceIsInTheFunctionsLog(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "")
 	s.fn.Grace = time.Second
-	u.status.Store(-1)
-	for uri, says := range map[string]string{
-		"/after?ms=3600000":        "1 x timer for main.",
-		"/after-sleep?ms=3600000":  "1 x goroutine that waits for a timer from main.",
-		"/after?ms=0&url=" + u.URL: "1 x open call",
-		"/janitor":                 "1 x goroutine that waits for a ticker from main.",
+	for _, c := range []struct{ uri, cutOff, log string }{
+		{"/after?ms=3600000", "", "1 x pending timer, such as that of main."},
+		{"/after-sleep?ms=3600000", "", "1 x pending timer, such as that of main."},
+		{"/after?ms=0&url=" + u.URL + "/poll", "1 x open call", "cut off: 1 x open call"},
+		{"/compute-later", "a running goroutine", "cut off: a running goroutine"},
 	} {
-		clone := s.clone(t)
-		get(t, clone, uri)
-		if cutOff := stop(t, clone); !strings.Contains(cutOff, says) {
-			t.Errorf("%s: %q was cut off, want %q", uri, cutOff, says)
+		r, log := loggedRuntime(t)
+		clone := startOn(t, r, s.spec())
+		get(t, clone, c.uri)
+		if cutOff := stop(t, clone); cutOff != c.cutOff {
+			t.Errorf("%s: %q was cut off, want %q", c.uri, cutOff, c.cutOff)
 		}
+		eventually(t, "it is logged", log.has(c.log))
 	}
 	// Closing the upstream waits for its calls, so this also shows that they end with their instance.
 }
 
-func TestWorkThatIsCutOffIsInTheFunctionsLog(t *testing.T) {
-	s := unruly(t)
-	s.fn.Grace = time.Second
-	var logged atomic.Bool
-	r, _ := wasm.New(wasm.Config{Services: wasm.Services{Output: func(_, _, line string) {
-		logged.CompareAndSwap(false, strings.Contains(line, "cut off: 1 x timer"))
-	}}})
-	defer r.Close()
-	clone, err := r.Clone(t.Context(), s.spec())
-	if err != nil {
-		t.Fatal(err)
-	}
-	get(t, clone, "/after?ms=3600000")
-	stop(t, clone)
-	eventually(t, "it is logged", logged.Load)
-}
-
 func TestBackgroundLoopsCatchUpAndGoOnAndAreNotWaitedFor(t *testing.T) {
-	for _, kind := range []string{"ticker", "sleep", "select", "function", "function after a delay", "jitter", "after-clone"} {
+	for _, kind := range []string{"ticker", "sleep", "select", "function", "function after a delay", "after-clone"} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			s := u.subject(t, kind)
@@ -190,11 +217,11 @@ func TestOverdueTimerTellsThePresentTime(t *testing.T) {
 func TestTimerBeyondTheGraceIsNotWaitedFor(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "ticker") // which shows for how long the instance goes on
-	for _, uri := range []string{"/after?ms=3600000", "/after-sleep?ms=3600000", "/after-select?ms=3600000"} {
+	for _, uri := range []string{"/after?ms=3600000", "/after-sleep?ms=3600000", "/after-select?ms=3600000", "/query"} {
 		clone := s.clone(t)
 		get(t, clone, uri)
 		u.take()
-		if cutOff, ticks := stop(t, clone), len(u.take()); cutOff == "" || ticks > 100 {
+		if cutOff, ticks := stop(t, clone), len(u.take()); cutOff != "" || ticks > 100 {
 			t.Errorf("%s: %q was cut off, after %d of the 400 ticks that fit in the grace", uri, cutOff, ticks)
 		}
 	}
@@ -219,48 +246,21 @@ func TestWhatAProgramWouldNotNoticeIsLogged(t *testing.T) {
 	}
 }
 
-func TestCallThatNamesItsInstanceIsTheSameInEachRound(t *testing.T) {
-	for _, kind := range []string{"heartbeat by name", "heartbeat by the host's name", "heartbeat by process id"} {
-		fn, module := newUpstream(t).function(t, kind)
-		var steps []string
-		_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps = append(steps, step) })
-		if err != nil {
-			t.Fatal(err)
+func TestCloneDoesNotStartUnlessItsHookPassesAndItComesToRest(t *testing.T) {
+	for kind, says := range map[string]string{"ticker": "had not come to rest after 5s: it still has 1 x open call", "hook that exits": "exited"} {
+		u := newUpstream(t)
+		s := u.aged(t, kind, time.Minute)
+		if u.status.Store(-1); kind == "hook that exits" {
+			u.Close()
 		}
-		if warm.Close(); strings.Contains(strings.Join(steps, "\n"), "only on some of its rounds") {
-			t.Errorf("%s: %q", kind, steps)
-		}
-	}
-}
-
-func TestCallOnALaterRoundIsFoundAtDeploy(t *testing.T) {
-	fn, module := newUpstream(t).function(t, "tenth")
-	var steps []string
-	_, warm, err := wasmtest.Runtime().Warm(t.Context(), fn, module, func(step string) { steps = append(steps, step) })
-	if err != nil {
-		t.Fatal(err)
-	}
-	if warm.Close(); !strings.Contains(strings.Join(steps, "\n"), "only on some of its rounds") {
-		t.Errorf("no warning in %q", steps)
-	}
-	fn.BackgroundHosts = nil
-	wantWarmError(t, t.Context(), fn, module, "background_hosts")
-}
-
-func TestCloneThatCannotCatchUpDoesNotStart(t *testing.T) {
-	u := newUpstream(t)
-	s := u.subject(t, "ticker")
-	time.Sleep(100 * time.Millisecond)
-	for status, says := range map[int32]string{503: "status 503", 403: "status 403", -1: "come to rest"} {
-		u.status.Store(status)
-		if _, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); err == nil || !strings.Contains(err.Error(), says) {
+		if _, err := wasmtest.Runtime().Clone(t.Context(), s.spec()); !strings.Contains(fmt.Sprint(err), says) {
 			t.Errorf("got %v, want an error with %q", err, says)
 		}
 	}
 }
 
 func TestBuffersAreFlushedOnceBeforeTheSnapshotAndEachEnd(t *testing.T) {
-	for kind, atDeploy := range map[string][]string{"batch": nil, "cron": nil, "two-batches": nil, "flush": {"/?buffered=1"}} {
+	for kind, atDeploy := range map[string][]string{"batch": nil, "cron": nil, "flush": {"/?buffered=1"}} {
 		t.Run(kind, func(t *testing.T) {
 			u := newUpstream(t)
 			clone := u.subject(t, kind).clone(t)
@@ -276,57 +276,116 @@ func TestBuffersAreFlushedOnceBeforeTheSnapshotAndEachEnd(t *testing.T) {
 	}
 }
 
-func TestLoopWhoseLastRoundFailsGoesOnOrIsCutOff(t *testing.T) {
-	u := newUpstream(t)
-	s := u.subject(t, "retry")
-	u.status.Store(http.StatusServiceUnavailable)
-	clone := s.clone(t)
-	get(t, clone, "/buffer")
-	clone.Stop()
-	for range 6 { // more rounds than an ending life has if none fails
-		u.await(t)
-	}
-	u.status.Store(0)
-	if awaitGone(t, clone); clone.CutOff() != "" {
-		t.Errorf("%q was cut off", clone.CutOff())
-	}
-
-	u.status.Store(http.StatusServiceUnavailable)
-	s.fn.Grace = 2 * time.Second
-	clone = s.clone(t)
-	get(t, clone, "/buffer")
-	if cutOff := stop(t, clone); !strings.Contains(cutOff, "last call failed") {
-		t.Errorf("%q was cut off", cutOff)
+func TestQueueThatALoopWorksThroughIsEmptiedBeforeTheEnd(t *testing.T) {
+	for _, kind := range []string{"paced with a ticker", "paced with a timer"} {
+		u := newUpstream(t)
+		clone := u.subject(t, kind).clone(t)
+		want := placeOrders(t, clone, 15)
+		if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, want) || cutOff != "" {
+			t.Errorf("%s: of %d buyers the upstream heard of %q, and %q was cut off", kind, len(want), got, cutOff)
+		}
 	}
 }
 
-func TestPoolsAreEmptyInAClone(t *testing.T) {
-	deployed := newUpstream(t).subject(t, "pool")
-	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), deployed.fn, deployed.image, nil, func(string) {})
+func TestLoopThatIsInTheMiddleOfARoundGetsAnother(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "basket beside a slow call").clone(t)
+	get(t, clone, "/basket?buyer=ann")
+	u.await(t)
+	get(t, clone, "/basket?buyer=bob")
+	if cutOff, got := stop(t, clone), u.takeBuyers(); !slices.Equal(got, []string{"bob"}) || cutOff != "" {
+		t.Errorf("the upstream then heard of %q, and %q was cut off", got, cutOff)
+	}
+}
+
+func TestNoTimerFiresEarlyAsACloneStartsOrStops(t *testing.T) {
+	for kind, age := range map[string]time.Duration{"daily": 0, "daily sleep": 0, "daily function": 0, "daily from a hook": 0,
+		"hourly goroutine": 0, "one tick": 0, "long jitter": time.Hour, "detached jitter": time.Hour, "sale": 2 * time.Hour} {
+		t.Run(kind, func(t *testing.T) {
+			u := newUpstream(t)
+			if cutOff, calls := stop(t, u.aged(t, kind, age).clone(t)), u.take(); len(calls) > 0 || cutOff != "" {
+				t.Errorf("the calls were %q, and %q was cut off", calls, cutOff)
+			}
+		})
+	}
+}
+
+func TestBuffersAreFlushedBesideWhatIsStuck(t *testing.T) {
+	for _, kind := range []string{"hook", "stuck hook"} {
+		u := newUpstream(t)
+		s := u.subject(t, kind)
+		s.fn.Grace = 2 * time.Second
+		clone := s.clone(t)
+		get(t, clone, "/after?ms=0&url="+u.URL+"/poll")
+		want := placeOrders(t, clone, 3)
+		if stop(t, clone); !slices.Equal(u.takeBuyers(), want) {
+			t.Errorf("%s: the upstream did not hear of every buyer", kind)
+		}
+	}
+}
+
+func refreshed(t *testing.T, s subject) subject {
+	t.Helper()
+	contents, warm, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, func(string) {})
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer warm.Close()
-	for _, s := range []subject{deployed, {deployed.fn, imagetest.New(t, contents)}} {
+	return subject{s.fn, imagetest.New(t, contents)}
+}
+
+func TestRefreshSendsWhatItBuffersBeforeItsSnapshot(t *testing.T) {
+	for _, kind := range []string{"hook", "refreshed batch"} {
+		u := newUpstream(t)
+		s := refreshed(t, u.subject(t, kind))
+		for range 2 {
+			stop(t, s.clone(t))
+		}
+		if got := u.takeBuyers(); len(got) != 1 {
+			t.Errorf("%s: the upstream heard of %q", kind, got)
+		}
+	}
+}
+
+func TestRefreshIsHeldToWarmupHosts(t *testing.T) {
+	s := newUpstream(t).subject(t, "hook")
+	s.fn.Clone.WarmupHosts = nil
+	_, _, err := wasmtest.Runtime().(runtime.Refresher).Refresh(t.Context(), s.fn, s.image, nil, func(string) {})
+	if !strings.Contains(fmt.Sprint(err), "warmup_hosts") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestCloneSettlesWhatItsSampleStarts(t *testing.T) {
+	u := newUpstream(t)
+	clone := u.subject(t, "cache").clone(t)
+	u.later.Store(true)
+	get(t, clone, "/quote?reload=1")
+	must(clone.(runtime.Settler).Settle(t.Context()))
+	if got := get(t, clone, "/quote"); got != "200" {
+		t.Errorf("the price is %s", got)
+	}
+}
+
+func TestPoolsAreEmptyInAClone(t *testing.T) {
+	first := newUpstream(t).subject(t, "pool")
+	for _, s := range []subject{first, refreshed(t, first)} {
 		if got := get(t, s.clone(t), "/pool"); got != "<nil>" {
 			t.Errorf("the pool had something %s", got)
 		}
 	}
 }
 
-func TestEachLifeHasItsOwnHostName(t *testing.T) {
+func TestEachCloneHasItsOwnHostName(t *testing.T) {
 	s, hosts, ids := unruly(t), map[string]bool{}, map[int]bool{}
-	first := s.clone(t)
-	for _, clone := range []runtime.Instance{first, first, s.clone(t)} {
+	for range 3 {
 		var host string
 		var id int
-		scan(t, clone, "/process", &host, &id)
+		scan(t, s.clone(t), "/process", &host, &id)
 		hosts[host], ids[id] = true, true
-		get(t, clone, wear)
-		<-clone.(runtime.Recoverer).Recovering()
 	}
 	if len(hosts) != 3 || len(ids) == 1 {
-		t.Errorf("three lives had the names %v and the ids %v", hosts, ids)
+		t.Errorf("three clones had the names %v and the ids %v", hosts, ids)
 	}
 }
 
@@ -369,10 +428,36 @@ func TestBackgroundCallsMustBeListed(t *testing.T) {
 	}
 }
 
+func TestHookThatDiesOfAHeldCallHidesNoLoopsCall(t *testing.T) {
+	u, other := newUpstream(t), newUpstream(t)
+	fn, module := u.function(t, "hook that exits beside another loop")
+	fn.Env["OTHER"], fn.BackgroundHosts = other.URL, nil
+	fn.AllowHosts = append(fn.AllowHosts, other.Listener.Addr().String())
+	wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("background_hosts: [%q, %q]", fn.AllowHosts[0], fn.AllowHosts[1]))
+	if calls := append(u.take(), other.take()...); len(calls) > 0 {
+		t.Errorf("a deploy that was refused made the calls %q", calls)
+	}
+}
+
+func TestWarmUpMayCallOnlyWarmupHosts(t *testing.T) {
+	u := newUpstream(t)
+	for kind, sample := range map[string]string{"init": "/", "flush": "/", "": "/fetch?url=" + u.URL} {
+		fn, module := u.function(t, kind)
+		fn.Clone.WarmupHosts, fn.Sample.Path = nil, sample
+		wantWarmError(t, t.Context(), fn, module, fmt.Sprintf("warmup_hosts: [%q]", fn.AllowHosts[0]))
+		if calls := u.take(); len(calls) != 1 {
+			t.Errorf("%q: beside the warm-up's call, a trial clone's got through: %q", kind, calls)
+		}
+	}
+	fn, module := u.function(t, "init") // a call that fails in a replica too brings nothing in
+	fn.Clone.WarmupHosts, fn.AllowHosts, fn.BackgroundHosts = nil, nil, nil
+	newSubject(t, fn, module)
+}
+
 func TestFunctionThatNeverRestsIsRefused(t *testing.T) {
 	u := newUpstream(t)
 	u.status.Store(-1)
-	for kind, says := range map[string]string{"signal": "running goroutine", "ticker": "open call"} {
+	for kind, says := range map[string]string{"signal": "running goroutine", "ticker": "open call", "long poll from a hook": "open call"} {
 		fn, module := u.function(t, kind)
 		fn.WarmupTimeout, fn.Grace = 20*time.Second, 0
 		wantWarmError(t, t.Context(), fn, module, says)
@@ -382,10 +467,10 @@ func TestFunctionThatNeverRestsIsRefused(t *testing.T) {
 func TestTimeoutCostsNoOtherRequestsWork(t *testing.T) {
 	u := newUpstream(t)
 	s := u.subject(t, "")
-	s.fn.Timeout = time.Second
+	s.fn.Timeout, s.fn.Grace = time.Second, 3*time.Second
 	clone := s.clone(t)
-	get(t, clone, "/after?ms=2000&url="+u.URL+"/receipt")
-	if _, err := wasmtest.Get(clone, "/hang-up"); !errors.Is(err, runtime.ErrTimeout) {
+	get(t, clone, "/after?ms=5000&url="+u.URL+"/receipt") // a second after the handler has been given up
+	if _, err := wasmtest.Get(clone, "/sleep?ms=3600000"); !errors.Is(err, runtime.ErrTimeout) {
 		t.Fatalf("got %v", err)
 	}
 	awaitGone(t, clone)
@@ -417,14 +502,4 @@ func TestGoroutinesThatComputeAreInterrupted(t *testing.T) {
 	s := unruly(t)
 	s.fn.DirtyBudgetBytes = 1 << 30
 	get(t, s.clone(t), "/compute?ms=2000")
-}
-
-func TestInstanceThatWearsOutWhileIdleAsksToBeReplaced(t *testing.T) {
-	clone := unruly(t).clone(t)
-	get(t, clone, "/wear-later?ms=50")
-	select {
-	case <-clone.Retiring():
-	case <-time.After(patience):
-		t.Fatal("it did not")
-	}
 }

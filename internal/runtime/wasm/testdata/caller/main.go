@@ -1,9 +1,7 @@
 // Caller is a function for tests of calls to hosts and databases.
 //
-// START is a statement that it runs on a Conn, which it keeps. EACH_LIFE holds
-// steps with "|" between them: URLs to get, each perhaps with a header's name and
-// value after spaces, or else statements. SHOP is the URL of a price, and makes it the shop in shop.go.
-// BATCHES and LOCKED make it one in batches.go, and CACHE the one in cache.go. WRAPPED makes it useWrappedConn, SEED newLottery, and AGED newAged.
+// START is a statement that it runs on a Conn, which it keeps. CACHE makes it the cache in cache.go,
+// RECIPES the shop in recipes.go, WRAPPED useWrappedConn, and AGED newAged.
 package main
 
 import (
@@ -14,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/forktree/forktree/sdk"
@@ -22,19 +19,6 @@ import (
 )
 
 var db = postgres.Open("orders")
-
-func step(text string) {
-	words := strings.Fields(text)
-	if !strings.HasPrefix(text, "http:") {
-		db.Exec(text)
-		return
-	}
-	request, _ := http.NewRequest(http.MethodGet, words[0], nil)
-	if len(words) == 3 {
-		request.Header.Set(words[1], words[2])
-	}
-	http.DefaultClient.Do(request)
-}
 
 // many makes ?n= calls at once, to ?url= with a body of ?kb=, or to the database.
 // It answers with the first error. With ?leave= it waits for none.
@@ -81,25 +65,14 @@ func init() {
 			panic(err)
 		}
 	}
-	sdk.AfterClone(func() {
-		for text := range strings.FieldsFuncSeq(os.Getenv("EACH_LIFE"), func(r rune) bool { return r == '|' }) {
-			step(text)
-		}
-	})
-	if url := os.Getenv("SHOP"); url != "" {
-		sdk.Handle(newShop(url))
+	if os.Getenv("RECIPES") != "" {
+		sdk.Handle(newShop())
 	} else if os.Getenv("AGED") != "" {
 		sdk.Handle(newAged())
 	} else if os.Getenv("WRAPPED") != "" {
 		sdk.Handle(http.HandlerFunc(useWrappedConn))
 	} else if os.Getenv("CACHE") != "" {
 		sdk.Handle(newCache(os.Getenv("CACHE")))
-	} else if os.Getenv("BATCHES") != "" {
-		sdk.Handle(newBatchingShop())
-	} else if os.Getenv("SEED") != "" {
-		sdk.Handle(newLottery())
-	} else if os.Getenv("LOCKED") != "" {
-		sdk.Handle(newLockedShop())
 	} else {
 		sdk.Handle(http.HandlerFunc(many))
 	}

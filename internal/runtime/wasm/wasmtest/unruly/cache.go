@@ -7,47 +7,24 @@ import (
 	"net/http"
 	"os"
 	"strings"
-	"sync"
 	"time"
 )
 
 // price is a cache that answers while it reloads.
 var price string
 
-var loadPrice = func() string { return read(os.Getenv("URL")) }
+func loadPrice() string { return caches[os.Getenv("BACKGROUND")](os.Getenv("URL")) }
 
-func fillCache(kind string) {
-	switch kind {
-	case "cache by POST":
-		loadPrice = func() string {
-			return textOf(http.Post(os.Getenv("URL"), "text/plain", strings.NewReader("query { price }")))
-		}
-		fallthrough
-	case "cache":
-		price = loadPrice()
-	case "cache behind a token":
-		loadPrice = func() string { post(os.Getenv("URL") + "/token"); return read(os.Getenv("URL")) }
-		price = loadPrice()
-	case "cache of settings":
-		loadPrice = func() string {
-			_, rest, _ := strings.Cut(read(os.Getenv("URL")+"/settings"), `"price":`)
-			return strings.TrimSuffix(rest, "}")
-		}
-		price = loadPrice()
-	case "cache of a token":
-		loadPrice = func() string {
-			return strings.TrimSuffix(strings.TrimPrefix(read(os.Getenv("URL")+"/key"), `{"access_token":"`), `"}`)
-		}
-		price = loadPrice()
-	case "cache beside a token":
-		loadPrice = func() string {
-			_, rest, _ := strings.Cut(read(os.Getenv("URL")+"/grant"), `"price":`)
-			return strings.TrimSuffix(rest, "}")
-		}
-		price = loadPrice()
-	case "cache on first use":
-		inSample = func() { price = loadPrice() }
-	}
+// caches are programs that each load the price in some way.
+var caches = map[string]func(url string) string{
+	"cache": read,
+	"cache of a token": func(url string) string {
+		return strings.TrimSuffix(strings.TrimPrefix(read(url+"/key"), `{"access_token":"`), `"}`)
+	},
+	"cache beside a token": func(url string) string {
+		_, rest, _ := strings.Cut(read(url+"/grant"), `"price":`)
+		return strings.TrimSuffix(rest, "}")
+	},
 }
 
 func read(url string) string { return textOf(http.Get(url)) }
@@ -61,55 +38,28 @@ func textOf(response *http.Response, err error) string {
 	return string(body)
 }
 
-// quote answers with the price. It takes the steps ?reserve=1, report or write, ?reload=1 or later, and ?pay=1, aside, nested or later.
-// With ?pay=rested it only sleeps, and with ?think=1 it computes before it pays or waits.
-// With ?think=first it reads the price only after that. ?to= is another host to pay.
-// With ?live=1 it fetches the price beside another call, and waits for both.
+// quote answers with the price. It takes the steps ?reserve=1, ?reload=1 or later, ?think=1, and ?pay=1 or later.
 func quote(w http.ResponseWriter, r *http.Request) {
 	url := os.Getenv("URL")
-	var steps sync.WaitGroup
-	switch r.FormValue("reserve") {
-	case "1":
-		call(url + "/reserve")
-	case "report":
-		steps.Go(func() { steps.Go(func() { post(url + "/report") }) })
-		steps.Wait()
-	case "write":
+	if r.FormValue("reserve") != "" {
 		post(url + "/reserve")
 	}
 	quoted := price
-	if r.FormValue("live") != "" {
-		steps.Go(func() { quoted = loadPrice() })
-		steps.Go(func() { call(url + "/seats") })
-	}
 	if when := r.FormValue("reload"); when != "" {
 		go func() {
 			if when == "later" {
-				time.Sleep(time.Second)
+				time.Sleep(period)
 			}
-			if loaded := loadPrice(); loaded != "" {
-				price = loaded
-			}
+			price = cmp.Or(loadPrice(), price)
 		}()
 	}
-	for began := time.Now(); r.FormValue("think") != "" && time.Since(began) < 150*time.Millisecond; {
+	for began := time.Now(); r.FormValue("think") != "" && time.Since(began) < 3*period; {
 	}
-	if r.FormValue("think") == "first" {
-		quoted = price
-	}
-	to := cmp.Or(r.FormValue("to"), url)
 	switch r.FormValue("pay") {
 	case "1":
-		call(to + "/pay?price=" + quoted)
+		post(url + "/pay?buyers=" + quoted)
 	case "later":
-		time.AfterFunc(time.Second, func() { post(to + "?buyers=" + quoted) })
-	case "nested":
-		steps.Go(func() { steps.Go(func() { post(to + "/pay?price=" + quoted) }) })
-	case "rested":
-		time.Sleep(time.Second)
-	case "aside":
-		steps.Go(func() { post(to + "/pay?price=" + quoted) })
+		time.AfterFunc(period, func() { post(url + "/pay?buyers=" + quoted) })
 	}
-	steps.Wait()
 	fmt.Fprint(w, quoted)
 }

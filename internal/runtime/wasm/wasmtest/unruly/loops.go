@@ -5,15 +5,14 @@ import (
 	cryptorand "crypto/rand"
 	"database/sql"
 	"database/sql/driver"
-	"hash/crc32"
+	"fmt"
+	"log"
 	oldrand "math/rand"
 	"math/rand/v2"
 	"net/http"
 	"os"
 	"strings"
 	"time"
-
-	"go.uber.org/zap/zapcore"
 
 	"github.com/forktree/forktree/sdk"
 )
@@ -30,28 +29,12 @@ var loops = map[string]func(url string){
 	"paced with a timer": func(url string) {
 		go sendPaced(url, func() <-chan time.Time { return time.After(time.Minute) })
 	},
-	"one each tick": func(url string) {
-		every(period, func() { sendOrder(url, call) })
-	},
 	"slow ticker": func(url string) {
 		go func() {
 			for range time.Tick(time.Hour) {
 				sendOrders(url)
 			}
 		}()
-	},
-	"slow sleep": func(url string) {
-		go func() {
-			for {
-				time.Sleep(time.Hour)
-				sendOrders(url)
-			}
-		}()
-	},
-	"slow function": func(url string) {
-		var again func()
-		again = func() { sendOrders(url); time.AfterFunc(time.Hour, again) }
-		again()
 	},
 	"hook": func(url string) {
 		sdk.OnFlush(func(context.Context) { sendOrders(url) })
@@ -73,26 +56,6 @@ var loops = map[string]func(url string){
 			}
 		}()
 	},
-	"full batches": func(url string) {
-		go func() {
-			for {
-				call(url + "?buyers=" + <-orders + "," + <-orders)
-			}
-		}()
-	},
-
-	"one each tick beside a reload": func(url string) {
-		every(time.Minute, func() { call(url) })
-		every(period, func() { sendOrder(url, call) })
-	},
-	"reload and post one each tick": func(url string) {
-		every(period, func() { call(url); sendOrder(url, post) })
-	},
-	"reload and get one each tick": func(url string) {
-		every(period, func() { call(url); sendOrder(url, call) })
-	},
-
-	// These are jobs, which hold no orders.
 	"daily sleep": func(url string) {
 		go func() {
 			for {
@@ -111,63 +74,11 @@ var loops = map[string]func(url string){
 	"one tick": func(url string) {
 		go func() { <-time.Tick(48 * time.Hour); post(url) }()
 	},
-
-	"pause after a success": func(url string) {
-		every(time.Minute, func() {
-			if _, err := http.Head(url); err == nil {
-				time.Sleep(30 * time.Second)
-				call(url + "?reload")
-			}
-		})
-	},
-	"pause as long as a timeout": func(url string) {
-		every(time.Minute, func() {
-			if _, err := (&http.Client{Timeout: 30 * time.Second}).Head(url); err == nil {
-				_, cancel := context.WithTimeout(context.Background(), 30*time.Second)
-				defer cancel()
-				time.Sleep(30 * time.Second)
-				call(url + "?reload")
-			}
-		})
-	},
-	"sleep for the seconds left": func(url string) {
-		every(time.Hour, func() {
-			if _, err := http.Head(url); err == nil {
-				opens := time.Now().Add(20 * time.Minute).Unix()
-				time.Sleep(time.Duration(opens-time.Now().Unix()) * time.Second)
-				call(url + "?open")
-			}
-		})
-	},
-	"seed after a call": func(url string) {
-		call(url)
-		seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the encore"))), 1)
-	},
-	"seed from the day": func(string) { seatMap = rand.NewPCG(uint64(time.Now().Truncate(24*time.Hour).Unix()), 1) },
-	"seed from the host": func(string) {
-		name, _ := os.Hostname()
-		seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(name))), 1)
-	},
-	"seed from the identity":   func(string) { seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("clone "+sdk.Identity()))), 1) },
-	"seed from the process id": func(string) { seatMap = rand.NewPCG(uint64(os.Getpid()), 1) },
-	"sleep until a minute":     func(url string) { openAt(url, 0) },
-	"sleep until a moment":     func(url string) { openAt(url, 1500*time.Millisecond) },
-	"short jitter":             func(url string) { go reloadAfter(url, func() { <-time.After(rand.N(time.Second)) }) },
-	"long jitter":              func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
-	"two pauses": func(url string) {
-		go reloadAfter(url, func() { time.Sleep(period); time.Sleep(period) })
-	},
+	"long jitter": func(url string) { go reloadAfter(url, func() { time.Sleep(time.Minute + rand.N(time.Minute)) }) },
 	"detached jitter": func(url string) {
 		go func() {
 			for range time.Tick(6 * time.Second) {
 				time.AfterFunc(time.Minute+rand.N(time.Minute), func() { call(url) })
-			}
-		}()
-	},
-	"heartbeat": func(url string) {
-		go func() {
-			for now := range time.Tick(time.Hour) {
-				call(url + "?at=" + now.Format("150405.000000000"))
 			}
 		}()
 	},
@@ -178,25 +89,26 @@ var loops = map[string]func(url string){
 			call(url + "?closed")
 		}()
 	},
-	"new day": func(url string) {
-		go func() {
-			day := time.Now().Format(time.DateOnly)
-			for now := range time.Tick(time.Minute) {
-				if today := now.Format(time.DateOnly); today != day {
-					day = today
-					call(url)
-				}
-			}
-		}()
+	"hook that exits": func(url string) { sdk.AfterClone(func() { postOrExit(url) }) },
+	"hook that exits beside another loop": func(url string) {
+		sdk.AfterClone(func() { postOrExit(url) })
+		every(time.Hour, func() { post(os.Getenv("OTHER")) })
 	},
-	"midnight": func(string) { go atMidnight() },
-	"jittered sleep": func(string) {
-		go func() {
-			for {
-				time.Sleep(time.Minute + rand.N(time.Minute))
-			}
-		}()
+	"long poll":             func(url string) { go call(url + "/poll") },
+	"long poll from a hook": func(url string) { sdk.AfterClone(func() { go call(url + "/poll") }) },
+	"load in a goroutine":   func(url string) { go func() { poster = read(url + "/slow") }() },
+	"lease": func(url string) {
+		host, _ := os.Hostname()
+		key, _ := sdk.Secret("key")
+		poster = fmt.Sprintln(host, os.Getpid(), sdk.Identity(), key)
+		post(url + "/lease")
 	},
+}
+
+func postOrExit(url string) {
+	if _, err := http.Post(url, "", nil); err != nil {
+		log.Fatal(err)
+	}
 }
 
 func sendPaced(url string, idle func() <-chan time.Time) {
@@ -218,36 +130,10 @@ func every(period time.Duration, work func()) {
 	}()
 }
 
-// openAt acts as if the upstream told it each hour of a sale that opens so long after a whole minute.
-func openAt(url string, past time.Duration) {
-	every(time.Hour, func() {
-		if _, err := http.Head(url); err == nil {
-			time.Sleep(time.Until(time.Now().Truncate(time.Minute).Add(20*time.Minute + past)))
-			call(url + "?open")
-		}
-	})
-}
-
 func post(url string) {
 	if response, err := http.Post(url, "", nil); err == nil {
 		response.Body.Close()
 	}
-}
-
-func sendOrder(url string, send func(url string)) {
-	if len(orders) > 0 {
-		send(url + "?buyers=" + <-orders)
-	}
-}
-
-// auditLog starts its loop at its first use.
-var auditLog = zapcore.BufferedWriteSyncer{WS: zapcore.AddSync(auditor{}), FlushInterval: time.Hour}
-
-type auditor struct{}
-
-func (auditor) Write(buyer []byte) (int, error) {
-	post(os.Getenv("URL") + "?buyers=" + string(buyer))
-	return len(buyer), nil
 }
 
 func sendOrders(url string) {
@@ -267,13 +153,6 @@ func reloadAfter(url string, pause func()) {
 	}
 }
 
-func atMidnight() {
-	const day = 24 * time.Hour
-	for {
-		time.Sleep(time.Until(time.Now().Truncate(day).Add(day)))
-	}
-}
-
 // generators has four that differ on each replica, and then three that do not.
 var generators = []rand.Source{
 	oldrand.New(oldrand.NewSource(time.Now().UnixNano())),
@@ -284,9 +163,6 @@ var generators = []rand.Source{
 	rand.NewPCG(1, 0xdecafbadc0ffee),
 	rand.NewChaCha8([32]byte([]byte("the same seat map on each server"))),
 }
-
-// seatMap has the same seed on each replica, which is not written in the program.
-var seatMap = rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte("the show"))), 1)
 
 // database has connections that do nothing, and last for half an hour.
 var database = func() *sql.DB {

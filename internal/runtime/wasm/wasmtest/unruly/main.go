@@ -4,12 +4,12 @@
 //	/trap  /exit  /hog (memory)  /recurse  /flood (the log)
 //	/forge (the platform's headers; its body shows the request's)
 //
-// These report or act: /random, /generators, /quote, /clock, /life, /process, /pool, /memory, /garbage?kb=N,
+// These report or act: /random, /generators, /quote, /clock, /self, /process, /pool, /memory, /garbage?kb=N,
 // /paced-garbage?kb=N, /hoard?kb=N, /count, /crumbs, /collect, /cancelled, /sleep?ms=N&say=S, /bytes?n=N, /fetch?url=U, /head?url=U,
 // /transport?url=U, /dial?network=N&address=A, /blab?after=N (the secret "key"),
 // /stream?type=T&n=N and /file. Any other path echoes the request.
 //
-// work.go has the paths that leave work behind. It and loops.go have background work.
+// work.go has the paths that leave work behind. It, loops.go, basket.go and contract.go have the kinds of BACKGROUND work.
 //
 // START=panic, spin or hog spoils the warm-up, START=bad-clone the after-clone
 // hook, and START=holes leaves a heap full of small gaps.
@@ -88,12 +88,7 @@ func init() {
 		misdeed()
 	}
 	startBackground(os.Getenv("BACKGROUND"), os.Getenv("URL"))
-	for _, kinds := range []map[string]func(url string){seedings, dailies, guarded} {
-		if start := kinds[os.Getenv("BACKGROUND")]; start != nil {
-			start(os.Getenv("URL"))
-		}
-	}
-	fillCache(os.Getenv("BACKGROUND"))
+	startProgram(os.Getenv("BACKGROUND"), os.Getenv("URL"))
 	_, _ = oldrand.Uint64(), rand.Uint64() // both are in use before the snapshot
 	sdk.BeforeSnapshot(func() { snapshotAt, requests = time.Now(), 0 })
 	sdk.AfterClone(func() {
@@ -109,8 +104,6 @@ func main() {}
 
 func serve(w http.ResponseWriter, r *http.Request) {
 	requests++
-	inSample()
-	inSample = func() {}
 	number := func(name string) int {
 		n, _ := strconv.Atoi(r.FormValue(name))
 		return n
@@ -126,7 +119,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		quote(w, r)
 	case "clock":
 		fmt.Fprintln(w, int64(time.Since(snapshotAt)), time.Now().UnixNano()-snapshotAt.UnixNano())
-	case "life":
+	case "self", "life":
 		fmt.Fprintln(w, sdk.Identity(), births, requests)
 	case "process":
 		host, _ := os.Hostname()
@@ -135,6 +128,8 @@ func serve(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprint(w, len(basket.buyers))
 	case "poster":
 		fmt.Fprint(w, poster)
+	case "seat":
+		fmt.Fprint(w, seatMap.Uint64())
 	case "count":
 		count(w, r)
 	case "pool":

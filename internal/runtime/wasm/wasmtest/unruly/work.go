@@ -31,20 +31,6 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		go func(url string) { <-ctx.Done(); cancel(); call(url) }(r.FormValue("url"))
 	},
 
-	"forgotten-deadline": func(r *http.Request, wait time.Duration) {
-		ctx, cancel := context.WithTimeout(context.Background(), wait)
-		switch url := r.FormValue("url"); r.FormValue("then") {
-		case "function":
-			context.AfterFunc(ctx, func() { call(url) })
-		case "child":
-			child, cancel := context.WithCancel(ctx)
-			go func() { <-child.Done(); cancel(); call(url) }()
-		default:
-			request, _ := http.NewRequestWithContext(ctx, "GET", url, nil)
-			http.DefaultClient.Do(request)
-		}
-		_ = cancel
-	},
 	"forget-later": func(_ *http.Request, wait time.Duration) { time.AfterFunc(wait, func() { buffered = 0 }) },
 
 	"after-polls": func(r *http.Request, wait time.Duration) { // it also calls on the three ticks before
@@ -70,19 +56,17 @@ var tasks = map[string]func(*http.Request, time.Duration){
 	},
 
 	"order": func(r *http.Request, _ time.Duration) { orders <- r.FormValue("buyer") },
-	"batch-later": func(r *http.Request, _ time.Duration) {
-		url := r.FormValue("url")
-		batcher.Do(func() { loops["slow ticker"](url) })
-	},
-	"audit": func(r *http.Request, _ time.Duration) { auditLog.Write([]byte(r.FormValue("buyer"))) },
-	"seat": func(r *http.Request, _ time.Duration) {
-		call(r.FormValue("url") + "?buyers=" + strconv.FormatUint(seatMap.Uint64(), 10))
-	},
-	"query":   func(*http.Request, time.Duration) { database.Ping() },
-	"reserve": func(*http.Request, time.Duration) { garbage = make([]byte, 4<<20) }, // and never writes to it
+	"query": func(*http.Request, time.Duration) { database.Ping() },
 	"janitor": func(*http.Request, time.Duration) {
 		go func() {
 			for range time.Tick(period) {
+			}
+		}()
+	},
+	"compute-later": func(*http.Request, time.Duration) {
+		go func() {
+			for {
+				growStack(1, 0)
 			}
 		}()
 	},
@@ -93,8 +77,8 @@ var tasks = map[string]func(*http.Request, time.Duration){
 		call(r.FormValue("url"))
 		<-r.Context().Done()
 	},
-	"wear-later": func(_ *http.Request, wait time.Duration) {
-		time.AfterFunc(wait, func() { fill(make([]byte, 100<<20)) })
+	"hoard-later": func(_ *http.Request, wait time.Duration) {
+		time.AfterFunc(wait, func() { kept = append(kept, make([]byte, 100<<20)); fill(kept[len(kept)-1]) })
 	},
 
 	// compute returns only if goroutines that never wait are interrupted.
@@ -151,10 +135,7 @@ func call(url string) {
 // buffered counts the requests to /buffer that have not been reported.
 var buffered int
 
-var (
-	pool    sync.Pool
-	batcher sync.Once
-)
+var pool sync.Pool
 
 const period = 50 * time.Millisecond
 
@@ -194,8 +175,6 @@ func startBackground(kind, url string) {
 		var again func()
 		again = func() { reload(); time.AfterFunc(period, again) }
 		time.AfterFunc(period, func() { again() })
-	case "jitter":
-		forever(tick(time.Second), func() { time.Sleep(period); reload() })
 	case "after-clone":
 		sdk.AfterClone(func() { reload(); forever(func() { time.Sleep(period) }, reload) })
 	case "tick-time":
@@ -204,16 +183,6 @@ func startBackground(kind, url string) {
 				call(url + "?at=" + strconv.FormatInt(now.UnixNano(), 10))
 			}
 		}()
-	case "tenth reload":
-		reload()
-		fallthrough
-	case "tenth":
-		rounds := 0
-		forever(tick(time.Hour), func() {
-			if rounds++; rounds%10 == 0 {
-				reload()
-			}
-		})
 	case "cron": // it acts only when the clock says so
 		next := time.Now()
 		forever(func() { next = time.Now().Add(time.Second); <-time.After(time.Second) }, func() {
@@ -225,28 +194,11 @@ func startBackground(kind, url string) {
 		forever(tick(24*time.Hour), reload)
 	case "batch":
 		forever(tick(4*time.Second), report)
-	case "retry":
-		forever(tick(period), func() {
-			if buffered > 0 {
-				if response, err := http.Get(url); err == nil && response.StatusCode == http.StatusOK {
-					buffered = 0
-				}
-			}
-		})
 	case "pool":
 		sdk.BeforeSnapshot(func() { pool.Put("from the deploy") })
 		sdk.OnRefresh(func([]byte) error { pool.Put("from a refresh"); return nil })
 	case "hostname":
 		os.Hostname()
-	case "two-batches": // the first to tick gets what the second has
-		staged := 0
-		forever(tick(3*time.Second), func() {
-			if staged > 0 {
-				call(url + "?buffered=" + strconv.Itoa(staged))
-				staged = 0
-			}
-		})
-		forever(tick(4*time.Second), func() { staged, buffered = staged+buffered, 0 })
 	case "flush":
 		buffered++
 		sdk.OnFlush(func(context.Context) { report() })
